@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -18,6 +19,8 @@ type Request struct {
 	// Meters, if any, are found through the directory, and the answer is sorted
 	// by meter, channel and time. Otherwise the answer is in key order.
 	Meters []string
+	// Apart reads each feeder of Meters by itself, as if ids were per feeder. It is not for a total.
+	Apart bool
 	// Spans are the keys to read, in any order. With Meters they only narrow
 	// the answer, must be whole feeders, and may be left out.
 	Spans []keys.Span
@@ -134,6 +137,9 @@ func (r *Router) Query(net Network, request Request) *Query {
 	}
 	if q.digest != nil {
 		q.reduce(&request)
+	}
+	if request.Apart {
+		q.idRule.hear(declared.IDsPerFeeder)
 	}
 	if request.needsWatch() {
 		q.watch = &watch{request: request, spans: without(keys.Spans(q.spans).Within(keys.EmptyFeeder), q.holes)}

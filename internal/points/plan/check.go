@@ -1,0 +1,103 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// The limits of a plan's steps.
+const (
+	MaxSteps    = 4
+	MaxMeasures = 32
+	MaxTests    = 32
+	MaxTerms    = 32
+	MaxRanges   = 256
+	MaxTop      = 10_000
+)
+
+// CheckSteps reports what is wrong with the steps that follow the source.
+func (p *Plan) CheckSteps() error {
+	figures := p.Source.Figures()
+	switch {
+	case p.Source > ChannelNames:
+		return fmt.Errorf("source %d is unknown", p.Source)
+	case p.Filter.Only && figures != 1:
+		return errors.New("only readings can be filtered by value")
+	case figures == 0 && (len(p.Groups) > 0 || p.Top.K > 0):
+		return errors.New("a listing cannot be grouped or ranked")
+	case len(p.Groups) > MaxSteps:
+		return fmt.Errorf("rows are grouped %d times; the limit is %d", len(p.Groups), MaxSteps)
+	case p.Top.K < 0 || p.Top.K > MaxTop:
+		return fmt.Errorf("the top %d rows are asked for; the limit is %d", p.Top.K, MaxTop)
+	}
+	err := p.Filter.check()
+	for i := range p.Groups {
+		err, figures = cmp.Or(err, p.Groups[i].check(figures)), len(p.Groups[i].Measures)
+	}
+	return cmp.Or(err, p.Top.By.check(figures))
+}
+
+func (g *Group) check(figures int) (err error) {
+	if g.By > Series || len(g.Measures) == 0 || len(g.Measures) > MaxMeasures {
+		return fmt.Errorf("a group is by feeder, meter or channel, and has 1 to %d measures", MaxMeasures)
+	}
+	for _, m := range g.Measures {
+		if m.Op < Count || m.Op > PercentileCont {
+			return fmt.Errorf("measure %d is unknown", m.Op)
+		}
+		if m.Fraction < 0 || m.Fraction > 1 || math.IsNaN(m.Fraction) {
+			return fmt.Errorf("percentile %v is not between 0 and 1", m.Fraction)
+		}
+		err = cmp.Or(err, m.Of.check(figures), m.Where.check())
+	}
+	tests := 0
+	for _, clause := range g.Having {
+		if tests += max(len(clause), 1); tests > MaxTests {
+			return fmt.Errorf("a condition has more than %d tests", MaxTests)
+		}
+		for _, test := range clause {
+			err = cmp.Or(err, test.Of.check(len(g.Measures)), test.In.check())
+		}
+	}
+	return err
+}
+
+var errExpr = errors.New("an expression is malformed")
+
+func (e Expr) check(figures int) error {
+	if len(e) > MaxTerms {
+		return fmt.Errorf("an expression has more than %d terms", MaxTerms)
+	}
+	depth := 0
+	for _, term := range e {
+		switch {
+		case term.Kind > TermOver || term.Figure < 0 || term.Figure >= figures:
+			return errExpr
+		case term.Kind <= TermNumber:
+			depth++
+		case term.Kind != TermAbs:
+			depth--
+		}
+		if depth < 1 {
+			return errExpr
+		}
+	}
+	if depth > 1 {
+		return errExpr
+	}
+	return nil
+}
+
+func (v *Values) check() error {
+	if len(v.Ranges) > MaxRanges {
+		return fmt.Errorf("a set of values has more than %d ranges", MaxRanges)
+	}
+	for i, r := range v.Ranges {
+		if ascends := r.Low <= r.High && (i == 0 || v.Ranges[i-1].High < r.Low); !ascends {
+			return errors.New("a set's ranges are out of order")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package naive runs a plan's steps in the plainest way, on rows that are all at hand. Tests hold the engine to it.
+package naive
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+// Row is one row of any step.
+type Row struct {
+	keys.Series
+	Time    int64
+	Figures []float64
+}
+
+// Append adds a copy of each of some rows.
+func Append(list []Row, rows *plan.Rows) []Row {
+	for i, time := range rows.Times {
+		row := Row{Series: rows.Series, Time: time}
+		for _, column := range rows.Figures {
+			row.Figures = append(row.Figures, column[i])
+		}
+		list = append(list, row)
+	}
+	return list
+}
+
+// Run applies a checked plan's filter, groups and top to the rows of its source.
+func Run(p *plan.Plan, source []Row) (rows []Row) {
+	for _, row := range source {
+		if row.Figures = slices.Clone(row.Figures); p.Filter.Has(row.Figures[0]) {
+			for i, figure := range row.Figures {
+				row.Figures[i] = plan.NotNull(figure)
+			}
+			rows = append(rows, row)
+		}
+	}
+	for _, g := range p.Groups {
+		rows = group(g, rows)
+	}
+	if p.Top.K > 0 {
+		rows = top(p.Top, rows)
+	}
+	return rows
+}
+
+func inKeyOrder(a, b Row) int {
+	return cmp.Or(keys.CompareIDs(a.Feeder, b.Feeder), keys.CompareIDs(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
+}
+
+func group(g plan.Group, rows []Row) (groups []Row) {
+	for i, row := range rows {
+		cut, _ := g.Bucket.Cut(row.Time, row.Time)
+		rows[i].Series = g.By.Of(row.Series)
+		rows[i].Time, _ = cut.Around(row.Time)
+	}
+	slices.SortStableFunc(rows, inKeyOrder)
+	for len(rows) > 0 {
+		n := 1
+		for n < len(rows) && inKeyOrder(rows[0], rows[n]) == 0 {
+			n++
+		}
+		row := Row{Series: rows[0].Series, Time: rows[0].Time}
+		for _, m := range g.Measures {
+			row.Figures = append(row.Figures, measure(m, rows[:n]))
+		}
+		if rows = rows[n:]; g.Having.Holds(row.Figures) {
+			groups = append(groups, row)
+		}
+	}
+	return groups
+}
+
+func measure(m plan.Measure, rows []Row) float64 {
+	var values []float64
+	sum := 0.0
+	for _, row := range rows {
+		if x := m.Of.Eval(row.Figures); !plan.IsNull(x) && m.Where.Has(x) {
+			values, sum = append(values, x), sum+x
+		}
+	}
+	slices.SortFunc(values, plan.Compare)
+	switch n := float64(len(values)); {
+	case m.Op == plan.Count:
+		return n
+	case n == 0:
+		return plan.Null()
+	case m.Op == plan.Min:
+		return values[0]
+	case m.Op == plan.Max:
+		return values[len(values)-1]
+	case m.Op == plan.Sum:
+		return plan.NotNull(sum)
+	case m.Op == plan.Mean:
+		return plan.NotNull(sum / n)
+	case m.Op == plan.PercentileDisc:
+		return values[max(int(math.Ceil(m.Fraction*n)), 1)-1]
+	}
+	whole, part := math.Modf(m.Fraction * float64(len(values)-1))
+	low := values[int(whole)]
+	if part == 0 {
+		return low
+	}
+	return plan.NotNull(low + float64(part*(values[int(whole)+1]-low)))
+}
+
+func top(t plan.Top, rows []Row) []Row {
+	rank := func(a, b Row) int {
+		x, y := t.By.Eval(a.Figures), t.By.Eval(b.Figures)
+		switch {
+		case plan.IsNull(x) != plan.IsNull(y) && plan.IsNull(x) == t.NullsFirst:
+			return -1
+		case plan.IsNull(x) != plan.IsNull(y):
+			return 1
+		case t.Least:
+			return plan.Compare(x, y)
+		}
+		return plan.Compare(y, x)
+	}
+	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Or(rank(a, b), inKeyOrder(a, b)) })
+	n := min(t.K, len(rows))
+	for t.Ties && n < len(rows) && rank(rows[n-1], rows[n]) == 0 {
+		n++
+	}
+	return rows[:n]
+}

@@ -1,0 +1,196 @@
+// Package plan says what a query asks for: select, filter, bucket, group and top.
+// HTTP, the command line, the Go client and SQL all make plans, and package query runs them.
+package plan
+
+import (
+	"time"
+
+	"meterline/internal/points/keys"
+)
+
+// Plan is a query. Its steps apply in the order of its fields, and only Select is needed.
+//
+// Every step gives rows: a series' names, a time and some figures. Figures compare as in
+// PostgreSQL, so a NaN equals itself and is above all else.
+type Plan struct {
+	Select Select
+	Source Source
+	// Bucket is for Summaries, Loads and Increases, and Per for the last two.
+	Bucket Bucket
+	Per    Per
+	// Filter keeps some of the rows of Readings or Latest, by their value.
+	Filter Values
+	// Each of Groups reduces the rows of the step before.
+	Groups []Group
+	Top    Top
+}
+
+// Select picks points. It needs Meters, Feeders or All.
+type Select struct {
+	// With Meters, the source is sorted by meter, channel and time, and Feeders only narrows it. Otherwise it is in key order.
+	Meters  []string
+	Feeders []FeederSpan
+	All     bool
+	// Apart keeps the series of Meters on each feeder by themselves, as a selection of feeders does.
+	// Otherwise a reading that is stored under two comes once.
+	Apart bool
+	// Channels is empty for all.
+	Channels []string
+	// From <= time < To, in nanoseconds since 1970. keys.MinTime and keys.MaxTime are open bounds.
+	From, To int64
+	// UntilNow has Latest leave out readings that are dated after the nodes' present, in place of To.
+	UntilNow bool
+	// Partial goes on past keys that cannot be read, and names them at the end.
+	Partial bool
+}
+
+// FeederSpan is the feeders from First to Last, inclusive. Ids of digits alone
+// sort first, shorter before longer, so 9 comes before 10.
+type FeederSpan struct {
+	First, Last string
+}
+
+// Source says what rows are made of the selected points.
+type Source uint8
+
+// The sources.
+const (
+	// Readings has a row for each point, whose one figure is its value.
+	Readings Source = iota
+	// Latest has each series' last reading before To, whatever From is.
+	Latest
+	// Summaries has a row for each series and bucket, with the figures from FigureCount on.
+	Summaries
+	// Loads and Increases have the same figures, for each channel and bucket of what Per says.
+	Loads
+	Increases
+	// FeederNames, MeterNames and ChannelNames have names alone, and take no further step.
+	FeederNames
+	MeterNames
+	ChannelNames
+)
+
+// The figures of Summaries, Loads and Increases.
+const (
+	FigureCount = iota
+	FigureMin
+	FigureMax
+	FigureSum
+	FigureFirst
+	FigureLast
+	FigureHeld
+	FigureEstimated
+	bucketFigures
+)
+
+// Figures returns how many each of the source's rows has.
+func (s Source) Figures() int {
+	switch {
+	case s <= Latest:
+		return 1
+	case s <= Increases:
+		return bucketFigures
+	}
+	return 0
+}
+
+// Per says which series of a channel are added up.
+type Per uint8
+
+// A total is of the whole selection, of each feeder or of each meter.
+const (
+	PerSelection Per = iota
+	PerFeeder
+	PerMeter
+)
+
+// Bucket cuts time. One of Every and Months is set, or in a Group neither.
+type Bucket struct {
+	// Every is whole seconds, on the clock of Zone, where nil means UTC. Multiples of 24 hours
+	// are calendar days, and multiples of a week begin on Monday.
+	Every  time.Duration
+	Months int
+	Zone   *time.Location
+	// Fixed, in a Group, has buckets of exactly Every, which may be any length. One of them begins at Origin.
+	Fixed  bool
+	Origin int64
+}
+
+// Keys is a set of the three names of a series.
+type Keys uint8
+
+// The names.
+const (
+	Feeder Keys = 1 << iota
+	Meter
+	Channel
+	Series = Feeder | Meter | Channel
+)
+
+// Of returns a series with only those names.
+func (k Keys) Of(series keys.Series) keys.Series {
+	if k&Feeder == 0 {
+		series.Feeder = ""
+	}
+	if k&Meter == 0 {
+		series.Meter = ""
+	}
+	if k&Channel == 0 {
+		series.Channel = ""
+	}
+	return series
+}
+
+// Group gives one row for all that have the same names By and the same Bucket. It has the bucket's
+// start as its time, or zero, and a figure for each measure. Rows come in key order, and no group is empty.
+type Group struct {
+	By       Keys
+	Bucket   Bucket
+	Measures []Measure
+	// Having keeps some of the groups, by those figures.
+	Having Condition
+}
+
+// Measure reduces the rows of a group to one figure. Nulls are left out. If no row is left, a count is 0 and any other is Null.
+type Measure struct {
+	Op Op
+	// Of is computed from each row. Empty means its first figure, such as a reading's value.
+	Of Expr
+	// Where leaves out some rows, by Of.
+	Where Values
+	// Fraction is a percentile's, from 0 to 1.
+	Fraction float64
+}
+
+// Op is how a measure reduces figures.
+type Op uint8
+
+// The operations. The percentiles are exact, and are PostgreSQL's. The last bits of a Sum or Mean depend on how points are stored.
+const (
+	Count Op = iota + 1
+	Min
+	Max
+	Sum
+	Mean
+	PercentileDisc
+	PercentileCont
+)
+
+// Top keeps the K rows that are greatest By something, and gives them in that order. Zero keeps all.
+type Top struct {
+	K int
+	// By is computed from each row. Empty means its first figure.
+	By Expr
+	// Least ranks from below. Nulls come last either way, unless NullsFirst is set.
+	Least, NullsFirst bool
+	// Ties adds the rows that rank equal with the last. Otherwise the first in key order win.
+	Ties bool
+}
+
+// Rows is consecutive rows that have the same names. Those that do not tell rows apart are empty.
+type Rows struct {
+	keys.Series
+	// Times has one for each row, and so has each column of Figures. A listing has neither.
+	Times   []int64
+	Figures [][]float64
+}
