@@ -48,6 +48,7 @@ The same 300 seeds found two more.
 After a merge, seed 2 had two forks in a row, and the salvage asked only for what the second wrote off. It now asks for every fork above the floor.
 
 A store that has missed a delete is no source, since the range keeps only the last delete's index. Nor are files without a manifest, whose order is unknown. Both can be exported.
+The 40 random seeds caught a planted breach of the first on one commit and not on a later one, so it has a story of its own.
 
 ## Former holders
 

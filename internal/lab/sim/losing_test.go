@@ -312,6 +312,35 @@ func TestAKeeperThatWasReplacedKeepsItsFilesWhileTheRangeHasNoOthers(t *testing.
 	})
 }
 
+func TestASalvageTakesNothingFromAStoreThatMissedADelete(t *testing.T) {
+	script(t, func(w *world) {
+		w.hireAdmin()
+		w.runFor(3 * time.Second)
+		c, former, heir := w.watchCustody(), w.settled(pointsRange).keepers[0], w.spare()
+		w.holdDice(true)
+		former.stop(true)
+		w.deleteAll()
+		w.replace(pointsRange, former, heir, true)
+		w.until("the range lets it go", func() bool { r := w.aimAt(pointsRange); return r != nil && len(r.Former) == 0 })
+		w.runFor(3 * time.Second) // for the logs to be trimmed
+		w.lossAccepted = true
+		for _, m := range w.wholeKeepers(pointsRange) {
+			m.lost = true
+			c.restart(m, func(*machine) { m.removeFiles(func(name string) bool { return strings.HasPrefix(name, "points/") }) })
+		}
+		w.runFor(2 * time.Second)
+		c.restart(former, func(*machine) {})
+		w.runFor(10 * time.Second)
+		w.consent()
+		if served := w.requireCopiesAlike(); len(served) > 0 {
+			w.failf("%d deleted points are back", len(served))
+		}
+		if len(w.asideOn(former)) == 0 {
+			w.failf("the story is stuck before %s has files for the salvage", former)
+		}
+	})
+}
+
 // formerHolders returns the names that `purge` has to account for, besides those of the nodes that run or have seats.
 func (w *world) formerHolders() (names []string) {
 	for _, m := range w.running() {

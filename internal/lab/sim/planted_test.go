@@ -281,7 +281,7 @@ var otherBugs = []plantedBug{
 	},
 	{
 		name: "salvage from a store that has missed a delete", file: "storage/store/supply.go", old: "given < n.Retired",
-		new: "given < n.Retired && !BUG", story: "TestLosingSeeds",
+		new: "given < n.Retired && !BUG", story: "TestASalvageTakesNothingFromAStoreThatMissedADelete",
 	},
 	{
 		name: "report clean with points on the disk", file: "node/replica/departed.go", old: "h.isCleanOf(m.Route) {",
