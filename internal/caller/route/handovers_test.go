@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 )
@@ -126,6 +127,19 @@ func TestAnIncreaseOfManyNamesakesStopsWhenItIsInterrupted(t *testing.T) {
 			t.Errorf("interrupted after %d comparisons, it began %d, and ended with %v", patience, n, err)
 		}
 	}
+}
+
+func TestAnIncreaseOfManyNamesakesTakesWorkInProportion(t *testing.T) {
+	few, _ := compareNamesakes(t, declared.IDsUndeclared, 20, math.MaxInt)
+	many, err := compareNamesakes(t, declared.IDsUndeclared, 40, math.MaxInt)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if many > 3*few {
+		symptom = fmt.Errorf("20 feeders take %d comparisons, and 40 take %d", few, many)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared(t *testing.T) {
