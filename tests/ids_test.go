@@ -137,3 +137,14 @@ func TestSettledReadingsCostLiveWritesAndQueriesNoSearch(t *testing.T) {
 	cost := rows.Explain()
 	check(t, expect(cost.Points == 3 && cost.Bytes < 2000, "the last readings take %s", cost))
 }
+
+func TestWithIDsPerFeederADeletedFeederIsRestoredAlone(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsPerFeeder))
+	c.send("m", "@0=1 1@0=2")
+	c.backUp(dest)
+	c.send("m", "-1")
+	knownbug.Shows(t, c.command("restore", dest, "--feeder", "1").is(0))
+	check(t, c.command("restore", dest, "--feeder", "1", "--overwrite").is(0))
+	c.wantCopies("m", "@0=1 1@0=2")
+}
