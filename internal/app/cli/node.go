@@ -1,27 +1,18 @@
 package cli
 
 import (
-	"fmt"
-	"io"
-	"log/slog"
+	"context"
 	"net/http"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"meterline/internal/app/httpapi"
 	"meterline/internal/app/server"
-	"meterline/internal/base/admission"
-	"meterline/internal/base/gcpace"
 	"meterline/internal/dataio/params"
 )
 
 func nodeCommand() *cobra.Command {
-	config := server.Config{Version: version(), Memory: admission.DefaultBudget()}
-	var level slog.Level
-	var logFormat string
+	config := server.Config{Version: version()}
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR --listen HOST:PORT --join ADDR,ADDR",
 		Short: "Run one node, or retire one",
@@ -30,26 +21,6 @@ One port carries HTTP, clients and peers. Beyond loopback it needs --credentials
 SIGTERM or Ctrl-C hands over leadership, waits a while if a range cannot spare this node, then stops.
 SIGHUP reloads the tokens and certificates.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			log := newLogBuffer(cmd.ErrOrStderr())
-			defer log.flush()
-			config.Logger = newLogger(log, logFormat, level)
-			config.HTTP = func(g server.Gateway) http.Handler {
-				return httpapi.New(httpapi.Config{
-					Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
-					Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
-				})
-			}
-			ctx, stop := untilSignal(cmd.Context())
-			defer stop()
-			hangups := make(chan os.Signal, 1)
-			signal.Notify(hangups, syscall.SIGHUP)
-			defer signal.Stop(hangups)
-			config.Reload = hangups
-			gcpace.Limit(int64(config.Memory))
-			go gcpace.Run(ctx)
-			return server.Run(ctx, config)
-		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "the data `folder`")
@@ -64,28 +35,18 @@ SIGHUP reloads the tokens and certificates.`,
 	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
-	parsed(cmd, &config.Memory, "memory", "use at most this `size` of memory, beside the page cache (default 5/8 of the machine's, up to 8GiB)", parseBudget)
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
-	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
-	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), movedCommand(), separateCommand(), leaveCommand(), forgetCommand(), scrapCommand())
-	return cmd
-}
-
-func parseBudget(text string) (admission.Budget, error) {
-	bytes, err := params.Bytes(text)
-	if err == nil && admission.Budget(bytes) < admission.MinBudget {
-		err = fmt.Errorf("a node needs at least %dMiB", admission.MinBudget>>20)
-	}
-	return admission.Budget(bytes), err
-}
-
-func newLogger(out io.Writer, format string, level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if format == "json" {
-		return slog.New(slog.NewJSONHandler(out, options))
-	}
-	return slog.New(slog.NewTextHandler(out, options))
+	return serving(cmd, func(ctx context.Context, d daemon) error {
+		config.Logger, config.Memory, config.Reload = d.logger, d.memory, d.reload
+		config.HTTP = func(g server.Gateway) http.Handler {
+			return httpapi.New(httpapi.Config{
+				Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
+				Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
+			})
+		}
+		return server.Run(ctx, config)
+	})
 }

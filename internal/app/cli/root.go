@@ -39,7 +39,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(upCommand(), nodeCommand(), initCommand(), writeCommand(), importCommand(),
+	root.AddCommand(upCommand(), nodeCommand(), gatewayCommand(), initCommand(), writeCommand(), importCommand(),
 		queryCommand(), listCommand(), statusCommand(), balanceCommand(), lossCommand(), asideCommand(), bucketsCommand(), declareCommand(),
 		deleteCommand(), retentionCommand(), purgeCommand(), backupCommand(), restoreCommand(), credentialsCommand(), versionCommand())
 

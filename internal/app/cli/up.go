@@ -25,10 +25,11 @@ const startTimeout = 5 * time.Minute
 func upCommand() *cobra.Command {
 	var config localcluster.Config
 	var withDemo bool
+	var gatewayPort int
 	cmd := &cobra.Command{
 		Use:   "up [-- NODE FLAGS]",
 		Short: "Run a cluster on this machine",
-		Long: `Run a cluster on this machine, one process a node, on consecutive loopback ports.
+		Long: `Run a cluster on this machine, one process a node, on consecutive loopback ports, with a gateway.
 It prints a line beginning "ready" once it takes writes. Ctrl-C stops every node.
 Run again, it reopens the same data. Flags after -- go to every node.`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -47,7 +48,7 @@ Run again, it reopens the same data. Flags after -- go to every node.`,
 			config.Args = args
 			ctx, stop := untilSignal(cmd.Context())
 			defer stop()
-			if err = up(ctx, cmd.OutOrStdout(), cmd.ErrOrStderr(), config, withDemo); ctx.Err() != nil {
+			if err = up(ctx, cmd.OutOrStdout(), cmd.ErrOrStderr(), config, gatewayPort, withDemo); ctx.Err() != nil {
 				return nil
 			}
 			return err
@@ -57,12 +58,13 @@ Run again, it reopens the same data. Flags after -- go to every node.`,
 	flags.IntVar(&config.Nodes, "nodes", cluster.Voters, "how many nodes")
 	flags.StringVar(&config.Dir, "dir", "meterline-data", "the `folder` for data and logs")
 	flags.IntVar(&config.Port, "port", 8420, "the first node's port; 0 finds free ones")
+	flags.IntVar(&gatewayPort, "gateway-port", 0, "the gateway's port (default the one below --port, if that is free)")
 	flags.IntVar(&config.Zones, "zones", 0, "deal the nodes into this many zones")
 	flags.BoolVar(&withDemo, "demo", false, "load sample meters and keep them reporting")
 	return cmd
 }
 
-func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Config, withDemo bool) error {
+func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Config, gatewayPort int, withDemo bool) error {
 	if err := checkNotCopied(config.Dir); err != nil {
 		return err
 	}
@@ -77,6 +79,11 @@ func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Confi
 	for i, addr := range addrs {
 		sayf(stdout, "node %s  pid %d  log %s", addr, nodes.PID(i), nodes.Log(i))
 	}
+	gateway, err := nodes.StartGateway(starting, gatewayPort)
+	if err != nil {
+		return err
+	}
+	sayf(stdout, "gateway %s  pid %d  log %s", gateway.Addr, gateway.PID, gateway.Log)
 
 	var background sync.WaitGroup
 	defer background.Wait()

@@ -1,4 +1,4 @@
-// Package httpapi is the HTTP gateway that every node runs: InfluxDB's write
+// Package httpapi is what every node and gateway serves over HTTP: InfluxDB's write
 // endpoints, streamed queries, health and metrics. It reaches the cluster
 // through the ordinary client, so the same promises hold.
 package httpapi
@@ -30,12 +30,14 @@ type Config struct {
 	Client *client.Client
 	// Ready reports whether the node can route requests and hears its peers, and Cleared whether all its seats vote too.
 	Ready, Cleared func() bool
-	Metrics        *prometheus.Registry
-	Guard          *auth.Guard
-	Gate           *admission.Gate
-	Memory         admission.Budget
-	Logger         *slog.Logger
-	Version        string
+	// Reach takes their place in a process with no seat, and reports whether a node answers it.
+	Reach   func(context.Context) bool
+	Metrics *prometheus.Registry
+	Guard   *auth.Guard
+	Gate    *admission.Gate
+	Memory  admission.Budget
+	Logger  *slog.Logger
+	Version string
 	// Running ends with the node. Until then the list of buckets is kept current.
 	Running context.Context
 }
@@ -123,6 +125,11 @@ func newAPI(config Config, l limits) *API {
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
 	a.mux.Handle("/", a.metrics.observe("other", inLine(http.HandlerFunc(notFound))))
 	return a
+}
+
+// Route adds a path, before the API serves. methods is a list such as "GET, POST".
+func (a *API) Route(path, methods string, right auth.Right, serve http.HandlerFunc) {
+	a.route(path, methods, right, serve)
 }
 
 // route checks the method itself, so that a wrong one gets a JSON error too.

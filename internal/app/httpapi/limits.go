@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,10 @@ type limits struct {
 
 var defaultLimits = limits{bodyBytes: 32 << 20, heldPoints: 1 << 20, slowPeer: 30 * time.Second, patience: 3500 * time.Millisecond}
 
-var errBusy = errors.New("this node is busy; try again, or try another node")
+// ErrBusy marks a request that was turned away for lack of room, and may be sent again.
+var ErrBusy = errors.New("this node is busy")
+
+var errBusy = fmt.Errorf("%w; try again, or try another node", ErrBusy)
 
 // inLine keeps a crowd of requests parked. Each route has its own line, so a flood of reads holds up no write and no probe.
 func inLine(handler http.Handler) http.Handler {
@@ -41,6 +45,28 @@ func inLine(handler http.Handler) http.Handler {
 // admit is the door. It refuses a request, before anything is spent on it, if its class
 // is behind at this node's cores or in the cluster, or if there is no memory for it.
 func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int) bool {
+	err := a.enter(l, class, bytes)
+	if err != nil {
+		unavailable(w, err)
+	}
+	return err == nil
+}
+
+// Query passes work that reads the cluster through the same door as the API's own queries. memory is what it needs beyond any query's.
+// The error of a refusal matches ErrBusy. The work has a core, which it must set aside while it waits for anything but the client: see admission.TurnOf.
+func (a *API) Query(ctx context.Context, memory int, work func(context.Context) error) error {
+	lease := a.queries.lease()
+	defer lease.release()
+	err := a.enter(lease, flow.Scan, smallMemory+memory)
+	if err == nil {
+		a.inTurn(ctx, flow.Scan, func(ctx context.Context, _ *admission.Turn) {
+			err = work(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow))
+		})
+	}
+	return err
+}
+
+func (a *API) enter(l *lease, class flow.Class, bytes int) error {
 	var why string
 	switch l.class = class; {
 	case a.config.Gate.Crowded(class):
@@ -50,11 +76,10 @@ func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int
 	case l.growSoon(bytes) != nil:
 		why = "its memory for requests is in use"
 	default:
-		return true
+		return nil
 	}
 	time.Sleep(a.turnstiles[class].wait())
-	refuse(w, http.StatusServiceUnavailable, "this node is busy: "+why+"; try again, or try another node")
-	return false
+	return fmt.Errorf("%w: %s; try again, or try another node", ErrBusy, why)
 }
 
 // A refusal costs about as much as a small read, and senders who try again at once would spend the cores on nothing

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -35,11 +36,16 @@ func newMetrics(a *API) *metrics {
 	gauge("memory_budget_bytes", "The memory that this node may use, apart from the page cache.", nil, func() int { return int(a.config.Memory) })
 	gauge("build_info", "The version of this node.", prometheus.Labels{"version": a.config.Version}, func() int { return 1 })
 	gauge("ready", "1 while this node can route requests.", nil, func() int {
-		if a.config.Ready() {
+		if a.canRoute(context.Background()) {
 			return 1
 		}
 		return 0
 	})
+	if db := a.config.Client; db != nil {
+		gauge("followed_bytes", "Memory that copies of busy feeders take.", nil, func() int { return int(db.Following().Bytes) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "meterline_followed_answers_total", Help: "Queries that such a copy has answered."},
+			func() float64 { return float64(db.Following().Answers) })
+	}
 	// These fail only if the node has registered them already.
 	_ = registry.Register(collectors.NewGoCollector())
 	_ = registry.Register(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -50,9 +50,10 @@ type Cluster struct {
 	supervisor *supervisor
 	stop       sync.Once
 
-	mu     sync.Mutex
-	layout layout
-	nodes  []*node
+	mu       sync.Mutex
+	layout   layout
+	nodes    []*node
+	gateways []*process
 }
 
 type node struct {
@@ -247,6 +248,7 @@ func (c *Cluster) Add() (int, error) {
 // Stop terminates every node and waits for them. The folder can then be reopened.
 func (c *Cluster) Stop() {
 	c.stop.Do(func() {
+		c.stopGateways()
 		var stopping sync.WaitGroup
 		for i := range c.Addrs() {
 			// A node that had to be killed has lost nothing that it acknowledged.

@@ -65,10 +65,8 @@ type Gateway struct {
 }
 
 const (
-	// shutdownPatience bounds each of: handing over leadership, and finishing HTTP requests.
+	// shutdownPatience bounds the handing over of leadership.
 	shutdownPatience = 3 * time.Second
-	// endingPatience is for a reader to take the piece in hand, and the ending.
-	endingPatience = 5 * time.Second
 	// reopenAfter spaces out fresh starts on a failing disk.
 	reopenAfter = 2 * time.Second
 )
@@ -106,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	guard.Logger = config.Logger
-	defer reloadOn(config.Reload, guard)()
+	defer guard.ReloadOn(config.Reload)()
 	disk, err := vfs.OpenDir(config.Dir)
 	if err != nil {
 		return err
@@ -117,11 +115,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	// Multipath sockets refuse the option that notices a vanished peer.
-	// Clients probe their idle connections, so the node need only notice one that has vanished.
-	plainTCP := net.ListenConfig{KeepAlive: time.Minute}
-	plainTCP.SetMultipathTCP(false)
-	listener, err := plainTCP.Listen(ctx, "tcp", config.Listen)
+	listener, err := transport.Listen(ctx, config.Listen)
 	if err != nil {
 		return err
 	}
@@ -226,7 +220,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, first *runner
 			stopping.handOver()
 		}
 	}
-	err = errors.Join(err, s.drain(nodeCtx))
+	err = errors.Join(err, s.port.Finish(nodeCtx, errStopping))
 	if stopping != nil {
 		stopping.part()
 	}
@@ -234,19 +228,6 @@ func (s *server) serve(ctx context.Context, listener net.Listener, first *runner
 	stopNode()
 	<-supervised
 	return err
-}
-
-// drain lets HTTP requests finish, and gives those that do not the time to say that they were cut short.
-func (s *server) drain(ctx context.Context) error {
-	for _, patience := range []time.Duration{shutdownPatience, endingPatience} {
-		within, cancel := context.WithTimeout(ctx, patience)
-		err := s.port.Drain(within)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
-			return err
-		}
-		s.port.Interrupt(errStopping)
-	}
-	return nil
 }
 
 var errStopping = errors.New("the node is stopping")

@@ -44,6 +44,9 @@ func (b Budget) HTTPUnread() int { return int(b / 32) }
 // Copies is the part for the feeders that the node follows for its HTTP readers.
 func (b Budget) Copies() int64 { return int64(b / 16) }
 
+// GatewayCopies is Copies where there are no heads and no calls to serve.
+func (b Budget) GatewayCopies() int64 { return b.Copies() + b.Heads() + b.KnownSeries() + b.Calls() }
+
 // HTTPWrites is the part for bodies and their points.
 func (b Budget) HTTPWrites() int { return int(b / 16) }
 

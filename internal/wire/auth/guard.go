@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -126,7 +127,24 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 	if err := g.screen(r); err != nil {
 		return nil, err
 	}
-	token, named := SplitToken(tokenOf(r))
+	return g.grantOf(tokenOf(r), r.TLS)
+}
+
+// Login checks a token that came by another protocol than HTTP. It returns the
+// token's name, and a context that ends when the token is withdrawn.
+func (g *Guard) Login(token string, right Right) (name string, valid context.Context, err error) {
+	held, err := g.grantOf(token, nil)
+	if err == nil {
+		err = held.check(right)
+	}
+	if err != nil {
+		return "", nil, err
+	}
+	return held.name, held.valid, nil
+}
+
+func (g *Guard) grantOf(token string, secured *tls.ConnectionState) (*grant, error) {
+	token, named := SplitToken(token)
 	if named != "" && (g == nil || named != g.Member.Cluster()) {
 		return nil, fmt.Errorf("the token is for cluster %q, and %w", named, errOtherCluster)
 	}
@@ -134,9 +152,9 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 		return plainGrant, nil
 	}
 	now := g.current.Load()
-	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 && r.TLS.VerifiedChains[0][0].VerifyHostname(NodeName) == nil {
+	if secured != nil && len(secured.VerifiedChains) > 0 && secured.VerifiedChains[0][0].VerifyHostname(NodeName) == nil {
 		// The handshake may be older than the list of authorities.
-		chain := r.TLS.VerifiedChains[0]
+		chain := secured.VerifiedChains[0]
 		if held, ok := now.authorities[digestOf(string(chain[len(chain)-1].Raw))]; ok {
 			return held, nil
 		}

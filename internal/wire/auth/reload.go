@@ -116,6 +116,22 @@ func (g *Guard) Reload() {
 	g.logger().Info("reloaded the credentials", "tokens", len(now.tokens), "authorities", len(now.authorities), "certificate_expires", now.certificate().Leaf.NotAfter)
 }
 
+// ReloadOn reloads the credentials at each signal, until stop is called.
+func (g *Guard) ReloadOn(signals <-chan os.Signal) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-signals:
+				g.Reload()
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
 func (g *Guard) reload() error {
 	old := g.current.Load()
 	if old == nil {

@@ -19,6 +19,15 @@ import (
 	"meterline/internal/base/flow"
 )
 
+// Listen opens a port for a Server.
+func Listen(ctx context.Context, addr string) (net.Listener, error) {
+	// Multipath sockets refuse the option that notices a vanished peer.
+	// Clients probe their idle connections, so the server need only notice one that has vanished.
+	plainTCP := net.ListenConfig{KeepAlive: time.Minute}
+	plainTCP.SetMultipathTCP(false)
+	return plainTCP.Listen(ctx, "tcp", addr)
+}
+
 // connectionLimit leaves half of the process's files for the store, and for the connections that the node dials.
 func connectionLimit(wanted int) int {
 	var files unix.Rlimit

@@ -21,6 +21,8 @@ import (
 const (
 	maxHTTPHeaderBytes = 256 << 10
 	httpIdleTimeout    = 2 * time.Minute
+	// finishPatience is for requests to finish, and endingPatience for a reader to take the piece in hand, and the ending.
+	finishPatience, endingPatience = 3 * time.Second, 5 * time.Second
 )
 
 // ServerConfig says what a port serves. Whatever is nil is not offered.
@@ -31,6 +33,8 @@ type ServerConfig struct {
 	// Messages owns each peer message. While it blocks, that connection is not read.
 	Messages func(message []byte)
 	HTTP     http.Handler
+	// Other takes the connections whose first byte is zero, as in PostgreSQL's protocol, and in neither HTTP nor TLS.
+	Other ConnHandler
 
 	// Gate gives TLS handshakes their turns.
 	Gate *admission.Gate
@@ -94,6 +98,9 @@ func NewServer(config ServerConfig) *Server {
 // Serve accepts connections until the server is closed, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = countingListener{listener, s}
+	if s.config.Other != nil {
+		listener = s.diverting(listener)
+	}
 	if config := s.config.Security.ListenTLS; config != nil {
 		listener = tls.NewListener(listener, inTurns(config, s.config.Gate))
 	}
@@ -108,6 +115,19 @@ func (s *Server) Drain(ctx context.Context) error { return s.http.Shutdown(ctx) 
 
 // Interrupt cancels the HTTP requests that are running, which can then still write how they ended.
 func (s *Server) Interrupt(cause error) { s.interrupt(cause) }
+
+// Finish lets HTTP requests finish, and gives those that do not the time to say that they were cut short.
+func (s *Server) Finish(ctx context.Context, cause error) error {
+	for _, patience := range []time.Duration{finishPatience, endingPatience} {
+		within, cancel := context.WithTimeout(ctx, patience)
+		err := s.Drain(within)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		s.Interrupt(cause)
+	}
+	return nil
+}
 
 // Close breaks every connection, cancels running calls, and waits for Calls and Messages to return.
 func (s *Server) Close() error {
@@ -129,6 +149,8 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 		s.putOff(w, r, fmt.Errorf("the node is at its limit of %d connections", s.config.MaxConnections))
 	case path == callsPath && s.config.Calls != nil:
 		s.upgrade(w, r)
+	case s.config.HTTP != nil && s.config.Calls == nil && s.config.Messages == nil && (path == callsPath || path == messagesPath):
+		Refuse(w, http.StatusNotFound, "this is a gateway, which serves no Go client, command or peer; give the address of a node")
 	case s.config.HTTP != nil:
 		if err := s.config.Security.Member.checkNamed(r.Header); err != nil {
 			w.Header().Set(CauseHeader, CauseCluster)

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/cluster/setting"
+)
+
+// contactMaxAge bounds both how stale a health check is, and the calls that a flood of them makes.
+const contactMaxAge = 250 * time.Millisecond
+
+// contact knows whether the gateway reaches its cluster, and logs each change.
+type contact struct{ state *setting.Cache[bool] }
+
+func newContact(db *client.Client, logger *slog.Logger) contact {
+	var known, inContact bool // the cache reads once at a time
+	return contact{setting.NewCache(func(ctx context.Context) (bool, error) {
+		info, err := db.Info(ctx)
+		if err == nil && info.Cluster == "" {
+			err = fmt.Errorf("node %s %s", info.Node.Addr, info.Unjoined)
+		}
+		switch {
+		case known && inContact == (err == nil):
+		case err == nil:
+			logger.Info("serving", "cluster", info.Cluster)
+		default:
+			logger.Warn("no node of the cluster answers; check --addr and --credentials", "error", err)
+		}
+		known, inContact = true, err == nil
+		return inContact, nil
+	})}
+}
+
+func (c contact) keep(ctx context.Context) { c.state.KeepCurrent(ctx) }
+
+func (c contact) check(ctx context.Context) bool {
+	inContact, err := c.state.Get(ctx, contactMaxAge)
+	return err == nil && inContact
+}

@@ -1,0 +1,99 @@
+// Package gateway runs the HTTP API in a process with no disk and no seat. Beside its readers it
+// fetches only stored blocks over the network, and keeps floods and encoding off the nodes.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meterline/client"
+	"meterline/internal/app/httpapi"
+	"meterline/internal/base/admission"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
+)
+
+// Config describes one gateway. Zero values are defaults.
+type Config struct {
+	// Nodes are the addresses of any of the cluster's nodes.
+	Nodes  []string
+	Listen string
+	// Cluster, if set, is the id of the only cluster that it may serve.
+	Cluster string
+	// Credentials is a node's folder, since the gateway checks tokens itself and acts for all of them.
+	Credentials string
+	// Reload says when to read Credentials again.
+	Reload  <-chan os.Signal
+	Memory  admission.Budget
+	Version string
+	Logger  *slog.Logger
+	// Extend adds what nodes do not serve. It may return the handler for the PostgreSQL wire.
+	Extend func(Parts) transport.ConnHandler
+}
+
+// Parts are what an extension is built on.
+type Parts struct {
+	API    *httpapi.API
+	Client *client.Client
+	Guard  *auth.Guard
+	// TLS is nil without credentials.
+	TLS *tls.Config
+}
+
+var errStopping = errors.New("the gateway is stopping")
+
+// Run serves until ctx ends, and then lets requests finish. It needs no node to be running.
+func Run(ctx context.Context, config Config) error {
+	config.Logger, config.Memory = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Memory, admission.DefaultBudget())
+	if err := auth.CheckListen(config.Listen, config.Credentials); err != nil {
+		return err
+	}
+	security, guard, err := auth.ForNode(config.Credentials)
+	if err != nil {
+		return err
+	}
+	member := transport.NewMember(nil)
+	member.Set(config.Cluster, lineage.Line{})
+	security.Member, guard.Member, guard.Logger = member, member, config.Logger
+	defer guard.ReloadOn(config.Reload)()
+
+	db, err := client.New(client.Config{Addrs: config.Nodes, Member: member, TLS: security.DialTLS, FollowBytes: config.Memory.GatewayCopies()})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	listener, err := transport.Listen(ctx, config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	running, stopped := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopped()
+	contact, gate := newContact(db, config.Logger), admission.NewGate()
+	go contact.keep(running)
+	api := httpapi.New(httpapi.Config{
+		Client: db, Reach: contact.check, Metrics: prometheus.NewRegistry(), Guard: guard, Gate: gate,
+		Memory: config.Memory, Logger: config.Logger, Version: config.Version, Running: running,
+	})
+	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
+	if config.Extend != nil {
+		served.Other = config.Extend(Parts{API: api, Client: db, Guard: guard, TLS: security.ListenTLS})
+	}
+	port := transport.NewServer(served)
+	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)
+	failed := make(chan error, 1)
+	go func() { failed <- port.Serve(listener) }()
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+	return errors.Join(err, port.Finish(running, errStopping), port.Close())
+}

@@ -1,0 +1,93 @@
+package tests
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/app/localcluster"
+	"meterline/internal/lab/testport"
+)
+
+// startGateway returns a gateway process in the guise of a node, which is reached as the given one is.
+func (c *cluster) startGateway(like *node, flags ...string) *node {
+	g := &node{t: c.t, name: "gateway", addr: testport.ReserveOn(c.t, c.host), log: filepath.Join(c.t.TempDir(), "gateway.log"), scheme: like.scheme, web: like.web}
+	argv := []string{"/usr/bin/env", "GOMAXPROCS=2", binary, "gateway", "--addr", strings.Join(addrs(c.nodes), ","), "--listen", g.addr}
+	var err error
+	g.program, err = localcluster.StartProgram(append(argv, flags...), g.log)
+	check(c.t, err)
+	c.t.Cleanup(func() {
+		check(c.t, g.program.Failure())
+		g.terminate()
+	})
+	eventually(c.t, "the gateway to start", func() error { return g.get("/ping").is(http.StatusNoContent) })
+	return g
+}
+
+func TestAGatewayServesWhatANodeDoes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{})
+	g, stranger := c.startGateway(c.nodes[0]), c.startGateway(c.nodes[0], "--cluster", "another")
+	check(t, g.get("/health").is(http.StatusServiceUnavailable))
+	c.found()
+	eventually(t, "the gateway to be ready", func() error { return g.get("/ready").is(http.StatusOK) })
+
+	line := func(value int) string {
+		return fmt.Sprintf("power,feeder=1,meter=1 kw=%d %d", value, time.Now().Unix()-10)
+	}
+	check(t, g.post(line(0)).is(http.StatusNoContent))
+	for _, path := range []string{"/", "/v1/points?meter=1", "/v1/points?feeder=1&format=json", "/v1/summary?meter=1&every=1h", "/v1/meters", "/v1/retention"} {
+		got, want := g.get(path), c.nodes[0].get(path)
+		check(t, expect(got == want && got.code == http.StatusOK, "%s gave %v, and at a node %v", path, got, want))
+	}
+	value := 0
+	eventually(t, "a copy to answer", func() error {
+		value++
+		check(t, c.nodes[1].post(line(value)).is(http.StatusNoContent))
+		for range 20 {
+			check(t, g.get("/v1/points?feeder=1&from=now-5m").is(http.StatusOK, fmt.Sprintf(",%d\n", value)))
+		}
+		return expect(g.metric("meterline_followed_answers_total") > 0, "none has")
+	})
+	check(t, meterline(t, "status", "--addr", g.addr).is(1, "this is a gateway"))
+	check(t, stranger.get("/health").is(http.StatusServiceUnavailable))
+	check(t, stranger.post(line(0)).is(http.StatusServiceUnavailable))
+
+	kill(c.nodes[:2]...)
+	eventually(t, "a write", func() error { return g.post(line(-1)).is(http.StatusNoContent) })
+	eventually(t, "a query", func() error { return g.get("/v1/points?meter=1").is(http.StatusOK, ",-1\n") })
+	kill(c.nodes[2:]...)
+	eventually(t, "the gateway to fail its check", func() error { return g.get("/health").is(http.StatusServiceUnavailable) })
+}
+
+func TestAGatewayHeedsTokensAndTheirRevocation(t *testing.T) {
+	c, visitor := startSecured(t)
+	const token, line, query = "mtl_alices", "power,meter=1 kw=1 1767225600", "/v1/points?meter=1"
+	tokens := secret(t, c.secrets, "node", "tokens.sha256")
+	c.setNodeFile("tokens.sha256", tokens, fmt.Sprintf("read %x alice", sha256.Sum256([]byte(token))))
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"))
+	eventually(t, "the gateway to be ready", func() error { return g.get("/health").is(http.StatusOK) })
+	writer, alice := []string{"Authorization", "Token " + secret(t, c.secrets, "write", "token")}, []string{"Authorization", "Token " + token}
+
+	check(t, g.post(line).is(http.StatusUnauthorized))
+	check(t, g.post(line, alice...).is(http.StatusForbidden))
+	eventually(t, "a write", func() error { return g.post(line, writer...).is(http.StatusNoContent) })
+	check(t, g.get(query).is(http.StatusUnauthorized))
+	check(t, g.get(query, writer...).is(http.StatusForbidden))
+	check(t, g.get("/v1/purge", alice...).is(http.StatusForbidden))
+	eventually(t, "a query", func() error { return g.get(query, alice...).is(http.StatusOK, "power.kw") })
+
+	c.setNodeFile("tokens.sha256", tokens)
+	hangUp([]*node{g}, reloaded)
+	check(t, g.get(query, alice...).is(http.StatusUnauthorized))
+}
+
+func TestAGatewayRefusesToListenBeyondLoopbackWithoutCredentials(t *testing.T) {
+	t.Parallel()
+	addr := freeAddr(t)
+	check(t, meterline(t, "gateway", "--addr", addr, "--listen", addr[strings.Index(addr, ":"):]).is(1, "credentials"))
+}
