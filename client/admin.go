@@ -1,159 +1,121 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"time"
 
-	"meterline/internal/caller/route"
-	"meterline/internal/wire/protocol"
+	"meterline/internal/caller/admin"
 )
 
-// InitOptions are fixed for the life of a cluster.
-type InitOptions struct {
-	// FeederTag and MeterTag name the line-protocol tags that hold the two ids. The defaults are "feeder" and "meter".
-	FeederTag, MeterTag string
-	// SkipDirectory makes most queries by meter cheaper. A meter's first write under a new feeder then needs the ranges of its earlier feeders too.
-	SkipDirectory bool
-	// Waiting, if set, is told whenever the reason for waiting changes.
-	Waiting func(reason string)
+// administration gives a Client the methods that operate a cluster.
+type administration = admin.Client
+
+// Founding, nodes and health.
+//
+//nolint:revive // each is described where it is declared
+type (
+	InitOptions   = admin.InitOptions
+	Info          = admin.Info
+	Status        = admin.Status
+	Node          = admin.Node
+	NodeState     = admin.NodeState
+	NodeStatus    = admin.NodeStatus
+	LeaveProgress = admin.LeaveProgress
+	ForgetOptions = admin.ForgetOptions
+	Loss          = admin.Loss
+	Aside         = admin.Aside
+	Unpurged      = admin.Unpurged
+)
+
+// Ranges and the tree.
+//
+//nolint:revive // each is described where it is declared
+type (
+	Range       = admin.Range
+	Seat        = admin.Seat
+	Place       = admin.Place
+	PlacedRange = admin.PlacedRange
+	SearchPath  = admin.SearchPath
+	Hop         = admin.Hop
+	SurveyQuery = admin.SurveyQuery
+	Survey      = admin.Survey
+	RangeReport = admin.RangeReport
+	RangeLoad   = admin.RangeLoad
+)
+
+// Settings, and acts that take two steps.
+//
+//nolint:revive // each is described where it is declared
+type (
+	Balance   = admin.Balance
+	Buckets   = admin.Buckets
+	Retention = admin.Retention
+	Prepared  = admin.Prepared
+)
+
+// Backups.
+//
+//nolint:revive // each is described where it is declared
+type (
+	Storage        = admin.Storage
+	S3             = admin.S3
+	Backup         = admin.Backup
+	BackupOptions  = admin.BackupOptions
+	BackupProgress = admin.BackupProgress
+	BackupReport   = admin.BackupReport
+	VerifyOptions  = admin.VerifyOptions
+	RestoreOptions = admin.RestoreOptions
+)
+
+// The states of a node.
+const (
+	NodeUp      = admin.NodeUp
+	NodeJoining = admin.NodeJoining
+	NodeLeaving = admin.NodeLeaving
+	NodeFull    = admin.NodeFull
+	NodeSilent  = admin.NodeSilent
+)
+
+// DefaultBackupRate is the default for BackupOptions.Rate.
+const DefaultBackupRate = admin.DefaultBackupRate
+
+// Errors that refuse a backup which cannot be used, or a Prepared act whose object may have changed since.
+var (
+	ErrDamagedBackup    = admin.ErrDamagedBackup
+	ErrUnfinishedBackup = admin.ErrUnfinishedBackup
+	ErrOvertaken        = admin.ErrOvertaken
+)
+
+// FeederPlace is where a feeder's points begin.
+func FeederPlace(feeder string) (Place, error) { return admin.FeederPlace(feeder) }
+
+// MeterPlace is where a meter's points under one feeder begin.
+func MeterPlace(feeder, meter string) (Place, error) { return admin.MeterPlace(feeder, meter) }
+
+// DirectoryPlace is where the list of a meter's feeders begins.
+func DirectoryPlace(meter string) (Place, error) { return admin.DirectoryPlace(meter) }
+
+// ListBackups returns the backups in some storage. It needs no cluster.
+func ListBackups(ctx context.Context, source Storage) ([]Backup, error) {
+	return admin.ListBackups(ctx, source)
 }
 
-// Init founds a cluster on the nodes that the first reachable node has met. It
-// waits until there are five or the context ends, and returns ErrInvalid if one
-// of them already belongs to a cluster.
-func (c *Client) Init(ctx context.Context, options InitOptions) error {
-	request := &protocol.InitRequest{FeederTag: cmp.Or(options.FeederTag, "feeder"), MeterTag: cmp.Or(options.MeterTag, "meter"), SkipsDirectory: options.SkipDirectory}
-	if request.FeederTag == request.MeterTag {
-		return fmt.Errorf("%w: the feeder and meter tags are both %q", ErrInvalid, request.MeterTag)
-	}
-	// One node gets every request, so that two never set about founding at once.
-	var founder string
-	attempt := func() (err error) {
-		if founder == "" {
-			if _, founder, err = askAny(ctx, c, c.hello); err != nil {
-				return err
-			}
-		}
-		var fault protocol.Fault
-		if err := c.ask(ctx, founder, slowAnswer, protocol.MethodInit, request, &fault); err != nil {
-			return err
-		}
-		return faultError(founder, fault)
-	}
-	var last error
-	for {
-		err := attempt()
-		if err != nil && ctx.Err() != nil {
-			return interrupted(ctx, last)
-		}
-		if err == nil {
-			c.awaitStatus(ctx)
-		}
-		if !errors.Is(err, ErrUnavailable) {
-			return err
-		}
-		if options.Waiting != nil && (last == nil || last.Error() != err.Error()) {
-			options.Waiting(err.Error())
-		}
-		last = err
-		if err := pause(ctx, last); err != nil {
-			return err
-		}
-	}
+// PruneBackups removes all but the latest few. It needs no cluster.
+func PruneBackups(ctx context.Context, source Storage, keep int, progress func(BackupProgress)) (BackupReport, error) {
+	return admin.PruneBackups(ctx, source, keep, progress)
 }
 
-// awaitStatus gives a new cluster a moment to elect its leaders and add up its summaries.
-func (c *Client) awaitStatus(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	for {
-		status, err := c.Status(ctx)
-		if err == nil && status.RangesUnavailable == 0 || pause(ctx, ErrUnavailable) != nil {
-			return
-		}
-	}
+// VerifyBackup is Client.VerifyBackup with no cluster: this machine does all the reading.
+func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (BackupReport, error) {
+	return admin.VerifyBackup(ctx, source, options)
 }
 
-// LeaveProgress is what a leaving node still holds.
-type LeaveProgress struct {
-	// Seats it has yet to hand over, and Stores of points, of Bytes in all, that are still needed.
-	Seats, Stores int
-	Bytes         int64
-	// Done means that the machine can be switched off.
-	Done bool
+// AsideRows streams the points of an Aside, as Rows does.
+type AsideRows struct{ *admin.AsideRows }
+
+// ReadAside reads one of Asides, leaving out any part that is damaged. Its points may since have been corrected or deleted.
+func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
+	return &AsideRows{c.administration.ReadAside(ctx, aside)}
 }
 
-// Leave makes the node with the given name or address hand everything over, and
-// returns nil once it can be switched off. progress, if not nil, hears of each
-// change. The node goes on leaving if the context ends first.
-func (c *Client) Leave(ctx context.Context, name string, progress func(LeaveProgress)) error {
-	node, err := c.findNode(ctx, name)
-	if err != nil {
-		return err
-	}
-	var last LeaveProgress
-	for heard := time.Now(); ; {
-		var reply protocol.LeaveReply
-		if err = c.ask(ctx, node.Addr, slowAnswer, protocol.MethodLeave, &protocol.LeaveRequest{Name: node.Name}, &reply); err == nil {
-			err = faultError(node.Addr, reply.Fault)
-		}
-		if err == nil {
-			now := LeaveProgress{Seats: reply.Seats, Stores: reply.Stores, Bytes: reply.Bytes, Done: reply.Done}
-			if progress != nil && now != last {
-				progress(now)
-			}
-			if now.Done {
-				return nil
-			}
-			last, heard = now, time.Now()
-		} else if !errors.Is(err, ErrUnavailable) || time.Since(heard) > c.timeout {
-			return err
-		}
-		if err := pause(ctx, err); err != nil {
-			return fmt.Errorf("node %q is not yet safe to switch off (seats: %d, stores: %d): %w", name, last.Seats, last.Stores, err)
-		}
-	}
-}
-
-// findNode returns a live node, with the address at which it answered. A name wins over an address that is spelt the same.
-func (c *Client) findNode(ctx context.Context, name string) (Node, error) {
-	var failure error
-	// nodeAt gives no name if nothing answers.
-	nodeAt := func(addr string) Node {
-		hello, err := c.hello(ctx, addr)
-		failure = cmp.Or(failure, err)
-		return Node{Name: hello.Node.Name, Addr: addr}
-	}
-	var found Node
-	if isAddress(name) {
-		if found = nodeAt(name); found.Name == name {
-			return found, nil
-		}
-	}
-	var seated string
-	err := c.walk(ctx, func(each route.Found) bool {
-		seat, ok := each.Route.SeatOn(name)
-		seated = seat.Node.Addr
-		return !ok
-	})
-	if seated != "" {
-		if node := nodeAt(seated); node.Name == name {
-			return node, nil
-		}
-		return Node{}, cmp.Or(failure, fmt.Errorf("%w: node %q is no longer at %s", ErrUnavailable, name, seated))
-	}
-	if found.Name != "" {
-		return found, nil
-	}
-	err = cmp.Or(failure, err)
-	// A node with no seat is in no range, but may be among the addresses given.
-	for _, addr := range c.router.Contacts(maxContacts) {
-		if node := nodeAt(addr); node.Name == name && name != "" {
-			return node, nil
-		}
-	}
-	return Node{}, cmp.Or(err, fmt.Errorf("%w: no range has a seat on a node named %q; if it is running, give its address", ErrInvalid, name))
-}
+// Columns returns the current run.
+func (r *AsideRows) Columns() *Columns { return (*Columns)(r.AsideRows.Columns()) }

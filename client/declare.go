@@ -2,17 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
-	"meterline/internal/caller/settle"
-	"meterline/internal/cluster/setting"
+	"meterline/internal/caller/query"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/keys"
 )
-
-// declarationsSetting has an entry for each declared.Change. All of them count, where another setting has only its last.
-const declarationsSetting = "declarations"
 
 type (
 	// Declarations is what admins have stated about a cluster's ids and channels.
@@ -25,6 +19,8 @@ type (
 	Kind = declared.Kind
 	// Reset says when a counter returns to zero.
 	Reset = declared.Reset
+	// Exchange says that a meter was replaced by another with the same id, and what each read then on one channel.
+	Exchange = declared.Exchange
 )
 
 // What ids, and channels, can be declared to be.
@@ -39,167 +35,16 @@ const (
 	KindNet      = declared.Net
 )
 
-// Declarations returns those in force. With the admin right, no change that had failed by then takes effect afterwards.
-func (c *Client) Declarations(ctx context.Context) (Declarations, error) {
-	return c.declarationsBy(ctx, settled)
-}
+// MaxExchanges bounds those that one call declares or lists. An increase that meets more marks all its figures as estimated.
+const MaxExchanges = query.MaxExchanges
 
-func (c *Client) declarationsBy(ctx context.Context, read settingReader) (Declarations, error) {
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	state, err := read(ctx, settingLog{c, declarationsSetting})
-	if err != nil {
-		return Declarations{}, err
+// Exchanges returns those that are declared for a query's series and times, in the order of a listing of channels.
+func (c *Client) Exchanges(ctx context.Context, q Query) ([]Exchange, error) {
+	if err := q.Validate(); err != nil {
+		return nil, err
 	}
-	facts, err := declared.Fold(state.History)
-	facts.Version = state.Version
-	return facts, err
-}
-
-// DeclareIDs says whether an id on several feeders is one meter. IDsUndeclared withdraws that.
-// Like every declaration it needs the admin right, and holds for all queries that begin once it has returned.
-func (c *Client) DeclareIDs(ctx context.Context, ids IDs) error {
-	if err := new(IDs).UnmarshalText([]byte(ids.String())); err != nil {
-		return invalid(err)
+	if q.Latest || q.Partial {
+		return nil, fmt.Errorf("%w: a list of exchanges cannot be partial, or of the latest readings", ErrInvalid)
 	}
-	return c.declare(ctx, declared.Change{IDs: &ids})
-}
-
-// DeclareChannel replaces whatever was declared for the same name and meters. It changes no point, and bears on all times.
-func (c *Client) DeclareChannel(ctx context.Context, channel Channel) error {
-	if err := channel.Check(); err != nil {
-		return invalid(err)
-	}
-	return c.declare(ctx, declared.Change{Channel: &channel})
-}
-
-// WithdrawChannel ends the declaration that has channel's name and meters. It fails with ErrInvalid if there is none.
-func (c *Client) WithdrawChannel(ctx context.Context, channel Channel) error {
-	return c.declare(ctx, channel.Withdrawal())
-}
-
-// ConfirmDeclarations says that none is missing. Until then, an accepted loss of the settings leaves every total and increase estimated.
-func (c *Client) ConfirmDeclarations(ctx context.Context) error {
-	return c.declare(ctx, declared.Change{Unsure: new(false)})
-}
-
-func (c *Client) declare(ctx context.Context, change declared.Change) error {
-	bounded, cancel := c.bounded(ctx)
-	defer cancel()
-	if err := setting.Change(bounded, settingLog{c, declarationsSetting}, func(read setting.State) error {
-		return c.declareAfter(bounded, read, change, setting.Replace)
-	}); err != nil {
-		return err
-	}
-	return c.spreadChange(ctx, change)
-}
-
-// spreadChange tells the ranges of a change that bears on writes.
-func (c *Client) spreadChange(ctx context.Context, change declared.Change) error {
-	if change.IDs == nil && change.Unsure == nil {
-		return nil
-	}
-	if err := c.SpreadIDs(ctx); err != nil {
-		return err
-	}
-	return c.awaitSurvey(ctx)
-}
-
-// PrepareDeclaration is for nodes, and no part of the public interface. It takes a checked change, and changes nothing.
-func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change) (Prepared, error) {
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	read, err := setting.Get(ctx, settingLog{c, declarationsSetting})
-	if err != nil {
-		return Prepared{}, err
-	}
-	value, err := entryAfter(read, change)
-	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), do: func(ctx context.Context) error {
-		bounded, cancel := c.bounded(ctx)
-		defer cancel()
-		if err := c.declareAfter(bounded, read, change, replaceOnce); err != nil {
-			return err
-		}
-		return c.spreadChange(ctx, change)
-	}}, err
-}
-
-// declareAfter makes every admin's change, unless another has begun since a state was read.
-func (c *Client) declareAfter(ctx context.Context, read setting.State, change declared.Change, replace func(context.Context, setting.Log, setting.State, string) error) error {
-	value, err := entryAfter(read, change)
-	if err != nil {
-		return err
-	}
-	if err := c.requireJoinable(ctx, read, change); err != nil {
-		return err
-	}
-	return replace(ctx, settingLog{c, declarationsSetting}, read, value)
-}
-
-// requireJoinable refuses to join the empty feeder to the others again if that would drop a value.
-func (c *Client) requireJoinable(ctx context.Context, read setting.State, change declared.Change) error {
-	facts, err := declared.Fold(read.History)
-	if err != nil || facts.IDs != IDsPerFeeder || change.IDs == nil || *change.IDs == IDsPerFeeder {
-		return err
-	}
-	r, err := settle.FirstClash(c.operations(ctx))
-	if r == nil {
-		return err
-	}
-	return invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, and another value under a feeder, which would replace it; delete one of each such pair first",
-		r.Meter, r.Channel, keys.TimeText(r.Time)))
-}
-
-// entryAfter encodes a change, if it goes with those before it.
-func entryAfter(read setting.State, change declared.Change) (string, error) {
-	facts, err := declared.Fold(read.History)
-	if err != nil {
-		return "", err
-	}
-	if err := facts.Admit(change); err != nil {
-		return "", invalid(err)
-	}
-	value, err := json.Marshal(change)
-	return string(value), err
-}
-
-// doubtDeclarations records that an accepted loss may have taken some.
-func (c *Client) doubtDeclarations(ctx context.Context) error {
-	value, err := entryAfter(setting.State{}, declared.Change{Unsure: new(true)})
-	if err != nil {
-		return err
-	}
-	return setting.Set(ctx, c.markedSetting(declarationsSetting), value)
-}
-
-// backUpDeclarations adds those in force, if any, to a backup's settings.
-func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]string) error {
-	facts, err := c.declarationsBy(ctx, setting.Get)
-	if err != nil || len(Declarations{}.Lacking(facts)) == 0 {
-		return err
-	}
-	value, err := json.Marshal(facts)
-	settings[declarationsSetting] = string(value)
-	return err
-}
-
-// giveDeclarations gives the cluster those of the backup that no admin has given it.
-func (r *restore) giveDeclarations(ctx context.Context) error {
-	value, held := r.manifest.Settings[declarationsSetting]
-	if !held {
-		return nil
-	}
-	var saved Declarations
-	err := json.Unmarshal([]byte(value), &saved)
-	for more := true; more && err == nil; {
-		err = r.changeSetting(ctx, settingLog{r.client, declarationsSetting}, func(read setting.State) (string, error) {
-			own, err := declared.Fold(read.History)
-			lacking := own.Lacking(saved)
-			if more = len(lacking) > 0; err != nil || !more {
-				return "", err
-			}
-			return entryAfter(read, lacking[0])
-		})
-	}
-	return err
+	return c.administration.Exchanges(ctx, q.selection())
 }

@@ -1,39 +1,40 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"testing"
 	"time"
 
+	"meterline/internal/caller/admin"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 )
 
-// AsIfSuspended leaves the client as a suspension does, in which only the time of day moves on.
-func (c *Client) AsIfSuspended(length time.Duration) {
-	last := *c.clock.last.Load()
-	last.epoch, last.ownEpoch = last.epoch-int64(length), last.ownEpoch-int64(length)
-	c.clock.last.Store(&last)
+func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) {
+	return admin.SomeRangeIsWhole(t.Context(), c.remote)
 }
-
-func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) { return c.someRangeIsWhole(t.Context()) }
 
 // SetMaxFar is for one test, which must not be parallel.
 func SetMaxFar(t *testing.T, most int) {
-	old := maxFar
-	maxFar = most
-	t.Cleanup(func() { maxFar = old })
+	old := query.MaxFar
+	query.MaxFar = most
+	t.Cleanup(func() { query.MaxFar = old })
 }
 
 func SetOutageBytes(t *testing.T, most int) {
-	old := outageBytes
-	outageBytes = most
-	t.Cleanup(func() { outageBytes = old })
+	old := query.OutageBytes
+	query.OutageBytes = most
+	t.Cleanup(func() { query.OutageBytes = old })
 }
 
 // DeclareIDsUnspread changes the setting, and tells no range.
 func (c *Client) DeclareIDsUnspread(ctx context.Context, ids IDs) error {
-	return setting.Change(ctx, settingLog{c, declarationsSetting}, func(read setting.State) error {
-		return c.declareAfter(ctx, read, declared.Change{IDs: &ids}, setting.Replace)
-	})
+	value, err := json.Marshal(declared.Change{IDs: &ids})
+	return cmp.Or(err, setting.Set(ctx, c.remote.Setting(remote.DeclarationsSetting), string(value)))
 }
+
+func (c *Client) AsIfSuspended(length time.Duration) { c.remote.AsIfSuspended(length) }

@@ -43,23 +43,16 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 // placeAndSend returns how many points it has sent, and those, if any, that it has not because their look-up was overtaken.
 func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Batch, err error) {
 	if !b.feederless {
-		err = c.send(ctx, &b.points, func(write *route.Write) { write.AsRestore(b.restore) }, passAll)
+		err = c.remote.SendAsStored(ctx, &b.points, 0)
 		return b.Len(), nil, err
 	}
 	p, err := c.place(ctx, b)
 	if err != nil {
 		return 0, nil, err
 	}
-	err = c.send(ctx, p.Points, func(write *route.Write) { p.Prepare(write, b.smallPieces) }, p.Check)
+	err = c.remote.Send(ctx, p.Points, func(write *route.Write) { p.Prepare(write, b.smallPieces) }, p.Check)
 	if p.Withdrawn.Len() > 0 {
 		rest = &Batch{points: p.Withdrawn, feederless: true, smallPieces: true}
 	}
 	return p.Points.Len() - p.Withdrawn.Len(), rest, err
-}
-
-// passAll answers the checks of a write that has no reading without a feeder. It may have exchanges there.
-func passAll(write *route.Write, checks []route.Check) {
-	for _, check := range checks {
-		write.Checked(check, true)
-	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"runtime"
-	"time"
 
 	"meterline/internal/caller/route"
 )
@@ -10,23 +9,14 @@ import (
 // DefaultFollowBytes is the default for Config.FollowBytes.
 const DefaultFollowBytes = 256 << 20
 
-// followReach is how far back a window that is followed may begin.
-const followReach = 2*time.Hour + time.Minute
-
-// recent reports whether all points from the window's start on are not many more than the window's.
-func (q *Query) recent() bool {
-	now := time.Now()
-	return now.Sub(q.From) <= followReach && (q.To.IsZero() || now.Sub(q.To) <= q.To.Sub(q.From))
-}
-
 func (c *Client) follow(bytes int64) {
-	d := c.newDriver(c.closed)
-	c.follower = c.router.Follow(d, route.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0)})
-	c.spawn(func() {
+	d := c.remote.NewDriver(c.remote.Closed)
+	c.follower = c.remote.Router().Follow(d, route.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0)})
+	c.remote.Spawn(func() {
 		for !c.follower.Done() {
-			d.step(c.follower, nil)
+			d.Step(c.follower, nil)
 		}
-		d.end()
+		d.End()
 	})
 }
 

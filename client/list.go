@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"meterline/internal/points/digest"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/plan"
 )
 
 // Level says what a listing names.
@@ -18,7 +20,7 @@ const (
 	Channels Level = "channels"
 )
 
-var levelKinds = map[Level]digest.Kind{Feeders: digest.Feeders, Meters: digest.Meters, Channels: digest.Channels}
+var levelSources = map[Level]plan.Source{Feeders: plan.FeederNames, Meters: plan.MeterNames, Channels: plan.ChannelNames}
 
 // ListQuery asks which feeders, meters or channels have points.
 type ListQuery struct {
@@ -35,18 +37,19 @@ type ListQuery struct {
 // Validate returns the ErrInvalid that running the query would, if any.
 func (q ListQuery) Validate() error {
 	switch {
-	case levelKinds[q.Level] == 0:
-		return invalid(errors.New("a listing is of feeders, meters or channels"))
+	case levelSources[q.Level] == 0:
+		return route.Invalid(errors.New("a listing is of feeders, meters or channels"))
 	case q.Level == Feeders && len(q.Meters) > 0:
-		return invalid(errors.New("to see a meter's feeders, list meters"))
+		return route.Invalid(errors.New("to see a meter's feeders, list meters"))
 	case q.Limit < 0:
-		return invalid(errors.New("the limit is negative"))
+		return route.Invalid(errors.New("the limit is negative"))
 	}
-	return invalid(q.selection().check())
+	return check(q.plan())
 }
 
-func (q *ListQuery) selection() *Query {
-	return &Query{Meters: q.Meters, Feeders: q.Feeders, All: len(q.Meters)+len(q.Feeders) == 0, Partial: q.Partial}
+func (q *ListQuery) plan() *plan.Plan {
+	of := Query{Meters: q.Meters, Feeders: q.Feeders, All: len(q.Meters)+len(q.Feeders) == 0, Partial: q.Partial}
+	return &plan.Plan{Select: of.selection(), Source: levelSources[q.Level]}
 }
 
 // Name is one line of a listing. The fields below the listing's level are empty.
@@ -56,7 +59,7 @@ type Name struct {
 
 // Names streams a listing, and is for one goroutine at a time.
 type Names struct {
-	rows         *Rows
+	rows         *Answer
 	name         Name
 	given, limit int
 }
@@ -65,11 +68,9 @@ type Names struct {
 // before the call. Close it, or read it to the end.
 func (c *Client) List(ctx context.Context, q ListQuery) *Names {
 	if err := q.Validate(); err != nil {
-		return &Names{rows: &Rows{err: err}}
+		return &Names{rows: query.Failed(err)}
 	}
-	request := q.selection().request()
-	request.Digest = &digest.Spec{Kind: levelKinds[q.Level]}
-	return &Names{rows: c.read(ctx, request), limit: q.Limit}
+	return &Names{rows: c.Run(ctx, q.plan()), limit: q.Limit}
 }
 
 // Next moves to the next name. After it returns false, check Err.
@@ -80,7 +81,7 @@ func (n *Names) Next() bool {
 	if !n.rows.Next() {
 		return false
 	}
-	n.name, n.given = Name(n.rows.query.Digested().Series), n.given+1
+	n.name, n.given = Name(n.rows.Digested().Series), n.given+1
 	return true
 }
 

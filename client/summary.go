@@ -3,19 +3,17 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
-	"meterline/internal/points/digest"
-	"meterline/internal/points/keys"
+	"meterline/internal/caller/query"
+	"meterline/internal/points/plan"
 )
 
 // MaxBuckets bounds the buckets in a window that has a start. An open end counts as now.
-const MaxBuckets = 1_000_000
+const MaxBuckets = query.MaxBuckets
 
 // SummaryQuery describes a Query's points a bucket at a time. Buckets without
 // points are left out. With Meters, a bucket in which a meter changed feeder is
@@ -42,44 +40,27 @@ type SummaryQuery struct {
 }
 
 // Validate returns the ErrInvalid that running the query would, if any.
-func (q SummaryQuery) Validate() error {
-	_, err := q.digestRequest()
-	return invalid(err)
+func (q SummaryQuery) Validate() error { return cmp.Or(q.refusal(), check(q.plan())) }
+
+// refusal returns what is wrong that its plan would not show.
+func (q *SummaryQuery) refusal() error {
+	if q.Latest {
+		return fmt.Errorf("%w: the latest readings cannot be summarized", ErrInvalid)
+	}
+	return q.checkTimes()
 }
 
-func (q *SummaryQuery) digestRequest() (route.Request, error) {
-	if err := q.check(); err != nil {
-		return route.Request{}, err
+func (q *SummaryQuery) plan() *plan.Plan {
+	p := &plan.Plan{Select: q.selection(), Source: plan.Summaries, Bucket: plan.Bucket{Every: q.Every, Months: q.Months, Zone: q.Zone}, Per: plan.PerMeter}
+	if q.ByFeeder {
+		p.Source, p.Per = plan.Loads, plan.PerFeeder
+	} else if q.Total {
+		p.Source, p.Per = plan.Loads, plan.PerSelection
 	}
-	if q.Latest {
-		return route.Request{}, errors.New("the latest readings cannot be summarized")
+	if q.Increase {
+		p.Source = plan.Increases
 	}
-	request := q.request()
-	buckets, err := digest.NewBuckets(q.Every, q.Months, cmp.Or(q.Zone, time.UTC), request.From, request.To)
-	if err != nil {
-		return request, err
-	}
-	if n := buckets.Count(request.From, nanoseconds(q.To, time.Now().UnixNano())); n > MaxBuckets && !q.From.IsZero() {
-		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
-	}
-	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
-	if !q.Total && !q.ByFeeder && !q.Increase {
-		return request, nil
-	}
-	spec := request.Digest
-	spec.Kind, spec.Increase, spec.Window = digest.Totals, q.Increase, digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}
-	switch {
-	case q.ByFeeder && len(q.Meters) > 0:
-		return request, errors.New("totals by feeder are of whole feeders, so name no meter")
-	case q.ByFeeder:
-		spec.Group = digest.EachFeeder
-	case !q.Total:
-		spec.Group = digest.EachMeter
-	}
-	// A total of all feeders, and a meter's own increase, follow a meter wherever it goes.
-	spec.Absences = q.Increase && (len(q.Feeders) > 0 || q.All && spec.Group != digest.AllTogether)
-	request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
-	return request, nil
+	return p
 }
 
 // Summary describes the points of one bucket that lie in the query's window.
@@ -108,39 +89,14 @@ type SummaryRun struct {
 
 // Summaries streams the answer to a SummaryQuery, and is for one goroutine at a time.
 type Summaries struct {
-	rows *Rows
+	rows *Answer
 	run  SummaryRun
-	// searched is what it took to prepare a total.
-	searched Explanation
 }
 
 // Summarize starts a query that the keepers reduce to summaries. It makes the
 // promises that Query does. Close the answer, or read it to the end.
 func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
-	request, err := q.digestRequest()
-	if err != nil {
-		return &Summaries{rows: &Rows{err: invalid(err)}}
-	}
-	if request.Digest.Kind != digest.Totals {
-		return &Summaries{rows: c.readCurrent(ctx, request)}
-	}
-	request.Digest.Declare(c.declarations(ctx), q.Channels)
-	search := c.findFar
-	if q.Increase {
-		search = c.findOutages
-	} else if request.Digest.Window.Now, err = c.present(ctx); err != nil {
-		return &Summaries{rows: withNoPresent(request, err)}
-	}
-	ctx = sharingOutages(ctx, &request)
-	s := new(Summaries)
-	s.rows = c.readAfter(ctx, request, func(request *route.Request) error {
-		request.Digest = new(*request.Digest)
-		searched, err := search(ctx, request)
-		s.searched.add(searched)
-		s.searched.Elapsed += searched.Elapsed
-		return err
-	})
-	return s
+	return &Summaries{rows: c.runUnless(ctx, q.refusal(), q.plan())}
 }
 
 // Next moves to the next run. After it returns false, check Err.
@@ -148,7 +104,7 @@ func (s *Summaries) Next() bool {
 	if !s.rows.Next() {
 		return false
 	}
-	d := s.rows.digested()
+	d := s.rows.Digested()
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
@@ -174,9 +130,12 @@ func (s *Summaries) Err() error { return s.rows.Err() }
 func (s *Summaries) Close() { s.rows.Close() }
 
 // Explain says what the query has done so far. It counts summaries as points.
-func (s *Summaries) Explain() Explanation {
-	e := s.rows.Explain()
-	e.add(s.searched)
-	e.Elapsed += s.searched.Elapsed
-	return e
+func (s *Summaries) Explain() Explanation { return s.rows.Explain() }
+
+// Count returns how many points a query would give. The keepers do the counting.
+func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
+	if err := (&SummaryQuery{Query: q}).refusal(); err != nil {
+		return 0, err
+	}
+	return query.Count(ctx, c.remote, q.selection())
 }

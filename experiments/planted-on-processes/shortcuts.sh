@@ -12,7 +12,7 @@ declare -A bugs=(
   [stale-roll-call]='storage/store/latest.go s/ && layers\[0\].through <= c.through//'
   [never-vouch]='node/replica/farewell.go s/if vouching < 2 /if vouching < 9 /'
   [copy-outlives-delete]='storage/store/changes.go s/ || since.Deletion != v.lastDeletion//'
-  [delete-first-feeder-only]='../client/delete.go s/spans = append(spans, span)/&[:1]/'
+  [delete-first-feeder-only]='caller/admin/delete.go s/spans = append(spans, span)/&[:1]/'
   [expired-points-stored]='node/replica/erase.go s/points = points.From(retention.Horizon)//'
   [expire-a-day-early]='node/replica/retention.go s/max(now, 0) - period/& + 24*3600e9/'
 )

@@ -82,7 +82,7 @@ func newAPI(config Config, l limits) *API {
 		},
 		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:    config.Client.WriteBatch,
-		buckets: setting.NewCache(config.Client.BucketsInForce), refusals: newRefusals(config),
+		buckets: setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }), refusals: newRefusals(config),
 	}
 	a.metrics = newMetrics(a)
 	if config.Running != nil {

@@ -10,6 +10,7 @@ package route
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -25,6 +26,14 @@ var (
 	ErrRefused     = errors.New("write refused, nothing was saved")
 	ErrUnknown     = errors.New("outcome unknown, some or all points may be saved")
 )
+
+// Invalid returns an error, unless it is nil, as ErrInvalid.
+func Invalid(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
 
 // Operation is a Query, a Write or a Find.
 type Operation interface {

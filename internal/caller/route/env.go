@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/cluster"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -77,6 +78,13 @@ type Trace struct {
 	Visits []Visit
 }
 
+// Add counts the calls of another operation.
+func (t *Trace) Add(other Trace) {
+	t.Hops, t.Scans, t.Hedges, t.Retries = t.Hops+other.Hops, t.Scans+other.Scans, t.Hedges+other.Hedges, t.Retries+other.Retries
+	t.Bytes, t.Followed = t.Bytes+other.Bytes, t.Followed || other.Followed
+	t.Visits = append(t.Visits, other.Visits[:min(len(other.Visits), MaxVisits-len(t.Visits))]...)
+}
+
 // MaxVisits bounds a trace.
 const MaxVisits = 256
 
@@ -85,6 +93,8 @@ type Visit struct {
 	Range cluster.RangeID
 	Node  string
 	Asked keys.Span
+	// For is zero for stored blocks.
+	For digest.Kind
 	// Wait runs from the call to its first frame.
 	Wait time.Duration
 }

@@ -383,7 +383,12 @@ func (q *Query) Drain() { q.draining = q.all != nil && q.digest == nil }
 func (q *Query) Columns() *Columns { return &q.columns }
 
 // Digested returns the current run of a digest, whose rows are valid until Next.
-func (q *Query) Digested() *Digested { return &q.reduction.out }
+func (q *Query) Digested() *Digested {
+	if q.reduction == nil {
+		return new(Digested)
+	}
+	return &q.reduction.out
+}
 
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.

@@ -119,7 +119,7 @@ func (w *watch) step(q *Query) {
 		return
 	}
 	w.look = nil
-	q.trace.add(own.trace)
+	q.trace.Add(own.trace)
 	for _, gap := range own.gaps {
 		if gap.Lost {
 			w.inUse = true // the query must meet the mark
@@ -144,8 +144,4 @@ func (w *watch) step(q *Query) {
 // Watched reports whether the answer may end with ErrMoved, and whether that is known yet.
 func (q *Query) Watched() (watched, known bool) {
 	return q.watch != nil && q.watch.inUse, q.done || !q.watch.looking()
-}
-
-func (t *Trace) add(other Trace) {
-	t.Hops, t.Scans, t.Hedges, t.Retries, t.Bytes = t.Hops+other.Hops, t.Scans+other.Scans, t.Hedges+other.Hedges, t.Retries+other.Retries, t.Bytes+other.Bytes
 }

@@ -3,6 +3,7 @@
 package settle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,10 +15,15 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// Cluster runs operations to their ends.
-type Cluster interface {
+// Reader runs queries to their ends.
+type Reader interface {
 	// Read calls each for every run of the answer until that returns false, and returns the closed query.
 	Read(request route.Request, each func(*route.Query) (goOn bool)) *route.Query
+}
+
+// Cluster runs all operations to their ends.
+type Cluster interface {
+	Reader
 	// Write has prepare see the write before its first step, and check answer its checks.
 	Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error
 	Erase(begin func(r *route.Router, net route.Network, patience time.Duration) *route.Erase) *route.Erase
@@ -42,6 +48,8 @@ func tell(c Cluster, request protocol.EraseRequest) error {
 // LookUp reads points as they are stored. It passes over marks of loss, since those are lifted only once the lost data has been written again.
 type LookUp struct {
 	Cluster Cluster
+	// Reader takes the place of Cluster in a look-up that is for no writer.
+	Reader Reader
 	// Most, if set, has it fail with ErrManyLookUps rather than look for readings in more places.
 	Most int
 	// Lost are the keys that it has found written off.
@@ -57,7 +65,7 @@ func (l *LookUp) read(request route.Request, each func(*route.Query) bool) (gaps
 	if l.only != nil {
 		request.Spans = keys.Spans(request.Spans).Within(*l.only)
 	}
-	query := l.Cluster.Read(request, each)
+	query := cmp.Or[Reader](l.Reader, l.Cluster).Read(request, each)
 	for _, gap := range query.Gaps() {
 		if gap.WrittenOff() {
 			l.Lost = append(l.Lost, gap.Span).Disjoint()

@@ -28,7 +28,7 @@ var stages = []stage{
 
 // raced are the packages whose goroutines share the most memory.
 var raced = []string{
-	"meterline/client", "meterline/internal/wire/transport", "meterline/internal/app/server", "meterline/internal/storage/store",
+	"meterline/client", "meterline/internal/caller/remote", "meterline/internal/wire/transport", "meterline/internal/app/server", "meterline/internal/storage/store",
 }
 
 // isRaced leaves out the store's tests that have one goroutine, since it starts none itself. They took minutes, and cannot race.

@@ -45,6 +45,21 @@ const (
 	ExchangePoints
 )
 
+var kindNames = [...]string{
+	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
+	"registers' courses", "series' edges", "exchanges",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// KindOf is zero for no spec, which asks for stored blocks.
+func KindOf(spec *Spec) Kind {
+	if spec == nil {
+		return 0
+	}
+	return spec.Kind
+}
+
 // Lists reports whether the kind gives names alone.
 func (k Kind) Lists() bool { return Feeders <= k && k <= Channels }
 

@@ -160,3 +160,11 @@ func eightDigits(number uint64) uint64 {
 	upper = twos * 103 >> 10 & 0x000f000f000f000f
 	return upper | (twos-10*upper)<<8 | 0x3030303030303030
 }
+
+// CheckMeter is CheckName for a meter, which cannot be empty.
+func CheckMeter(meter string) error {
+	if meter == "" {
+		return errors.New("the meter is empty")
+	}
+	return CheckName("meter", meter, MaxIDLength)
+}

@@ -25,30 +25,8 @@ type Plan struct {
 	Top    Top
 }
 
-// Select picks points. It needs Meters, Feeders or All.
-type Select struct {
-	// With Meters, the source is sorted by meter, channel and time, and Feeders only narrows it. Otherwise it is in key order.
-	Meters  []string
-	Feeders []FeederSpan
-	All     bool
-	// Apart keeps the series of Meters on each feeder by themselves, as a selection of feeders does.
-	// Otherwise a reading that is stored under two comes once.
-	Apart bool
-	// Channels is empty for all.
-	Channels []string
-	// From <= time < To, in nanoseconds since 1970. keys.MinTime and keys.MaxTime are open bounds.
-	From, To int64
-	// UntilNow has Latest leave out readings that are dated after the nodes' present, in place of To.
-	UntilNow bool
-	// Partial goes on past keys that cannot be read, and names them at the end.
-	Partial bool
-}
-
-// FeederSpan is the feeders from First to Last, inclusive. Ids of digits alone
-// sort first, shorter before longer, so 9 comes before 10.
-type FeederSpan struct {
-	First, Last string
-}
+// HasSteps reports whether any follows the source.
+func (p *Plan) HasSteps() bool { return p.Filter.Only || len(p.Groups) > 0 || p.Top.K > 0 }
 
 // Source says what rows are made of the selected points.
 type Source uint8
@@ -185,12 +163,4 @@ type Top struct {
 	Least, NullsFirst bool
 	// Ties adds the rows that rank equal with the last. Otherwise the first in key order win.
 	Ties bool
-}
-
-// Rows is consecutive rows that have the same names. Those that do not tell rows apart are empty.
-type Rows struct {
-	keys.Series
-	// Times has one for each row, and so has each column of Figures. A listing has neither.
-	Times   []int64
-	Figures [][]float64
 }

@@ -1,0 +1,405 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/storage/objects"
+	"meterline/internal/wire/protocol"
+)
+
+// Errors of a backup that cannot be used. Their text names the file or the backup.
+var (
+	ErrDamagedBackup    = backup.ErrDamaged
+	ErrUnfinishedBackup = backup.ErrUnfinished
+)
+
+// DefaultBackupRate is the default for BackupOptions.Rate.
+const DefaultBackupRate = 8 << 20
+
+// Storage is where a cluster's backups are kept.
+type Storage struct {
+	// Path is a folder, or s3://BUCKET/PREFIX. Nodes that do not see the same folder at that path leave their work to this client.
+	Path string `json:"path"`
+	S3   S3     `json:"s3,omitzero"`
+}
+
+// S3 says how to reach S3-compatible storage. Nothing is taken from the environment or from a metadata service.
+type S3 struct {
+	// Endpoint is a URL, such as https://s3.eu-west-1.amazonaws.com.
+	Endpoint string `json:"endpoint"`
+	// Region is us-east-1 if it is empty.
+	Region       string `json:"region,omitzero"`
+	AccessKey    string `json:"access_key"`
+	SecretKey    string `json:"secret_key"`
+	SessionToken string `json:"session_token,omitzero"`
+}
+
+func (s Storage) open() (*backup.Archive, error) {
+	return backup.Open(objects.Place{Path: s.Path, S3: objects.S3(s.S3)})
+}
+
+// BackupOptions may be left zero.
+type BackupOptions struct {
+	// Rate bounds the bytes that each node reads in a second.
+	Rate int64
+	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
+	Keep int
+	// Partial goes on past keys that are marked as possibly lost. The backup records them, and ends with a *PartialError.
+	Partial  bool
+	Progress func(BackupProgress)
+}
+
+// BackupProgress says how many parts are done, in a Step that is "copy", "check", "load" or "count".
+type BackupProgress struct {
+	Step        string
+	Done, Parts int
+}
+
+// Backup describes one backup.
+type Backup struct {
+	// Number counts from 1.
+	Number   int       `json:"number"`
+	Began    time.Time `json:"began"`
+	Finished bool      `json:"finished"`
+	// Points and Bytes are all that it holds, with what it shares with other backups.
+	Points int64 `json:"points"`
+	Bytes  int64 `json:"bytes"`
+	// Missing lists the keys that were marked as possibly lost.
+	Missing []query.Gap `json:"missing,omitempty"`
+	// Damage is set by ListBackups if the backup's manifest cannot be read.
+	Damage string `json:"damage,omitzero"`
+}
+
+// BackupReport says what a backup, a restore or a verification did. Its Points and Missing are of the feeders asked for.
+type BackupReport struct {
+	Backup
+	// Expired counts the points that a restore has left out, or removed again, as past the retention. They are not among Points.
+	Expired int64 `json:"expired_points,omitzero"`
+	// Moved is the bytes that were stored, or fetched.
+	Moved int64 `json:"moved_bytes"`
+	// Relayed means that some of them passed through this client, since nodes do not see the folder.
+	Relayed bool `json:"relayed"`
+}
+
+func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backup {
+	b := Backup{Number: m.ID.Number(), Began: m.Began, Finished: finished}
+	var gaps []route.Gap
+	for _, part := range m.Parts {
+		b.Points, b.Bytes = b.Points+part.Points, b.Bytes+part.Bytes
+		for _, lost := range part.Lost {
+			if backup.Wanted(only, keys.Span(lost)) {
+				gaps = append(gaps, route.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
+			}
+		}
+	}
+	b.Missing = query.NewPartialError(gaps).Missing
+	return b
+}
+
+func (b *Backup) partial() error {
+	if len(b.Missing) > 0 {
+		return &query.PartialError{Missing: b.Missing}
+	}
+	return nil
+}
+
+// Backup adds a backup to those in dest, and needs the admin right. It holds every point that was acknowledged before
+// the call, and none that had been removed by then. Only what has changed is stored, so after a failure, call it again.
+//
+// It runs until the context ends, or parts have been failing for Config.Timeout while no other gets on.
+func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions) (report BackupReport, err error) {
+	defer func() { err = explainBackup(err) }()
+	if options.Rate < 0 || options.Keep < 0 {
+		return report, route.Invalid(errors.New("the rate and the number to keep cannot be negative"))
+	}
+	archive, err := dest.open()
+	if err != nil {
+		return report, err
+	}
+	crew, err := c.newCrew(ctx, protocol.MethodBackup, archive, options.Progress)
+	if err != nil {
+		return report, err
+	}
+	m, err := c.newManifest(ctx)
+	if err != nil {
+		return report, err
+	}
+	bounds, err := crew.learnRanges(ctx)
+	if err != nil {
+		return report, err
+	}
+	cuts, err := c.backupCuts(ctx)
+	if err != nil {
+		return report, err
+	}
+	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
+	m.Lineage, m.Nodes, m.Starts = crew.lineage(), slices.Clone(crew.Machines), crew.starts
+	if task.Base, err = archive.Begin(ctx, m, bounds, cuts...); err != nil {
+		return report, err
+	}
+	task.Backup, task.Resumes = m.ID, m.Resumes
+	results, err := crew.Run(ctx, task, m.Parts)
+	for i, result := range results {
+		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
+	}
+	if m.Lineage = crew.lineage(); err == nil {
+		err = archive.Finish(ctx, m)
+	}
+	// Its tasks cannot tell why the place or their files have gone.
+	if errors.Is(err, backup.ErrUnseen) || errors.Is(err, backup.ErrDamaged) {
+		err = cmp.Or(archive.MayFinish(ctx, m.ID), err)
+	}
+	if err != nil {
+		return BackupReport{}, fmt.Errorf("backup %d is unfinished, so run it again: %w", m.ID.Number(), err)
+	}
+	report.Backup, report.Relayed = describeBackup(m, true, nil), crew.relayed.Load()
+	if err = report.partial(); err == nil && options.Keep > 0 {
+		if err = archive.Prune(ctx, m.ID, options.Keep); err != nil {
+			err = fmt.Errorf("backup %d is finished, but older ones may remain: %w", report.Number, err)
+		}
+	}
+	return report, err
+}
+
+// backupCuts gives the empty feeder parts of its own, which are copied first, unless it has no point that could move.
+func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	request := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}}
+	for {
+		rows := query.ReadWhatIsLeft(ctx, c.remote, request)
+		if rows.Next() {
+			cuts = []keys.Key{keys.EmptyFeeder.End}
+		}
+		if err = rows.End(); !errors.Is(err, route.ErrUnavailable) || remote.Pause(ctx, err) != nil {
+			return cuts, err
+		}
+	}
+}
+
+// refusedBackup is ErrInvalid in the words of package backup.
+type refusedBackup struct{ error }
+
+func (e refusedBackup) Unwrap() []error { return []error{route.ErrInvalid, e.error} }
+
+func explainBackup(err error) error {
+	if errors.Is(err, backup.ErrInvalid) {
+		return refusedBackup{err}
+	}
+	return err
+}
+
+func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	info, err := c.foundedInfo(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag}
+	if m.Settings, err = c.settings(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.backUpDeclarations(ctx, m.Settings); err != nil {
+		return nil, err
+	}
+	buckets, err := c.bucketsToBackUp(ctx)
+	if buckets != "" {
+		m.Settings[bucketsSetting] = buckets
+	}
+	return m, err
+}
+
+var backedUpSettings = []string{bucketsSetting, retentionSetting}
+
+// settings returns those that a backup holds, as far as they are set.
+func (c *Client) settings(ctx context.Context) (map[string]string, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	values := map[string]string{}
+	for _, name := range backedUpSettings {
+		if state, err := setting.Get(ctx, c.remote.Setting(name)); err != nil {
+			return nil, err
+		} else if state.IsSet {
+			values[name] = state.Value
+		}
+	}
+	return values, nil
+}
+
+func (c *Client) foundedInfo(ctx context.Context) (Info, error) {
+	info, err := c.Info(ctx)
+	if err == nil && info.Cluster == "" {
+		err = remote.Unavailable("node " + info.Node.Name + " belongs to no cluster yet")
+	}
+	return info, err
+}
+
+// ListBackups returns the backups in source, newest first. It needs no cluster.
+func ListBackups(ctx context.Context, source Storage) ([]Backup, error) {
+	archive, err := source.open()
+	if err != nil {
+		return nil, explainBackup(err)
+	}
+	entries, err := archive.List(ctx)
+	backups := make([]Backup, len(entries))
+	for i, e := range entries {
+		switch m, err := archive.Manifest(ctx, e); {
+		case errors.Is(err, backup.ErrDamaged):
+			backups[i] = Backup{Number: e.ID.Number(), Damage: err.Error()}
+		case err != nil:
+			return nil, explainBackup(err)
+		default:
+			backups[i] = describeBackup(m, e.Finished, nil)
+		}
+	}
+	return backups, err
+}
+
+// PruneBackups removes all but the last keep finished backups, once it has verified the last of them, which it reports.
+// It also removes all that is unfinished, and reports number 0 if that was all. It is for a place that is too full to take another, and needs no cluster.
+func PruneBackups(ctx context.Context, source Storage, keep int, progress func(BackupProgress)) (report BackupReport, err error) {
+	defer func() { err = explainBackup(err) }()
+	if keep < 1 {
+		return report, route.Invalid(errors.New("the number to keep must be 1 or more"))
+	}
+	archive, err := source.open()
+	if err != nil {
+		return report, err
+	}
+	entries, err := archive.List(ctx)
+	if err != nil {
+		return report, err
+	}
+	last := backup.LastFinished(entries)
+	if last == "" && len(entries) > 0 {
+		return report, archive.PruneWithoutAdding(ctx, last, keep)
+	}
+	report, err = VerifyBackup(ctx, source, VerifyOptions{Number: last.Number(), Progress: progress})
+	if _, partial := errors.AsType[*query.PartialError](err); partial {
+		return BackupReport{}, route.Invalid(fmt.Errorf("backup %d is partial, so no older one is removed", report.Number))
+	} else if err != nil {
+		return report, archive.ExplainPruning(ctx, last, err)
+	}
+	return report, archive.PruneWithoutAdding(ctx, last, keep)
+}
+
+// VerifyOptions may be left zero.
+type VerifyOptions struct {
+	// Number chooses a backup. The default is the newest, which must be finished.
+	Number int
+	// Feeders, unless it is empty, leaves out all others.
+	Feeders []plan.FeederSpan
+	// Rate bounds the bytes that each node fetches in a second. The default is no bound.
+	Rate     int64
+	Progress func(BackupProgress)
+}
+
+// chosen is the backup that a verification or a restore reads.
+type chosen struct {
+	archive  *backup.Archive
+	manifest *backup.Manifest
+	task     backup.Task
+	parts    []backup.Part
+	// found covers the points that the last run has read.
+	found []backup.Extent
+}
+
+// open checks the options, and leaves the backup to be chosen.
+func (o VerifyOptions) open(source Storage) (b chosen, err error) {
+	if o.Number < 0 || o.Rate < 0 {
+		return b, route.Invalid(errors.New("the number and the rate cannot be negative"))
+	}
+	if err := (&plan.Select{Feeders: o.Feeders, All: len(o.Feeders) == 0}).Check(); err != nil {
+		return b, route.Invalid(err)
+	}
+	if b.archive, err = source.open(); err != nil {
+		return b, err
+	}
+	b.task = backup.Task{Place: b.archive.Place, Rate: o.Rate}
+	for _, span := range o.Feeders {
+		b.task.Only = append(b.task.Only, backup.Span(keys.Feeders(span.First, span.Last)))
+	}
+	return b, nil
+}
+
+func (o VerifyOptions) choose(ctx context.Context, source Storage) (chosen, error) {
+	b, err := o.open(source)
+	if err == nil {
+		err = b.choose(ctx, o.Number)
+	}
+	return b, err
+}
+
+func (b *chosen) choose(ctx context.Context, number int) (err error) {
+	if b.manifest, err = b.archive.Choose(ctx, number); err != nil {
+		return err
+	}
+	b.task.Backup = b.manifest.ID
+	b.parts = slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p backup.Part) bool { return !backup.Wanted(b.task.Only, keys.Span(p.Span)) })
+	return nil
+}
+
+func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Action) (BackupReport, error) {
+	b.task.Action = action
+	results, err := crew.Run(ctx, b.task, b.parts)
+	if err != nil {
+		return BackupReport{}, err
+	}
+	b.found = nil
+	report := BackupReport{Backup: describeBackup(b.manifest, true, b.task.Only)}
+	report.Points = 0
+	for _, result := range results {
+		report.Points, report.Moved = report.Points+result.Points, report.Moved+result.Moved
+		b.found = append(b.found, result.Extents...)
+	}
+	return report, nil
+}
+
+// verifyPatience lets a verification ride out a brief failure of the place.
+const verifyPatience = 5 * time.Second
+
+// VerifyBackup reads and checks every point of a backup on this machine, and needs no cluster.
+// A sound backup that is partial ends with a *PartialError.
+func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (BackupReport, error) {
+	b, err := options.choose(ctx, source)
+	if err != nil {
+		return BackupReport{}, explainBackup(err)
+	}
+	report, err := b.run(ctx, &backup.Crew{
+		Machines: make([]string, runtime.GOMAXPROCS(0)), Patience: verifyPatience, Progress: tellProgress(options.Progress),
+		Do: func(ctx context.Context, _ string, task backup.Task) (backup.Result, error) {
+			return new(backup.Worker).Do(ctx, task)
+		},
+	}, backup.Check)
+	return report, cmp.Or(explainBackup(err), report.partial())
+}
+
+// VerifyBackup is the function of that name with the nodes sharing the work. It needs the admin right.
+func (c *Client) VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (report BackupReport, err error) {
+	b, err := options.choose(ctx, source)
+	if err != nil {
+		return report, explainBackup(err)
+	}
+	crew, err := c.newCrew(ctx, protocol.MethodBackup, b.archive, options.Progress)
+	if err == nil {
+		report, err = b.run(ctx, &crew.Crew, backup.Check)
+		report.Relayed = crew.relayed.Load()
+	}
+	return report, cmp.Or(explainBackup(err), report.partial())
+}

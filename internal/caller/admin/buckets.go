@@ -1,0 +1,201 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+)
+
+// The first org has a setting of its own, since an admin may list the names before any write has come.
+const bucketsSetting, firstOrgSetting = "buckets", "first-org"
+
+// Buckets says which names an HTTP write may give as its bucket or db, and which as its org.
+// All that are accepted share one set of readings. In both lists, "" stands for a write that gives none.
+type Buckets struct {
+	Names []string `json:"names"`
+	// Orgs, if left empty in SetBuckets, stay as they were.
+	Orgs []string `json:"orgs,omitempty"`
+	// All accepts every name and every org, and AllOrgs every org.
+	All     bool `json:"all,omitzero"`
+	AllOrgs bool `json:"all_orgs,omitzero"`
+	// First and FirstOrg mean that the cluster will take the first name, or org, that a write uses.
+	First    bool `json:"first,omitzero"`
+	FirstOrg bool `json:"first_org,omitzero"`
+}
+
+// Accepts reports whether a write may use the name.
+func (b Buckets) Accepts(name string) bool { return b.All || slices.Contains(b.Names, name) }
+
+// AcceptsOrg reports whether a write may use the org.
+func (b Buckets) AcceptsOrg(org string) bool {
+	return b.All || b.AllOrgs || slices.Contains(b.Orgs, org)
+}
+
+func (b Buckets) namesOrgs() bool { return len(b.Orgs) > 0 || b.AllOrgs || b.FirstOrg }
+
+func (b Buckets) encode() (string, error) {
+	for _, name := range slices.Concat(b.Names, b.Orgs) {
+		if err := keys.CheckName("a bucket or an org", name, keys.MaxIDLength); err != nil {
+			return "", route.Invalid(err)
+		}
+	}
+	b.Names, b.Orgs = sortedSet(b.Names), sortedSet(b.Orgs)
+	text, err := json.Marshal(b)
+	return string(text), err
+}
+
+// sortedSet is never nil, which JSON would give as null.
+func sortedSet(names []string) []string {
+	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(names)))...)
+}
+
+// Buckets returns the names that are accepted now. With the admin right, no change that had failed by then takes effect afterwards.
+func (c *Client) Buckets(ctx context.Context) (Buckets, error) { return c.buckets(ctx, settled) }
+
+// BucketsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
+func (c *Client) BucketsInForce(ctx context.Context) (Buckets, error) {
+	return c.buckets(ctx, setting.Get)
+}
+
+func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (Buckets, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	b, err := c.listedBuckets(ctx, read)
+	if err == nil && b.FirstOrg {
+		var first setting.State
+		if first, err = setting.Get(ctx, c.remote.Setting(firstOrgSetting)); err == nil && first.IsSet {
+			err = json.Unmarshal([]byte(first.Value), &b.Orgs)
+		}
+		b.FirstOrg = first.Open()
+	}
+	b.Names = sortedSet(b.Names)
+	return b, err
+}
+
+// listedBuckets is Buckets without the first org.
+func (c *Client) listedBuckets(ctx context.Context, read remote.SettingReader) (Buckets, error) {
+	state, err := read(ctx, c.remote.Setting(bucketsSetting))
+	if err != nil {
+		return Buckets{}, err
+	}
+	return c.bucketsIn(ctx, state)
+}
+
+func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets, err error) {
+	if state.IsSet {
+		err = json.Unmarshal([]byte(state.Value), &b)
+	} else {
+		b, err = c.foundingBuckets(ctx)
+		b.First = !b.All && state.Open()
+	}
+	// A list from before orgs were guarded let these pass, and collectors rely on that.
+	if !b.All && !b.namesOrgs() {
+		b.Names, b.AllOrgs = append(b.Names, ""), true
+	}
+	return b, err
+}
+
+// foundingBuckets returns what the release that founded the cluster began with.
+func (c *Client) foundingBuckets(ctx context.Context) (Buckets, error) {
+	hello, _, err := remote.AskAny(ctx, c.remote, c.remote.Hello)
+	if err != nil {
+		return Buckets{}, err
+	}
+	if hello.Settings.ID == "" {
+		return Buckets{}, remote.Unavailable("node " + hello.Node.Name + " belongs to no cluster yet")
+	}
+	return Buckets{All: !hello.Settings.GuardsBuckets, FirstOrg: hello.Settings.GuardsOrgs}, nil
+}
+
+// SetBuckets replaces the accepted names, and needs the admin right. Nodes follow within five seconds.
+// With no names, only writes that give none are accepted.
+func (c *Client) SetBuckets(ctx context.Context, b Buckets) error {
+	if err := b.checkAsList(); err != nil {
+		return err
+	}
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	log := c.remote.Setting(bucketsSetting)
+	return setting.Change(ctx, log, func(read setting.State) error {
+		value, err := c.bucketsAfter(ctx, read, b)
+		if err != nil {
+			return err
+		}
+		return setting.Replace(ctx, log, read, value)
+	})
+}
+
+func (b Buckets) checkAsList() error {
+	switch {
+	case b.First:
+		return fmt.Errorf("%w: only a new cluster takes the first name", route.ErrInvalid)
+	case b.All && len(b.Names)+len(b.Orgs) > 0, b.AllOrgs && len(b.Orgs) > 0:
+		return fmt.Errorf("%w: buckets, and orgs, are either a list or all", route.ErrInvalid)
+	}
+	return nil
+}
+
+// bucketsAfter returns the setting's value once an admin has given it a list.
+func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Buckets) (string, error) {
+	b.FirstOrg = false // it comes back with a list that was read, and is not the admin's to set
+	if !b.All && len(b.Names) == 0 {
+		b.Names = []string{""}
+	}
+	if !b.All && !b.namesOrgs() {
+		old, err := c.bucketsIn(ctx, before)
+		if err != nil {
+			return "", err
+		}
+		b.Orgs, b.AllOrgs, b.FirstOrg = old.Orgs, old.All || old.AllOrgs, old.FirstOrg
+	}
+	return b.encode()
+}
+
+// OfferBucket has a name accepted, unless the names have been set or another was offered.
+// It is how a new cluster takes the first name that is used.
+func (c *Client) OfferBucket(ctx context.Context, name string) error {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	b, err := c.listedBuckets(ctx, setting.Get)
+	if err != nil || !b.First {
+		return err
+	}
+	b.Names, b.First = append(b.Names, name), false
+	value, err := b.encode()
+	if err != nil {
+		return err
+	}
+	return setting.Propose(ctx, c.remote.Setting(bucketsSetting), value)
+}
+
+// OfferOrg is OfferBucket for the first org.
+func (c *Client) OfferOrg(ctx context.Context, org string) error {
+	if err := keys.CheckName("an org", org, keys.MaxIDLength); err != nil {
+		return route.Invalid(err)
+	}
+	value, err := json.Marshal([]string{org})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	return setting.Propose(ctx, c.remote.Setting(firstOrgSetting), string(value))
+}
+
+// bucketsToBackUp returns the list as a setting that needs nothing else of this cluster, or "" if it has yet to take a name.
+func (c *Client) bucketsToBackUp(ctx context.Context) (string, error) {
+	b, err := c.BucketsInForce(ctx)
+	if err != nil || len(b.Names) == 0 && !b.All {
+		return "", err
+	}
+	// Two first orgs that crossed have left none, and the restored cluster may take one.
+	b.FirstOrg = b.FirstOrg || !b.All && !b.namesOrgs()
+	b.First = false
+	return b.encode()
+}

@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
+)
+
+// Delete removes the points of a checked selection, for good.
+func (c *Client) Delete(ctx context.Context, q plan.Select) error {
+	request, err := c.deleteRequest(ctx, q)
+	if err != nil {
+		return err
+	}
+	return deleteOutcome(c.tellRanges(ctx, request).Err())
+}
+
+func (c *Client) deleteRequest(ctx context.Context, q plan.Select) (request protocol.EraseRequest, err error) {
+	read := query.Request(&q)
+	spans, err := c.spansOf(ctx, &read)
+	if err != nil {
+		return request, NothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
+	}
+	return protocol.EraseRequest{Note: describeDelete(&q), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}, nil
+}
+
+// deleteOutcome takes that of its erase.
+func deleteOutcome(err error) error {
+	switch failure, failed := errors.AsType[*route.EraseError](err); {
+	case !failed:
+		return err
+	case failure.Touched:
+		return unfinished{route.ErrUnknown, fmt.Sprintf("the delete is unfinished, and safe to repeat; points may remain in %s", describeLeft(failure.Left)), err}
+	}
+	return NothingDeleted(err)
+}
+
+// NothingDeleted returns the ErrRefused of a delete.
+func NothingDeleted(cause error) error {
+	return unfinished{route.ErrRefused, "nothing was deleted", cause}
+}
+
+// describeDelete is for the admin log, which has room for only so much.
+func describeDelete(q *plan.Select) string {
+	const shown = 20
+	words := []string{"all times"}
+	if q.From != keys.MinTime || q.To != keys.MaxTime {
+		words[0] = "from " + keys.TimeText(q.From) + " to " + keys.TimeText(q.To)
+	}
+	var feeders []string
+	for _, span := range q.Feeders {
+		feeders = append(feeders, strings.Join(slices.Compact([]string{span.First, span.Last}), ".."))
+	}
+	for i, ids := range [][]string{q.Channels, feeders, q.Meters} {
+		if len(ids) > 0 {
+			words = append(words, fmt.Sprintf("%s (%d): %s", [...]string{"channels", "feeders", "meters"}[i], len(ids), strings.Join(ids[:min(len(ids), shown)], " ")))
+		}
+	}
+	return fmt.Sprintf("%.240s", strings.Join(words, "; "))
+}
+
+// spansOf returns the keys that a request reads. For a meter they lie under every feeder that the directory lists.
+func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys.Span, err error) {
+	if len(read.Meters) == 0 {
+		return read.Spans, nil
+	}
+	entries := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true}
+	for _, meter := range read.Meters {
+		entries.Spans = append(entries.Spans, keys.Directory(meter))
+	}
+	add := func(feeder, meter string) {
+		if span := keys.Meter(feeder, meter); len(read.Spans) == 0 || slices.ContainsFunc(read.Spans, span.Overlaps) {
+			spans = append(spans, span)
+		}
+	}
+	rows := query.Read(ctx, c.remote, entries)
+	for rows.Next() {
+		add(rows.Columns().Meter, rows.Columns().Feeder) // an entry has its two ids the other way round
+	}
+	if lossy, err := query.LossOnly(rows.Err()); !lossy {
+		return spans, err
+	}
+	writtenOff := false
+	for _, gap := range rows.Gaps() {
+		if times := gap.Unfilled; times != nil && times.From < read.To && read.From < times.To {
+			return nil, settle.ErrUnrestored
+		}
+		writtenOff = writtenOff || gap.WrittenOff()
+	}
+	if !writtenOff {
+		return spans, nil
+	}
+	wanted := slices.Sorted(slices.Values(read.Meters))
+	err = c.remote.LookUp(ctx).EachMeter(func(feeder, meter string) {
+		if _, found := slices.BinarySearch(wanted, meter); found {
+			add(feeder, meter)
+		}
+	})
+	return spans, err
+}
+
+func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *route.Erase {
+	return c.remote.RunErase(ctx, func(net route.Network) *route.Erase { return c.remote.Router().Erase(net, request, c.remote.Timeout) })
+}
+
+func describeLeft(left []keys.Span) string {
+	if len(left) == 1 {
+		return left[0].String()
+	}
+	return fmt.Sprintf("%s and %d more spans", left[0], len(left)-1)
+}
+
+// unfinished is ErrRefused or ErrUnknown, in words that suit an act other than a write.
+type unfinished struct {
+	outcome error
+	words   string
+	cause   error
+}
+
+func (e unfinished) Error() string   { return e.words + ": " + e.cause.Error() }
+func (e unfinished) Unwrap() []error { return []error{e.outcome, e.cause} }

@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
+)
+
+// ForgetOptions says which nodes are gone for good.
+type ForgetOptions struct {
+	Names []string
+	// Missing adds every node with a seat that answers neither this client nor any other node.
+	Missing bool
+	// AcceptLoss restarts their ranges from what is left, even if acknowledged points
+	// may be lost. A named node may then be one that runs with an empty disk. Any other must be
+	// switched off: three seats that are only cut off go on serving, and the writes that they take are lost.
+	AcceptLoss bool
+}
+
+// Forget is ForgetNodes for one node.
+func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error {
+	_, err := c.ForgetNodes(ctx, ForgetOptions{Names: []string{name}, AcceptLoss: acceptLoss})
+	return err
+}
+
+// ForgetNodes declares nodes gone for good, so that ranges that are waiting to hear from them
+// count them as empty disks, and returns their names in order. It refuses if a named node answers, or calls another node.
+//
+// With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
+// What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off, or that one runs on a copied folder.
+func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
+	nodes, forgotten, err := c.findGone(ctx, options)
+	// Word of a node that is kept out outlasts its last call.
+	for until := time.Now().Add(protocol.KeptApartLasts + remote.PollInterval); errors.Is(err, errNotGone) && time.Now().Before(until) && remote.Pause(ctx, err) == nil; {
+		nodes, forgotten, err = c.findGone(ctx, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
+	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {
+		return forgotten, err
+	}
+	// An attempt may wait for the very ranges that need the order again.
+	repeating, stop := context.WithTimeout(ctx, lossPatience)
+	var repeater sync.WaitGroup
+	repeater.Go(func() { c.repeatOrder(repeating, order) })
+	err = persist(ctx, func() error {
+		if err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten)); err != nil {
+			return err
+		}
+		return c.mendDirectory(ctx, nodes)
+	})
+	stop()
+	repeater.Wait()
+	if err != nil {
+		return forgotten, fmt.Errorf("the loss is accepted, but the meter directory is not yet rebuilt; "+
+			"forget any other lost nodes, and then run this again: %w", err)
+	}
+	return forgotten, nil
+}
+
+var errNotGone = errors.New("is not gone")
+
+// findGone returns the names that the options stand for, in order, unless one of those nodes runs.
+func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes roster, forgotten []string, err error) {
+	if options.AcceptLoss {
+		nodes, err = c.undividedRoster(ctx, options.Names)
+	} else {
+		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := nodes.checkCopies(options.AcceptLoss); err != nil {
+		return nil, nil, err
+	}
+	running, heard := nodes.answered(), nodes.hearers()
+	for _, reply := range nodes {
+		for _, seat := range reply.Seats {
+			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
+				forgotten = append(forgotten, name)
+			}
+		}
+	}
+	slices.Sort(forgotten)
+	forgotten = slices.Compact(forgotten)
+	for _, name := range options.Names {
+		switch {
+		case options.AcceptLoss: // its seats may all have been replaced by the time that this is run again
+		case running[name]:
+			return nil, nil, fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", route.ErrInvalid, name)
+		case !slices.Contains(forgotten, name):
+			return nil, nil, fmt.Errorf("%w: no range has a seat on a node named %q", route.ErrInvalid, name)
+		}
+	}
+	for _, reply := range nodes {
+		for _, apart := range reply.KeptApart {
+			if slices.Contains(forgotten, apart.Name) && !running[apart.Name] {
+				return nil, nil, fmt.Errorf("%w: node %q %w: %s", route.ErrInvalid, apart.Name, errNotGone, apart.Problem)
+			}
+		}
+	}
+	return nodes, forgotten, nil
+}
+
+// checkCopies refuses an order that would reach only copied folders, or accept a loss beside one.
+func (r roster) checkCopies(acceptLoss bool) error {
+	var copies []string
+	for _, reply := range r {
+		if reply.CopyProblem != "" {
+			copies = append(copies, fmt.Sprintf("node %s %s", reply.Node.Name, reply.CopyProblem))
+		}
+	}
+	if len(copies) > 0 && (acceptLoss || len(copies) == len(r)) {
+		return fmt.Errorf("%w: %s", route.ErrInvalid, slices.Min(copies))
+	}
+	return nil
+}
+
+// forgetOrder is an operator's word on some nodes.
+type forgetOrder struct {
+	names []string
+	// running are the nodes that have answered since it was given. Their seats stay.
+	running    map[string]bool
+	acceptLoss bool
+}
+
+// requests returns each node's part of the order.
+func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
+	for _, reply := range nodes {
+		o.running[reply.Node.Name] = true
+	}
+	living := protocol.Nested(nodes.extents())
+	gone := slices.DeleteFunc(slices.Clone(o.names), func(name string) bool { return o.running[name] })
+	requests := map[string]*protocol.ForgetRequest{}
+	for addr, reply := range nodes {
+		request := &protocol.ForgetRequest{Nodes: gone, AcceptLoss: o.acceptLoss, Living: living}
+		for _, seat := range reply.Seats {
+			if _, named := slices.BinarySearch(o.names, seat.Node.Name); !named {
+				continue
+			}
+			if o.running[seat.Node.Name] {
+				seat.Seat = 0
+			}
+			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+		}
+		if len(request.Nodes)+len(request.Seats) > 0 {
+			requests[addr] = request
+		}
+	}
+	return requests
+}
+
+const repeatOrderEvery = time.Second
+
+// repeatOrder goes on until ctx ends. It reaches the seats that have appeared since, such as those that the survivors'
+// last entries split off, and those that had to wait for the root range. Its failures add nothing to those of the rebuild.
+func (c *Client) repeatOrder(ctx context.Context, order forgetOrder) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(repeatOrderEvery):
+		}
+		if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Silent: true, Extents: true}); err == nil && nodes.divided(order.names) == nil {
+			_ = tell(ctx, c, protocol.MethodForget, order.requests(nodes))
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"meterline/internal/wire/protocol"
+)
+
+// NodeState says whether a node is doing its work.
+type NodeState string
+
+// The states.
+const (
+	NodeUp NodeState = "up"
+	// NodeJoining answers, but cannot route requests yet.
+	NodeJoining NodeState = "joining"
+	NodeLeaving NodeState = "leaving"
+	// NodeFull has too little disk space to take writes.
+	NodeFull NodeState = "full"
+	// NodeSilent is known to other nodes, and did not answer this client.
+	NodeSilent NodeState = "silent"
+)
+
+// NodeStatus is one node's account of itself. A silent node has only its Node and State.
+type NodeStatus struct {
+	Node
+	State   NodeState `json:"state"`
+	Version string    `json:"version"`
+	Seats   int       `json:"seats"`
+	// StoredBytes is the size of the points it keeps. The other two are those of its file system.
+	StoredBytes int64 `json:"stored_bytes"`
+	FreeBytes   int64 `json:"disk_free_bytes"`
+	TotalBytes  int64 `json:"disk_total_bytes"`
+}
+
+// Nodes lists every node by name. It makes a call to each, and needs no range to be
+// available. A node that is switched off is listed for as long as it has a seat.
+func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	replies, err := c.roster(ctx, protocol.RosterRequest{Silent: true})
+	if err != nil {
+		return nil, err
+	}
+	nodes := map[string]NodeStatus{}
+	for _, reply := range replies {
+		named := reply.Heard
+		for _, seat := range reply.Seats {
+			if seat.Seat != 0 {
+				named = append(named, seat.Node)
+			}
+		}
+		for _, node := range named {
+			nodes[node.Name] = NodeStatus{Node: Node(node), State: NodeSilent}
+		}
+	}
+	for _, reply := range replies {
+		nodes[reply.Node.Name] = statusOf(reply)
+	}
+	return slices.SortedFunc(maps.Values(nodes), func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) }), nil
+}
+
+func statusOf(reply *protocol.RosterReply) NodeStatus {
+	own := reply.Condition
+	status := NodeStatus{
+		Node: Node(reply.Node), State: NodeUp, Version: own.Version, Seats: own.Seats,
+		StoredBytes: own.Stored, FreeBytes: own.Free, TotalBytes: own.Total,
+	}
+	switch {
+	case own.Leaving:
+		status.State = NodeLeaving
+	case own.Full:
+		status.State = NodeFull
+	case !own.Ready:
+		status.State = NodeJoining
+	}
+	return status
+}

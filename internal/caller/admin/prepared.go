@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
+)
+
+// ErrOvertaken is why a Prepared act fails if what it would change may have changed since.
+var ErrOvertaken = route.ErrOvertaken
+
+// Prepared is a delete or a change of a setting that has yet to be done. It is for a gateway, which
+// cannot know how long a request was on its way: the request quotes a Fence that its sender was given earlier.
+type Prepared struct {
+	// Fence is the same for two preparations of one act only if, between them, no point that it
+	// would remove was written and the setting that it would replace was not changed.
+	Fence string
+
+	do func(context.Context) error
+}
+
+// Do is Delete, SetRetention or SetBuckets, but fails with ErrOvertaken where those would begin again.
+func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
+
+// PrepareDelete changes nothing, and needs the admin right.
+func (c *Client) PrepareDelete(ctx context.Context, q plan.Select) (Prepared, error) {
+	request, err := c.deleteRequest(ctx, q)
+	if err != nil {
+		return Prepared{}, err
+	}
+	tickets, err := c.tickets(ctx, request)
+	if err != nil {
+		return Prepared{}, NothingDeleted(err)
+	}
+	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
+		return deleteOutcome(c.useTickets(ctx, request, tickets))
+	}}, nil
+}
+
+// PrepareRetention changes nothing, and needs the admin right. The points that it would remove are those older than period at a given time.
+func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at time.Time) (Prepared, error) {
+	if err := checkRetention(period); err != nil {
+		return Prepared{}, err
+	}
+	readCtx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	state, err := setting.Get(readCtx, c.remote.Setting(retentionSetting))
+	var tickets []route.Ticket
+	if err == nil && period != 0 {
+		tickets, err = c.tickets(ctx, protocol.EraseRequest{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: plan.Nanoseconds(at.Add(-period), keys.MinTime)})
+	}
+	if err != nil {
+		return Prepared{}, unfinished{route.ErrRefused, "the retention is unchanged", err}
+	}
+	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed), tickets), do: func(ctx context.Context) error {
+		return c.changeRetention(ctx, period, at, func(ctx context.Context, log setting.Log, value string) error {
+			return replaceOnce(ctx, log, state, value)
+		})
+	}}, nil
+}
+
+// PrepareBuckets changes nothing.
+func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error) {
+	if err := b.checkAsList(); err != nil {
+		return Prepared{}, err
+	}
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	log := c.remote.Setting(bucketsSetting)
+	state, err := setting.Get(ctx, log)
+	if err != nil {
+		return Prepared{}, err
+	}
+	value, err := c.bucketsAfter(ctx, state, b)
+	if err != nil {
+		return Prepared{}, err
+	}
+	return Prepared{Fence: fenceOf(fmt.Sprint("accept ", value, state.Claimed), nil), do: func(ctx context.Context) error {
+		ctx, cancel := c.remote.Bounded(ctx)
+		defer cancel()
+		return replaceOnce(ctx, log, state, value)
+	}}, nil
+}
+
+func replaceOnce(ctx context.Context, log setting.Log, read setting.State, value string) error {
+	err := setting.Replace(ctx, log, read, value)
+	if errors.Is(err, setting.ErrOvertaken) {
+		return ErrOvertaken
+	}
+	return err
+}
+
+func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]route.Ticket, error) {
+	erase := c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
+		return c.remote.Router().GetTickets(net, request, c.remote.Timeout)
+	})
+	return erase.Tickets(), erase.Err()
+}
+
+func (c *Client) useTickets(ctx context.Context, request protocol.EraseRequest, tickets []route.Ticket) error {
+	return c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
+		return c.remote.Router().UseTickets(net, request, tickets, c.remote.Timeout)
+	}).Err()
+}
+
+func fenceOf(act string, tickets []route.Ticket) string {
+	ids := make([]protocol.Ticket, len(tickets))
+	for i, t := range tickets {
+		ids[i] = t.ID
+	}
+	slices.Sort(ids)
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, act, ids)))
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sync/errgroup"
+
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
+)
+
+// nodesAtOnce bounds the calls in flight when every node is asked or told. A silent node holds one for quickAnswer.
+const nodesAtOnce = 512
+
+// roster is the reply of every node that answered, by the address at which it did.
+type roster map[string]*protocol.RosterReply
+
+// roster asks every node, following each reply to the nodes that it names.
+// That takes a few round trips however many ranges there are, and needs none of them to be up.
+func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (roster, error) {
+	type outcome struct {
+		addr  string
+		reply protocol.RosterReply
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies, seen := roster{}, map[string]bool{}
+	var due []string
+	meet := func(addr string) {
+		if addr != "" && !seen[addr] {
+			seen[addr], due = true, append(due, addr)
+		}
+	}
+	for _, addr := range c.remote.Router().Contacts(remote.MaxContacts) {
+		meet(addr)
+	}
+	outcomes := make(chan *outcome, nodesAtOnce)
+	var silence error
+	for asking := 0; asking+len(due) > 0; asking-- {
+		for ; len(due) > 0 && asking < nodesAtOnce; due, asking = due[1:], asking+1 {
+			o := &outcome{addr: due[0]}
+			go func() {
+				o.err = c.remote.Ask(ctx, o.addr, remote.QuickAnswer, protocol.MethodRoster, &request, &o.reply)
+				outcomes <- o
+			}()
+		}
+		o := <-outcomes
+		if errors.Is(o.err, route.ErrUnavailable) {
+			silence = o.err
+			continue
+		} else if o.err != nil {
+			return nil, o.err
+		}
+		replies[o.addr] = &o.reply
+		for _, node := range append(o.reply.Linked, o.reply.Heard...) {
+			meet(node.Addr)
+		}
+		for _, seat := range o.reply.Seats {
+			meet(seat.Node.Addr)
+		}
+	}
+	if len(replies) == 0 {
+		return nil, fmt.Errorf("no node answers: %w", silence)
+	}
+	return replies, nil
+}
+
+// answered returns the names of the nodes.
+func (r roster) answered() map[string]bool {
+	names := map[string]bool{}
+	for _, reply := range r {
+		names[reply.Node.Name] = true
+	}
+	return names
+}
+
+// hearers returns, for each node that some other hears, the name of one that does.
+func (r roster) hearers() map[string]string {
+	hearers := map[string]string{}
+	for _, reply := range r {
+		for _, partner := range reply.Heard {
+			hearers[partner.Name] = reply.Node.Name
+		}
+	}
+	return hearers
+}
+
+// tell sends each node its request. It fails if none takes it; that some do not is usual.
+func tell[T msgp.Marshaler](ctx context.Context, c *Client, method protocol.Method, requests map[string]T) error {
+	var mu sync.Mutex
+	var silences []error
+	var group errgroup.Group
+	group.SetLimit(nodesAtOnce)
+	for addr, request := range requests {
+		group.Go(func() error {
+			var fault protocol.Fault
+			err := c.remote.Ask(ctx, addr, remote.SlowAnswer, method, request, &fault)
+			if err == nil {
+				return remote.FaultError(addr, fault)
+			} else if !errors.Is(err, route.ErrUnavailable) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			silences = append(silences, err)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || len(silences) == 0 || len(silences) < len(requests) {
+		return err
+	}
+	return silences[0]
+}

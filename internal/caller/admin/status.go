@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+
+	"meterline/internal/caller/remote"
+	"meterline/internal/wire/protocol"
+)
+
+// Status is the cluster's health. It lags by a few seconds.
+type Status struct {
+	Cluster               string `json:"cluster"`
+	Nodes                 int    `json:"nodes"`
+	Ranges                int    `json:"ranges"`
+	TreeHeight            int    `json:"tree_height"`
+	RangesUnderReplicated int    `json:"ranges_under_replicated"`
+	RangesUnavailable     int    `json:"ranges_unavailable"`
+	// RangesPartial counts those that give only partial answers, after an accepted loss.
+	RangesPartial int `json:"ranges_partial"`
+	// Bytes is the size of one copy.
+	Bytes             int64   `json:"bytes"`
+	PointsWrittenRate float64 `json:"points_written_per_second"`
+	// PointsReadRate counts the points that queries return. Summaries and listings add nothing to it.
+	PointsReadRate float64 `json:"points_read_per_second"`
+	// SilentNodes and Problems are bounded samples. Each problem says what to do.
+	SilentNodes []string `json:"silent_nodes"`
+	Problems    []string `json:"problems"`
+	// Warnings are what the cluster cannot mend, and serves on with: an accepted loss, or zones that it cannot spare.
+	Warnings []string `json:"warnings"`
+	// BalancePaused means that an operator is holding all splits and moves but repairs.
+	BalancePaused bool `json:"balance_paused"`
+}
+
+// Status returns the cluster's health, from the first node that knows it.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	reply, _, err := remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) (reply protocol.StatusReply, err error) {
+		if err = c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodStatus, nil, &reply); err == nil {
+			err = remote.FaultError(addr, reply.Fault)
+		}
+		return reply, err
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status(reply.Status)
+	// Scripts that read the JSON should find lists, and never null.
+	status.SilentNodes = append([]string{}, status.SilentNodes...)
+	status.Problems = append([]string{}, status.Problems...)
+	status.Warnings = append([]string{}, status.Warnings...)
+	return status, nil
+}
+
+// Node is one machine of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	Zone string `json:"zone"`
+}
+
+// Info introduces a node and its cluster.
+type Info struct {
+	Node    Node   `json:"node"`
+	Version string `json:"version"`
+	// Cluster is the cluster's id. It is empty until the node belongs to one.
+	Cluster string `json:"cluster"`
+	// Unjoined then says why not, and what to do.
+	Unjoined string `json:"unjoined,omitempty"`
+	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
+	FeederTag string `json:"feeder_tag"`
+	MeterTag  string `json:"meter_tag"`
+}
+
+// Info asks the first node that answers.
+func (c *Client) Info(ctx context.Context) (Info, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	hello, _, err := remote.AskAny(ctx, c.remote, c.remote.Hello)
+	if err != nil {
+		return Info{}, err
+	}
+	settings := hello.Settings
+	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, Unjoined: hello.Unjoined, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
+}

@@ -1,0 +1,115 @@
+package query
+
+import (
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/points/plan/naive"
+)
+
+// Answer streams the rows of a plan, and is for one goroutine at a time.
+type Answer struct {
+	plan   *plan.Plan
+	run    run
+	source source
+	rest   []naive.Row
+	rows   plan.Rows
+	// given counts the rows so far.
+	given        int64
+	began, ended time.Duration
+	closed       bool
+}
+
+// Next moves to the next rows. After it returns false, check Err.
+func (a *Answer) Next() bool {
+	switch {
+	case a.closed:
+	case a.plan.HasSteps():
+		if a.nextOfSteps() {
+			a.given += int64(len(a.rows.Times))
+			return true
+		}
+	case a.source.next():
+		a.given += int64(a.source.size())
+		return true
+	}
+	a.Close()
+	return false
+}
+
+// nextOfSteps reads the whole source, and takes the steps here.
+func (a *Answer) nextOfSteps() bool {
+	if a.given == 0 {
+		for a.source.next() {
+			a.rest = naive.Append(a.rest, a.sourceRows())
+		}
+		a.rest = naive.Run(a.plan, a.rest)
+	}
+	if len(a.rest) == 0 || a.source.err != nil {
+		return false
+	}
+	row := a.rest[0]
+	a.rows, a.rest = plan.Rows{Series: row.Series, Times: []int64{row.Time}}, a.rest[1:]
+	for i := range row.Figures {
+		a.rows.Figures = append(a.rows.Figures, row.Figures[i:i+1])
+	}
+	return true
+}
+
+// Rows returns the current rows. Their slices are valid until Next or Close; their strings may be kept.
+func (a *Answer) Rows() *plan.Rows {
+	if a.closed || a.plan.HasSteps() {
+		return &a.rows
+	}
+	return a.sourceRows()
+}
+
+func (a *Answer) sourceRows() *plan.Rows {
+	if a.plan.Source.Figures() == 1 {
+		c := a.source.columns()
+		a.rows.SetReadings(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
+	} else {
+		d := a.source.digested()
+		a.rows.SetBuckets(d.Series, d.Rows, d.Loads)
+	}
+	return &a.rows
+}
+
+// Columns is Rows for readings that take no further step. It costs nothing.
+func (a *Answer) Columns() *route.Columns { return a.source.columns() }
+
+// Digested is Columns for the other sources.
+func (a *Answer) Digested() *route.Digested { return a.source.digested() }
+
+// Err is nil if Next has returned false because the answer was complete. If Partial was asked for, a *PartialError
+// means that it is of all the points that were available. Any other error means that it was cut short.
+func (a *Answer) Err() error { return outcomeOf(a.source.err, a.source.gaps) }
+
+// Drain receives the rest of the answer, drops it, and returns Err. It may leave blocks undecoded.
+func (a *Answer) Drain() error {
+	if s := &a.source; s.rows != nil && s.streaming {
+		s.rows.Query.Drain()
+	}
+	for a.Next() {
+	}
+	return a.Err()
+}
+
+// Close ends the query early. It may be repeated, and is not an error.
+func (a *Answer) Close() {
+	if !a.closed {
+		a.source.stop(nil)
+		a.closed, a.ended, a.rows = true, a.run.host.Now(), plan.Rows{}
+	}
+}
+
+// Explain says what the query has done so far, in all of its reads. It counts rows as points.
+func (a *Answer) Explain() Explanation {
+	e := a.run.explain()
+	if e.Points, e.Elapsed = a.given, a.ended-a.began; !a.closed {
+		e.Elapsed = a.run.host.Now() - a.began
+	}
+	return e
+}

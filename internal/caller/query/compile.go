@@ -1,0 +1,109 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+// MaxBuckets bounds the buckets of a source, in a window that has a start. An open end counts as now.
+const MaxBuckets = 1_000_000
+
+const (
+	// shortWindow of a meter's readings is likely to fit one small reply. A wrong guess costs a round trip.
+	shortWindow = 26 * time.Hour
+	// followReach is how far back a window that is followed may begin.
+	followReach = 2*time.Hour + time.Minute
+)
+
+// Check returns the route.ErrInvalid that running a plan at some time of day would, if any.
+func Check(p *plan.Plan, now int64) error {
+	_, err := compile(p, now)
+	return err
+}
+
+// Request returns the read of a checked selection's points.
+func Request(s *plan.Select) route.Request {
+	request := route.Request{Meters: s.Meters, Apart: s.Apart, Channels: s.Channels, From: s.From, To: s.To, Partial: s.Partial}
+	if s.All {
+		request.Spans = []keys.Span{keys.Space(keys.SpacePoints)}
+	}
+	for _, span := range s.Feeders {
+		request.Spans = append(request.Spans, keys.Feeders(span.First, span.Last))
+	}
+	return request
+}
+
+var kinds = [...]digest.Kind{
+	plan.Latest: digest.Latest, plan.Summaries: digest.Summaries, plan.Loads: digest.Totals, plan.Increases: digest.Totals,
+	plan.FeederNames: digest.Feeders, plan.MeterNames: digest.Meters, plan.ChannelNames: digest.Channels,
+}
+
+// compile returns the read of a plan's source, as far as that is known without asking the cluster.
+func compile(p *plan.Plan, now int64) (request route.Request, err error) {
+	if err := cmp.Or(p.Select.Check(), p.CheckSteps()); err != nil {
+		return request, route.Invalid(err)
+	}
+	request = Request(&p.Select)
+	if addHints(&request, time.Unix(0, now)); p.Source != plan.Readings {
+		request.Digest = &digest.Spec{Kind: kinds[p.Source]}
+	}
+	switch p.Source {
+	case plan.Latest:
+		request.From = keys.MinTime
+	case plan.Summaries:
+		err = addBuckets(&request, p.Bucket, now)
+	case plan.Loads, plan.Increases:
+		err = cmp.Or(addBuckets(&request, p.Bucket, now), addTotal(&request, p))
+	}
+	return request, route.Invalid(err)
+}
+
+func addHints(request *route.Request, now time.Time) {
+	from, to := time.Unix(0, request.From), time.Unix(0, request.To)
+	open := request.To == keys.MaxTime
+	if open {
+		to = now
+	}
+	request.Short = to.Sub(from) <= shortWindow
+	// All points from the window's start on are then not many more than the window's.
+	request.Recent = now.Sub(from) <= followReach && (open || now.Sub(to) <= to.Sub(from))
+}
+
+func addBuckets(request *route.Request, b plan.Bucket, now int64) (err error) {
+	if request.Digest.Buckets, err = digest.NewBuckets(b.Every, b.Months, cmp.Or(b.Zone, time.UTC), request.From, request.To); err != nil {
+		return err
+	}
+	end := request.To
+	if end == keys.MaxTime {
+		end = now
+	}
+	if n := request.Digest.Buckets.Count(request.From, end); n > MaxBuckets && request.From != keys.MinTime {
+		return fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
+	}
+	return nil
+}
+
+func addTotal(request *route.Request, p *plan.Plan) error {
+	s, spec := &p.Select, request.Digest
+	switch {
+	case p.Per == plan.PerFeeder && len(s.Meters) > 0:
+		return errors.New("totals by feeder are of whole feeders, so name no meter")
+	case p.Per == plan.PerFeeder:
+		spec.Group = digest.EachFeeder
+	case p.Per == plan.PerMeter:
+		spec.Group = digest.EachMeter
+	}
+	spec.Increase, spec.Window = p.Source == plan.Increases, digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}
+	// A total of all feeders, and a meter's own increase, follow a meter wherever it goes.
+	spec.Absences = spec.Increase && (len(s.Feeders) > 0 || s.All && spec.Group != digest.AllTogether)
+	request.ManyFeeders = s.All || len(s.Feeders) > 1 || len(s.Feeders) == 1 && s.Feeders[0].First != s.Feeders[0].Last
+	request.Apart = false
+	return nil
+}

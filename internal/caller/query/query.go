@@ -1,0 +1,81 @@
+// Package query is the query engine: it runs a plan. It turns the plan into reads, makes the searches that some
+// need first, and merges what the keepers send. Time and the network come from a Host, so the simulator runs it unchanged.
+package query
+
+import (
+	"context"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/plan"
+)
+
+// Host is what queries take from outside.
+type Host interface {
+	Router() *route.Router
+	// Drive returns the driver of one read.
+	Drive(context.Context) Driver
+	// Now is the router's clock, and TimeOfDay is this machine's, in nanoseconds since 1970.
+	Now() time.Duration
+	TimeOfDay() int64
+	// Present is the time of day that most nodes agree on.
+	Present(context.Context) (int64, error)
+	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.
+	Declarations(context.Context) (declared.Facts, Explanation)
+}
+
+// Driver carries the calls of one read, and does its waiting.
+type Driver interface {
+	route.Network
+	// Advance waits until the operation has something to do, and steps it. Once Stopped, it closes it instead.
+	Advance(route.Operation)
+	// Stopped returns why nobody wants the answer any more, if so.
+	Stopped() error
+	// Yield lets other work have the core. Vast reports whether the query has already had much of it.
+	Yield()
+	Vast() bool
+	// End follows the end of the operation, once.
+	End()
+}
+
+// Run starts a plan, which must not change until the answer has ended. The answer takes in every point that
+// was acknowledged before the call. Errors come from Answer.Err. Close the answer, or read it to the end.
+func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
+	request, err := compile(p, host.TimeOfDay())
+	if err != nil {
+		return Failed(err)
+	}
+	return start(ctx, host, p, request)
+}
+
+// Failed returns an answer that has only an error.
+func Failed(err error) *Answer { return &Answer{source: source{err: err}, closed: true} }
+
+func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) *Answer {
+	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
+	a.source = source{run: &a.run, request: request}
+	if err := a.source.prepare(p); err != nil {
+		a.source.lackPresent(err)
+	} else {
+		a.source.begin()
+	}
+	return a
+}
+
+// Count returns how many readings a selection has. The keepers do the counting.
+func Count(ctx context.Context, host Host, of plan.Select) (points int64, err error) {
+	p := &plan.Plan{Select: of, Source: plan.Summaries, Bucket: plan.Bucket{Months: 12}}
+	request, err := compile(p, host.TimeOfDay())
+	if err != nil {
+		return 0, err
+	}
+	request.EveryValue = true
+	years := start(ctx, host, p, request)
+	for years.Next() {
+		for _, year := range years.Digested().Rows {
+			points += int64(year.Count)
+		}
+	}
+	return points, years.Err()
+}

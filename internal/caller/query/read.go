@@ -1,0 +1,162 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"meterline/internal/caller/route"
+)
+
+// run is what the reads of one answer share. Each is made through it, and so is counted.
+type run struct {
+	host Host
+	ctx  context.Context
+	// outages, if set, has its partial reads wait only once for each range that is down.
+	outages route.Outages
+	// open are the reads that are under way, and ended is what all others took.
+	open  []*Reader
+	ended route.Trace
+	// shared is what it took to read the declarations, for this query and any that began with it.
+	shared Explanation
+}
+
+// Reader is a route.Query that waits for its answer, and is for one goroutine at a time.
+type Reader struct {
+	*route.Query
+	run *run
+	// driver is nil once the read has ended.
+	driver Driver
+	runs   uint8
+}
+
+// Read starts one read, and is for those who work on points as they are stored. Close it, or read it to the end.
+func Read(ctx context.Context, host Host, request route.Request) *Reader {
+	return (&run{host: host, ctx: ctx}).read(request)
+}
+
+// ReadWhatIsLeft is Read for what a write depends on. It passes over marks of loss, since
+// those are lifted only once the lost data has been written again. Call End in place of Close.
+func ReadWhatIsLeft(ctx context.Context, host Host, request route.Request) *Reader {
+	return (&run{host: host, ctx: ctx}).readWhatIsLeft(request)
+}
+
+func (r *run) readWhatIsLeft(request route.Request) *Reader {
+	request.Partial, request.Unwatched = true, true
+	return r.read(request)
+}
+
+func (r *run) read(request route.Request) *Reader {
+	rows := &Reader{run: r, driver: r.host.Drive(r.ctx)}
+	rows.Query, r.open = r.host.Router().Query(rows.driver, r.complete(request, rows.driver)), append(r.open, rows)
+	// A query that has its place must use it, though its caller may be slow to read.
+	for rows.driver.Advance(rows.Query); !rows.Begun(); {
+		rows.driver.Advance(rows.Query)
+	}
+	return rows
+}
+
+func (r *run) complete(request route.Request, d Driver) route.Request {
+	request.Vast, request.Interrupted, request.Outages = d.Vast(), r.ctx.Err, r.outages
+	return request
+}
+
+// look makes the first look of a request's watch. It returns nil if there is no watch.
+func (r *run) look(request route.Request) *route.Query {
+	d := r.host.Drive(r.ctx)
+	defer d.End()
+	look := r.host.Router().Look(d, r.complete(request, d))
+	if look != nil {
+		for !look.Done() {
+			d.Advance(look)
+		}
+		r.ended.Add(look.Trace())
+	}
+	return look
+}
+
+// Read implements settle.Reader.
+func (r *run) Read(request route.Request, each func(*route.Query) bool) *route.Query {
+	return r.read(request).Each(each)
+}
+
+func (r *run) explain() (e Explanation) {
+	e.Add(r.shared)
+	e.Add(explain(r.ended))
+	for _, rows := range r.open {
+		e.Add(rows.Explain())
+	}
+	return e
+}
+
+// Next moves to the next run. After it returns false, check Err.
+func (r *Reader) Next() bool {
+	if r.driver == nil {
+		return false
+	}
+	// Much of the answer may have arrived already, and must not delay an interruption.
+	if r.driver.Stopped() != nil {
+		r.driver.Advance(r.Query)
+	}
+	// A run is too little work to be worth a look at the clock.
+	if r.runs++; r.runs%16 == 0 {
+		r.driver.Yield()
+	}
+	for !r.Query.Next() {
+		if r.Done() {
+			r.Close()
+			return false
+		}
+		r.driver.Advance(r.Query)
+	}
+	return true
+}
+
+// Each calls each for every run until that returns false, and returns the closed query.
+func (r *Reader) Each(each func(*route.Query) (goOn bool)) *route.Query {
+	defer r.Close()
+	for r.Next() {
+		if !each(r.Query) {
+			break
+		}
+	}
+	return r.Query
+}
+
+// Err is a *PartialError if the read has gaps, and has not failed.
+func (r *Reader) Err() error { return outcomeOf(r.Query.Err(), r.Gaps()) }
+
+func outcomeOf(err error, gaps []route.Gap) error {
+	if err == nil && len(gaps) > 0 {
+		return NewPartialError(gaps)
+	}
+	return err
+}
+
+// Drain receives the rest, drops it, and returns Err.
+func (r *Reader) Drain() error {
+	r.Query.Drain()
+	for r.Next() {
+	}
+	return r.Err()
+}
+
+// Close ends the read early. It may be repeated, and is not an error.
+func (r *Reader) Close() {
+	if r.driver == nil {
+		return
+	}
+	r.Query.Close(nil)
+	r.driver.End()
+	r.run.ended.Add(r.Trace())
+	r.driver, r.run.open = nil, slices.DeleteFunc(r.run.open, func(open *Reader) bool { return open == r })
+}
+
+// End closes a read of what is left, and fails unless every range was read.
+func (r *Reader) End() error {
+	r.Close()
+	_, err := LossOnly(r.Err())
+	return err
+}
+
+// Explain says what the read has done so far.
+func (r *Reader) Explain() Explanation { return explain(r.Trace()) }

@@ -1,0 +1,203 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+const (
+	// heldBytes of an answer are held back, so that it can still be read again. They are part of any query's memory.
+	heldBytes = 1 << 20
+	// A piece takes about pieceBytes beside its names, and a point, row or load up to rowBytes.
+	pieceBytes, rowBytes = 200, 64
+	// maxReads bounds the reads of one answer.
+	maxReads = 4
+)
+
+// source reads a plan's source. A read that is watched may end with route.ErrMoved, and is then made again.
+// So such an answer, if it fits in heldBytes, is given only once it is sure.
+type source struct {
+	run     *run
+	request route.Request
+	// search, if set, completes the request before each read.
+	search func(*route.Request) error
+	// rows is the read that is under way, if any, and the last of so many.
+	rows  *Reader
+	reads int
+	// stopped is the Stopped of a driver.
+	stopped func() error
+	// streaming says that nothing more is held back.
+	streaming bool
+	// ready is what is held back. It follows current, which is nil while the read's own run is current.
+	ready   []piece
+	current *piece
+	gaps    []route.Gap
+	err     error
+}
+
+// piece is consecutive points, rows or loads of one series.
+type piece struct {
+	columns  route.Columns
+	digested route.Digested
+}
+
+// prepare asks the cluster what the request depends on. It fails only if the present is not known.
+func (s *source) prepare(p *plan.Plan) (err error) {
+	r, request := s.run, &s.request
+	switch {
+	case p.Source == plan.Latest && p.Select.UntilNow:
+		// Too late a bound lets in a reading that is dated ahead, but too early a one hides true readings.
+		request.To, err = r.host.Present(r.ctx)
+		request.To = max(request.To, r.host.TimeOfDay())
+	case p.Source == plan.Loads || p.Source == plan.Increases:
+		var facts declared.Facts
+		facts, r.shared = r.host.Declarations(r.ctx)
+		request.Digest.Declare(facts, request.Channels)
+		if r.outages, s.search = (route.Outages{}), r.findOutages; p.Source == plan.Loads {
+			s.search = r.findFar
+			request.Digest.Window.Now, err = r.host.Present(r.ctx)
+		}
+	}
+	return err
+}
+
+// lackPresent ends a query that needs the present. One that may be partial lacks everything.
+func (s *source) lackPresent(err error) {
+	if !s.request.Partial || !errors.Is(err, route.ErrUnavailable) {
+		s.err = err
+		return
+	}
+	spans := s.request.Spans
+	if len(spans) == 0 {
+		spans = []keys.Span{keys.Space(keys.SpacePoints)}
+	}
+	for _, span := range spans {
+		s.gaps = append(s.gaps, route.Gap{Span: span, Reason: err.Error()})
+	}
+}
+
+// begin starts the first read.
+func (s *source) begin() {
+	if s.read(); s.rows == nil {
+		return
+	}
+	watched, known := s.rows.Watched()
+	for ; !known; watched, known = s.rows.Watched() {
+		s.rows.driver.Advance(s.rows.Query)
+	}
+	if s.streaming = !watched; watched {
+		s.stopped = s.rows.driver.Stopped
+	}
+}
+
+func (s *source) read() {
+	s.reads++
+	if s.search == nil {
+		s.rows = s.run.read(s.request)
+		return
+	}
+	request := s.request
+	if request.Looked = s.run.look(request); request.Looked != nil {
+		s.err = request.Looked.Err()
+	}
+	if request.Digest = new(*request.Digest); s.err == nil {
+		s.err = s.search(&request)
+	}
+	if s.err == nil {
+		s.rows = s.run.read(request)
+	}
+}
+
+// endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
+func (s *source) endRead() (again bool) {
+	err := s.rows.Query.Err()
+	switch s.gaps, s.rows = s.rows.Gaps(), nil; {
+	case err == nil:
+		return false
+	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads == maxReads && !s.request.Partial:
+		s.stop(err)
+		return false
+	case s.reads >= maxReads:
+		s.request.Skipped = append(s.request.Skipped, route.Gap{Span: keys.EmptyFeeder, Reason: err.Error()})
+	}
+	s.ready = nil
+	return true
+}
+
+func (s *source) next() bool {
+	s.current = nil
+	for len(s.ready) == 0 && s.rows != nil {
+		if s.streaming && s.rows.Next() {
+			return true
+		}
+		if ended := s.streaming || s.holdBack(); ended && s.endRead() {
+			s.read()
+		}
+	}
+	if len(s.ready) == 0 {
+		return false
+	}
+	if err := s.stopped(); err != nil {
+		s.stop(err)
+		return false
+	}
+	s.current, s.ready = &s.ready[0], s.ready[1:]
+	return true
+}
+
+// holdBack reports whether the read has ended within heldBytes.
+func (s *source) holdBack() (ended bool) {
+	for held := 0; s.rows.Next(); {
+		c, d := *s.columns(), *s.digested()
+		c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
+		s.ready = append(s.ready, piece{c, d})
+		held += pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
+		if s.streaming = held > heldBytes; s.streaming {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *source) columns() *route.Columns {
+	switch {
+	case s.current != nil:
+		return &s.current.columns
+	case s.rows != nil:
+		return s.rows.Columns()
+	}
+	return new(route.Columns)
+}
+
+func (s *source) digested() *route.Digested {
+	switch {
+	case s.current != nil:
+		return &s.current.digested
+	case s.rows != nil:
+		return s.rows.Digested()
+	}
+	return new(route.Digested)
+}
+
+// size returns the points, rows or loads of the current run.
+func (s *source) size() int {
+	if s.request.Digest == nil || !s.request.Digest.Kind.Buckets() {
+		return len(s.columns().Times)
+	}
+	d := s.digested()
+	return len(d.Rows) + len(d.Loads)
+}
+
+func (s *source) stop(cause error) {
+	if s.rows != nil {
+		s.rows.Close()
+		cause, s.gaps, s.rows = cmp.Or(cause, s.rows.Query.Err()), s.rows.Gaps(), nil
+	}
+	s.ready, s.current, s.err = nil, nil, cmp.Or(s.err, cause)
+}

@@ -1,0 +1,114 @@
+package remote
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/query"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
+)
+
+// DeclarationsSetting has an entry for each declared.Change. All of them count, where another setting has only its last.
+const DeclarationsSetting = "declarations"
+
+// For failureMemory after a read of the declarations has failed, a query waits only briefWait for the next.
+const failureMemory, briefWait = 5 * time.Second, 250 * time.Millisecond
+
+// factReader has one read of the declarations under way at most, however many queries need them.
+type factReader struct {
+	reading singleflight.Group
+	// last is nil until a read has ended.
+	last atomic.Pointer[factsRead]
+}
+
+type factsRead struct {
+	// facts are those of an earlier read, if this one failed.
+	facts        declared.Facts
+	failed       bool
+	began, ended time.Duration
+	spent        query.Explanation
+}
+
+// Declarations returns all that were acknowledged before the call. If they cannot be read, it returns the last
+// that it knew as Unsure, since a query of sound ranges is owed an answer. The result is shared, and must not be changed.
+func (c *Cluster) Declarations(ctx context.Context) (facts declared.Facts, spent query.Explanation) {
+	asked, wait := c.Now(), c.Timeout
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = time.Until(deadline) / 2
+	}
+	if last := c.facts.last.Load(); last != nil && last.failed && asked-last.ended < failureMemory {
+		wait = min(wait, briefWait)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	var read *factsRead
+	admission.TurnOf(ctx).Aside(func() { read = c.awaitFacts(ctx, asked) })
+	if read != nil && !read.failed {
+		return read.facts, read.spent
+	}
+	if last := c.facts.last.Load(); last != nil {
+		facts = last.facts
+	}
+	facts.Unsure = true
+	return facts, spent
+}
+
+// awaitFacts returns a read that has failed, or began after a time. It returns nil if ctx ends first.
+func (c *Cluster) awaitFacts(ctx context.Context, since time.Duration) *factsRead {
+	for {
+		select {
+		case outcome := <-c.facts.reading.DoChan("", func() (any, error) { return c.readFacts(), nil }):
+			if read := outcome.Val.(*factsRead); read.failed || read.began >= since {
+				return read
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (c *Cluster) readFacts() *factsRead {
+	read := &factsRead{began: c.Now()}
+	if last := c.facts.last.Load(); last != nil {
+		read.facts = last.facts
+	}
+	facts, err := c.renewed(c.Closed, settingLog{c, DeclarationsSetting, &read.spent}, read.facts)
+	if read.failed, read.ended = err != nil, c.Now(); !read.failed {
+		read.facts = facts
+	}
+	c.facts.last.Store(read)
+	return read
+}
+
+// renewed reads the whole log only if it no longer ends with the change that some facts end with.
+func (c *Cluster) renewed(ctx context.Context, log settingLog, known declared.Facts) (declared.Facts, error) {
+	if (setting.State{Version: known.Version}).IsChosen() {
+		rest, lossy, err := log.readFrom(ctx, known.Version)
+		if err != nil || !lossy && len(rest) == 1 && rest[0].Version == known.Version {
+			return known, err
+		}
+	}
+	return c.declarationsIn(ctx, log, setting.Get)
+}
+
+// DeclarationsBy reads them afresh.
+func (c *Cluster) DeclarationsBy(ctx context.Context, read SettingReader) (declared.Facts, error) {
+	return c.declarationsIn(ctx, c.Setting(DeclarationsSetting), read)
+}
+
+func (c *Cluster) declarationsIn(ctx context.Context, log setting.Log, read SettingReader) (declared.Facts, error) {
+	ctx, cancel := c.Bounded(ctx)
+	defer cancel()
+	state, err := read(ctx, log)
+	if err != nil {
+		return declared.Facts{}, err
+	}
+	facts, err := declared.Fold(state.History)
+	facts.Version = state.Version
+	return facts, err
+}

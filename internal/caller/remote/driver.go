@@ -1,0 +1,176 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/transport"
+)
+
+// Driver runs one route.Operation over real connections. The operation is
+// stepped on its caller's goroutine, and sessions' readers post its replies.
+type Driver struct {
+	client *Cluster
+	ctx    context.Context
+	timer  *time.Timer
+	// turn is nil except in a node's gateway, whose work shares the cores with the node's.
+	turn *admission.Turn
+	// unflushed has the sessions on which this step has queued calls.
+	unflushed []transport.Flusher
+	spare     []event
+
+	// news is signalled when events stops being empty.
+	news chan struct{}
+	mu   sync.Mutex
+	// events is bounded by the bytes that the operation has asked for, so adding to it never waits.
+	events []event
+}
+
+// event is a frame of a call, or the error that ends it.
+type event struct {
+	call  *route.Call
+	at    time.Duration
+	frame []byte
+	err   error
+}
+
+// Drive implements query.Host.
+func (c *Cluster) Drive(ctx context.Context) query.Driver { return c.NewDriver(ctx) }
+
+// NewDriver returns a driver for one operation.
+func (c *Cluster) NewDriver(ctx context.Context) *Driver {
+	return &Driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
+}
+
+// Open implements route.Network.
+func (d *Driver) Open(call *route.Call) route.Stream { return &stream{driver: d, call: call} }
+
+// Wake implements route.Network.
+func (d *Driver) Wake() {
+	select {
+	case d.news <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Driver) flushLater(session transport.Flusher) {
+	if !slices.Contains(d.unflushed, session) {
+		d.unflushed = append(d.unflushed, session)
+	}
+}
+
+func (d *Driver) post(e event) {
+	d.mu.Lock()
+	d.events = append(d.events, e)
+	first := len(d.events) == 1
+	d.mu.Unlock()
+	if first {
+		d.Wake()
+	}
+}
+
+func (e event) deliver() {
+	switch {
+	case e.err == nil:
+		e.call.Deliver(e.at, e.frame)
+	case errors.Is(e.err, transport.ErrDenied):
+		e.call.Fail(route.Denied, e.err)
+	case errors.Is(e.err, transport.ErrOverloaded):
+		e.call.Fail(route.Busy, e.err)
+	case errors.Is(e.err, transport.ErrNotSent):
+		e.call.Fail(route.NotSent, e.err)
+	default:
+		e.call.Fail(route.Broken, e.err)
+	}
+}
+
+// Step waits until the operation has something to do or interrupt is closed, and then steps it.
+func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
+	if pause := op.Wake() - d.client.Now(); pause > 0 && len(d.news) == 0 && d.client.Closed.Err() == nil {
+		if d.timer == nil {
+			d.timer = time.NewTimer(pause)
+		} else {
+			d.timer.Reset(pause)
+		}
+		interrupted := false
+		d.turn.Aside(func() {
+			select {
+			case <-d.news:
+			case <-d.timer.C:
+			case <-d.client.Closed.Done():
+			case <-interrupt:
+				interrupted = true
+			}
+		})
+		if interrupted {
+			return
+		}
+	}
+	d.turn.Yield()
+	if d.client.Closed.Err() != nil {
+		op.Close(ErrClosed)
+		return
+	}
+	d.deliverEvents()
+	op.Step(d.client.Now())
+	for _, session := range d.unflushed {
+		session.Flush()
+	}
+	d.unflushed = d.unflushed[:0]
+	d.client.probe()
+}
+
+func (d *Driver) deliverEvents() {
+	d.mu.Lock()
+	events := d.events
+	d.events = d.spare
+	select {
+	case <-d.news:
+	default:
+	}
+	d.mu.Unlock()
+	for _, e := range events {
+		e.deliver()
+	}
+	clear(events)
+	d.spare = events[:0]
+}
+
+// Advance takes one step of an operation that can be dropped the moment its context ends.
+func (d *Driver) Advance(op route.Operation) {
+	if d.ctx.Err() != nil {
+		op.Close(d.ctx.Err())
+		return
+	}
+	d.Step(op, d.ctx.Done())
+}
+
+// End must follow the end of the operation, once.
+func (d *Driver) End() {
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+}
+
+// Stopped implements query.Driver.
+func (d *Driver) Stopped() error {
+	if d.ctx.Err() == nil && d.client.Closed.Err() != nil {
+		return ErrClosed
+	}
+	return d.ctx.Err()
+}
+
+// Yield implements query.Driver.
+func (d *Driver) Yield() { d.turn.Yield() }
+
+// Vast implements query.Driver.
+func (d *Driver) Vast() bool { return d.turn.IsBulk() }
+
+// Now is the Cluster's.
+func (d *Driver) Now() time.Duration { return d.client.Now() }

@@ -1,0 +1,195 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+const (
+	// clockSlack is how far this machine's clock may be from the nodes', and still be used.
+	clockSlack = 2 * time.Second
+	// clockMemory is how long the nodes' time is carried forward before they are asked again.
+	clockMemory = 10 * time.Second
+	// clockMajority is the fewest clocks among which one that is wrong is outvoted.
+	clockMajority = cluster.Voters/2 + 1
+)
+
+// clusterClock is the median of a few nodes' clocks, so that one wrong clock cannot move the present.
+type clusterClock struct {
+	asking singleflight.Group
+	// last is nil until enough nodes have answered.
+	last atomic.Pointer[clockReading]
+}
+
+type clockReading struct {
+	// epoch is what the clocks showed when Cluster.Now was zero.
+	epoch int64
+	// ownEpoch is the same for this machine's clock.
+	ownEpoch int64
+	at       time.Duration
+}
+
+func (c *Cluster) ownEpoch() int64 { return time.Now().UnixNano() - int64(c.Now()) }
+
+// lastReading is nil too if this machine's clock has leapt since. It may have been suspended, and Cluster.Now with it.
+func (c *Cluster) lastReading() *clockReading {
+	if last := c.clock.last.Load(); last != nil && c.agreesWith(last.ownEpoch) {
+		return last
+	}
+	return nil
+}
+
+// Present returns the time in nanoseconds since 1970. It never relies on this machine's clock alone.
+func (c *Cluster) Present(ctx context.Context) (now int64, err error) {
+	admission.TurnOf(ctx).Aside(func() { err = c.awaitClocks(ctx) })
+	if err != nil {
+		return 0, fmt.Errorf("the present time is not known: %w", err)
+	}
+	if epoch := c.clock.last.Load().epoch; !c.agreesWith(epoch) {
+		return epoch + int64(c.Now()), nil
+	}
+	return time.Now().UnixNano(), nil
+}
+
+// awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
+func (c *Cluster) awaitClocks(ctx context.Context) error {
+	for began := c.Now(); ; {
+		last := c.lastReading()
+		if last != nil && c.Now()-last.at <= clockMemory {
+			return nil
+		}
+		var err error
+		select {
+		case outcome := <-c.clock.asking.DoChan("", func() (any, error) { return nil, c.readClocks() }):
+			err = outcome.Err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !errors.Is(err, route.ErrUnavailable) || c.Now()-began >= c.router.Patience() {
+			return err
+		}
+		if err = Pause(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Cluster) readClocks() error {
+	epoch, err := c.medianClock()
+	if last := c.lastReading(); err != nil && last != nil {
+		epoch, err = last.epoch, nil
+	}
+	if err == nil {
+		c.clock.last.Store(&clockReading{epoch, c.ownEpoch(), c.Now()})
+	}
+	return err
+}
+
+func (c *Cluster) agreesWith(epoch int64) bool {
+	return time.Duration(c.ownEpoch()-epoch).Abs() <= clockSlack
+}
+
+// medianClock stops waiting once most of the nodes have agreed with this machine.
+func (c *Cluster) medianClock() (epoch int64, err error) {
+	addrs, err := c.nodesWithClocks()
+	if err != nil {
+		return 0, err
+	}
+	type answer struct {
+		node  string
+		epoch int64
+		err   error
+	}
+	answers := make(chan answer, len(addrs))
+	for _, addr := range addrs {
+		if !c.Spawn(func() {
+			node, epoch, err := c.readClock(func() (protocol.HelloReply, error) { return c.Hello(c.Closed, addr) })
+			answers <- answer{node, epoch, err}
+		}) {
+			return 0, ErrClosed
+		}
+	}
+	// A node that has two addresses has one vote.
+	epochs, agreeing := map[string]int64{}, 0
+	var failures []error
+	for waiting := len(addrs); waiting > 0 && agreeing < clockMajority; waiting-- {
+		got := <-answers
+		if _, voted := epochs[got.node]; got.err != nil {
+			failures = append(failures, got.err)
+		} else if !voted {
+			if epochs[got.node] = got.epoch; c.agreesWith(got.epoch) {
+				agreeing++
+			}
+		}
+	}
+	if len(epochs) < clockMajority {
+		return 0, tooFewClocks(len(epochs), failures)
+	}
+	return slices.Sorted(maps.Values(epochs))[len(epochs)/2], nil
+}
+
+// readClock refuses a late answer, which a pause of this process can leave: the time in it may be that much out of date.
+func (c *Cluster) readClock(ask func() (protocol.HelloReply, error)) (node string, epoch int64, err error) {
+	sent := c.Now()
+	hello, err := ask()
+	took := c.Now() - sent
+	if err == nil && took > QuickAnswer {
+		err = Unavailable(fmt.Sprintf("node %s: its clock was read %s after it was asked", hello.Node.Name, took.Round(time.Millisecond)))
+	}
+	return hello.Node.Name, hello.Time - int64(sent+took/2), err
+}
+
+func tooFewClocks(answered int, failures []error) error {
+	err := fmt.Errorf("%d of the %d nodes that it takes have told their clocks", answered, clockMajority)
+	if len(failures) == 0 {
+		return fmt.Errorf("%w: %w", route.ErrUnavailable, err)
+	}
+	return fmt.Errorf("%w: %w", err, failures[0])
+}
+
+// nodesWithClocks returns nodes to ask. Until it has had a reading, a client may know too few, or
+// one under several names, and so adds those that a node names.
+func (c *Cluster) nodesWithClocks() ([]string, error) {
+	addrs := c.router.Contacts(cluster.Voters)
+	if c.lastReading() != nil {
+		return addrs, nil
+	}
+	reply, _, err := AskAny(c.Closed, c, func(ctx context.Context, addr string) (reply protocol.LocateReply, err error) {
+		if err = c.Ask(ctx, addr, QuickAnswer, protocol.MethodLocate, &protocol.LocateRequest{Key: keys.Space(keys.SpaceDirectory).Start}, &reply); err == nil && len(reply.Routes)+len(reply.Peers) == 0 {
+			err = Unavailable(fmt.Sprintf("node %s knows no other", addr))
+		}
+		return reply, err
+	})
+	others := reply.Peers
+	for _, r := range reply.Routes {
+		for _, seat := range r.Seats {
+			others = append(others, seat.Node.Addr)
+		}
+	}
+	for _, addr := range others {
+		if len(addrs) < MaxContacts && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs, err
+}
+
+// AsIfSuspended is for tests. It leaves the client as a suspension does, in which only the time of day moves on.
+func (c *Cluster) AsIfSuspended(length time.Duration) {
+	last := *c.clock.last.Load()
+	last.epoch, last.ownEpoch = last.epoch-int64(length), last.ownEpoch-int64(length)
+	c.clock.last.Store(&last)
+}

@@ -1,0 +1,112 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+)
+
+// Point is one reading. Writing the same feeder, meter, channel and time again replaces the value.
+type Point struct {
+	// Ids are text, so "007" is not "7". A point with no Feeder corrects the meter's
+	// reading on whichever feeder has it, or else is saved on the empty feeder.
+	Feeder, Meter, Channel string
+	// Time is nanoseconds since 1970, as from time.Time.UnixNano. One that looks like another unit is refused.
+	Time int64
+	// Value comes back bit for bit.
+	Value float64
+}
+
+// Send needs a context with a deadline, and check if the write is to be checked.
+func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error {
+	deadline, _ := ctx.Deadline()
+	d := c.NewDriver(ctx)
+	defer d.End()
+	write := c.router.Write(d, points, time.Until(deadline))
+	prepare(write)
+	write.OnlyWhile(admission.WantedOf(ctx))
+	for interrupt := ctx.Done(); !write.Done(); d.Step(write, interrupt) {
+		if due := write.TakeChecks(); due != nil {
+			d.turn.Aside(func() { check(write, due) })
+		}
+		if err := ctx.Err(); err != nil && interrupt != nil {
+			if errors.Is(err, context.DeadlineExceeded) {
+				err = route.ErrTimeout
+			}
+			write.Stop(err)
+			interrupt = nil
+		}
+	}
+	return write.Err()
+}
+
+// SendAsStored is Send for points that stay on the feeders that they name, even the empty one. restore is the run of the restore whose points they are, or zero.
+func (c *Cluster) SendAsStored(ctx context.Context, points *batch.Builder, restore uint64) error {
+	return c.Send(ctx, points, func(write *route.Write) { write.AsRestore(restore) }, passAll)
+}
+
+// passAll answers the checks of a write that has no reading without a feeder. It may have exchanges there.
+func passAll(write *route.Write, checks []route.Check) {
+	for _, check := range checks {
+		write.Checked(check, true)
+	}
+}
+
+// Write is SendAsStored with the usual time-out, and with an *ExpiredError.
+func (c *Cluster) Write(ctx context.Context, points *batch.Builder, restore uint64) error {
+	if points.Len() == 0 {
+		return nil
+	}
+	ctx, cancel := c.Bounded(ctx)
+	defer cancel()
+	err := c.SendAsStored(ctx, points, restore)
+	if expired, ok := errors.AsType[*route.ExpiredError](err); ok {
+		return NewExpiredError(expired, points.Len())
+	}
+	return err
+}
+
+// ExpiredError names the points of a write that were older than the retention. All its other
+// points are saved. It matches ErrInvalid, and ErrRefused if there were no others, or else ErrUnknown.
+type ExpiredError struct {
+	// Points have no values.
+	Points []Point
+	// Saved counts the others. Points that came to have one key count once.
+	Saved int
+	// Horizon is the earliest time that is kept.
+	Horizon time.Time
+
+	outcome error
+}
+
+// NewExpiredError takes the points that had expired, of so many that were written.
+func NewExpiredError(expired *route.ExpiredError, written int) *ExpiredError {
+	e := &ExpiredError{Saved: written - len(expired.Points), Horizon: time.Unix(0, expired.Horizon), outcome: route.ErrUnknown}
+	if e.Saved == 0 {
+		e.outcome = route.ErrRefused
+	}
+	for _, key := range expired.Points {
+		name, _ := keys.ParseSeries(key.Series) // checked when it was added
+		e.Points = append(e.Points, Point{Feeder: name.Feeder, Meter: name.Meter, Channel: keys.Exchanged(name.Channel), Time: key.Time})
+	}
+	return e
+}
+
+func (e *ExpiredError) Error() string {
+	p := e.Points[0]
+	text := fmt.Sprintf("meter %q's reading of %q at %s is older than the retention, which keeps nothing from before %s",
+		p.Meter, p.Channel, keys.TimeText(p.Time), e.Horizon.UTC().Format(time.RFC3339))
+	if len(e.Points) > 1 {
+		text += fmt.Sprintf("; so are %d more points", len(e.Points)-1)
+	}
+	return text
+}
+
+// Unwrap returns the errors that it matches.
+func (e *ExpiredError) Unwrap() []error { return []error{e.outcome, route.ErrInvalid} }
