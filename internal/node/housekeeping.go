@@ -174,7 +174,7 @@ func (n *Node) surroundings() *balance.Surroundings {
 		around.Nodes, around.MeanBytes = status.Nodes, status.Bytes*cluster.Copies/int64(max(status.Nodes, 1))
 	}
 	for _, name := range n.peers.Missing() {
-		around.Silences = append(around.Silences, n.peers.Silence(name))
+		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Silence(name)})
 	}
 	for _, partner := range n.peers.Partners() {
 		if m, ok := n.peers.Machine(partner.Name); ok && !n.peers.Stalled(partner.Name) {

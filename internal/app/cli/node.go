@@ -32,11 +32,12 @@ SIGHUP reloads the tokens and certificates.`,
 	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
 	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
 	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
+	parsed(cmd, &config.RepairZoneAfter, "repair-zone-after", "wait this `duration` instead, if the node's whole zone is silent (default 2h)", params.Duration)
 	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-zone-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), movedCommand(), separateCommand(), leaveCommand(), forgetCommand(), scrapCommand())
 	return serving(cmd, func(ctx context.Context, d daemon) error {

@@ -37,6 +37,8 @@ type Config struct {
 	Reload      <-chan os.Signal
 	Join        []string
 	RepairAfter time.Duration
+	// RepairZoneAfter takes its place while the node's whole zone is silent.
+	RepairZoneAfter time.Duration
 	// RepairRate bounds the bytes a second that the node copies from its peers.
 	RepairRate int64
 	SplitBytes int64

@@ -37,7 +37,7 @@ var scenarios = []scenario{
 	{name: "pause", about: "a node is frozen for 30 s", shift: absence((*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume)},
 	{name: "lose-node", about: "a node dies, with --repair-after 5s", nodeArgs: []string{"--repair-after=5s"},
 		shift: func(_ context.Context, r *run) error { return r.cluster.Kill(victim) }},
-	{name: "lose-zone", about: "a whole zone dies, with --repair-after 5s", nodeArgs: []string{"--repair-after=5s"}, shift: loseZone},
+	{name: "lose-zone", about: "a whole zone dies, and is repaired after 5 s", nodeArgs: []string{"--repair-after=5s", "--repair-zone-after=5s"}, shift: loseZone},
 }
 
 // victim is the node that fails.

@@ -53,7 +53,8 @@ func (h *hold) extend(now, by time.Duration) {
 }
 
 func (b *Balancer) noteSilences() {
-	for _, silence := range b.around.Silences {
+	for _, absent := range b.around.Absent {
+		silence := absent.Silence
 		if silence == 0 || silence >= shortAbsence {
 			continue
 		}

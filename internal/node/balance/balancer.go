@@ -23,6 +23,8 @@ import (
 type Policy struct {
 	// RepairAfter is how long a node may be silent before its seats are replaced.
 	RepairAfter time.Duration
+	// RepairZoneAfter takes its place, if it is longer, while the node's whole zone is silent.
+	RepairZoneAfter time.Duration
 	// SplitBytes is the size at which a range always splits. Smaller ranges split
 	// too while machines hold few, but below MinSplitBytes only if they are hot.
 	SplitBytes, MinSplitBytes int64
@@ -30,7 +32,7 @@ type Policy struct {
 
 // DefaultPolicy is what nodes run with.
 func DefaultPolicy() Policy {
-	return Policy{RepairAfter: 10 * time.Minute, SplitBytes: 2 << 30, MinSplitBytes: 512 << 10}
+	return Policy{RepairAfter: 10 * time.Minute, RepairZoneAfter: 2 * time.Hour, SplitBytes: 2 << 30, MinSplitBytes: 512 << 10}
 }
 
 // Actions are what a leader can ask of a range. Each change reports whether it was
@@ -75,14 +77,20 @@ type Surroundings struct {
 	Self cluster.Machine
 	// Partners are live and share seats with this machine. Strangers are light machines from the tree.
 	Partners, Strangers []cluster.Machine
-	// Silences says how long each of the other partners has not answered.
-	Silences []time.Duration
+	// Absent are the other partners.
+	Absent []Absence
 	// Nodes and the cluster's means for a machine are zero until the tree has reported them.
 	Nodes               int
 	MeanBytes           int64
 	MeanLoad, MeanSeats float64
 	// Undercounted means that MeanBytes lacks a good part of the ranges, since they are down or yet to report.
 	Undercounted bool
+}
+
+// Absence is a partner that does not answer.
+type Absence struct {
+	Zone    string
+	Silence time.Duration
 }
 
 // Balancer is one machine's planner.
@@ -101,6 +109,8 @@ type Balancer struct {
 	promised []promise
 	// asked is when each range was last sent to a node, to avoid one that never answers.
 	asked map[attempt]time.Duration
+	// darkAt is when each zone was last seen to be wholly silent.
+	darkAt map[string]time.Duration
 	hold
 	pause pause
 	// slidingUntil is when friction goes back up, unless this leader moves again.
@@ -126,7 +136,7 @@ const (
 func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 	return &Balancer{
 		policy: policy, rand: random, logger: logger,
-		histories: map[cluster.RangeID]*history{}, asked: map[attempt]time.Duration{},
+		histories: map[cluster.RangeID]*history{}, asked: map[attempt]time.Duration{}, darkAt: map[string]time.Duration{},
 	}
 }
 
@@ -137,6 +147,7 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
+	b.noteDarkZones()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {

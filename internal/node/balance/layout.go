@@ -58,63 +58,6 @@ func (l *layout) keepers() int {
 	return n
 }
 
-// maxZoneSeats keeps any one zone short of a majority.
-const maxZoneSeats = cluster.Quorum - 1
-
-// exposure is how far a layout is from surviving the loss of any one zone.
-type exposure struct {
-	// seats counts those beyond maxZoneSeats in a zone, and copies how far the keepers are from filling three zones.
-	seats, copies int
-}
-
-// A machine with no zone is taken to share it with no other.
-func (l *layout) exposure() exposure {
-	e := exposure{copies: cluster.Copies}
-	for i, p := range l {
-		seats, keepers := 0, 0
-		for _, other := range l[:i] {
-			if zone := p.machine.Node.Zone; zone != "" && other.machine.Node.Zone == zone {
-				if seats++; other.keeper {
-					keepers++
-				}
-			}
-		}
-		if seats >= maxZoneSeats {
-			e.seats++
-		}
-		if p.keeper && keepers == 0 {
-			e.copies = max(e.copies-1, 0)
-		}
-	}
-	return e
-}
-
-func (e exposure) total() int { return e.seats + e.copies }
-
-// leastExposure is the best that the known zones allow.
-func (b *Balancer) leastExposure(present *layout) int {
-	var zones []string
-	ample := func(m *cluster.Machine) bool {
-		if zone := m.Node.Zone; zone == "" || !slices.Contains(zones, zone) {
-			zones = append(zones, zone)
-		}
-		return len(zones) >= cluster.Copies
-	}
-	for _, p := range present {
-		if ample(p.machine) {
-			return 0
-		}
-	}
-	for _, group := range [...][]cluster.Machine{b.around.Partners, b.around.Strangers} {
-		for i := range group {
-			if ample(&group[i]) {
-				return 0
-			}
-		}
-	}
-	return cluster.Voters - maxZoneSeats*len(zones) + cluster.Copies - len(zones)
-}
-
 // logRoom is the least free space that a new seat should find for its log.
 const logRoom = 8 << 20
 

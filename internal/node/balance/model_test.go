@@ -242,7 +242,7 @@ func (w *model) plan(m *machine) {
 		if other.downAt == 0 {
 			around.Partners = append(around.Partners, other.report(partnerLag))
 		} else {
-			around.Silences = append(around.Silences, w.now-other.downAt)
+			around.Absent = append(around.Absent, Absence{other.node.Zone, w.now - other.downAt})
 		}
 	}
 	for i := 0; i < 10 && len(w.light) > 0; i++ {

@@ -83,7 +83,7 @@ func (b *Balancer) unload(r *Range) bool {
 			if b.expectedFullness(to)+share >= fullLoad || b.doubtful(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
 				continue
 			}
-			if c := b.handOver(r, i, to, 0); c.found && c.goal.exposure().total() <= present.exposure().total() {
+			if c := b.handOver(r, i, to, 0); c.found && b.risk(r, &c.goal) <= b.risk(r, &present) {
 				// Other leaders see the same idle machines. One that is copying may just have been given the range's other half.
 				_, copying := b.holdings(to)
 				best.consider(c.seat, c.goal, b.rand.Float64()+float64(copying)-load)
@@ -113,7 +113,7 @@ func (b *Balancer) unload(r *Range) bool {
 func (b *Balancer) relief(r *Range, i int) float64 {
 	for _, p := range b.promised {
 		if p.relieves == r.Descriptor.ID && p.node == r.Members[i].Node.Name && p.fullness < 0 {
-			return exposureCost / 2
+			return riskCost
 		}
 	}
 	return 0

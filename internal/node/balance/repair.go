@@ -26,7 +26,7 @@ const (
 const (
 	unwantedCost = 1e5
 	doubtfulCost = 1e4
-	exposureCost = 1e3
+	riskCost     = 500
 )
 
 // repair restores five live seats and three keepers on machines that will stay.
@@ -49,7 +49,7 @@ func (b *Balancer) lost(r *Range, m *replica.Member) bool {
 	case b.now-r.since < reunion:
 		return false
 	}
-	return r.awayFor(m) >= b.policy.RepairAfter || r.urgent && m.Keeper && r.awayFor(m) > urgentAfter
+	return r.awayFor(m) >= b.patience(r, m) || r.urgent && m.Keeper && r.awayFor(m) > urgentAfter
 }
 
 // logIsFilling reports whether a floor stands still, as it does without a third keeper that flushes.
@@ -80,7 +80,7 @@ func (b *Balancer) surviving(r *Range) layout {
 
 // placementCost ranks the layouts that a range could be given.
 func (b *Balancer) placementCost(r *Range, goal *layout) float64 {
-	cost := b.quote(r, goal).cost() + exposureCost*float64(goal.exposure().total())
+	cost := b.quote(r, goal).cost() + riskCost*float64(b.risk(r, goal))
 	for i, p := range goal {
 		if seated := p.machine == &r.Members[i].Machine; unwanted(p.machine) || seated && (!r.Members[i].Running || r.Members[i].Stalled) {
 			if cost += unwantedCost; p.keeper {

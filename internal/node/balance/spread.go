@@ -47,7 +47,7 @@ func (b *Balancer) spread(r *Range) bool {
 	}
 	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }
 	present := r.layout()
-	if due(lookEvery/4) && present.exposure().total() > b.leastExposure(&present) && b.mendZones(r) {
+	if due(lookEvery/4) && b.mayMend(&present) && b.mendZones(r) {
 		return true
 	}
 	period := lookEvery
@@ -123,7 +123,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 	for _, at := range order {
 		to := targets[at]
 		c := b.handOver(r, i, to, 0)
-		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.doubtful(r, to) || to.Pressure >= busyLoad {
+		if !c.found || b.risk(r, &c.goal) > b.risk(r, &present) || b.doubtful(r, to) || to.Pressure >= busyLoad {
 			continue
 		}
 		price, chance := seatPrice, 1.0
@@ -197,19 +197,4 @@ func (b *Balancer) handOver(r *Range, i int, to *cluster.Machine, extra float64)
 		}
 	}
 	return c
-}
-
-// mendZones makes the cheapest change that leaves a range less exposed.
-func (b *Balancer) mendZones(r *Range) bool {
-	var best choice
-	present := r.layout()
-	for i, p := range present {
-		b.eachSuccessor(r, i, func(c *choice) {
-			to := c.goal[c.seat].machine
-			if c.goal.exposure().total() < present.exposure().total() && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {
-				best.consider(c.seat, c.goal, c.cost)
-			}
-		})
-	}
-	return b.begin(r, &best, "zones")
 }

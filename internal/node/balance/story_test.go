@@ -292,7 +292,7 @@ func TestLosingAZone(t *testing.T) {
 				w.machines[i].downAt = downAt
 			}
 		}
-		setZone(w.now - w.policy.RepairAfter)
+		setZone(w.now - w.policy.RepairZoneAfter)
 		w.require(t, w.allRanges(func(r *modelRange) bool { return r.hasMajority() && r.count((*seat).whole) >= 2 }), "still served")
 		w.run(30 * time.Second)
 		w.require(t, w.allRanges(func(r *modelRange) bool { return r.count((*seat).whole) >= cluster.Copies && r.exposure().seats == 0 }),

@@ -265,6 +265,9 @@ func (t *Table) Missing() (names []string) {
 	return names
 }
 
+// Zone returns that of a watched node.
+func (t *Table) Zone(name string) string { return t.byName[name].node.Zone }
+
 // Tick advances time, and returns the nodes that are due a heartbeat.
 func (t *Table) Tick(now time.Duration) (due []cluster.Node) {
 	// Time that this process spent paused or held up says nothing about the others.
