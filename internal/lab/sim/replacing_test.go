@@ -47,6 +47,7 @@ func TestLostReportsAreNotBlamedOnARestart(t *testing.T) {
 
 func TestAKeeperThatFlushesTooSlowlyIsReplaced(t *testing.T) {
 	tellShaped(t, shortLogs, func(w *world) {
+		w.holdDice(true) // or a move for balance may relieve the slow keeper before the log fills
 		slow := w.settled(pointsRange).keepers[0]
 		slow.flushLag = 5 * time.Minute
 		w.underLoad(func() {
