@@ -354,13 +354,13 @@ func TestASlowMeterThatIsSentAgainDuringATotalCountsOnce(t *testing.T) {
 			hours := []int{0, 6, 12, 18, 24, 30, 36}
 			f.putHours(each.first, hours...)
 			scans = 0
-			f.beforeScans(func(*protocol.ScanRequest) {
+			stop := f.beforeScans(func(*protocol.ScanRequest) {
 				if scans++; scans == turn+1 {
 					f.putHours("1", hours...)
 				}
 			})
 			rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, each.hour, true), Every: time.Hour, Total: true, ByFeeder: each.byFeeder})
-			if len(rows) != 1 || math.Abs(rows[0].Sum-6) > 1e-9 {
+			if stop(); len(rows) != 1 || math.Abs(rows[0].Sum-6) > 1e-9 {
 				t.Errorf("%+v, before scan %d: got %+v", each, turn, rows)
 			}
 		}
@@ -388,7 +388,7 @@ func TestTwoSlowMetersWithOneIdHaveTheSameLoadInAShortWindow(t *testing.T) {
 func (f *fake) countScans(t *testing.T, c *client.Client, hour int, span keys.Span) (scans int, back time.Duration, load float64) {
 	t.Helper()
 	q := client.SummaryQuery{Query: inHour(client.Query{All: true}, hour, true), Every: time.Hour, ByFeeder: true}
-	f.beforeScans(func(scan *protocol.ScanRequest) {
+	stop := f.beforeScans(func(scan *protocol.ScanRequest) {
 		if scans++; scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Overlaps(span) {
 			back = max(back, time.Duration(q.From.UnixNano()-scan.Selection.From))
 		}
@@ -396,10 +396,14 @@ func (f *fake) countScans(t *testing.T, c *client.Client, hour int, span keys.Sp
 	for _, row := range totalRows(t, c, q) {
 		load += row.Sum
 	}
+	stop()
 	return scans, back, load
 }
 
 // A meter of 10 s lies among them, and is not read with them.
+// A slow scan is raced by another, which counts too.
+//
+//stage:deadlines
 func TestScatteredDailyMetersTakeFewScans(t *testing.T) {
 	f, c := start(t, 5)
 	f.BlockPoints, f.FrameBytes = 1000, 1<<20

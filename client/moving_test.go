@@ -17,8 +17,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// beforeScans has meanwhile run before each scan is served.
-func (f *fake) beforeScans(meanwhile func(*protocol.ScanRequest)) {
+// beforeScans has meanwhile run before each scan is served. A scan that lost a race
+// can arrive after its query has ended, so call stop before reading what meanwhile writes.
+func (f *fake) beforeScans(meanwhile func(*protocol.ScanRequest)) (stop func()) {
 	var mu sync.Mutex
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		mu.Lock()
@@ -27,6 +28,11 @@ func (f *fake) beforeScans(meanwhile func(*protocol.ScanRequest)) {
 		meanwhile(scan)
 		return f.honest(c)
 	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		meanwhile = func(*protocol.ScanRequest) {}
+	}
 }
 
 type meterMinute struct {

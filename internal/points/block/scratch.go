@@ -2,7 +2,6 @@ package block
 
 import (
 	"encoding/binary"
-	"sync"
 	"unsafe"
 
 	"meterline/internal/points/block/kernel"
@@ -41,8 +40,8 @@ type decoder struct {
 }
 
 var (
-	encoders = sync.Pool{New: func() any { return new(encoder) }}
-	decoders = sync.Pool{New: func() any { return new(decoder) }}
+	encoders = pool{New: func() any { return new(encoder) }}
+	decoders = pool{New: func() any { return new(decoder) }}
 )
 
 // decoder returns working memory to go on reading from where r is.

@@ -1,0 +1,7 @@
+//go:build !race
+
+package block
+
+import "sync"
+
+type pool = sync.Pool
