@@ -93,12 +93,25 @@ func TestWithUniqueIDsARestoredReadingHasOneValue(t *testing.T) {
 	c, dest := startCluster(t, setup{}), t.TempDir()
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
 	c.send("m", "1@0=5")
+	c.send("both", "3@0=5 4@0=5")
+	c.send("same", "3@0=5")
 	c.backUp(dest)
 	c.send("m", "2@0=7")
+	c.send("both", "4@0=7")
+	c.send("same", "4@0=5")
+	const refusal = `feeder "2" has another value than the backup for meter "m"`
+	check(t, c.command("restore", dest, "--overwrite").is(1, refusal))
+	c.wantCopies("m", "1@0=7 2@0=7")
+	check(t, c.command("restore", dest, "--overwrite", "--feeder", "3").is(1, `feeder "4" has another value than the backup for meter "both"`))
+	check(t, c.command("delete", "--feeder", "1", "--yes").is(0))
+	check(t, c.command("restore", dest, "--feeder", "1").is(1, refusal))
+	c.wantCopies("m", "2@0=7")
+
+	check(t, c.command("delete", "--feeder", "2", "--meter", "m", "--yes").is(0))
 	check(t, c.command("restore", dest, "--overwrite").is(0))
-	rows := c.db.Query(t.Context(), client.Query{Meters: []string{"m"}})
-	check(t, rows.Drain())
-	knownbug.Shows(t, expect(rows.Explain().Points == 1, "the answer by meter has %s", rows.Explain()))
+	c.wantCopies("m", "1@0=5")
+	c.wantCopies("both", "3@0=5 4@0=5")
+	c.wantCopies("same", "3@0=5 4@0=5")
 }
 
 func TestAWriteTokenIsEnoughToTakeAMetersTurn(t *testing.T) {

@@ -271,6 +271,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	} else if !opened { // what has come outside its holds since then is later, and stands
 		err = r.requireCorrectable(ctx)
 	}
+	if err == nil && !opened {
+		err = r.requireOneValue(ctx)
+	}
 	return report, false, err
 }
 
