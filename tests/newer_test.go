@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the folder": "4", "a seat's record": "3", "the manifest": "4", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
+	next := cmp.Or(map[string]string{"the folder": "4", "a seat's record": "3", "the manifest": "5", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }
@@ -134,7 +134,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 			f.edit("log/0000000000000000.wal", func(b []byte) []byte { b[2]++; seal(b[12:], b[:12]); return b })
 		},
 		"the manifest": func(f folder) {
-			f.edit("points/manifest", func(b []byte) []byte { b[12] = 4; seal(b[8:], b[12:28+bin.LittleEndian.Uint32(b[24:])]); return b })
+			f.edit("points/manifest", func(b []byte) []byte { b[12] = 5; seal(b[8:], b[12:28+bin.LittleEndian.Uint32(b[24:])]); return b })
 		},
 		"the segment file": func(f folder) {
 			f.edit(f.last("points/*.seg"), func(b []byte) []byte {
