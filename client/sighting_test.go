@@ -42,7 +42,7 @@ func growthAround(t *testing.T, crowd int, filed string, change func(*fake)) (sy
 				return sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true, ByFeeder: turn%2 == 0})
 			}
 			before, scans := growth(), 0
-			f.beforeScans(func(scan *protocol.ScanRequest) {
+			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
 				if span := scan.Selection.Span; span.Overlaps(keys.Meter("", "0")) || span.Overlaps(keys.Meter("1", "0")) || span.Overlaps(keys.Meter("9", "0")) ||
 					scan.Digest != nil && scan.Digest.Kind == digest.Entries {
 					if scans++; scans == turn+1 {
@@ -51,8 +51,8 @@ func growthAround(t *testing.T, crowd int, filed string, change func(*fake)) (sy
 				}
 			})
 			during := growth()
+			stop()
 			more = scans > turn
-			f.beforeScans(func(*protocol.ScanRequest) {})
 			if after := growth(); sumOf(during) > max(sumOf(after), 10) || !likeEither(during, before, after) {
 				symptom = fmt.Errorf("with the change before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
 			}
@@ -93,7 +93,11 @@ func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.
 		"it goes and comes back":      {"1111111", "       999999991"},
 		"it is sent again on another": {"9999999999999999", "1111111111111111"},
 	} {
-		for _, crowd := range []int{100, 2100} {
+		crowds := []int{100, 2100}
+		if testing.Short() { // the larger takes many minutes under the race detector
+			crowds = crowds[:1]
+		}
+		for _, crowd := range crowds {
 			t.Run(fmt.Sprint(name, crowd), func(t *testing.T) {
 				must(t, growthAround(t, crowd, c.filed, func(f *fake) { f.file(c.late) }))
 			})
@@ -112,7 +116,7 @@ func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.
 			}
 		}
 		before, scans := sums(t, c, growthByFeeder), 0
-		f.beforeScans(func(scan *protocol.ScanRequest) {
+		stop := f.beforeScans(func(scan *protocol.ScanRequest) {
 			if scan.Selection.Span.Overlaps(keys.Meter("9", "0")) {
 				if scans++; scans == turn {
 					f.put("9", "0", "kwh", 10, 1010)
@@ -120,8 +124,8 @@ func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.
 			}
 		})
 		during := sums(t, c, growthByFeeder)
+		stop()
 		more = scans >= turn
-		f.beforeScans(func(*protocol.ScanRequest) {})
 		if after := sums(t, c, growthByFeeder); sumOf(during) > sumOf(after) || !likeEither(during, before, after) {
 			t.Errorf("with the reading before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
 		}

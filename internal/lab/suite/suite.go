@@ -95,6 +95,9 @@ func (s stage) run(tests []test, count int, out io.Writer) *report {
 		for _, share := range s.deal(names[pkg]) {
 			running.Go(func() error {
 				command := exec.Command("go", "test", "-json", "-timeout=40m", race, "-count="+strconv.Itoa(count), "-run=^("+strings.Join(share, "|")+")$", pkg)
+				if s.race {
+					command.Args = append(command.Args, "-short")
+				}
 				if s.sparse {
 					command.Args = append(command.Args, "-parallel="+strconv.Itoa(s.atOnce()))
 				}
