@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/knownbug"
-	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -24,24 +22,6 @@ func largePiece() (points []client.Point) {
 		points = append(points, client.Point{Feeder: "14", Meter: "1", Channel: "kw", Time: minute(i).UnixNano(), Value: r.Float64()})
 	}
 	return points
-}
-
-// A delete of another meter comes while each large call is on its way.
-func TestDeletesOfOtherKeysStarveNoSlowWriter(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("14", "1", "kw", 0, 1)
-	ctx, giveUp := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer giveUp()
-	var deletes atomic.Int64
-	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
-		if len(c.request) > slowBytes {
-			if f.Delete(keys.Meter("7", "2")); deletes.Add(1) == 20 {
-				giveUp()
-			}
-		}
-		return f.honest(c)
-	})
-	knownbug.Shows(t, c.Write(ctx, largePiece()))
 }
 
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {

@@ -89,6 +89,22 @@ func TestAnAbandonedWriteUndoesNoCorrectionThatOutlastedALossOfMajority(t *testi
 	}
 }
 
+func TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		points, other := w.spread(), w.newClient()
+		deliver := w.abandonWrite(w.clients[0], points)
+		w.complain(w.write(other, points))
+		w.clients[0].router = w.newClient().router
+		for end := w.now + keptFor; w.now < end; w.runFor(time.Second / 2) {
+			w.complain(w.write(other, w.spread()))
+		}
+		deliver()
+		w.readOften()
+	})
+}
+
 // keptFor is longer than a leader keeps batches.
 const keptFor = 7 * time.Second
 

@@ -7,12 +7,12 @@ var orderingBugs = []plantedBug{
 		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection", seeds: plainSeeds,
 	},
 	{
-		name: "give way to a write that may have been given up", file: "node/replica/overtaken.go", old: "later.wantedAfter > beganBy",
-		new: "(BUG || later.wantedAfter > beganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
+		name: "give way to a write that may have been given up", file: "node/replica/ordering/trail.go", old: "later.wantedAfter > p.BeganBy",
+		new: "(BUG || later.wantedAfter > p.BeganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
 	},
 	{
-		name: "let in a first write whose meter has come since", file: "node/replica/newcomers.go", old: "if w.Stored == 0 ||",
-		new: "if BUG || w.Stored == 0 ||", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
+		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "Unlisted: ",
+		new: "Unlisted: !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
 	},
 	{
 		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.dropTickets(w.voids)",
@@ -31,23 +31,23 @@ var orderingBugs = []plantedBug{
 		new: "if !BUG && stamp.Epoch() != s.state.Descriptor.Epoch {", story: "TestAnIndexFromBeforeALossLetsNoWriteCrossADelete",
 	},
 	{
-		name: "compare a late write with no saved one", file: "node/replica/overtaken.go", old: "case points.Differs(later.points):",
+		name: "compare a late write with no saved one", file: "node/replica/ordering/trail.go", old: "case points.Differs(later.points):",
 		new: "case !BUG && points.Differs(later.points):", seeds: plainSeeds,
 	},
 	{
-		name: "compare a late write with only the batches that are still kept", file: "node/replica/overtaken.go", old: "seen < recent.keptFrom",
-		new: "!BUG && seen < recent.keptFrom", seeds: plainSeeds,
+		name: "compare a late write with only the batches that are still kept", file: "node/replica/ordering/memory.go", old: "oldest.points = nil",
+		new: "if oldest.points = nil; BUG {\noldest.timeSpan = noTimes\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites",
 	},
 	{
-		name: "compare a late write with none in flight", file: "node/replica/overtaken.go", old: "inFlight := ",
-		new: "inFlight := !BUG && ", seeds: plainSeeds,
+		name: "compare a late write with none in flight", file: "node/replica/ordering/trail.go", old: "return s.fate == pending &&",
+		new: "return (!BUG || s.entry == t.entries) && s.fate == pending &&", seeds: plainSeeds,
 	},
 	{
-		name: "compare a late write with none in its own entry", file: "node/replica/overtaken.go", old: "slices.ContainsFunc(entry, differs)",
-		new: "!BUG && slices.ContainsFunc(entry, differs)", seeds: plainSeeds,
+		name: "compare a late write with none in its own entry", file: "node/replica/ordering/trail.go", old: "points.Differs(s.points)",
+		new: "(!BUG || s.entry < t.entries) && points.Differs(s.points)", seeds: plainSeeds,
 	},
 	{
-		name: "let a second attempt keep its own values", file: "node/replica/overtaken.go", old: "points.Adopt(later.points)",
+		name: "let a second attempt keep its own values", file: "node/replica/ordering/trail.go", old: "points.Adopt(later.points)",
 		new: "if !BUG {\npoints.Adopt(later.points)\n}", seeds: plainSeeds,
 	},
 	{
@@ -55,23 +55,27 @@ var orderingBugs = []plantedBug{
 		new: "return !BUG && seen < s.state.RestoreMarked", seeds: plainSeeds,
 	},
 	{
-		name: "take an earlier leader to have written nothing", file: "node/replica/recent.go", old: "if r.first == 0 {",
-		new: "if BUG {\nlastWritten = 0\n}\nif r.first == 0 {", seeds: plainSeeds,
+		name: "take an earlier leader to have written nothing", file: "node/replica/ordering/memory.go", old: "return &Trail{",
+		new: "if BUG {\nlastWritten = 0\n}\nreturn &Trail{", seeds: plainSeeds,
 	},
 	{
-		name: "take a forgotten series for unwritten", file: "node/replica/recent.go", old: "max(r.forgotten, r.inOlder)",
-		new: "map[bool]uint64{false: max(r.forgotten, r.inOlder), true: r.forgotten}[BUG]", seeds: plainSeeds,
+		name: "take a forgotten series for unwritten", file: "node/replica/ordering/trail.go", old: "s.series == nil ||",
+		new: "s.series == nil && !BUG ||", seeds: plainSeeds,
 	},
 	{
-		name: "look among only the newer of the recent series", file: "node/replica/recent.go", old: "r.inOlder > seen",
-		new: "!BUG && r.inOlder > seen", seeds: plainSeeds,
+		name: "look among only the newer of the recent series", file: "node/replica/ordering/trail.go", old: "find.reset(own.series)",
+		new: "if find.reset(own.series); BUG {\nsteps = steps[len(steps)/2:]\n}", seeds: plainSeeds,
 	},
 	{
-		name: "remember only the last write's newest time", file: "node/replica/recent.go", old: "max(s.newest, last.newest)",
-		new: "map[bool]int64{false: max(s.newest, last.newest), true: s.newest}[BUG]", seeds: plainSeeds,
+		name: "remember only the last forgotten write's times", file: "node/replica/ordering/memory.go", old: "last.absorb(next)",
+		new: "if last.absorb(next); BUG {\nlast.times = next.times\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites",
+	},
+	{
+		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "missed[0].Overlaps(meter)",
+		new: "!BUG && missed[0].Overlaps(meter)", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
 	},
 	{
 		name: "forget the writes in flight when the majority is lost", file: "node/replica/write.go", old: "q.queued, q.queuedBytes = nil, 0",
-		new: "q.queued, q.queuedBytes = nil, 0\nif BUG {\nq.proposed, q.proposedBytes = nil, 0\n}", seeds: plainSeeds,
+		new: "q.queued, q.queuedBytes = nil, 0\nif BUG {\nfor _, p := range q.proposed {\nfor _, w := range p.writes {\nif s.leader != nil {\ns.settle(&w, false)\n}\n}\n}\nq.proposed, q.proposedBytes = nil, 0\n}", seeds: plainSeeds,
 	},
 }

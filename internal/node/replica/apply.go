@@ -69,6 +69,7 @@ func (s *seat) applyCommitted() {
 func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
+	deleted := s.state.Erased.Deleted
 	effect := s.state.Apply(at, &command)
 	s.showToScans()
 
@@ -92,6 +93,7 @@ func (s *seat) apply(e wal.Entry) {
 		s.applySplit(effect.Right)
 	}
 	if s.leader != nil {
+		s.traceEntry(&command, deleted)
 		s.proposalApplied(&command, &effect)
 	}
 	if s.state.Descriptor.Changed == at {

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/ordering"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/wal"
@@ -92,7 +93,7 @@ type Host struct {
 	raftBytes []byte
 
 	turn      turn
-	recent    recentTable
+	trails    ordering.Memory
 	logReads  logReads
 	expunging expunging
 	cleaning  cleaning
@@ -131,6 +132,7 @@ func Open(config Config, now time.Duration) (*Host, error) {
 		seats:       map[cluster.RangeID]*seat{},
 		tombstones:  map[cluster.RangeID]seatMeta{},
 		readWave:    newReadWave(),
+		trails:      ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
 		logReads:    logReads{open: map[logPlace]bool{}},
 		orphans:     map[cluster.RangeID]*orphanAudit{},
 		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
@@ -240,7 +242,7 @@ func (h *Host) Tick(now time.Duration) {
 	if now >= h.maintainAt {
 		h.maintainAt = now + time.Second
 		h.raftBytes = nil // so that one burst does not keep its memory
-		h.dropKept()
+		h.trails.Age(now)
 		h.relievePressure()
 		h.auditOrphans()
 		h.syncSoon = true // commit indexes and trims are synced lazily

@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
 )
@@ -22,7 +23,8 @@ type leader struct {
 	// inherited is the last index that the seat had when it took the lead.
 	inherited uint64
 	writeQueue
-	recent   recentWrites
+	// trail is nil until the first entry of the term is applied.
+	trail    *ordering.Trail
 	erasing  erasing
 	deleting deleting
 	turning  turning
@@ -87,6 +89,9 @@ func (s *seat) stepDown() {
 	if l := s.leader; l != nil {
 		s.leader = nil
 		s.abandonWrites(&l.writeQueue, s.fault(protocol.NotLeader, "this seat has lost the lead"))
+		if l.trail != nil {
+			l.trail.End()
+		}
 		s.abandonErase(&l.erasing)
 		s.abandonDeletes(&l.deleting)
 		s.abandonTurns(&l.turning)
@@ -315,9 +320,6 @@ func (s *seat) proposeCommand(command *rangestate.Command) bool {
 }
 
 func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
-	if s.state.Applied.Term == s.leader.term {
-		s.leader.recent.begin(s.state.Applied.Index, s.lastWritten)
-	}
 	switch {
 	case command.Change == nil:
 		s.writesApplied(command.Proposal, effect.Verdicts)

@@ -1,19 +1,16 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/ordering"
+	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/batch"
 	"meterline/internal/wire/protocol"
 )
 
-// A call may arrive long after its sender gave it up. A write names a committed entry that its sender
-// had seen, and whatever began after the sender gave up lies beyond that entry. So the leader lets
-// no write change a point that was written beyond it. An entry commits in the place where it was
-// proposed or never, and so the check needs neither a clock nor a word in the log.
+// This is the leader's side of package ordering.
 
 // ordered reports whether it matters which of two writes to a key comes last. Entries of the directory and of settings are only ever added.
 func (w *Write) ordered() bool {
@@ -30,80 +27,68 @@ func (s *seat) commitToProposeOn() (commit uint64, ok bool) {
 // lastMaybeCommitted bounds what any sender can have seen so far. Followers can commit by census before their leader does.
 func (s *seat) lastMaybeCommitted() uint64 { return s.log.Last().Index }
 
-// order is where a queued write belongs.
-type order uint8
-
-const (
-	inThisEntry order = iota
-	inALaterEntry
-	// afterThoseInFlight holds up the writes behind it too, or some entry might always be in flight.
-	afterThoseInFlight
-	turnedBack
-)
-
-// orderOf judges a write that would follow those in entry. If it belongs there, it is noted as written.
-func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
-	if !w.ordered() {
-		return inThisEntry
+// Trace does the part of ordering that reads every point. Any goroutine may call it, once the other fields are set.
+func (w *Write) Trace() {
+	if w.ordered() && len(w.Unregistered) == 0 {
+		// Without Stored, it has its sender's word for the directory, and not the store's.
+		w.footprint = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && w.Stored == 0)
 	}
-	recent, table := &s.leader.recent, &s.host.recent
-	seen := s.indexOf(w.Seen)
-	if seen > commit || s.precedesRestore(seen) || s.mayPrecedeItsEntries(w, seen) {
-		return turnedBack
-	}
-	footprint := table.footprintOf(recent, w.Batch)
-	w.times, w.own = timesOf(footprint), w.Batch
-	if w.Kind.Stores() && table.mayHaveWritten(recent, footprint, seen) {
-		if seen < recent.keptFrom {
-			return turnedBack
-		}
-		if order := s.orderByKeys(w, entry, seen); order != inThisEntry {
-			return order
-		}
-	}
-	table.note(recent, footprint, s.lastMaybeCommitted()+1, s.host.Tuning.RecentSeries)
-	if w.mayBringMeters() {
-		s.noteMetersOf(w, s.lastMaybeCommitted()+1)
-	}
-	return inThisEntry
 }
 
-// orderByKeys compares a write with every one beyond seen.
-//
-// It may count as earlier than one whose sender was still there after it began, and then takes that one's
-// values. To turn it back each time could starve it. Any other may have been given up, and must not win.
-func (s *seat) orderByKeys(w *Write, entry []Write, seen uint64) order {
-	points, beganBy := batch.NewOverlay(w.Batch), s.indexOf(w.BeganBy)
-	// An earlier leader may not have known what was committed.
-	mayAdopt := beganBy >= s.leader.recent.first
-	for _, later := range s.leader.recent.keptAfter(max(seen, s.state.Erased.Deleted)) {
-		switch {
-		case !later.times.meets(w.times):
-		case mayAdopt && later.wantedAfter > beganBy:
-			points.Adopt(later.points)
-		case points.Differs(later.points):
-			return turnedBack
+// orderOf judges a write that would follow all others. If it belongs in this entry, it is noted as written.
+func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
+	if !w.ordered() {
+		return ordering.InThisEntry
+	}
+	seen := s.indexOf(w.Seen)
+	if seen > commit || s.precedesRestore(seen) {
+		return ordering.TurnedBack
+	}
+	if w.ordinary() && s.leader.deleting.proposal != 0 {
+		return ordering.InALaterEntry // the log would turn it back
+	}
+	deleted := s.state.Erased.Deleted
+	if s.passDeletes(w); w.passed {
+		deleted = w.deleted
+	}
+	placed, order := s.leader.trail.Place(&ordering.Piece{
+		Points: w.Batch, Footprint: w.footprint, Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted,
+		// A write that has been turned back had all its entries by then.
+		Stores: w.Kind.Stores(), Firm: !w.ordinary(), Unlisted: w.Stored != 0 && w.BeganBy == 0,
+	}, s.lastMaybeCommitted()+1)
+	if order == ordering.InThisEntry {
+		w.step, w.Batch, w.own = placed.Step, placed.Points, placed.Own
+	}
+	return order
+}
+
+// ordinary reports whether the points are a writer's own, and follow from nothing that it has read.
+func (w *Write) ordinary() bool { return w.Kind == whereabouts.Points && w.Restore == 0 }
+
+// passDeletes has a write count as sent after the deletes that it missed, if those were of other meters.
+// Since also guards the retry table and the turns, so it must have satisfied those as it was.
+func (s *seat) passDeletes(w *Write) {
+	latest := s.state.Erased.Deleted
+	if w.Since >= latest || w.Since == 0 || !w.Readings || !w.ordinary() || s.leader == nil || s.leader.trail == nil ||
+		s.state.Retries.Judge(&w.Write) != rangestate.Saved || w.Since < s.state.Turns.Needs(w.Batch).Since {
+		return
+	}
+	if known, spared := s.leader.trail.Spares(w.Batch, w.Since, latest); spared {
+		if w.Since = latest; !w.passed {
+			w.passed, w.deleted = true, known
 		}
 	}
-	differs := func(other Write) bool {
-		return other.ordered() && other.times.meets(w.times) && points.Differs(other.Batch)
+}
+
+// traceEntry keeps the trail in step with an entry that the leader has just applied. deleted is the last delete before it.
+func (s *seat) traceEntry(command *rangestate.Command, deleted uint64) {
+	l, at := s.leader, s.state.Applied
+	if l.trail == nil && at.Term == l.term {
+		l.trail = s.host.trails.Begin(at.Index, s.lastWritten)
 	}
-	inFlight := slices.ContainsFunc(s.leader.proposed, func(p proposal) bool { return slices.ContainsFunc(p.writes, differs) })
-	switch pending := inFlight || slices.ContainsFunc(entry, differs); {
-	case pending && !mayAdopt:
-		return turnedBack
-	case inFlight:
-		return afterThoseInFlight
-	case pending:
-		return inALaterEntry
-	case points.Changed():
-		all, own := points.Batches()
-		if len(all) > protocol.MaxPieceBytes {
-			return turnedBack
-		}
-		w.Batch, w.own = all, own
+	if l.trail != nil && s.state.Erased.Deleted == at.Index {
+		l.trail.Deleted(deleted, at.Index, command.Change.Selections)
 	}
-	return inThisEntry
 }
 
 // turnBack asks the sender to show that it is still there.
@@ -114,22 +99,17 @@ func (s *seat) turnBack(w *Write, commit uint64) {
 	})
 }
 
-// keepSaved takes a write that the entry just applied has saved.
-func (s *seat) keepSaved(w *Write) {
-	if w.own == nil {
+// settle tells the trail whether the entry just applied has saved a write.
+func (s *seat) settle(w *Write, saved bool) {
+	if w.step == nil {
 		return
 	}
-	if stored := s.unexpired(s.state.Applied.Index, w.own); stored != nil {
-		saved := keptBatch{index: s.state.Applied.Index, at: s.host.now, times: w.times, points: slices.Clone(stored)}
-		if w.Restore == 0 && w.Kind == whereabouts.Points {
-			saved.wantedAfter = s.indexOf(w.Seen)
-		}
-		s.host.recent.keep(&s.leader.recent, saved)
-		s.host.dropKept()
+	var stored batch.Batch
+	if saved && w.own != nil {
+		stored = s.unexpired(s.state.Applied.Index, w.own)
 	}
+	w.step.Settle(s.host.now, s.state.Applied.Index, stored)
 }
-
-func (h *Host) dropKept() { h.recent.dropKept(h.now, int(h.Tuning.MaxUnsyncedBytes/4)) }
 
 func (s *seat) stampAt(index uint64) whereabouts.Stamp {
 	return whereabouts.StampAt(s.state.Descriptor.Epoch, index)

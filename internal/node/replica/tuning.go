@@ -18,7 +18,7 @@ type Tuning struct {
 	Clocks       ClockLimits
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
-	// RecentSeries is how many of the series last written a machine's leaders remember, at least.
+	// RecentSeries is how many of the series last written a machine's leaders remember.
 	RecentSeries int
 }
 
@@ -33,7 +33,7 @@ func DefaultTuning() Tuning {
 		Clocks:           ClockLimits{Slack: time.Minute, Late: 5 * time.Second},
 		MessageBytes:     512 << 10,
 		RetryWriters:     8192,
-		RecentSeries:     200_000,
+		RecentSeries:     1_000_000,
 	}
 }
 

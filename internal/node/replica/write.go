@@ -8,6 +8,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -43,11 +44,15 @@ type Write struct {
 	// Done is called exactly once. The Host does not use Batch after that.
 	Done func(protocol.WriteResult)
 
-	queuedAt time.Duration
-	answered bool
+	queuedAt  time.Duration
+	answered  bool
+	footprint *ordering.Footprint
+	// passed says that Since has been raised past some deletes, and deleted is then the last that the sender knew of.
+	passed  bool
+	deleted uint64
 	// These are set when an ordered write is taken from the queue. own leaves out the points that have taken a later write's value.
-	times timeSpan
-	own   batch.Batch
+	step *ordering.Step
+	own  batch.Batch
 }
 
 // writeQueue merges a range's writes into few entries: while one entry is on
@@ -112,6 +117,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.Stored != 0 && s.state.Whereabouts != nil {
 		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
 	}
+	s.passDeletes(w)
 	// What is applied is committed, so any seat can give these verdicts.
 	// A new leader may not have applied a restore's last step, so only the log fences one.
 	owes := s.debtsOfRepeat(w) != nil
@@ -249,6 +255,7 @@ func (s *seat) proposeWrites() {
 		}
 		if s.raft.Propose(command.Encode()) != nil {
 			for _, w := range entry {
+				s.settle(&w, false)
 				w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "it cannot add to its log now")})
 			}
 			return
@@ -266,26 +273,27 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 	q, bytes := &s.leader.writeQueue, 0
 	waiting := q.queued[:0]
 	for _, w := range q.queued {
-		size, order := w.Weight, inALaterEntry
+		size, order := w.Weight, ordering.InALaterEntry
 		if bytes < limit && !s.waitsForDelete(&w) {
-			order = s.orderOf(&w, entry, commit)
+			order = s.orderOf(&w, commit)
 		}
 		switch order {
-		case inThisEntry:
+		case ordering.InThisEntry:
 			s.dropTickets(w.voids)
 			s.leader.turning.endClaim(w.Writer)
 			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
-		case turnedBack:
+		case ordering.TurnedBack:
 			q.queuedBytes -= size
 			s.turnBack(&w, commit)
-		case afterThoseInFlight:
+		case ordering.AfterThoseInFlight:
 			waiting, bytes = append(waiting, w), limit
-		case inALaterEntry:
+		case ordering.InALaterEntry:
 			waiting = append(waiting, w)
 		}
 	}
 	clear(q.queued[len(waiting):])
 	q.queued = waiting
+	s.leader.trail.EndEntry()
 	return entry
 }
 
@@ -312,9 +320,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
 		q.proposedBytes -= w.Weight
-		if verdicts[i] == rangestate.Saved && w.ordered() {
-			s.keepSaved(&w)
-		}
+		s.settle(&w, verdicts[i] == rangestate.Saved)
 		if w.answered {
 			continue
 		}

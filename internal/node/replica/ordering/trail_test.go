@@ -1,0 +1,84 @@
+package ordering
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+)
+
+type point struct {
+	meter int
+	time  int64
+}
+
+func batchOf(value float64, points ...point) batch.Batch {
+	var b batch.Builder
+	for _, p := range points {
+		b.Add([]byte(keys.Series{Feeder: "1", Meter: strconv.Itoa(p.meter), Channel: "kw"}.Key()), p.time, value)
+	}
+	b.Sort()
+	encoded, _ := b.Encode(nil, 0, b.Len(), math.MaxInt32)
+	return encoded
+}
+
+func pieceOf(seen uint64, points batch.Batch) *Piece {
+	return &Piece{Points: points, Footprint: FootprintOf(points, false), Seen: seen, Stores: true}
+}
+
+// With room for everything, a trail turns back just the writes that a map of every key would. With less, it turns back no fewer.
+func TestATrailAgreesWithAMapOfEveryKey(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		roomy := seed%2 == 0
+		memory, pause := Memory{MaxSeries: 1 << 20, MaxBytes: 1 << 20}, time.Duration(0)
+		if !roomy {
+			memory, pause = Memory{MaxSeries: r.IntN(200), MaxBytes: r.IntN(4000)}, time.Duration(r.IntN(6))*time.Second
+		}
+		trail, written := memory.Begin(1, 0), map[point]uint64{}
+		for index := uint64(2); index < 100; {
+			points := make([]point, 1+r.IntN(4))
+			seen, overtaken := index-1-r.Uint64N(1+r.Uint64N(index-1)), false
+			for i := range points {
+				points[i] = point{r.IntN(20), int64(seen/4) + r.Int64N(3)}
+				overtaken = overtaken || written[points[i]] > seen
+			}
+			placed, order := trail.Place(pieceOf(seen, batchOf(float64(index), points...)), index)
+			if turnedBack := order == TurnedBack; overtaken && !turnedBack || roomy && turnedBack && !overtaken {
+				t.Fatalf("seed %d, index %d: order %d for %v, which had seen %d", seed, index, order, points, seen)
+			}
+			if trail.EndEntry(); order == InThisEntry {
+				placed.Step.Settle(time.Duration(index)*pause, index, placed.Own)
+				for _, p := range points {
+					written[p] = index
+				}
+				index++
+			}
+			if memory.series > memory.MaxSeries || memory.bytes > memory.MaxBytes || len(trail.steps) > len(memory.withFootprint)+len(memory.withPoints) || len(trail.blurs) > maxBlurs {
+				t.Fatalf("seed %d: %d series, %d bytes, %d steps and %d blurs", seed, memory.series, memory.bytes, len(trail.steps), len(trail.blurs))
+			}
+		}
+	}
+}
+
+func TestOnlyRememberedDeletesOfOtherMetersSpareAWrite(t *testing.T) {
+	trail := new(Memory).Begin(5, 0)
+	trail.Deleted(3, 10, []keys.Selection{{Span: keys.Meter("1", "2"), From: 100, To: 200}})
+	trail.Deleted(10, 20, []keys.Selection{keys.All(keys.Meter("1", "4")), keys.All(keys.Meter("1", "6"))})
+	for _, c := range []struct {
+		meter                int
+		since, latest, known uint64
+		spared               bool
+	}{
+		{3, 5, 20, 3, true}, {2, 5, 20, 0, false}, {2, 10, 20, 10, true}, {6, 10, 20, 0, false}, {5, 10, 20, 10, true},
+		{3, 2, 20, 0, false}, {3, 20, 25, 0, false},
+	} {
+		if known, spared := trail.Spares(batchOf(1, point{1, 0}, point{c.meter, 0}, point{7, 0}), c.since, c.latest); known != c.known || spared != c.spared {
+			t.Errorf("%+v: got %d, %t", c, known, spared)
+		}
+	}
+}
