@@ -8,7 +8,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} ranges cannot be read or written. `meterline status` names the nodes to start."
+          summary: "{{ $value }} ranges cannot be read or written. `meterline status` names the nodes to start. If they will not be back soon, as after a blackout, run `meterline node forget --missing`."
 
       - alert: MeterlineLossIsMarked
         expr: max(meterline_cluster_ranges_partial) > 0
@@ -40,6 +40,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Some ranges have been short of a seat or a copy for two hours.
+
+      # A node reads 220 GB an hour after its start, at the default --repair-rate.
+      - alert: MeterlineFilesAreUnchecked
+        expr: meterline_unchecked_seats > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not been able to read all its files in six hours. Check its disk."
 
       - alert: MeterlineNodeNotReady
         expr: up{job="meterline"} == 0 or meterline_ready == 0

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"meterline/client"
 )
 
 // retire does as an operator would: waits for `node leave`, and throws the machine away.
@@ -58,6 +60,40 @@ func TestOneOfTwoLeavesAtOnceIsRefused(t *testing.T) {
 	check(t, left.is(0, "safe to switch off"))
 	check(t, refused.is(1, "five other nodes that are staying", "to cancel its leave"))
 	f.finish()
+}
+
+func TestAZoneStaysDrainedThroughRestartsUntilThatIsCancelled(t *testing.T) {
+	c := startCluster(t, setup{nodes: 8, zones: 4, splitBytes: smallRanges})
+	f := c.fill(2).live(1)
+	zone := []*node{c.nodes[3], c.nodes[7]}
+	c.awaitHealthy()
+	check(t, c.command("node", "leave", "--zone", "nowhere").is(1, `no node is in zone "nowhere"`))
+	check(t, c.command("node", "leave", "n0", "nobody").is(1, "nobody"))
+	check(t, c.command("node", "leave", "--zone", c.zoneOf(zone[0])).is(0, "n3, n7 have handed everything over"))
+
+	kill(zone...)
+	start(zone...)
+	f.progress()
+	eventually(t, "the zone to be listed as leaving, and no other node", func() error {
+		nodes, err := c.db.Nodes(t.Context())
+		drained := slices.DeleteFunc(nodes, func(n client.NodeStatus) bool { return n.State != client.NodeLeaving })
+		return errors.Join(err, expect(len(drained) == 2 && drained[0].Name == "n3" && drained[0].Seats+drained[1].Seats == 0, "these are leaving: %+v", drained))
+	})
+
+	check(t, c.command("node", "leave", "--cancel", "n3", "n7").is(0, "may take seats again"))
+	kill(zone...)
+	start(zone...)
+	eventually(t, "the zone to get seats", func() error {
+		return expect(zone[0].metric("meterline_seats")+zone[1].metric("meterline_seats") > 0, "it has none")
+	})
+	f.finish()
+}
+
+func (c *cluster) zoneOf(n *node) string {
+	c.t.Helper()
+	nodes, err := c.db.Nodes(c.t.Context())
+	check(c.t, err)
+	return nodes[slices.IndexFunc(nodes, func(listed client.NodeStatus) bool { return listed.Name == n.name })].Zone
 }
 
 func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {

@@ -41,6 +41,8 @@ type RangeStats struct {
 	Load float64
 	// UnderReplicated means fewer than five live voters or three live, whole keepers whose files are verified.
 	UnderReplicated bool
+	// Unchecked means that it is so only because a keeper has yet to verify its files.
+	Unchecked bool
 	// Unavailable means no majority, no leader for a while, or no whole keeper.
 	Unavailable bool
 	// Partial means that it may lack acknowledged points, after an accepted loss.

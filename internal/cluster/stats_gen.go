@@ -148,13 +148,14 @@ func (z *Machine) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RangeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.WriteRate)
 	o = msgp.AppendFloat64(o, z.Load)
 	o = msgp.AppendBool(o, z.UnderReplicated)
+	o = msgp.AppendBool(o, z.Unchecked)
 	o = msgp.AppendBool(o, z.Unavailable)
 	o = msgp.AppendBool(o, z.Partial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
@@ -173,8 +174,8 @@ func (z *RangeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -200,6 +201,11 @@ func (z *RangeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.UnderReplicated, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "UnderReplicated")
+		return
+	}
+	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unchecked")
 		return
 	}
 	z.Unavailable, bts, err = msgp.ReadBoolBytes(bts)
@@ -245,7 +251,7 @@ func (z *RangeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RangeStats) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Silent {
 		s += msgp.StringPrefixSize + len(z.Silent[za0001])
 	}

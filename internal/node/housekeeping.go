@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node/balance"
+	"meterline/internal/node/replica"
 )
 
 const (
@@ -43,6 +44,7 @@ type housekeeping struct {
 	// seatsKnownAt is when a node that started with no seat, or has missed a split, will have heard of all that it has.
 	seatsKnownAt  time.Duration
 	departure     departure
+	drain         drain
 	partnersStale bool
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
@@ -78,6 +80,33 @@ func (n *Node) Machine() cluster.Machine { return n.machine }
 
 // Cleared reports whether the node is Ready and all its seats vote, so that another may be restarted.
 func (n *Node) Cleared() bool { return n.Ready() && n.now >= n.seatsKnownAt && n.Seats.Cleared() }
+
+// Unchecked counts the keepers that have yet to verify their files.
+func (n *Node) Unchecked() int { return n.countSeats(func(h replica.Held) bool { return h.Unchecked }) }
+
+func (n *Node) countSeats(match func(replica.Held) bool) (seats int) {
+	for _, id := range n.Seats.Ranges() {
+		if held, _ := n.Seats.Held(id); match(held) {
+			seats++
+		}
+	}
+	return seats
+}
+
+// unsound says why the node's disk still counts as lost for some range, if it does.
+func (n *Node) unsound() string {
+	switch {
+	case !n.Cleared() || n.cutOff:
+		return "its seats are not all cleared to vote"
+	case n.gauges.Stalled:
+		return "its disk is stalled"
+	case n.countSeats(func(h replica.Held) bool { return h.Copying }) > 0:
+		return "it is copying history"
+	case n.Unchecked() > 0:
+		return "its files are being checked for damage"
+	}
+	return ""
+}
 
 func (n *Node) keepHouse() {
 	if !n.departure.wasSeated && len(n.Seats.Ranges()) == 0 && (n.seatsKnownAt == 0 || !n.Ready()) {

@@ -13,7 +13,6 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/storage/wal"
-	"meterline/internal/wire/protocol"
 )
 
 // The files and folders of a node's folder.
@@ -21,6 +20,7 @@ const (
 	identityFile = "identity.json"
 	hintsFile    = "hints"
 	lineageFile  = "lineage"
+	leavingFile  = "leaving"
 	logDir       = "log"
 	storeDir     = "points"
 
@@ -193,11 +193,3 @@ func (n *Node) CheckFolder() error {
 
 // SaveHints stores the result of Hints for the next start. Any goroutine may call it.
 func (n *Node) SaveHints(hints []byte) error { return vfs.WriteAtomic(n.disk, hintsFile, hints) }
-
-// LeaveIfNamed is Leave, for a caller that knows the node only by its address.
-func (n *Node) LeaveIfNamed(name string) protocol.LeaveReply {
-	if name != n.Self.Name {
-		return protocol.LeaveReply{Fault: n.fault(protocol.Unavailable, "is now at the address of "+name)}
-	}
-	return n.Leave()
-}

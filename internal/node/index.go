@@ -88,6 +88,7 @@ func (n *Node) Status() protocol.StatusReply {
 	status.Cluster, status.BalancePaused = n.settings.ID, n.balancer.Paused()
 	if n.now < n.startedAt+statusLag {
 		status.RangesUnderReplicated = max(status.RangesUnderReplicated, min(n.Seats.Recovering(), status.Ranges))
+		status.OnlyChecking = status.OnlyChecking && status.RangesUnderReplicated == 0
 	}
 	reply := protocol.StatusReply{Status: status}
 	if n.settings.ID == "" {

@@ -47,7 +47,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 		Balancing: n.balancing(request.BalanceVersion),
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
-			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
+			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total, Unsound: n.unsound(),
 		},
 		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), CopyProblem: n.CopyProblem(),
 	}

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 )
 
@@ -27,6 +32,62 @@ type departure struct {
 	wasSeated bool
 	// neededAt is when a leaving node was last found to be of use.
 	neededAt, refusedAt time.Duration
+}
+
+// drain keeps a leave that has begun across restarts, as an empty file. The loop only sets what is wanted, since the disk may be why the node is leaving.
+type drain struct {
+	wanted atomic.Bool
+	lock   sync.Mutex
+	stored bool
+}
+
+func (n *Node) setStage(to stage) {
+	n.departure.stage = to
+	n.drain.wanted.Store(to == leaving)
+	n.Seats.SetDraining(to == leaving)
+}
+
+// resumeDrain is for a start.
+func (n *Node) resumeDrain() {
+	if _, err := n.disk.Stat(leavingFile); err == nil {
+		if n.drain.stored = true; n.settings.ID != "" {
+			n.setStage(leaving)
+		}
+	}
+}
+
+// SaveDrain stores whether the node is leaving, if that has changed. Any goroutine may call it.
+func (n *Node) SaveDrain() (err error) {
+	d := &n.drain
+	d.lock.Lock()
+	defer d.lock.Unlock()
+	switch d.wanted.Load() {
+	case d.stored:
+		return nil
+	case true:
+		err = vfs.WriteAtomic(n.disk, leavingFile, nil)
+	default:
+		if err = n.disk.Remove(leavingFile); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = n.disk.SyncDir(".")
+		}
+	}
+	if err == nil {
+		d.stored = !d.stored
+	}
+	return err
+}
+
+// AnswerLeave is for a caller that knows the node only by its address.
+func (n *Node) AnswerLeave(request *protocol.LeaveRequest) protocol.LeaveReply {
+	switch {
+	case request.Name != n.Self.Name:
+		return protocol.LeaveReply{Fault: n.fault(protocol.Unavailable, "is now at the address of "+request.Name)}
+	case !request.Cancel:
+		return n.Leave()
+	case n.departure.stage != staying:
+		n.setStage(staying)
+	}
+	return protocol.LeaveReply{Done: true}
 }
 
 type stage uint8
@@ -61,8 +122,7 @@ func (n *Node) claimSpare() {
 		rank = count - 1
 	}
 	if count <= n.spares() {
-		n.departure.stage = leaving
-		n.Seats.SetDraining(true)
+		n.setStage(leaving)
 	} else if rank >= n.spares() {
 		n.departure.stage = staying
 	}
@@ -78,7 +138,7 @@ func (n *Node) refuseLeave() (refusal protocol.Fault) {
 	refusal = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
 	if len(others) > 0 {
 		refusal = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes that are staying; "+
-			"add one, or restart "+strings.Join(others, " or ")+" to cancel its leave")
+			"add one, or run `meterline node leave --cancel` for "+strings.Join(others, " or ")+" to cancel its leave")
 	}
 	if d := &n.departure; d.refusedAt == 0 || n.now-d.refusedAt > 2*countLag {
 		d.refusedAt = n.now
@@ -88,7 +148,7 @@ func (n *Node) refuseLeave() (refusal protocol.Fault) {
 	return refusal
 }
 
-// Leave starts handing over all seats, and reports the progress. It lasts until the node stops.
+// Leave starts handing over all seats, and reports the progress. It lasts until it is cancelled.
 func (n *Node) Leave() protocol.LeaveReply {
 	d, reply := &n.departure, protocol.LeaveReply{Seats: len(n.Seats.Ranges())}
 	if slices.ContainsFunc(n.Stores.All(), (*store.Store).IsWrittenOff) {
@@ -99,7 +159,7 @@ func (n *Node) Leave() protocol.LeaveReply {
 		if reply.Fault = n.refuseLeave(); reply.Fault.Code != protocol.OK {
 			return reply
 		}
-		d.stage, n.describeAt = asking, 0
+		d.stage, d.neededAt, n.describeAt = asking, 0, 0
 	}
 	for _, st := range n.Stores.All() {
 		reply.Stores++

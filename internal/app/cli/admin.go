@@ -71,23 +71,6 @@ func nameWriteToken(ctx context.Context, c *client.Client, credentials string) s
 	return fmt.Sprintf("%s now names cluster %s, so no other takes it; give it to the collectors", path, info.Cluster)
 }
 
-func leaveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "leave NAME",
-		Short: "Hand over all that a node holds, and say when it can be switched off",
-		Long:  "Hand over all that a node holds, and say when it can be switched off.\nIf this command is interrupted the node goes on leaving; run it again to keep watching.",
-		Args:  cobra.ExactArgs(1),
-	}
-	progress := func(p client.LeaveProgress) {
-		if !p.Done {
-			sayf(cmd.ErrOrStderr(), "leaving: %s to hand over; %s (%s) still needed", count(p.Seats, "seat"), count(p.Stores, "store"), size(p.Bytes))
-		}
-	}
-	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
-		return args[0] + " has handed everything over, and is safe to switch off", c.Leave(ctx, args[0], progress)
-	})
-}
-
 const cutOffWarning = "the lost nodes must be switched off, or run with empty disks. If they are only cut off, they go on serving\n" +
 	"whoever reaches them: their answers look whole but are stale, and the writes that they acknowledge are lost."
 

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -17,27 +15,32 @@ import (
 	"meterline/internal/base/safetext"
 )
 
-const (
-	// steadyFor outlasts the lag of a status, which can also miss a range that is changing leader.
-	steadyFor  = 10 * time.Second
-	watchEvery = 500 * time.Millisecond
-)
-
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "status",
+		Use:   "status [--wait [NAME...]]",
 		Short: "Show the cluster's health",
 		Long:  "Show the cluster's health, and what to do about anything that is wrong. It lags by a few seconds.",
-		Args:  cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	listRanges := cmd.Flags().Bool("ranges", false, "list every range with its bounds and seats")
-	wait := cmd.Flags().Bool("wait", false, "first wait until the cluster has been healthy for 10s, as between reboots; only an explicit --timeout ends the wait")
-	return connected(cmd, 5*time.Second, func(c *client.Client, _ []string) error {
+	wait := cmd.Flags().Bool("wait", false, "first wait until the cluster, or the named nodes, have been sound for 10s; only an explicit --timeout ends the wait")
+	cmd.Args = func(cmd *cobra.Command, names []string) error {
+		if *wait {
+			return nil
+		}
+		return cobra.NoArgs(cmd, names)
+	}
+	return connected(cmd, 5*time.Second, func(c *client.Client, names []string) error {
 		if *wait {
 			ctx, cancel := withinExplicitTimeout(cmd)
 			defer cancel()
-			if err := awaitHealth(ctx, c.Status, cmd.ErrOrStderr()); err != nil {
+			var err error
+			if len(names) == 0 {
+				err = awaitHealth(ctx, c.Status, cmd.ErrOrStderr())
+			} else {
+				err = awaitNodes(ctx, c.Nodes, names, cmd.ErrOrStderr())
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -56,48 +59,8 @@ func statusCommand() *cobra.Command {
 	})
 }
 
-// awaitHealth returns once every status for steadyFor has been healthy, and says meanwhile what it is waiting for.
-func awaitHealth(ctx context.Context, status func(context.Context) (client.Status, error), progress io.Writer) error {
-	var healthySince time.Time
-	var said string
-	for {
-		s, err := status(ctx)
-		reason := fmt.Sprintf("healthy, but not yet for %v", steadyFor)
-		switch {
-		case errors.Is(err, client.ErrDenied):
-			return err
-		case err != nil:
-			reason, healthySince = err.Error(), time.Time{}
-		case !healthy(s):
-			reason, healthySince = unhealthy(s), time.Time{}
-		case healthySince.IsZero():
-			healthySince = time.Now()
-		case time.Since(healthySince) >= steadyFor:
-			return nil
-		}
-		if reason != said && ctx.Err() == nil {
-			sayf(progress, "waiting: %s", reason)
-			said = reason
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("the cluster has not been healthy for %v: %w", steadyFor, ctx.Err())
-		case <-time.After(watchEvery):
-		}
-	}
-}
-
 func healthy(s client.Status) bool {
 	return s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) == 0
-}
-
-// unhealthy names the gravest problem too, since it may be one that waits for an admin.
-func unhealthy(s client.Status) string {
-	text := fmt.Sprintf("%s under-replicated, %d unavailable, %s", count(s.RangesUnderReplicated, "range"), s.RangesUnavailable, count(len(s.SilentNodes), "silent node"))
-	if len(s.Problems) > 0 {
-		text += "; " + safetext.Line(s.Problems[0])
-	}
-	return text
 }
 
 // show prints a value as JSON, or aligns the tab-separated columns that describe writes.
@@ -119,12 +82,17 @@ func printStatus(out io.Writer, s client.Status) {
 		health = "UNAVAILABLE in part or whole"
 	case s.RangesPartial > 0:
 		health = "PARTIAL after an accepted loss or an incomplete restore"
+	case s.OnlyChecking:
+		health = "healthy, and checking files"
 	case !healthy(s):
 		health = "DEGRADED, but serving"
 	}
 	sayf(out, "cluster\t%s (%s)", health, s.Cluster)
 	sayf(out, "nodes\t%d", s.Nodes)
 	sayf(out, "ranges\t%d (%d under-replicated, %d unavailable)", s.Ranges, s.RangesUnderReplicated, s.RangesUnavailable)
+	if s.RangesUnchecked > 0 {
+		sayf(out, "unchecked\t%s", count(s.RangesUnchecked, "range"))
+	}
 	sayf(out, "tree height\t%d", s.TreeHeight)
 	sayf(out, "stored\t%s a copy", size(s.Bytes))
 	sayf(out, "points a second\t%.0f written, %.0f read", s.PointsWrittenRate, s.PointsReadRate)

@@ -61,8 +61,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		inspect := new(protocol.InspectRequest)
 		request, run = inspect, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Inspect(inspect))) }
 	case protocol.MethodLeave:
-		leave := new(protocol.LeaveRequest)
-		request, run = leave, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.LeaveIfNamed(leave.Name))) }
+		return r.leave(ctx, data)
 	case protocol.MethodInit:
 		found := new(protocol.InitRequest)
 		request, run = found, func(now time.Duration, deliver func(msgp.Marshaler)) {
@@ -107,4 +106,17 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		}
 	}
 	return await(ctx, r, run)
+}
+
+func (r *runner) leave(ctx context.Context, data []byte) (*protocol.LeaveReply, error) {
+	request := new(protocol.LeaveRequest)
+	if _, err := request.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	reply, err := ask(ctx, r, func() protocol.LeaveReply { return r.node.AnswerLeave(request) })
+	// A disk that takes nothing must not keep its node from leaving.
+	if saveErr := r.node.SaveDrain(); err == nil && request.Cancel {
+		err = saveErr
+	}
+	return &reply, err
 }

@@ -186,6 +186,7 @@ func (r *runner) tidy(ctx context.Context) error {
 			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
 			r.ballast.restore()
 		}
+		_ = r.node.SaveDrain() // it is tried again in a second
 		return r.persist(ctx, "deleting old log files", r.node.Log.Clean)
 	})
 }

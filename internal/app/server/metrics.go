@@ -96,6 +96,7 @@ func nodeGauges(n *node.Node) []prometheus.Metric {
 	add("seats", "Seats on this node.", int64(machine.Seats))
 	add("keeper_seats", "Seats on this node that store points.", int64(machine.Keeps))
 	add("leader_seats", "Ranges that this node leads.", int64(machine.Leads))
+	add("unchecked_seats", "Keepers on this node that have yet to read their files since its start.", int64(n.Unchecked()))
 	add("partners", "Live nodes that share a range with this one.", int64(machine.Partners))
 	add("disk_full", "1 while this node refuses writes for lack of space.", full)
 	add("segment_bytes", "Bytes of segment files on this node.", n.Stores.DiskBytes())
@@ -106,6 +107,7 @@ func nodeGauges(n *node.Node) []prometheus.Metric {
 		add("cluster_nodes", "Live nodes in the cluster.", int64(reply.Status.Nodes))
 		add("cluster_ranges", "Ranges in the cluster.", int64(reply.Status.Ranges))
 		add("cluster_ranges_under_replicated", "Ranges short of live seats or whole keepers.", int64(reply.Status.RangesUnderReplicated))
+		add("cluster_ranges_unchecked", "Ranges that lack only the check of some files.", int64(reply.Status.RangesUnchecked))
 		add("cluster_ranges_unavailable", "Ranges that cannot serve.", int64(reply.Status.RangesUnavailable))
 		add("cluster_ranges_partial", "Ranges that may lack points after an accepted loss or an incomplete restore.", int64(reply.Status.RangesPartial))
 	}

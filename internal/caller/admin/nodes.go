@@ -24,7 +24,7 @@ const (
 	NodeSilent NodeState = "silent"
 )
 
-// NodeStatus is one node's account of itself. A silent node has only its Node and State.
+// NodeStatus is one node's account of itself. A silent node has no figures.
 type NodeStatus struct {
 	Node
 	State   NodeState `json:"state"`
@@ -34,6 +34,8 @@ type NodeStatus struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	FreeBytes   int64 `json:"disk_free_bytes"`
 	TotalBytes  int64 `json:"disk_total_bytes"`
+	// Unsound says why its disk cannot be counted on yet. It is empty once it can.
+	Unsound string `json:"unsound"`
 }
 
 // Nodes lists every node by name. It makes a call to each, and needs no range to be
@@ -54,7 +56,7 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 			}
 		}
 		for _, node := range named {
-			nodes[node.Name] = NodeStatus{Node: Node(node), State: NodeSilent}
+			nodes[node.Name] = NodeStatus{Node: Node(node), State: NodeSilent, Unsound: "it does not answer"}
 		}
 	}
 	for _, reply := range replies {
@@ -67,7 +69,7 @@ func statusOf(reply *protocol.RosterReply) NodeStatus {
 	own := reply.Condition
 	status := NodeStatus{
 		Node: Node(reply.Node), State: NodeUp, Version: own.Version, Seats: own.Seats,
-		StoredBytes: own.Stored, FreeBytes: own.Free, TotalBytes: own.Total,
+		StoredBytes: own.Stored, FreeBytes: own.Free, TotalBytes: own.Total, Unsound: own.Unsound,
 	}
 	switch {
 	case own.Leaving:

@@ -29,6 +29,10 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 	// BalancePaused means that an operator is holding all splits and moves but repairs.
 	BalancePaused bool `json:"balance_paused"`
+	// RangesUnchecked have all their seats and copies, but a keeper has yet to read its files since its start.
+	RangesUnchecked int `json:"ranges_unchecked"`
+	// OnlyChecking means that there are such ranges, and no other problem.
+	OnlyChecking bool `json:"only_checking"`
 }
 
 // Status returns the cluster's health, from the first node that knows it.

@@ -19,6 +19,8 @@ type Held struct {
 	Bytes int64
 	// Copying means a keeper that still lacks some history.
 	Copying bool
+	// Unchecked means a keeper that has yet to verify its files.
+	Unchecked bool
 	// Work is the cores that the seat should keep busy, going by what it counts.
 	Work float64
 }
@@ -30,7 +32,7 @@ func (h *Host) Held(id cluster.RangeID) (Held, bool) {
 		return Held{}, false
 	}
 	return Held{
-		Route: s.route(), Stats: s.stats(), Bytes: s.reported.Bytes,
+		Route: s.route(), Stats: s.stats(), Bytes: s.reported.Bytes, Unchecked: s.reported.Unverified,
 		Copying: s.isKeeper() && !s.reported.Whole || s.behindOnFeed(), Work: s.usage.readLoad + s.usage.writeWork().Seat(s.isKeeper(), s.leader != nil),
 		Leading: s.leader != nil && s.hasLiveMajority(), Keeping: s.isKeeper(), Recovering: s.recovery != nil,
 	}, true
@@ -131,7 +133,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
-	stats.UnderReplicated = voterMissing || running-len(stalled)-len(jammed)-len(slow) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
+	short := voterMissing || running-len(stalled)-len(jammed)-len(slow) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
+	stats.UnderReplicated = short || len(unverified) > 0
 	switch {
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
@@ -159,12 +162,14 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
 	case len(fencing) > 0:
 		return fmt.Sprintf("a forgotten node is back, but has yet to reach %s; if this lasts, mend the network between them", nodeNames(fencing))
-	case len(unverified) > 0:
-		return fmt.Sprintf("the files of %s are being checked for damage, and count as no copy until then; nothing need be done", nodeNames(unverified))
-	case stats.UnderReplicated:
+	case short:
 		return "a seat is catching up after a restart; nothing need be done"
 	}
-	return s.clockProblem()
+	problem := s.clockProblem()
+	if stats.Unchecked = problem == "" && len(unverified) > 0; stats.Unchecked {
+		problem = fmt.Sprintf("the files of %s are being checked for damage, and count as no copy until then; nothing need be done", nodeNames(unverified))
+	}
+	return problem
 }
 
 // mayHaveAllCopies gives the keepers that have yet to report the benefit of the doubt, unless a salvage has left one copy.

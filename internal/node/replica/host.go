@@ -320,7 +320,7 @@ func (h *Host) Drain() []Outgoing {
 func (h *Host) SetDiskFull(full bool) { h.diskFull = full }
 
 // SetDraining makes the machine hand over its leaderships and seek no new ones.
-func (h *Host) SetDraining(draining bool) { h.draining = draining }
+func (h *Host) SetDraining(draining bool) { h.draining = draining || h.stop != nil }
 
 // Close ends every waiting read and write.
 func (h *Host) Close() {

@@ -108,7 +108,9 @@ type Totals struct {
 	Fill, Load                           float64
 	Ranges, UnderReplicated, Unavailable int
 	// Partial ranges have accepted a loss. ZoneBound ones have a majority of their seats in one zone.
-	Partial, ZoneBound  int
+	Partial, ZoneBound int
+	// Unchecked ranges lack nothing but the check of some files, and are not among UnderReplicated.
+	Unchecked           int
 	Bytes               int64
 	ReadRate, WriteRate float64
 	// Height is that of the tree of ranges; Relays, of the tree of machines.
@@ -153,7 +155,8 @@ type Severity uint8
 
 // The severities, least first.
 const (
-	Degraded Severity = iota
+	Unchecked Severity = iota
+	Degraded
 	Unavailable
 	// Lost means that no seat answers at all.
 	Lost

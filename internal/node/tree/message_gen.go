@@ -2590,8 +2590,8 @@ func (z *TopEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt(o, z.Nodes)
 	o = msgp.AppendInt(o, z.Leavers)
 	o = msgp.AppendInt(o, z.Seats)
@@ -2602,6 +2602,7 @@ func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Unavailable)
 	o = msgp.AppendInt(o, z.Partial)
 	o = msgp.AppendInt(o, z.ZoneBound)
+	o = msgp.AppendInt(o, z.Unchecked)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.WriteRate)
@@ -2618,8 +2619,8 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	z.Nodes, bts, err = msgp.ReadIntBytes(bts)
@@ -2672,6 +2673,11 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ZoneBound")
 		return
 	}
+	z.Unchecked, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unchecked")
+		return
+	}
 	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bytes")
@@ -2703,6 +2709,6 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Totals) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
+	s = 3 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }

@@ -156,7 +156,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	}
 	totals := &o.Totals
 	totals.Ranges = ranges
-	for _, part := range []*int{&totals.Unavailable, &totals.UnderReplicated, &totals.Partial, &totals.ZoneBound} {
+	for _, part := range []*int{&totals.Unavailable, &totals.UnderReplicated, &totals.Partial, &totals.Unchecked, &totals.ZoneBound} {
 		*part = min(*part, ranges)
 	}
 	t.adopt(o)
@@ -232,11 +232,13 @@ func (t *Tree) Status() (protocol.Status, bool) {
 	status := protocol.Status{
 		Nodes: o.Totals.Nodes, Ranges: o.Totals.Ranges, TreeHeight: max(int(o.Totals.Height), min(o.Totals.Ranges, 2)),
 		RangesUnderReplicated: o.Totals.UnderReplicated, RangesUnavailable: o.Totals.Unavailable, RangesPartial: o.Totals.Partial,
+		RangesUnchecked: o.Totals.Unchecked, OnlyChecking: o.Totals.Unchecked > 0 && o.Totals.UnderReplicated+o.Totals.Unavailable+len(o.Silent) == 0,
 		Bytes: o.Totals.Bytes, PointsWrittenRate: o.Totals.WriteRate, PointsReadRate: o.Totals.ReadRate,
 		SilentNodes: append([]string{}, o.Silent...), Problems: []string{}, Warnings: o.warnings(),
 	}
 	for _, p := range o.Problems {
 		status.Problems = append(status.Problems, p.Text)
+		status.OnlyChecking = status.OnlyChecking && p.Severity == Unchecked
 	}
 	return status, true
 }

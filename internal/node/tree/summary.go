@@ -52,13 +52,14 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 	if s.leaderless {
 		stats = t.completeStats(s)
 	}
+	unchecked := stats.Unchecked && !stats.Unavailable && len(stats.Silent) == 0
 	zone, bound := s.route.DecisiveZone()
 	if bound {
 		sum.Zones = append(sum.Zones, zone)
 	}
 	sum.Totals.add(Totals{
-		Partial: count(stats.Partial), ZoneBound: count(bound),
-		Ranges: 1, UnderReplicated: count(stats.UnderReplicated), Unavailable: count(stats.Unavailable),
+		Partial: count(stats.Partial), ZoneBound: count(bound), Unchecked: count(unchecked),
+		Ranges: 1, UnderReplicated: count(stats.UnderReplicated && !unchecked), Unavailable: count(stats.Unavailable),
 		Bytes: stats.Bytes, ReadRate: stats.ReadRate, WriteRate: stats.WriteRate, Height: s.depth,
 	})
 	sum.Seams.add(s.route.Span)
@@ -67,6 +68,8 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 		severity := Degraded
 		if stats.Unavailable {
 			severity = Unavailable
+		} else if unchecked {
+			severity = Unchecked
 		}
 		sum.Problems = append(sum.Problems, Problem{Range: s.route.ID, Severity: severity, Text: stats.Problem})
 	}
@@ -126,6 +129,7 @@ func (a *Totals) add(b Totals) {
 	a.UnderReplicated += b.UnderReplicated
 	a.Unavailable += b.Unavailable
 	a.Partial += b.Partial
+	a.Unchecked += b.Unchecked
 	a.ZoneBound += b.ZoneBound
 	a.Bytes += b.Bytes
 	a.ReadRate += b.ReadRate

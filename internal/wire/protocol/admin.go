@@ -43,11 +43,17 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 	// BalancePaused means that an operator is holding all splits and moves but repairs.
 	BalancePaused bool `json:"balance_paused"`
+	// RangesUnchecked have all their seats and copies, but a keeper has yet to read its files since its start.
+	RangesUnchecked int `json:"ranges_unchecked"`
+	// OnlyChecking means that there are such ranges, and no other problem.
+	OnlyChecking bool `json:"only_checking"`
 }
 
 // LeaveRequest names the node that is to leave, since another may have come to its address between two calls.
 type LeaveRequest struct {
 	Name string
+	// Cancel has it stay after all.
+	Cancel bool
 }
 
 // LeaveReply is the progress of a node that has been told to leave. The call
@@ -162,6 +168,8 @@ type Condition struct {
 	Seats                int
 	// Stored is the bytes of its points. Free and Total are those of its disk.
 	Stored, Free, Total int64
+	// Unsound says why its disk cannot be counted on yet. It is empty once it can.
+	Unsound string
 }
 
 // NamedSeat is a node's seat in a range. Seat is zero if the node is only a former keeper.

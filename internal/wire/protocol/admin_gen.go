@@ -142,9 +142,9 @@ func (z *Balancing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Version"
-	o = append(o, 0x88, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x89, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.Version)
 	// string "Ready"
 	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
@@ -167,6 +167,9 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Total"
 	o = append(o, 0xa5, 0x54, 0x6f, 0x74, 0x61, 0x6c)
 	o = msgp.AppendInt64(o, z.Total)
+	// string "Unsound"
+	o = append(o, 0xa7, 0x55, 0x6e, 0x73, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendString(o, z.Unsound)
 	return
 }
 
@@ -236,6 +239,12 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Total")
 				return
 			}
+		case "Unsound":
+			z.Unsound, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsound")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,7 +259,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Version) + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.IntSize + 7 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.Int64Size
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Version) + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.IntSize + 7 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Unsound)
 	return
 }
 
@@ -876,10 +885,13 @@ func (z *LeaveReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z LeaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Name"
-	o = append(o, 0x81, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
+	// string "Cancel"
+	o = append(o, 0xa6, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c)
+	o = msgp.AppendBool(o, z.Cancel)
 	return
 }
 
@@ -907,6 +919,12 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Name")
 				return
 			}
+		case "Cancel":
+			z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cancel")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -921,7 +939,7 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LeaveRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.BoolSize
 	return
 }
 
@@ -2009,9 +2027,9 @@ func (z Setting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 16
 	// string "Cluster"
-	o = append(o, 0x8e, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x10, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
@@ -2061,6 +2079,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "BalancePaused"
 	o = append(o, 0xad, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.BalancePaused)
+	// string "RangesUnchecked"
+	o = append(o, 0xaf, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.RangesUnchecked)
+	// string "OnlyChecking"
+	o = append(o, 0xac, 0x4f, 0x6e, 0x6c, 0x79, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.OnlyChecking)
 	return
 }
 
@@ -2217,6 +2241,18 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BalancePaused")
 				return
 			}
+		case "RangesUnchecked":
+			z.RangesUnchecked, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RangesUnchecked")
+				return
+			}
+		case "OnlyChecking":
+			z.OnlyChecking, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OnlyChecking")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2231,7 +2267,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 6 + msgp.IntSize + 7 + msgp.IntSize + 11 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 14 + msgp.IntSize + 6 + msgp.Int64Size + 18 + msgp.Float64Size + 15 + msgp.Float64Size + 12 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 6 + msgp.IntSize + 7 + msgp.IntSize + 11 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 14 + msgp.IntSize + 6 + msgp.Int64Size + 18 + msgp.Float64Size + 15 + msgp.Float64Size + 12 + msgp.ArrayHeaderSize
 	for za0001 := range z.SilentNodes {
 		s += msgp.StringPrefixSize + len(z.SilentNodes[za0001])
 	}
@@ -2243,7 +2279,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0003 := range z.Warnings {
 		s += msgp.StringPrefixSize + len(z.Warnings[za0003])
 	}
-	s += 14 + msgp.BoolSize
+	s += 14 + msgp.BoolSize + 16 + msgp.IntSize + 13 + msgp.BoolSize
 	return
 }
 

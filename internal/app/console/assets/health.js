@@ -38,6 +38,7 @@ function showStatus(s) {
   if (down > 0) showVerdict("bad", `${counted(down, "range")} unavailable`, `${whole(down)} of ${counted(s.ranges, "range")} unavailable`);
   else if (s.ranges_partial > 0) showVerdict("warn", `${counted(s.ranges_partial, "range")} partial`, `${whole(s.ranges_partial)} of ${counted(s.ranges, "range")} may lack points; see meterline loss list`);
   else if (short > 0) showVerdict("warn", "Degraded", `${whole(short)} of ${counted(s.ranges, "range")} short of copies; all are available`);
+  else if (s.only_checking) showVerdict("good", "Healthy cluster", `All ranges are available and have their copies; the files of ${whole(s.ranges_unchecked)} are being checked`);
   else if (s.problems.length + s.silent_nodes.length > 0) showVerdict("warn", "Needs attention", "All ranges are available, but the cluster needs attention");
   else showVerdict("good", "Healthy cluster", "All ranges are available and fully replicated");
   update(byId("status-notice"));

@@ -167,7 +167,7 @@ func (c *Cluster) crashed() error {
 func (c *Cluster) awaitHealth(ctx context.Context) error {
 	return c.await(ctx, statusLag, func(ctx context.Context) error {
 		status, err := c.admin.Status(ctx)
-		if err == nil && (status.Ranges == 0 || status.RangesUnavailable > 0 || status.RangesUnderReplicated > 0) {
+		if err == nil && (status.Ranges == 0 || status.RangesUnavailable > 0 || status.RangesUnderReplicated+status.RangesUnchecked > 0) {
 			err = fmt.Errorf("status is %+v", status)
 		}
 		return err
