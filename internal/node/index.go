@@ -70,6 +70,9 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	n.index.publish()
 	reply := n.index.Locate(request.Key)
 	reply.Between = n.index.Between(request.Key, request.Until)
+	if request.Plan {
+		reply.Plan = n.index.GatherPlan()
+	}
 	return reply
 }
 

@@ -18,8 +18,8 @@ func (e *ExpiredError) Error() string {
 }
 
 // noteExpired finds the points that a range has left out of a piece that it saved.
-func (r *rounds) noteExpired(p *piece, horizon int64) {
-	for i := p.from; i < p.to; i++ {
+func (r *rounds) noteExpired(from, to int, horizon int64) {
+	for i := from; i < to; i++ {
 		if series, at, _ := r.points.Point(i); at < horizon && series[0] == keys.SpacePoints {
 			if r.expired == nil {
 				r.expired = &ExpiredError{Horizon: horizon}

@@ -44,6 +44,8 @@ type node struct {
 	probeAt  time.Duration
 	probeGap time.Duration
 	windows  [flow.Handshake]flow.Window
+	// tickets and offers are for a gatherer. Those calls wait for others of their class, so they cannot share its window.
+	tickets, offers flow.Window
 	// distance is the least time that a call has spent on its way.
 	distance time.Duration
 	// heardAt is when it last said anything, and wroteAt that it had saved a piece.

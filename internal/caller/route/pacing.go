@@ -120,7 +120,15 @@ func (e *env) enter(call *Call) bool {
 	return call.ticket.Granted()
 }
 
-func (c *Call) window() *flow.Window { return &c.node.windows[c.Class] }
+func (c *Call) window() *flow.Window {
+	switch c.Method {
+	case protocol.MethodWave:
+		return &c.node.tickets
+	case protocol.MethodGather:
+		return &c.node.offers
+	}
+	return &c.node.windows[c.Class]
+}
 
 // Heard says that the first frame has arrived. Any goroutine may call it; Deliver does if the network has not.
 func (c *Call) Heard(now time.Duration, report flow.Report) {
@@ -138,7 +146,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
 	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
-	if c.Unhurried {
+	if c.Unhurried || c.Method == protocol.MethodGather {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
 	c.window().Answered(now, c.sentAt, wait, report.Congested)

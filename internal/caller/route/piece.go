@@ -48,6 +48,8 @@ type piece struct {
 	whole *piece
 	// settled means saved, withdrawn, or replaced by smaller pieces.
 	settled bool
+	// returning means that it is a wave's, and goes back to its senders once its attempts have ended.
+	returning bool
 	// checking means that it waits for the outcome of a Check.
 	checking bool
 	proviso  proviso

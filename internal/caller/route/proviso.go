@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
 )
 
 // A write may depend on something that a delete can take away. A range refuses a piece whose Since precedes its last delete.
@@ -27,8 +28,9 @@ type proviso struct {
 	deletes int
 }
 
-// Check asks whether the sorted points from From up to To are still to be saved, by a read that begins now.
+// Check asks whether the sorted Points from From up to To are still to be saved, by a read that begins now.
 type Check struct {
+	Points   *batch.Builder
 	From, To int
 	// TooLarge means that it is to fail with no read, and its points are to go in another write, in small pieces.
 	TooLarge bool
@@ -62,7 +64,7 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.to-p.from > pointsPerCheck
-		due, points = append(due, Check{p.from, p.to, tooLarge, r.unnamed(p), p, allows}), points+p.to-p.from
+		due, points = append(due, Check{r.points, p.from, p.to, tooLarge, r.unnamed(p), p, allows}), points+p.to-p.from
 	}
 	return due
 }
@@ -76,7 +78,7 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 	case p.settled:
 	case passed:
 		p.proviso = c.allows
-	case p.maybeSaved() && !p.proviso.void:
+	case p.maybeSaved() && !p.proviso.void, len(w.rounds.wavesOf(p)) > 0:
 		w.rounds.fail(errDeletedInDoubt)
 	default:
 		p.search.close()

@@ -52,7 +52,7 @@ func (r *rounds) register() {
 			return
 		}
 		for _, p := range g.pieces {
-			p.unregistered, p.registered = nil, p.askedAt
+			p.unregistered, p.registered, p.returning = nil, p.askedAt, r.wave != nil
 			if p.tried, p.nextAt, p.relayed = nil, 0, false; r.unnamed(p) {
 				p.proviso.lapsed = true
 			}

@@ -34,6 +34,11 @@ type rounds struct {
 	env    *env
 	points *batch.Builder
 	writer *writer
+	// wave is set if the points are many senders'.
+	wave *Wave
+	// offered, if set, are all the points of a write, of which gatherers have left these. doubts are about some of them.
+	offered *batch.Builder
+	doubts  []doubt
 	// pieces are this round's and later the next round's.
 	pieces, later []*piece
 	attempts      []*attempt
@@ -79,8 +84,12 @@ type attempt struct {
 
 func (r *rounds) init(env *env, points *batch.Builder) {
 	points.Sort()
-	r.env, r.points, r.writer = env, points, env.router.borrowWriter()
-	if points.Len() > 0 {
+	r.env, r.writer = env, env.router.borrowWriter()
+	r.setPoints(points)
+}
+
+func (r *rounds) setPoints(points *batch.Builder) {
+	if r.points, r.later = points, nil; points.Len() > 0 {
 		r.later = []*piece{{to: points.Len(), first: points.Key(0), floor: keys.Everything.Start}}
 	}
 }
@@ -88,7 +97,7 @@ func (r *rounds) init(env *env, points *batch.Builder) {
 func (r *rounds) complete() bool { return len(r.pieces) == 0 && len(r.later) == 0 }
 
 func (r *rounds) maybeSaved() bool {
-	return r.saved || slices.ContainsFunc(r.pieces, (*piece).maybeSaved)
+	return r.saved || len(r.doubts) > 0 || slices.ContainsFunc(r.pieces, (*piece).maybeSaved)
 }
 
 func (r *rounds) fail(err error) { r.failure = cmp.Or(r.failure, err) }
@@ -96,6 +105,18 @@ func (r *rounds) fail(err error) { r.failure = cmp.Or(r.failure, err) }
 var errNeverSent = errors.New("busy or out of reach, so the points were never sent")
 
 func (r *rounds) step(maySend bool) {
+	if r.collect(maySend); len(r.pieces) == 0 {
+		r.hangUp()
+		r.beginRound()
+	}
+	if maySend && r.failure == nil {
+		r.register()
+		r.send()
+	}
+}
+
+// collect takes in the attempts that have ended.
+func (r *rounds) collect(maySend bool) {
 	r.attempts = slices.DeleteFunc(r.attempts, func(a *attempt) bool {
 		if !maySend && !a.call.ended() && a.call.stream.Withdraw() {
 			a.call.Fail(Busy, errNeverSent)
@@ -107,14 +128,6 @@ func (r *rounds) step(maySend bool) {
 		return ended
 	})
 	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool { return p.settled })
-	if len(r.pieces) == 0 {
-		r.hangUp()
-		r.beginRound()
-	}
-	if maySend && r.failure == nil {
-		r.register()
-		r.send()
-	}
 }
 
 func (r *rounds) beginRound() {
@@ -141,7 +154,7 @@ func (r *rounds) send() {
 			continue
 		}
 		at, ok := r.place(i)
-		if !ok || (r.needsChecks || r.unnamed(r.pieces[i])) && r.awaitsCheck(r.pieces[i], at) {
+		if !ok || (r.needsChecks || r.unnamed(r.pieces[i])) && r.awaitsCheck(r.pieces[i], at) || r.wave != nil && !r.wave.maySend(r.pieces[i], at) {
 			continue
 		}
 		p := r.pieces[i]
@@ -163,6 +176,9 @@ func (r *rounds) send() {
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.repeatable, r.kind)
 		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
+		if next.Waves = r.wavesOf(p); r.wave != nil {
+			r.wave.limit(p, &next)
+		}
 		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
 			next.Batch = nil
 		}
@@ -196,7 +212,7 @@ func (r *rounds) send() {
 // place finds the range of pieces[i], and cuts the piece if it reaches beyond.
 func (r *rounds) place(i int) (place, bool) {
 	p := r.pieces[i]
-	if p.unregistered != nil {
+	if p.unregistered != nil || p.returning {
 		return place{}, false
 	}
 	r.fail(p.search.collect())
@@ -310,7 +326,7 @@ func savedNothing(code protocol.Code) bool {
 	switch code {
 	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
 		return true
-	case protocol.Restoring, protocol.Fenced:
+	case protocol.Restoring, protocol.Fenced, protocol.Undecided:
 		return true
 	default:
 		return false
@@ -335,6 +351,10 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	fault := result.Fault
 	r.env.router.learn(addr, fault.Routes...)
 	leader := leaderBehind(addr, result)
+	if r.wave != nil && r.wave.takeRefusal(p, result) {
+		r.env.router.heardFromLeader(route, leader, result.Index)
+		return
+	}
 	switch fault.Code {
 	case protocol.OK:
 		r.env.router.heardFromLeader(route, leader, result.Index)
@@ -347,8 +367,8 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		if p.search.close(); r.onSaved != nil {
 			r.onSaved(p, route, result)
 		}
-		if r.saved, p.settled = true, true; result.Horizon != nil && r.kind == whereabouts.Points {
-			r.noteExpired(p, *result.Horizon)
+		if r.saved, p.settled = true, true; result.Horizon != nil && r.kind == whereabouts.Points && r.wave == nil {
+			r.noteExpired(p.from, p.to, *result.Horizon)
 		}
 	case protocol.Outdated:
 		p.proviso.refused(route.ID, result.Index, true)
@@ -384,6 +404,8 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		} else {
 			p.failed(addr, FaultText(fault))
 		}
+	case protocol.Undecided:
+		r.fail(fmt.Errorf("%w: %s", ErrUnavailable, FaultText(fault)))
 	case protocol.Invalid:
 		r.fail(fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault)))
 	case protocol.Restoring, protocol.Fenced:

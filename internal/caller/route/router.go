@@ -30,6 +30,8 @@ type Config struct {
 	IndexLife time.Duration
 	// MaxRoutes bounds the cache of ranges. The default is 65,536.
 	MaxRoutes int
+	// Scattered is how many ranges a write must meet to be gathered. The default is 24.
+	Scattered int
 	// TimeOfDay, if set, gives nanoseconds since 1970. It tells recent windows from old ones, which affects only speed.
 	TimeOfDay func() int64
 }
@@ -48,6 +50,7 @@ type Router struct {
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
 	alarmed alarmed
+	plans   plans
 	// proofMeters is how many meters the next proof may take.
 	proofMeters atomic.Int64
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
@@ -92,7 +95,7 @@ func New(config Config) *Router {
 		health:    health{byAddr: map[string]*node{}},
 		searching: map[keys.Key]searchedHole{},
 	}
-	if config.Patience == 0 {
+	if r.plans.scattered = cmp.Or(config.Scattered, defaultScattered); config.Patience == 0 {
 		r.grace = longestWait - defaultPatience
 	}
 	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {

@@ -30,8 +30,10 @@ type search struct {
 	key keys.Key
 	// until, if it is past key, is as far as the owner will go on.
 	until keys.Key
-	began time.Duration
-	calls []*Call
+	// wantsPlan lasts until a node has answered.
+	wantsPlan bool
+	began     time.Duration
+	calls     []*Call
 	// leads are groups of addresses to ask, best first. Each group is one range's seats.
 	leads  [][]string
 	asked  []string
@@ -94,6 +96,10 @@ func (s *search) follow(addr string, reply *protocol.LocateReply) {
 	// More would push out of a small cache the very route that is sought.
 	s.env.router.learn(addr, reply.Between[:min(len(reply.Between), s.env.router.cache.limit/8)]...)
 	s.env.router.noteNodes(reply.Peers)
+	if s.wantsPlan && len(reply.Routes) > 0 {
+		s.wantsPlan = false
+		s.env.router.plans.learn(s.env.now, reply.Plan)
+	}
 	if len(reply.Routes) == 0 {
 		s.complaints.note(addr, "knows no range yet (`meterline status` says why)")
 	} else if best := &reply.Routes[0]; reply.Owner && best.Span.Contains(s.key) {
@@ -151,7 +157,7 @@ func (s *search) ask() {
 	s.env.due(s.nextAt)
 	s.env.trace.Hops++
 	s.asked = append(s.asked, addr)
-	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key, Until: s.until}))
+	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key, Until: s.until, Plan: s.wantsPlan}))
 }
 
 // choose prefers a sound node of a worse lead to a suspect of a better one,

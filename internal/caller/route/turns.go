@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -67,6 +68,12 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 		return nil
 	}
 	r := g.rounds
+	if r.wave != nil {
+		for pair := range found {
+			r.wave.bar(r.indexesOf(pair))
+		}
+		return nil
+	}
 	var joins []join
 	for _, pair := range slices.Sorted(maps.Keys(found)) {
 		joins = append(joins, join{pair, found[pair]})
@@ -134,19 +141,22 @@ func (r *rounds) leaveForLater(p *piece, from int) {
 
 // takeLastValues gives each point of a pair the value that was added last for its reading, whichever of the pairs is saved last.
 func (r *rounds) takeLastValues(j join) (changed bool) {
+	all := cmp.Or(r.offered, r.points)
 	others := slices.DeleteFunc(slices.Clone(j.others), func(other string) bool {
-		from, to := r.indexesOf(other)
-		return from == to
+		span := keys.Under(other)
+		return all.Search(span.Start) == all.Search(span.End)
 	})
 	for i, end := r.indexesOf(j.pair); i < end && len(others) > 0; i++ {
-		own, last := r.points.Key(i), i
+		own := r.points.Key(i)
+		first := all.Search(own)
+		last := first
 		for _, other := range others {
 			twin := keys.Key{Series: other + own.Series[len(j.pair):], Time: own.Time}
-			if at := r.points.Search(twin); at < r.points.Len() && r.points.Key(at) == twin && r.points.AddedAfter(at, last) {
+			if at := all.Search(twin); at < all.Len() && all.Key(at) == twin && all.AddedAfter(at, last) {
 				last = at
 			}
 		}
-		if _, _, value := r.points.Point(last); last != i {
+		if _, _, value := all.Point(last); last != first {
 			r.points.SetValue(i, value)
 			changed = true
 		}

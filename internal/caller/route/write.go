@@ -24,7 +24,9 @@ type Write struct {
 	env
 	points *batch.Builder
 	// rounds is begun once the write is let in, so that one which is not costs nothing.
-	rounds  rounds
+	rounds rounds
+	// scatter comes before the rounds, and leaves them what gatherers have not saved.
+	scatter scatter
 	timeout time.Duration
 	begun   bool
 	// end is when it stops waiting for verdicts.
@@ -66,14 +68,15 @@ func (w *Write) Step(now time.Duration) {
 	late := refused || w.due(w.deadline)
 	if admitted && w.rounds.writer == nil {
 		w.rounds.init(&w.env, w.points)
+		w.scatter.init(&w.rounds, w.timeout)
 	}
-	if admitted {
-		w.rounds.step(!late && w.stopped == nil)
+	if maySend := !late && w.stopped == nil; admitted && w.scatter.step(maySend) {
+		w.rounds.step(maySend)
 	}
 	if w.rounds.failure != nil && w.stopped == nil {
 		w.Stop(w.rounds.failure)
 	}
-	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 || w.due(w.end) {
+	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 && !w.scatter.awaitsOutcome() || w.due(w.end) {
 		w.Close(cmp.Or(w.stopped, ErrTimeout))
 	}
 }
@@ -106,19 +109,20 @@ func (w *Write) Close(cause error) {
 	}
 	if !w.rounds.complete() {
 		outcome := ErrRefused
-		if w.rounds.maybeSaved() {
+		if w.rounds.maybeSaved() || w.scatter.awaitsOutcome() {
 			outcome = ErrUnknown
 		}
 		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))
 	} else if expired := w.rounds.expired; expired != nil {
 		w.err = expired
 	}
+	w.scatter.close()
 	w.rounds.close()
 }
 
 // explain says why the write is not complete. The stage that ran out of time may have had little, after another was refused for most of it.
 func (w *Write) explain(cause error) error {
-	err := w.rounds.explain(cause)
+	err := w.rounds.explain(w.scatter.explain(cause))
 	if errors.Is(err, ErrTimeout) && w.overloadAt > w.deadline-w.timeout/2 && !strings.Contains(err.Error(), w.overload) {
 		return fmt.Errorf("%w; until shortly before, %s", err, w.overload)
 	}

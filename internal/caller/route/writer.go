@@ -22,6 +22,12 @@ func (r *Router) borrowWriter() *writer {
 	return w
 }
 
+func (r *Router) newWriterID() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(1, r.rand.Uint64())
+}
+
 func (r *Router) returnWriter(w *writer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

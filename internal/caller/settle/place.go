@@ -151,7 +151,7 @@ func (p *Placement) Check(write *route.Write, checks []route.Check) {
 	}
 	for _, check := range checks {
 		passed := !check.TooLarge
-		for feeder, r := range readingsIn(p.Points, check.From, check.To) {
+		for feeder, r := range readingsIn(check.Points, check.From, check.To) {
 			passed = passed && (!p.corrections[r] || slices.Contains(holders[r], feeder)) && (feeder != "" || holders[r] == nil)
 		}
 		if write.Checked(check, passed) {
@@ -164,7 +164,7 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	var corrected, fresh []Reading
 	feeders := map[string][]string{}
 	for _, check := range checks {
-		for feeder, r := range readingsIn(p.Points, check.From, check.To) {
+		for feeder, r := range readingsIn(check.Points, check.From, check.To) {
 			switch {
 			case check.TooLarge:
 			case p.corrections[r]:
@@ -183,7 +183,7 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	others, err := p.finder.Holders(fresh, false)
 	for _, check := range checks {
 		if p.blind && err == nil && !others.Alone {
-			p.loners.note(p.Points, check.From, check.To, false)
+			p.loners.note(check.Points, check.From, check.To, false)
 		}
 	}
 	if others.IDs != declared.IDsPerFeeder {
@@ -194,8 +194,8 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 
 func (p *Placement) withdraw(check route.Check) {
 	i := check.From
-	for feeder, r := range readingsIn(p.Points, check.From, check.To) {
-		_, _, value := p.Points.Point(i)
+	for feeder, r := range readingsIn(check.Points, check.From, check.To) {
+		_, _, value := check.Points.Point(i)
 		if i++; p.corrections[r] {
 			feeder = ""
 		}

@@ -29,6 +29,8 @@ type Write struct {
 	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
 	SinceStamp, Seen, BeganBy whereabouts.Stamp
 	Asks                      bool
+	// Waves are those that may have saved some of its points.
+	Waves []protocol.WaveID
 	// Tries is that of the request.
 	Tries uint32
 	// Unregistered lists the series whose directory entries nobody has vouched for.
@@ -86,6 +88,10 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	if debts := s.debtsOfRepeat(&w); debts != nil {
 		s.oncePaid(debts, s.result(&w, rangestate.Repeated), w.Done)
+		return
+	}
+	if fault := s.limitByWaves(&w); fault.Code != protocol.OK {
+		w.Done(protocol.WriteResult{Fault: fault})
 		return
 	}
 	q := &s.leader.writeQueue

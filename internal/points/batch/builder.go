@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	"meterline/internal/points/keys"
@@ -74,6 +75,17 @@ func (b *Builder) AddedAfter(i, j int) bool {
 	return b.points[i].series.start > b.points[j].series.start
 }
 
+// Subset returns the sorted points for which keep is true. They share b's keys, so neither may be added to or reset while both are in use.
+func (b *Builder) Subset(keep func(i int) bool) *Builder {
+	some := &Builder{names: b.names}
+	for i, p := range b.points {
+		if keep(i) {
+			some.points = append(some.points, p)
+		}
+	}
+	return some
+}
+
 // SetValue changes the value of point i.
 func (b *Builder) SetValue(i int, value float64) { b.points[i].value = value }
 
@@ -85,6 +97,19 @@ func (b *Builder) Search(k keys.Key) int {
 		}
 		return b.points[i].time >= k.Time
 	})
+}
+
+// Find is like Search for a key that is not before point `from`, and is quick if it is near that.
+func (b *Builder) Find(from int, series []byte, time int64) (at int, found bool) {
+	order := func(p point, _ struct{}) int {
+		return cmp.Or(bytes.Compare(p.series.of(b.names), series), cmp.Compare(p.time, time))
+	}
+	step := 1
+	for ; from+step < len(b.points) && order(b.points[from+step-1], struct{}{}) < 0; step *= 4 {
+		from += step
+	}
+	at, found = slices.BinarySearchFunc(b.points[from:min(from+step, len(b.points))], struct{}{}, order)
+	return from + at, found
 }
 
 func (b *Builder) series(i int) []byte { return b.points[i].series.of(b.names) }

@@ -88,6 +88,8 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodScan:    "read admin node",
 		protocol.MethodStatus:  "read admin node",
 		protocol.MethodWrite:   "write admin node",
+		protocol.MethodWave:    "write admin node",
+		protocol.MethodGather:  "write admin node",
 		protocol.MethodInit:    "admin node",
 		protocol.MethodLeave:   "admin node",
 		protocol.MethodForget:  "admin node",

@@ -54,7 +54,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Any)
 	case protocol.MethodScan, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
-	case protocol.MethodWrite, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
+	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap,
 		protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin:

@@ -42,6 +42,8 @@ const (
 	MethodJoin                      // the same
 	MethodAside                     // AsideRequest: AsideReply
 	MethodScrap                     // ScrapRequest: ScrapReply
+	MethodWave                      // GatherRequest that begins a write, and asks for a ticket: GatherReply
+	MethodGather                    // any later GatherRequest: GatherReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown
@@ -75,6 +77,8 @@ const (
 	Restoring
 	// Fenced: the restore, or the change of a setting, that sent it may not go on.
 	Fenced
+	// Undecided: a wave may have saved the points, and saving them again might undo what came after. See WritePiece.Waves.
+	Undecided
 )
 
 // Fault is the outcome of a request. The zero value is success.
@@ -102,6 +106,8 @@ type LocateRequest struct {
 	Key keys.Key
 	// Until, if it is past Key, is as far as the caller will read on.
 	Until keys.Key
+	// Plan asks for the reply's.
+	Plan bool
 }
 
 // LocateReply brings a search closer.
@@ -114,4 +120,6 @@ type LocateReply struct {
 	Peers []string
 	// Between are the first ranges that the node knows to begin between Key and Until.
 	Between []cluster.Route
+	// Plan has no spans if the node has yet to hear of the whole cluster.
+	Plan *GatherPlan
 }

@@ -219,8 +219,8 @@ func (z *HelloReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Owner)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
 	for za0001 := range z.Routes {
@@ -242,6 +242,15 @@ func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Plan == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Plan.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Plan")
+			return
+		}
+	}
 	return
 }
 
@@ -253,8 +262,8 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Owner, bts, err = msgp.ReadBoolBytes(bts)
@@ -328,6 +337,22 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Plan = nil
+	} else {
+		if z.Plan == nil {
+			z.Plan = new(GatherPlan)
+		}
+		bts, err = z.Plan.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Plan")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -346,14 +371,19 @@ func (z *LocateReply) Msgsize() (s int) {
 	for za0003 := range z.Between {
 		s += z.Between[za0003].Msgsize()
 	}
+	if z.Plan == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Plan.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -364,6 +394,7 @@ func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Until")
 		return
 	}
+	o = msgp.AppendBool(o, z.Plan)
 	return
 }
 
@@ -375,8 +406,8 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -389,12 +420,17 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Until")
 		return
 	}
+	z.Plan, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Plan")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Until.Msgsize()
+	s = 1 + z.Key.Msgsize() + z.Until.Msgsize() + msgp.BoolSize
 	return
 }

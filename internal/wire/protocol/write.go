@@ -72,6 +72,8 @@ type WritePiece struct {
 	Batch  []byte
 	// Restore, unless zero, is the run of a restore that sends it.
 	Restore uint64
+	// Waves may have saved some of the points. If the range has saved a piece of one, neither Seen nor Since counts beyond that entry.
+	Waves []WaveID
 }
 
 // WriteReply has one result for each piece, in order.

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -42,6 +42,14 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
 	o = msgp.AppendUint64(o, z.Restore)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waves)))
+	for za0002 := range z.Waves {
+		o, err = z.Waves[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Waves", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -53,8 +61,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -170,6 +178,28 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Restore")
 		return
 	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waves")
+		return
+	}
+	if zb0009 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Waves) >= int(zb0009) {
+		z.Waves = (z.Waves)[:zb0009]
+	} else {
+		z.Waves = make([]WaveID, zb0009)
+	}
+	for za0002 := range z.Waves {
+		bts, err = z.Waves[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waves", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -180,7 +210,10 @@ func (z *WritePiece) Msgsize() (s int) {
 	for za0001 := range z.Joined {
 		s += msgp.StringPrefixSize + len(z.Joined[za0001])
 	}
-	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Waves {
+		s += z.Waves[za0002].Msgsize()
+	}
 	return
 }
 

@@ -1,0 +1,170 @@
+package route
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// These are the fates of points that have none yet. A barred one is not to be offered again.
+const (
+	pending protocol.Fate = math.MaxUint8 - iota
+	barred
+)
+
+// cargo is the points of a wave's members in one order, and what has become of each.
+type cargo struct {
+	// merged is all, less the keys to which members give different values.
+	all, merged *batch.Builder
+	fates       []protocol.Fate
+	saved       int
+	horizon     int64
+	// news means that some points have had their fates since members were last answered. The next are at answerAt.
+	news     bool
+	answerAt time.Duration
+}
+
+// member is one offer.
+type member struct {
+	points batch.Batch
+	answer func(*protocol.GatherReply)
+	// places has where each point is in the merged ones, or -1. Few waves need them.
+	places  []int32
+	unsaved []protocol.Stretch
+}
+
+var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
+
+func (m *member) each(visit func(series []byte, time int64, value float64)) {
+	for reader := m.points.Reader(); reader.Next(); {
+		series := reader.Series()
+		times, values := reader.Points()
+		for i, time := range times {
+			visit(series, time, values[i])
+		}
+	}
+}
+
+func (m *member) returns() bool {
+	return slices.ContainsFunc(m.unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Again })
+}
+
+func (c *cargo) load(members []*member) {
+	all := cargoBuilders.Get().(*batch.Builder)
+	for _, m := range members {
+		m.each(all.Add)
+	}
+	added := all.Len()
+	all.Sort()
+	if c.all, c.merged = all, all; all.Len() < added {
+		c.dropClashes(members)
+	}
+	c.fates, c.horizon = slices.Repeat([]protocol.Fate{pending}, c.merged.Len()), keys.MinTime
+}
+
+// dropClashes leaves out each key that has two values. The one that arrived last may have been given up first.
+func (c *cargo) dropClashes(members []*member) {
+	clashes := make([]bool, c.all.Len())
+	for _, m := range members {
+		at := 0
+		m.each(func(series []byte, time int64, value float64) {
+			at, _ = c.all.Find(at, series, time)
+			if _, _, kept := c.all.Point(at); math.Float64bits(kept) != math.Float64bits(value) {
+				clashes[at] = true
+			}
+		})
+	}
+	if slices.Contains(clashes, true) {
+		c.merged = c.all.Subset(func(i int) bool { return !clashes[i] })
+	}
+}
+
+func (c *cargo) unload() {
+	c.all.Reset()
+	cargoBuilders.Put(c.all)
+	*c = cargo{}
+}
+
+func (c *cargo) markSaved(from, to int, horizon *int64) {
+	clear(c.fates[from:to])
+	c.saved, c.news = c.saved+to-from, true
+	for i := from; i < to && horizon != nil; i++ {
+		if _, at, _ := c.merged.Point(i); at < *horizon {
+			c.fates[i], c.horizon, c.saved = protocol.Expired, max(c.horizon, *horizon), c.saved-1
+		}
+	}
+}
+
+func (c *cargo) markUnsaved(from, to int, fate protocol.Fate) {
+	for i := from; i < to; i++ {
+		if c.fates[i] == barred && fate == protocol.Again {
+			c.fates[i] = protocol.Alone
+		} else {
+			c.fates[i] = fate
+		}
+	}
+	c.news = true
+}
+
+func (c *cargo) bar(from, to int) {
+	for i := from; i < to; i++ {
+		if c.fates[i] == pending {
+			c.fates[i] = barred
+		}
+	}
+}
+
+// barSeries bars the series at some positions among those of the points from one index up to another.
+func (c *cargo) barSeries(from, to int, positions []uint32) {
+	slices.Sort(positions)
+	var last []byte
+	for i, position := from, -1; i < to; i++ {
+		if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {
+			last, position = series, position+1
+		}
+		if _, named := slices.BinarySearch(positions, uint32(position)); named {
+			c.bar(i, i+1)
+		}
+	}
+}
+
+// judge reports whether all of a member's points have their fates, and if so lists those that are not saved.
+func (c *cargo) judge(m *member) bool {
+	if c.saved == c.all.Len() {
+		return true
+	}
+	if m.places == nil {
+		at, found := 0, false
+		m.each(func(series []byte, time int64, _ float64) {
+			if at, found = c.merged.Find(at, series, time); found {
+				m.places = append(m.places, int32(at))
+			} else {
+				m.places = append(m.places, -1)
+			}
+		})
+	}
+	var unsaved []protocol.Stretch
+	for i, at := range m.places {
+		fate := protocol.Alone
+		if at >= 0 {
+			fate = c.fates[at]
+		}
+		switch last := len(unsaved) - 1; {
+		case fate >= barred:
+			return false
+		case fate == protocol.Saved:
+		case last >= 0 && unsaved[last].To == uint32(i) && unsaved[last].Fate == fate:
+			unsaved[last].To++
+		default:
+			unsaved = append(unsaved, protocol.Stretch{From: uint32(i), To: uint32(i + 1), Fate: fate})
+		}
+	}
+	m.unsaved = unsaved
+	return true
+}

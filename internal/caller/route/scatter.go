@@ -1,0 +1,331 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// A scattered write has a few points for each of many ranges. It offers them to gatherers, one for each span of the plan,
+// which save them together with those of other writes: see Wave. What they leave, it takes to the ranges itself.
+
+const (
+	// maxOffers bounds how often a share is offered.
+	maxOffers = 5
+	// A write's first offers wait so long for a ticket from a gatherer that has not said that it is busy.
+	ticketPatience = flow.Late / 2
+)
+
+// scatter is the stage of a write at which gatherers have its points.
+type scatter struct {
+	*env
+	rounds  *rounds
+	timeout time.Duration
+	// planning fetches a plan. The write waits for that only if it has none.
+	planning *search
+	// undecided means that it may be scattered, if it meets enough ranges.
+	undecided bool
+	pace      time.Duration
+	// shares are those that have not ended. fates has one for each point, and Again for those that are yet to have an outcome.
+	shares []*share
+	fates  []protocol.Fate
+	// begun means that no gatherer is too busy. Until then nothing is offered, so that overload refuses whole writes.
+	begun bool
+}
+
+// share is the points of a write that lie in one span.
+type share struct {
+	from, to int
+	span     keys.Span
+	// gatherers are those that have not failed it. The first has it now.
+	gatherers []string
+	ticket    protocol.WaveID
+	ticketAt  time.Duration
+	// call offers the points if there is a ticket, and otherwise asks for one.
+	call             *Call
+	offers, refusals int
+	// lead is how long it took to come back with its points, when that was too long.
+	lead, nextAt time.Duration
+	ended        bool
+	complaints   complaints
+}
+
+// doubt says that a wave may have saved a write's points within a span.
+type doubt struct {
+	span keys.Span
+	wave protocol.WaveID
+}
+
+func (r *rounds) spanOf(from, to int) keys.Span {
+	return keys.Span{Start: r.points.Key(from), End: r.points.Key(to - 1).Next()}
+}
+
+func (r *rounds) wavesOf(p *piece) (waves []protocol.WaveID) {
+	if len(r.doubts) == 0 {
+		return nil
+	}
+	span := r.spanOf(p.from, p.to)
+	for _, d := range r.doubts {
+		if d.span.Overlaps(span) && !slices.Contains(waves, d.wave) {
+			waves = append(waves, d.wave)
+		}
+	}
+	return waves
+}
+
+func (s *scatter) init(r *rounds, timeout time.Duration) {
+	s.env, s.rounds, s.timeout = r.env, r, timeout
+	s.undecided = r.points.Len() >= s.router.plans.scattered && r.kind == whereabouts.Points && r.restore == 0 && !r.needsChecks &&
+		pointSpace.Covers(r.spanOf(0, r.points.Len()))
+}
+
+// step reports whether the stage is over.
+func (s *scatter) step(maySend bool) (over bool) {
+	denial := s.planning.collect()
+	if s.undecided {
+		s.rounds.fail(denial)
+		s.decide()
+	}
+	if s.planning != nil && s.planning.wantsPlan && maySend {
+		s.planning.ask()
+	}
+	if len(s.shares) == 0 {
+		return !s.undecided
+	}
+	for _, sh := range s.shares {
+		s.listen(sh, maySend)
+	}
+	s.begun = s.begun || !slices.ContainsFunc(s.shares, s.holdsUp)
+	for _, sh := range s.shares {
+		if maySend && s.rounds.failure == nil && !sh.ended && sh.call == nil && s.due(sh.nextAt) {
+			s.send(sh)
+		}
+	}
+	if s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.ended }); len(s.shares) > 0 {
+		return false
+	}
+	r := s.rounds
+	r.offered = r.points
+	r.setPoints(r.points.Subset(func(i int) bool { return s.fates[i] >= protocol.Again }))
+	return true
+}
+
+func (s *scatter) decide() {
+	points := s.rounds.points
+	enough := max(s.router.plans.scattered, 2*points.Len()/fullPiece)
+	ranges, unplaced := s.router.width(points, enough)
+	if s.undecided = ranges+unplaced >= enough; !s.undecided {
+		return
+	}
+	plan, renew := s.router.plans.get(s.now)
+	if s.planning == nil && (renew || plan == nil) {
+		s.planning = newSearch(s.env, points.Key(0))
+		s.planning.wantsPlan = true
+	}
+	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < 4*plan.Pace {
+		return
+	}
+	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
+	shares := sharesOf(plan, points)
+	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans), enough) {
+		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
+	}
+}
+
+func (s *scatter) holdsUp(sh *share) bool {
+	if sh.ended || sh.ticket.Writer != 0 {
+		return false
+	}
+	return sh.call == nil || sh.refusals > 0 || !s.due(sh.call.started+ticketPatience) || s.router.heldBack(sh.call)
+}
+
+func (s *scatter) send(sh *share) {
+	if sh.ticket.Writer != 0 && !s.begun {
+		return
+	}
+	if sh.ticket.Writer != 0 && s.now <= sh.ticketAt+flow.Late {
+		s.offer(sh)
+		return
+	}
+	for len(sh.gatherers) > 0 && s.router.avoids(s.now, sh.gatherers[0]) {
+		sh.gatherers = sh.gatherers[1:]
+	}
+	if sh.ticket, sh.ended = (protocol.WaveID{}), len(sh.gatherers) == 0; sh.ended {
+		s.stepAgain()
+		return
+	}
+	call := &Call{Addr: sh.gatherers[0], Method: protocol.MethodWave, Class: flow.Write}
+	if s.begun {
+		call.Method = protocol.MethodGather
+	}
+	lead := 2 * max(sh.lead, s.router.distanceTo(call.Addr))
+	sh.call = s.env.send(call, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id, Lead: lead})
+}
+
+func (s *scatter) offer(sh *share) {
+	r := s.rounds
+	points, from, to := r.points, sh.from, sh.to
+	if sh.offers > 0 {
+		points = points.Subset(func(i int) bool { return sh.from <= i && i < sh.to && s.fates[i] == protocol.Again })
+		from, to = 0, points.Len()
+	}
+	encoded, next := points.Encode(nil, from, to, protocol.MaxPieceBytes)
+	if sh.ended = next < to; sh.ended {
+		return
+	}
+	// The offer says that the write was still wanted after its ticket came.
+	if s.wanted != nil {
+		if r.fail(s.wanted()); r.failure != nil {
+			return
+		}
+	}
+	sh.offers++
+	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Wave: sh.ticket, Blind: r.blind, Batch: encoded})
+}
+
+var errSilent = errors.New("no answer")
+
+// listen acts on the end of a share's call.
+func (s *scatter) listen(sh *share, maySend bool) {
+	call := sh.call
+	switch {
+	case call == nil:
+		return
+	case call.ended():
+	case !maySend && call.stream.Withdraw():
+		call.Fail(Busy, errNeverSent)
+	case maySend && s.silent(sh):
+		call.Fail(Broken, errSilent)
+	default:
+		return
+	}
+	var reply protocol.GatherReply
+	call.decode(&reply)
+	s.end(call)
+	offeredTo := sh.ticket
+	sh.call, sh.ticket, sh.ticketAt = nil, protocol.WaveID{}, s.now
+	switch code := reply.Fault.Code; {
+	case call.err != nil && call.failure == Broken && offeredTo.Writer != 0:
+		s.rounds.doubts, sh.ended = append(s.rounds.doubts, doubt{sh.span, offeredTo}), true
+	case call.err != nil && call.failure == Busy:
+		sh.complaints.failed(call)
+		s.backOff(sh)
+	case call.err != nil:
+		sh.complaints.failed(call)
+		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
+	case code == protocol.OK && offeredTo.Writer != 0:
+		s.takeOutcome(sh, offeredTo, &reply)
+	case code == protocol.OK:
+		sh.ticket, sh.ended = reply.Wave, reply.Wave.Writer == 0
+	case code == protocol.Overtaken:
+		sh.lead = max(2*sh.lead, s.now-call.started, flow.Late)
+	case code == protocol.Overloaded:
+		sh.complaints.note(call.Addr, FaultText(reply.Fault))
+		s.backOff(sh)
+	case code == protocol.Unavailable:
+		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
+	default:
+		sh.ended = true
+	}
+	sh.ended = sh.ended || sh.offers == maxOffers
+}
+
+// silent reports whether a gatherer has said nothing, even to a Hello, for too long, or has kept a call for longer than it can have reason to.
+// To pass over one that has only been asked for a ticket costs nothing, so that is done sooner.
+func (s *scatter) silent(sh *share) bool {
+	call, expected, patience := sh.call, sh.call.started, s.router.leaderPatience()
+	if sh.ticket.Writer != 0 {
+		expected, patience = expected+s.pace, flow.Memory
+	}
+	if !s.due(expected + flow.Silence) {
+		return false
+	}
+	s.router.probe(s.now, call)
+	sentAt, _ := s.router.progress(call)
+	lost := sentAt + flow.Memory
+	if sh.ticket.Writer != 0 {
+		lost += WaveLife
+	}
+	return s.due(max(call.started, sentAt, s.router.aliveAt(call))+patience) || sentAt != 0 && s.due(lost)
+}
+
+func (s *scatter) backOff(sh *share) {
+	sh.nextAt = s.now + s.pause(sh.refusals+2, flow.MaxPause)
+	sh.refusals++
+}
+
+// takeOutcome goes through the points that were offered.
+func (s *scatter) takeOutcome(sh *share, wave protocol.WaveID, reply *protocol.GatherReply) {
+	r, unsaved, position := s.rounds, reply.Unsaved, uint32(0)
+	sh.ticket, sh.ended = reply.Wave, true
+	for i := sh.from; i < sh.to; i++ {
+		if s.fates[i] != protocol.Again {
+			continue
+		}
+		for len(unsaved) > 0 && unsaved[0].To <= position {
+			unsaved = unsaved[1:]
+		}
+		if s.fates[i] = protocol.Saved; len(unsaved) > 0 && unsaved[0].From <= position {
+			s.fates[i] = unsaved[0].Fate
+		}
+		switch s.fates[i] {
+		case protocol.Saved:
+			r.saved = true
+		case protocol.Expired:
+			r.noteExpired(i, i+1, reply.Horizon)
+		case protocol.Again:
+			sh.ended = false
+		case protocol.Alone:
+		default:
+			if span := r.spanOf(i, i+1); position == unsaved[0].From || len(r.doubts) == 0 {
+				r.doubts = append(r.doubts, doubt{span, wave})
+			} else {
+				r.doubts[len(r.doubts)-1].span.End = span.End
+			}
+		}
+		position++
+	}
+}
+
+// awaitsOutcome reports whether a gatherer may have some of the points.
+func (s *scatter) awaitsOutcome() bool {
+	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && sh.ticket.Writer != 0 })
+}
+
+// explain adds to cause what the stage is waiting for, if anything.
+func (s *scatter) explain(cause error) error {
+	if s.undecided && s.planning != nil {
+		return fmt.Errorf("%w: %s", cause, s.planning.describe())
+	}
+	if len(s.shares) == 0 {
+		return cause
+	}
+	for _, sh := range s.shares {
+		if sh.call != nil {
+			sh.complaints.silent(sh.call.Addr)
+		}
+	}
+	worst := slices.MaxFunc(s.shares, func(a, b *share) int { return len(a.complaints) - len(b.complaints) })
+	return fmt.Errorf("%w: gathering the points of %s: %s", cause, worst.span, worst.complaints.describe(nil))
+}
+
+func (s *scatter) close() {
+	s.planning.close()
+	for _, sh := range s.shares {
+		if sh.call != nil {
+			s.end(sh.call)
+		}
+	}
+}
+
+func (r *Router) distanceTo(addr string) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.health.node(addr).distance
+}

@@ -1,0 +1,241 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// A wave saves the points of many writes with one piece for each range. It cannot tell whether their senders are still there,
+// so it does only what a late call of theirs could:
+//
+//   - It names only the entries that were known before its first ticket was given. Each sender wanted its points after those.
+//   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
+//     to a sequel that begins after that answer or registration.
+//   - It takes no turns, and chooses between no two values. Such points are left to their senders.
+//
+// A sender that hears nothing knows the one writer and sequence under which its points may be saved: see WritePiece.Waves.
+// experiments/gathering has the model, and journal/gathered-writes.md the reasons.
+
+const (
+	// After wavePatience, the points of a range that does not answer go back to their senders, who may reach it.
+	// One that is only busy is waited for up to longestWave, since they would add to its load.
+	wavePatience = flow.Memory
+	longestWave  = 3 * time.Second
+	// WaveLife bounds the time from a wave's first ticket to its last answer.
+	WaveLife = protocol.MaxWavePace + protocol.MaxWaveLead + longestWave
+)
+
+// Wave is an Operation that a Gatherer has begun.
+type Wave struct {
+	env
+	boarding
+	cargo
+	gatherer  *Gatherer
+	gathering *gathering
+	id        protocol.WaveID
+	// known has a committed entry of each range of which one was known when it began.
+	known map[cluster.RangeID]whereabouts.Stamp
+	// vouched are the registrations that the wave before made for these points, and vouching those for the sequel.
+	vouched, vouching []voucher
+
+	rounds       rounds
+	leftAt       time.Duration
+	behind, done bool
+}
+
+// voucher is the WritePiece.Registered of any piece that has only points of an earlier one, whose keys span covers.
+type voucher struct {
+	span       keys.Span
+	registered whereabouts.Stamp
+}
+
+// indexes returns a committed entry of each cached range in span that has a recent one.
+func (r *Router) indexes(now time.Duration, span keys.Span) map[cluster.RangeID]whereabouts.Stamp {
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
+	known := map[cluster.RangeID]whereabouts.Stamp{}
+	for key := span.Start; key.Less(span.End) && key.Less(keys.Everything.End); {
+		at := r.cache.lookup(key)
+		if key = at.span.End; at.route != nil && (r.indexLife == 0 || now < at.staleAt) {
+			known[at.route.ID] = at.committed()
+		}
+	}
+	return known
+}
+
+// Over gives the wave its network. It is for before the first Step.
+func (w *Wave) Over(net Network) { w.net = net }
+
+// Step waits for the wave to fill, and then takes in replies and makes the calls that are due.
+func (w *Wave) Step(now time.Duration) {
+	if w.done {
+		return
+	}
+	r := &w.rounds
+	if w.begin(now); r.writer == nil {
+		if !w.gatherer.depart(w) {
+			return
+		}
+		w.load(w.members)
+		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+flow.Late
+		r.env, r.wave, r.writer, r.onSaved = &w.env, w, &writer{w.id.Writer, w.id.Sequence - 1}, w.noteSaved
+		r.setPoints(w.merged)
+		r.beginRound()
+	}
+	r.collect(true)
+	if r.register(); r.failure == nil {
+		r.send()
+	}
+	unsettled := w.sweep()
+	if r.complete() || r.failure != nil || w.due(w.deadline) {
+		w.Close(nil)
+		return
+	}
+	w.gatherer.setBehind(w, 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.due(w.leftAt+wavePatience))
+	if w.news && w.due(w.answerAt) {
+		w.answer()
+	}
+}
+
+// sweep gives back the pieces that the wave can take no further, and counts the points of the rest.
+func (w *Wave) sweep() (unsettled int) {
+	r := &w.rounds
+	for _, p := range r.later {
+		w.giveBack(p, protocol.Alone) // a second round would have another sequence number
+	}
+	impatient := w.due(w.leftAt + wavePatience)
+	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
+		switch {
+		case p.settled:
+		case p.returning && (!p.maybeSaved() || p.inDoubt()):
+			w.giveBack(p, protocol.Again)
+		case impatient && !w.isOnlyBusy(p):
+			w.giveBack(p, protocol.Alone)
+		default:
+			unsettled += p.to - p.from
+		}
+		return p.settled
+	})
+	return unsettled
+}
+
+// isOnlyBusy reports whether a piece waits for a registration, or for a leader that answers.
+func (w *Wave) isOnlyBusy(p *piece) bool {
+	if p.unregistered != nil || p.route == nil {
+		return p.unregistered != nil || p.search != nil && p.search.rounds == 0
+	}
+	leader, _ := p.route.Seat(p.route.Leader)
+	return p.heldAt != 0 || slices.ContainsFunc(p.open, func(call *Call) bool {
+		return call.Addr == leader.Node.Addr && w.now < w.router.lastSignOfLife(call)+flow.MaxPause
+	})
+}
+
+// maySend reports whether a piece may go to a range, if only to ask for an index.
+func (w *Wave) maySend(p *piece, at place) bool {
+	_, known := w.known[at.route.ID]
+	p.returning = !known && !p.asksFirst(&w.env, at)
+	return !p.returning
+}
+
+// limit keeps an attempt to what the senders have vouched for.
+func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
+	known := w.known[next.Range]
+	if next.Seen, next.Since = known, min(next.Since, known); len(w.vouched) == 0 {
+		return
+	}
+	span := w.rounds.spanOf(p.from, p.to)
+	if at := slices.IndexFunc(w.vouched, func(v voucher) bool { return v.span.Covers(span) }); at >= 0 {
+		p.registered = w.vouched[at].registered
+		next.Registered = p.registered
+	}
+}
+
+// takeRefusal reports whether an answer is one that only the senders can act on.
+func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
+	switch result.Fault.Code {
+	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
+	case protocol.Invalid, protocol.Restoring, protocol.Fenced:
+		w.bar(p.from, p.to)
+	case protocol.Unregistered:
+		// A registration would vouch for points with no feeder that nobody has looked up.
+		if !w.blind || !turns.Unnamed(p.first.Series) {
+			return false
+		}
+		w.barSeries(p.from, p.to, result.Unregistered)
+	default:
+		return false
+	}
+	p.returning = true
+	return true
+}
+
+func (w *Wave) noteSaved(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
+	w.markSaved(p.from, p.to, result.Horizon)
+}
+
+func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
+	if p.maybeSaved() {
+		fate = protocol.Doubted
+	} else if fate == protocol.Again && p.registered != 0 {
+		w.vouching = append(w.vouching, voucher{w.rounds.spanOf(p.from, p.to), p.registered})
+	}
+	p.search.close()
+	p.settled = true
+	w.markUnsaved(p.from, p.to, fate)
+}
+
+// answer replies to the members whose points all have a fate, so that a stuck range holds up only the writes that need it.
+func (w *Wave) answer() {
+	var ready []*member
+	returning := 0
+	w.members = slices.DeleteFunc(w.members, func(m *member) bool {
+		if !w.judge(m) {
+			return false
+		}
+		if ready = append(ready, m); m.returns() {
+			returning++
+		}
+		return true
+	})
+	var sequel protocol.WaveID
+	if returning > 0 {
+		sequel = w.gatherer.sequel(w, returning)
+	}
+	for _, m := range ready {
+		m.answer(&protocol.GatherReply{Wave: sequel, Unsaved: m.unsaved, Horizon: w.horizon})
+	}
+	w.news, w.answerAt = false, w.now+flow.Late
+}
+
+// Done reports whether every member has been answered.
+func (w *Wave) Done() bool { return w.done }
+
+// Err is always nil, since each member has its own outcome.
+func (w *Wave) Err() error { return nil }
+
+// Close gives back all points that have no fate yet.
+func (w *Wave) Close(error) {
+	if w.done {
+		return
+	}
+	w.done = true
+	if w.gatherer.end(w); w.rounds.writer == nil {
+		for _, m := range w.members {
+			m.answer(refuseToGather(protocol.Unavailable, "it is stopping"))
+		}
+		return
+	}
+	for _, p := range w.rounds.pieces {
+		w.giveBack(p, protocol.Alone)
+	}
+	w.rounds.hangUp()
+	w.answer()
+	w.unload()
+}

@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"time"
+
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple GatherPlan GatherSpan WaveID GatherRequest GatherReply Stretch
+//msgp:limit arrays:1048576
+
+// Bounds on how long a wave gives out tickets, and on how long it then waits for their holders.
+const (
+	MaxWavePace = 400 * time.Millisecond
+	MaxWaveLead = time.Second
+)
+
+// GatherPlan says where the points of scattered writes are to meet. It is a hint: any node gathers any span.
+type GatherPlan struct {
+	// Spans ascend, and each ends where the next starts.
+	Spans []GatherSpan
+	// Ranges is how many the cluster has, and Pace the longest that a wave should wait for writes.
+	Ranges int
+	Pace   time.Duration
+}
+
+// GatherSpan is some neighbouring ranges, with the addresses of the nodes to try, in order.
+type GatherSpan struct {
+	Start     keys.Key
+	Gatherers []string
+}
+
+// WaveID is the Writer and Sequence under which a gatherer saves one wave. The zero value is none.
+type WaveID struct {
+	Writer, Sequence uint64
+}
+
+// GatherRequest asks for a ticket if it has no Wave, and otherwise offers points.
+type GatherRequest struct {
+	// Span and Pace are from the plan. Sender is the write's own writer.
+	Span   keys.Span
+	Pace   time.Duration
+	Sender uint64
+	// Lead is how long the sender may need to come back with its points.
+	Lead time.Duration
+
+	// Wave is the ticket. The sender still wanted the points saved after it got that, and they go in no other wave.
+	Wave WaveID
+	// Blind says that its points with no feeder have not been looked up.
+	Blind bool
+	Batch []byte
+}
+
+// GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the wave had left.
+type GatherReply struct {
+	Fault Fault
+	// Wave is the ticket that was asked for, or the one for the points that are to come Again.
+	Wave WaveID
+	// Unsaved ascend. All other points are saved.
+	Unsaved []Stretch
+	// Horizon is a time that all Expired points lie before.
+	Horizon int64
+}
+
+// Stretch is the points of an offer from position From up to To.
+type Stretch struct {
+	From, To uint32
+	Fate     Fate
+}
+
+// Fate is what a wave made of a point.
+type Fate uint8
+
+// The fates.
+const (
+	Saved Fate = iota
+	// Expired: it is older than the retention.
+	Expired
+	// Again: it is not saved, and its sender must show that it is still there.
+	Again
+	// Alone: it is not saved, and its sender must take it to its range.
+	Alone
+	// Doubted is like Alone, but the wave may have saved it, or may yet. See WritePiece.Waves.
+	Doubted
+)
