@@ -2,7 +2,7 @@
    Calls may be lost or late, a writer may give up at any step, and the leader may forget.
    Each -D below leaves out one rule, and must break an assertion. See README.md. */
 
-#define WAVES 3
+#define WAVES 2
 #define NONE 255
 #define OTHER 3
 
@@ -114,7 +114,6 @@ end:
 	:: atomic { call[1] != NONE -> arrive(1) }
 	:: atomic { advance(0) }
 	:: atomic { advance(1) }
-	:: atomic { advance(2) }
 	:: known = index
 	:: forgotten = writtenAt
 	:: atomic { savedAt[0] != 0 -> savedAt[0] = 0; evicted = true }

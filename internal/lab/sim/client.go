@@ -15,7 +15,6 @@ import (
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 const (
@@ -54,6 +53,8 @@ type client struct {
 	straggles bool
 	// carry, if set, takes its write calls in place of the network.
 	carry func(addr string, x *exchange)
+	// within, if set, runs its steps, for a client that is part of a node.
+	within func(step func())
 }
 
 func (w *world) newClient() *client {
@@ -62,7 +63,7 @@ func (w *world) newClient() *client {
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife})
+	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 
@@ -112,8 +113,8 @@ func (c *client) restartIfStranded() (restarted bool) {
 // Open implements route.Network.
 func (c *client) Open(call *route.Call) route.Stream {
 	w, op := c.w, c.op
-	x := &exchange{w: w, method: call.Method, request: call.Request, class: call.Class, deadline: c.deadline}
-	x.straggles = c.straggles && call.Method == protocol.MethodWrite
+	x := &exchange{w: w, addr: call.Addr, method: call.Method, request: call.Request, class: call.Class, deadline: c.deadline}
+	x.straggles = c.straggles && carriesPoints(call.Method, call.Request)
 	x.busy = func(retryAfter time.Duration) {
 		if !call.Busy(w.now, retryAfter) {
 			call.Ended(w.now)
@@ -157,7 +158,7 @@ func (s *stream) Send() {
 }
 
 func (c *client) send(addr string, x *exchange) {
-	if c.carry != nil && x.method == protocol.MethodWrite {
+	if c.carry != nil && carriesPoints(x.method, x.request) {
 		c.carry(addr, x)
 	} else {
 		c.w.call(addr, x)
@@ -195,6 +196,14 @@ func (c *client) run(op route.Operation, limit time.Duration, poll, done func())
 }
 
 func (c *client) step(op route.Operation) {
+	if c.within != nil {
+		c.within(func() { c.stepNow(op) })
+	} else {
+		c.stepNow(op)
+	}
+}
+
+func (c *client) stepNow(op route.Operation) {
 	if c.op != op || op == nil {
 		return
 	}

@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join bool
+	var trace, erase, join, gather bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -28,6 +28,9 @@ func Command() *cobra.Command {
 				run, flags = RunErasing, " --erase"
 			} else if join {
 				run, flags = RunJoining, " --join"
+			}
+			if gather {
+				first |= GatheringSeeds
 			}
 			if trace {
 				_, err := run(first, out)
@@ -41,6 +44,7 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print what happens")
 	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
 	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
+	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
 	command.MarkFlagsMutuallyExclusive("erase", "join")
 	return command
 }

@@ -159,6 +159,11 @@ func (c *corrector) deliver() {
 
 // deliverLate has a write's call arrive at the machine that now leads its range, if any. Its sender might have tried any seat.
 func (w *world) deliverLate(x *exchange) bool {
+	if x.method == protocol.MethodGather {
+		w.counts["abandoned offers delivered"]++
+		w.resend(x.addr, x)
+		return true
+	}
 	var request protocol.WriteRequest
 	_, err := request.UnmarshalMsg(x.request)
 	w.complain(err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -75,6 +76,7 @@ type process struct {
 	// prover is the node's own client.
 	prover   *client
 	settlers []*client
+	gatherer *route.Gatherer
 	processor
 	intake
 	wakeAt time.Duration

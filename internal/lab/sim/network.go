@@ -84,7 +84,9 @@ var errConnection = errors.New("connection failed")
 
 // exchange is one call from a client or a repairing keeper.
 type exchange struct {
-	w       *world
+	w *world
+	// addr is set for a client's call.
+	addr    string
 	method  protocol.Method
 	request []byte
 	// copier is the caller, if the call is for a copy of history.
@@ -205,6 +207,8 @@ func (m *machine) serve(x *exchange) {
 			})
 		}
 		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
+	case protocol.MethodWave, protocol.MethodGather:
+		m.takeGather(x)
 	case protocol.MethodFollow:
 		m.serveFollow(x)
 	case protocol.MethodCopy:

@@ -80,8 +80,9 @@ type world struct {
 	orderedUntil time.Duration
 	// floodTime is the time of the latest readings that any flood has written.
 	floodTime int64
-	// indexLife is that of new clients.
+	// indexLife and scattered are those of new clients.
 	indexLife time.Duration
+	scattered int
 	// heals counts the times that all faults were ended.
 	heals int
 	// lossAccepted lifts the checks that need three copies.
@@ -97,7 +98,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
-	w.shape = drawShape(w)
+	if w.shape = drawShape(w); seed >= GatheringSeeds {
+		w.gatherEverything()
+	}
 	return w
 }
 

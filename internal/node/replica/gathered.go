@@ -27,13 +27,12 @@ func (s *seat) limitByWaves(w *Write) protocol.Fault {
 			return undecided
 		}
 		savedAt, _ := s.state.Retries.IndexOf(wave.Writer)
-		if w.Since = min(w.Since, savedAt); seen < savedAt {
-			continue
+		limited, done := seen >= savedAt, w.Done
+		if w.Since = min(w.Since, savedAt); limited {
+			seen, w.Seen, w.BeganBy = savedAt, s.stampAt(savedAt), 0
 		}
-		done := w.Done
-		seen, w.Seen, w.BeganBy, w.Since = savedAt, s.stampAt(savedAt), 0, savedAt
 		w.Done = func(result protocol.WriteResult) {
-			if code := result.Fault.Code; code == protocol.Overtaken || code == protocol.Outdated {
+			if code := result.Fault.Code; code == protocol.Overtaken && limited || code == protocol.Outdated && result.Index.Index() > savedAt {
 				result.Fault = undecided
 			}
 			done(result)
