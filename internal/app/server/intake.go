@@ -18,7 +18,7 @@ import (
 // classOf holds a call to the classes that its method may use.
 func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 	switch method {
-	case protocol.MethodWrite:
+	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather:
 		return flow.Write, true
 	case protocol.MethodScan, protocol.MethodLookUp:
 		return max(asked, flow.Small), true
@@ -32,7 +32,8 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 func (s *server) Admit(method uint8, asked flow.Class) (take bool, retryAfter time.Duration) {
 	class, take := classOf(method, asked)
 	r := s.current.Load()
-	if !take || r == nil {
+	// A write that has been let in is finished, and its gatherer has a bound of its own.
+	if !take || r == nil || method == protocol.MethodGather {
 		return take, 0
 	}
 	if retryAfter = s.gate.Busy(class); retryAfter == 0 && class == flow.Write {
@@ -84,6 +85,8 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 		return newSearch(r, reply)
 	case reply.Method == protocol.MethodCopy:
 		r.gate.Go(reply.Class, &copying{r, reply})
+	case reply.Method == protocol.MethodWave || reply.Method == protocol.MethodGather:
+		r.gate.Go(reply.Class, gatherCall{r.server, reply})
 	default:
 		r.gate.Go(reply.Class, newWrite(r, reply))
 	}

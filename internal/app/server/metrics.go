@@ -17,10 +17,10 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 
-	pointsWritten, pointsRead, scans, follows    prometheus.Counter
-	searches, packets, bytesCopied, diskFailures prometheus.Counter
-	syncSeconds                                  prometheus.Histogram
-	badMessage                                   rate.Sometimes
+	pointsWritten, pointsRead, scans, follows, offers prometheus.Counter
+	searches, packets, bytesCopied, diskFailures      prometheus.Counter
+	syncSeconds                                       prometheus.Histogram
+	badMessage                                        rate.Sometimes
 }
 
 func newMetrics(s *server) *metrics {
@@ -43,6 +43,7 @@ func newMetrics(s *server) *metrics {
 	return &metrics{
 		registry:      registry,
 		pointsWritten: counter("points_written_total", "Points that this node acknowledged as a leader."),
+		offers:        counter("gathered_offers_total", "Parts of scattered writes that this node was offered as a gatherer."),
 		pointsRead:    counter("points_read_total", "Points in the blocks that this node sent to readers."),
 		scans:         counter("scans_total", "Scans that this node answered."),
 		follows:       counter("follows_total", "Calls from clients that keep copies, for what has been written since."),

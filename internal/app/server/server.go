@@ -19,6 +19,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/admission"
 	"meterline/internal/base/format"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
@@ -81,6 +82,7 @@ type server struct {
 	member   *transport.Member
 	security transport.Security
 	gateway  *client.Client
+	gatherer *route.Gatherer
 	// reach is what any client of this node needs.
 	reach    client.Config
 	mesh     *transport.Mesh
@@ -136,6 +138,7 @@ func Run(ctx context.Context, config Config) error {
 
 	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
+	s.gatherer = gateway.NewGatherer()
 	if config.WrapDisk != nil {
 		s.disk = config.WrapDisk(disk)
 	}

@@ -25,7 +25,7 @@ func (r *runner) handOver() {
 	if !spared && r.StopWait > 0 {
 		r.Logger.Warn("stopping, though a range is left under three cleared seats")
 	}
-	r.within(shutdownPatience, func() bool { return len(seats.Led(r.clock())) == 0 })
+	r.within(shutdownPatience, func() bool { return r.gatherer.Stop() && len(seats.Led(r.clock())) == 0 })
 }
 
 // part lets the next start resume with no leader. It comes last, since parted seats know no leader and would say so to clients.

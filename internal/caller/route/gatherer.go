@@ -29,6 +29,7 @@ const (
 // It stores nothing that outlasts a wave. Any goroutine may use it.
 type Gatherer struct {
 	router *Router
+	clock  func() time.Duration
 	run    func(*Wave)
 
 	mu    sync.Mutex
@@ -72,15 +73,15 @@ type boarding struct {
 }
 
 // NewGatherer returns one that passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
-func (r *Router) NewGatherer(run func(*Wave)) *Gatherer {
-	return &Gatherer{router: r, run: run, spans: map[keys.Span]*gathering{}, waves: map[protocol.WaveID]*Wave{}}
+func (r *Router) NewGatherer(clock func() time.Duration, run func(*Wave)) *Gatherer {
+	return &Gatherer{router: r, clock: clock, run: run, spans: map[keys.Span]*gathering{}, waves: map[protocol.WaveID]*Wave{}}
 }
 
 // Take calls answer once, at once or from a wave's Step. begun is false for MethodWave.
-func (g *Gatherer) Take(now time.Duration, request *protocol.GatherRequest, begun bool, answer func(*protocol.GatherReply)) {
+func (g *Gatherer) Take(request *protocol.GatherRequest, begun bool, answer func(*protocol.GatherReply)) {
 	if request.Wave.Writer == 0 {
-		answer(g.giveTicket(now, request, begun))
-	} else if refusal := g.board(now, request, answer); refusal != nil {
+		answer(g.giveTicket(g.clock(), request, begun))
+	} else if refusal := g.board(request, answer); refusal != nil {
 		answer(refusal)
 	}
 }
@@ -145,7 +146,7 @@ func (g *Gatherer) newWave(now time.Duration, at *gathering, b boarding) *Wave {
 	return w
 }
 
-func (g *Gatherer) board(now time.Duration, request *protocol.GatherRequest, answer func(*protocol.GatherReply)) (refusal *protocol.GatherReply) {
+func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.GatherReply)) (refusal *protocol.GatherReply) {
 	points := batch.Batch(request.Batch)
 	bytes, err := weighOffer(points)
 	if err != nil {
@@ -153,7 +154,7 @@ func (g *Gatherer) board(now time.Duration, request *protocol.GatherRequest, ans
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w := g.waves[request.Wave]
+	w, now := g.waves[request.Wave], g.clock()
 	if w == nil || w.left {
 		return refuseToGather(protocol.Overtaken, "the wave has left")
 	}

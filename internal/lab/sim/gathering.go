@@ -37,7 +37,7 @@ func (m *machine) takeGather(x *exchange) {
 	m.compute(flow.Write, prices.packet+prices.moving(len(x.request))+time.Duration(len(x.request))*prices.storedByte, func() {
 		var request protocol.GatherRequest
 		m.decode(x, &request)
-		gatherer.Take(w.now, &request, x.method == protocol.MethodGather, func(reply *protocol.GatherReply) {
+		gatherer.Take(&request, x.method == protocol.MethodGather, func(reply *protocol.GatherReply) {
 			w.logf("%s gathers %d bytes for wave %x: %+v", m, len(request.Batch), request.Wave, *reply)
 			if request.Wave.Writer != 0 {
 				w.countOffer(reply)
@@ -64,7 +64,7 @@ func (w *world) countOffer(reply *protocol.GatherReply) {
 func (m *machine) openGatherer() {
 	w, p := m.w, m.process
 	router := route.New(route.Config{Seeds: []string{m.self.Addr}, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
-	m.gatherer = router.NewGatherer(func(wave *route.Wave) {
+	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, func(wave *route.Wave) {
 		c := &client{w: w, router: router, within: func(step func()) {
 			switch {
 			case m.process != p:

@@ -1,0 +1,29 @@
+package server
+
+import (
+	"meterline/internal/base/admission"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
+)
+
+// gatherCall is a scattered write's call for a ticket, or its offer of points. Neither needs the loop.
+type gatherCall struct {
+	server *server
+	reply  *transport.Reply
+}
+
+// Run implements admission.Job.
+func (c gatherCall) Run(turn *admission.Turn) {
+	s, reply := c.server, c.reply
+	var request protocol.GatherRequest
+	_, err := request.UnmarshalMsg(reply.Request)
+	if transport.Release(reply.Request); err != nil || reply.DropIfExpired() {
+		reply.End(err)
+		turn.FlushSoon(reply.Flusher())
+		return
+	}
+	if len(request.Batch) > 0 {
+		s.metrics.offers.Inc()
+	}
+	s.gatherer.Take(&request, reply.Method == protocol.MethodGather, func(answer *protocol.GatherReply) { reply.End(finish(reply, answer)) })
+}
