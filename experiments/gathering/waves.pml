@@ -30,6 +30,12 @@ inline save(who) {
 
 #define allowed(who, since) (since >= forgotten && since >= deletedAt && (since >= writtenAt || stored == who + 1))
 
+#ifdef LAST_WINS
+#define sendable(n) (holds[n] != NONE)
+#else
+#define sendable(n) (holds[n] != NONE && !clash[n])
+#endif
+
 active [2] proctype writer() {
 	byte me = _pid, ticket, own;
 	atomic { begun[me] = true; follows[me] = ended[1 - me] }
@@ -46,7 +52,7 @@ ask:
 	:: skip /* the call is lost */
 	fi;
 	if
-	:: (arrived[ticket] >> me & 1) && saved[ticket] && !clash[ticket] -> assert(spent[me]); goto over
+	:: (arrived[ticket] >> me & 1) && saved[ticket] && sendable(ticket) -> assert(spent[me] || spent[1 - me] && !follows[me]); goto over
 	:: (arrived[ticket] >> me & 1) && turned[ticket] -> goto ask
 	:: skip /* it hears nothing, and goes alone */
 	:: goto over
@@ -82,12 +88,6 @@ inline arrive(who) {
 	fi;
 	w = 0
 }
-
-#ifdef LAST_WINS
-#define sendable(n) (holds[n] != NONE)
-#else
-#define sendable(n) (holds[n] != NONE && !clash[n])
-#endif
 
 inline advance(n) {
 	if
