@@ -103,7 +103,7 @@ func (c *cargo) markSaved(from, to int, horizon *int64) {
 
 func (c *cargo) markUnsaved(from, to int, fate protocol.Fate) {
 	for i := from; i < to; i++ {
-		if c.fates[i] == barred && fate == protocol.Again {
+		if (c.fates[i] == barred || c.fates[i] == protocol.Alone) && fate == protocol.Again {
 			c.fates[i] = protocol.Alone
 		} else {
 			c.fates[i] = fate
@@ -114,22 +114,22 @@ func (c *cargo) markUnsaved(from, to int, fate protocol.Fate) {
 
 func (c *cargo) bar(from, to int) {
 	for i := from; i < to; i++ {
-		if c.fates[i] == pending {
+		if c.fates[i] == pending || c.fates[i] == protocol.Again {
 			c.fates[i] = barred
 		}
 	}
 }
 
-// barSeries bars the series at some positions among those of the points from one index up to another.
-func (c *cargo) barSeries(from, to int, positions []uint32) {
+// markSeries gives a fate to the points from one index up to another: to those whose series are at some positions, or else to the rest.
+func (c *cargo) markSeries(from, to int, positions []uint32, those bool, fate protocol.Fate) {
 	slices.Sort(positions)
 	var last []byte
 	for i, position := from, -1; i < to; i++ {
 		if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {
 			last, position = series, position+1
 		}
-		if _, named := slices.BinarySearch(positions, uint32(position)); named {
-			c.bar(i, i+1)
+		if _, named := slices.BinarySearch(positions, uint32(position)); named == those && c.fates[i] == pending {
+			c.fates[i], c.news = fate, true
 		}
 	}
 }

@@ -49,7 +49,8 @@ type piece struct {
 	// settled means saved, withdrawn, or replaced by smaller pieces.
 	settled bool
 	// returning means that it is a wave's, and goes back to its senders once its attempts have ended.
-	returning bool
+	// sifted means that those of its points which need no registration have gone ahead.
+	returning, sifted bool
 	// checking means that it waits for the outcome of a Check.
 	checking bool
 	proviso  proviso

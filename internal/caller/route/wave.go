@@ -119,6 +119,11 @@ func (w *Wave) sweep() (unsettled int) {
 		case impatient && !w.isOnlyBusy(p):
 			w.giveBack(p, protocol.Alone)
 		default:
+			// Known meters do not need the directory, and must not wait long for it.
+			if p.unregistered != nil && !p.sifted && !p.maybeSaved() && w.due(w.leftAt+flow.Silence) {
+				w.markSeries(p.from, p.to, p.unregistered, false, protocol.Again)
+				p.sifted = true
+			}
 			unsettled += p.to - p.from
 		}
 		return p.settled
@@ -126,15 +131,13 @@ func (w *Wave) sweep() (unsettled int) {
 	return unsettled
 }
 
-// isOnlyBusy reports whether a piece waits for a registration, or for a leader that answers.
+// isOnlyBusy reports whether a piece waits for a registration, or for a leader that says that it is behind.
 func (w *Wave) isOnlyBusy(p *piece) bool {
 	if p.unregistered != nil || p.route == nil {
 		return p.unregistered != nil || p.search != nil && p.search.rounds == 0
 	}
-	leader, _ := p.route.Seat(p.route.Leader)
-	return p.heldAt != 0 || slices.ContainsFunc(p.open, func(call *Call) bool {
-		return call.Addr == leader.Node.Addr && w.now < w.router.lastSignOfLife(call)+flow.MaxPause
-	})
+	leader, led := p.route.Seat(p.route.Leader)
+	return p.heldAt != 0 || led && len(w.router.uncongested(w.now, []string{leader.Node.Addr}, flow.Write)) == 0
 }
 
 // maySend reports whether a piece may go to a range, if only to ask for an index.
@@ -168,7 +171,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 		if !w.blind || !turns.Unnamed(p.first.Series) {
 			return false
 		}
-		w.barSeries(p.from, p.to, result.Unregistered)
+		w.markSeries(p.from, p.to, result.Unregistered, true, barred)
 	default:
 		return false
 	}

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+func gathered(run func(uint64, io.Writer) (Counts, error), count uint64) *seedSet {
+	return &seedSet{func(seed uint64, trace io.Writer) (Counts, error) { return run(GatheringSeeds+seed, trace) }, count}
+}
+
+var gatheringSeeds = map[string]*seedSet{"": gathered(Run, 40), " --erase": gathered(RunErasing, 24), " --join": gathered(RunJoining, 16)}
+
+func TestGatheringSeeds(t *testing.T) {
+	for flag, seeds := range gatheringSeeds {
+		t.Run("--gather"+flag, func(t *testing.T) {
+			t.Parallel()
+			saved := 0
+			for seed := uint64(1); seed <= seeds.count; seed++ {
+				counts, err := seeds.run(seed, nil)
+				if saved += counts["offers saved"]; err != nil {
+					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(GatheringSeeds+seed, false), flag)
+				}
+			}
+			if saved < 10*int(seeds.count) {
+				t.Errorf("gatherers saved only %d offers", saved)
+			}
+		})
+	}
+}
+
+var gatheringBugs = []plantedBug{
+	{
+		name: "have a wave name what it has seen since its tickets", file: "caller/route/wave.go", old: "known := w.known[next.Range]",
+		new: "known := w.known[next.Range]\nif BUG {\nknown = next.Seen\n}", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
+	},
+	{
+		name: "let the last offer of a wave win", file: "caller/route/cargo.go", old: "all.Len() < added",
+		new: "!BUG && all.Len() < added", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
+	},
+	{
+		name: "save again what a wave may have saved", file: "node/replica/gathered.go", old: "if len(w.Waves) == 0 {",
+		new: "if BUG || len(w.Waves) == 0 {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
+	},
+	{
+		name: "take an evicted wave for an unsaved one", file: "node/replica/gathered.go", old: "verdict == rangestate.Saved",
+		new: "verdict == rangestate.Saved || BUG && verdict == rangestate.Forgotten", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
+	},
+	{
+		name: "answer no member of a wave before all", file: "caller/route/wave.go", old: "if w.news &&",
+		new: "if !BUG && w.news &&", story: "TestAStuckMemberOfAWaveHoldsUpNoOther",
+	},
+	{
+		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/route/turns.go", old: "r.wave.bar(r.indexesOf(pair))",
+		new: "if !BUG {\nr.wave.bar(r.indexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
+	},
+}
+
+// tellGathered begins a story at a beat of the waves. They are as slow as can be, and have all that they need to save the first client's meters.
+func tellGathered(t *testing.T, story func(*world)) {
+	t.Helper()
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.scattered = 1
+		w.until("a gathered write", func() bool { return w.write(w.newClient(), w.spread()) == nil && w.counts["offers saved"] > 1 })
+		w.weather.intercept = slowWaves
+		w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
+		story(w)
+	})
+}
+
+func slowWaves(_ *machine, x *exchange) bool {
+	if x.method == protocol.MethodWave {
+		request := routetest.Decode[protocol.GatherRequest](x.request)
+		request.Pace, request.Lead = protocol.MaxWavePace, protocol.MaxWaveLead
+		x.request = routetest.Encode(request)
+	}
+	return false
+}
+
+// abandonOffer has a write given up while its offer is on the way.
+func (w *world) abandonOffer(points []point) (held *exchange) {
+	c := w.newClient()
+	c.giveUpAt(1, func(x *exchange) { held = x }, w.call)
+	if err := w.write(c, points); !errors.Is(err, route.ErrUnknown) || held.method != protocol.MethodGather {
+		w.failf("the story is stuck before an offer is abandoned: %v", err)
+	}
+	return held
+}
+
+func TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		points, corrector := w.spread(), w.newClient()
+		held := w.abandonOffer(points)
+		corrector.carry = func(addr string, x *exchange) {
+			w.call(addr, x)
+			w.after(5*time.Millisecond, func() { w.deliverLate(held) })
+		}
+		w.complain(w.write(corrector, points))
+		w.readOften()
+	})
+}
+
+func TestAnAbandonedOfferUndoesNoCorrectionInALaterWave(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		points := w.spread()
+		held := w.abandonOffer(points)
+		w.runFor(protocol.MaxWavePace)
+		w.complain(w.write(w.newClient(), points))
+		w.deliverLate(held)
+		w.readOften()
+	})
+}
+
+func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
+	for name, between := range map[string]func(*world, []point){
+		"nothing":      func(*world, []point) {},
+		"other points": func(w *world, _ []point) { w.complain(w.write(w.newClient(), w.spread())) },
+		"a correction": func(w *world, points []point) { w.complain(w.write(w.newClient(), points)) },
+		"a delete":     func(w *world, _ []point) { w.hireAdmin(); w.deleteAll() },
+		"a correction and a crowd": func(w *world, points []point) {
+			w.scattered = 0
+			for range w.shape.tuning.RetryWriters + 1 {
+				w.complain(w.write(w.newClient(), points))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellGathered(t, func(w *world) {
+				var offer *exchange
+				points, c, answered := w.spread(), w.newClient(), false
+				c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
+					offer, c.carry, c.detains = x, nil, func(*route.Call) bool { return true }
+					x.deliver = func([]byte, flow.Report) { answered = true }
+					w.call(addr, x)
+				}
+				var outcome error
+				c.write(points, func(err error) { outcome = err })
+				w.until("the wave is saved", func() bool { return answered })
+				w.readOften()
+				between(w, points)
+				c.detains = nil
+				offer.broken(route.Broken)
+				w.until("the write ends", func() bool { return !c.busy })
+				w.readOften()
+				if undisturbed := name == "nothing" || name == "other points"; undisturbed && outcome != nil || errors.Is(outcome, route.ErrRefused) {
+					w.failf("the write ended with: %v", outcome)
+				}
+			})
+		})
+	}
+}
+
+func TestAGathererThatFailsIsPassedOver(t *testing.T) {
+	for name, strike := range map[string]func(*machine){"killed": func(m *machine) { m.stop(true) }, "paused": func(m *machine) { m.paused = true }} {
+		for _, method := range []protocol.Method{protocol.MethodWave, protocol.MethodGather} {
+			t.Run(fmt.Sprint(name, " at call ", method), func(t *testing.T) {
+				tellGathered(t, func(w *world) {
+					w.weather.intercept = func(to *machine, x *exchange) bool {
+						if x.method == method {
+							w.weather.intercept = nil
+							w.after(0, func() { strike(to) })
+						}
+						return false
+					}
+					if w.complain(w.write(w.newClient(), w.spread())); w.weather.intercept != nil {
+						w.failf("the story is stuck before a gatherer is struck")
+					}
+					w.complain(w.read())
+				})
+			})
+		}
+	}
+}
+
+// One member's new meter waits for the directory, in the very piece that has the other's points.
+func TestAStuckMemberOfAWaveHoldsUpNoOther(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		directory := w.newestRoutes()[slices.IndexFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Span.Overlaps(keys.Directory("77")) })].ID
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			return slowWaves(to, x) || x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Range == directory
+		}
+		var stuck error
+		waiting, began := w.newClient(), w.now
+		waiting.write(w.readingOf("1", "77"), func(err error) { stuck = err })
+		if w.complain(w.write(w.newClient(), w.spread())); w.now-began > 2*protocol.MaxWavePace {
+			w.failf("the write of known meters took %v", w.now-began)
+		}
+		if w.until("the other ends", func() bool { return !waiting.busy }); stuck == nil {
+			w.failf("a meter's first write needed no directory")
+		}
+		w.complain(w.read())
+	})
+}
+
+func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		const writes = 20
+		pieces, saved := 0, 0
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method == protocol.MethodWrite {
+				pieces += len(routetest.Decode[protocol.WriteRequest](x.request).Pieces)
+			}
+			return slowWaves(to, x)
+		}
+		for i := range time.Duration(writes) {
+			w.after(i*10*time.Millisecond, func() {
+				w.newClient().write(w.spread(), func(err error) { w.complain(err); saved++ })
+			})
+		}
+		if w.until("all are saved", func() bool { return saved == writes }); pieces > 2 {
+			w.failf("%d writes to one range took %d pieces", writes, pieces)
+		}
+		w.complain(w.read())
+	})
+}
