@@ -41,8 +41,8 @@ type Cluster struct {
 	workers sync.WaitGroup
 }
 
-// New takes over a pool, and does not dial. See route.Config for the patience.
-func New(seeds []string, pool *transport.Pool, timeout, patience time.Duration) *Cluster {
+// New takes over a pool, and does not dial. It gives the router its randomness and times.
+func New(routing route.Config, pool *transport.Pool, timeout time.Duration) *Cluster {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	c := &Cluster{
@@ -50,7 +50,8 @@ func New(seeds []string, pool *transport.Pool, timeout, patience time.Duration) 
 		Timeout: min(timeout, route.Forever),
 		epoch:   time.Now().Add(-time.Second), // a time of zero means none
 	}
-	c.router = route.New(route.Config{Seeds: seeds, Rand: rand.New(rand.NewChaCha8(seed)), Patience: patience, IndexLife: indexLife, TimeOfDay: c.TimeOfDay})
+	routing.Rand, routing.IndexLife, routing.TimeOfDay = rand.New(rand.NewChaCha8(seed)), indexLife, c.TimeOfDay
+	c.router = route.New(routing)
 	c.Closed, c.close = context.WithCancel(context.Background())
 	return c
 }

@@ -128,7 +128,7 @@ func (s *scatter) decide() {
 		s.planning = newSearch(s.env, points.Key(0))
 		s.planning.wantsPlan = true
 	}
-	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < 4*plan.Pace {
+	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < 2*plan.Pace {
 		return
 	}
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,10 +52,10 @@ type Recorder struct {
 	workload *workload
 	// Hasty requests have connections of their own, since net/http can hand one
 	// request's cancellation to the next request on the same connection.
-	web, hastyWeb *web
-	clients       []*client.Client
-	nodes         atomic.Pointer[[]string]
-	lastID        atomic.Int64
+	web, hastyWeb       *web
+	clients, scatterers []*client.Client
+	nodes               atomic.Pointer[[]string]
+	lastID              atomic.Int64
 }
 
 // New prepares a recorder. It does not dial.
@@ -81,12 +82,19 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 		}
 		r.clients = append(r.clients, c)
 	}
+	for range scatterers {
+		c, err := client.New(client.Config{Addrs: config.Addrs, Credentials: config.Credentials, GatherFrom: 1})
+		if err != nil {
+			return nil, err
+		}
+		r.scatterers = append(r.scatterers, c)
+	}
 	return r, nil
 }
 
 // Close drops all connections.
 func (r *Recorder) Close() {
-	for _, c := range r.clients {
+	for _, c := range slices.Concat(r.clients, r.scatterers) {
 		c.Close()
 	}
 	r.web.client.CloseIdleConnections()
@@ -117,6 +125,7 @@ func (r *Recorder) Load(ctx context.Context) {
 	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0, nil) })
 	each(max(reads/8, leastCrowd), func(now time.Duration) { r.read(r.workload.crowdQuery(now), 0, nil) })
 	each(writes/100, r.volley)
+	each(writes/50, r.scatter)
 	each(writes/100, func(time.Duration) { r.write(r.workload.archiveWrite(), nil) })
 	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0, nil) })
 	each(writes/4, func(now time.Duration) { r.write(r.workload.liveWrite(now), nil) })

@@ -1,0 +1,34 @@
+package record
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"meterline/internal/lab/check/history"
+)
+
+// scatterers are clients whose writes are gathered however few ranges there are.
+const scatterers = 3
+
+// scatter sends writes that meet at the gatherers. A short deadline would pass those by, so some are cancelled on their way.
+func (r *Recorder) scatter(now time.Duration) {
+	var writes sync.WaitGroup
+	for i, runs := range r.workload.volley(now) {
+		writes.Go(func() {
+			w := &history.Write{Runs: runs}
+			w.Outcome, w.Hasty = history.Refused, rand.IntN(6) == 0
+			r.call(&w.Call, callTimeout, native{client: r.scatterers[i%scatterers]}, func(ctx context.Context, via caller) error {
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				if w.Hasty {
+					defer time.AfterFunc(rand.N(100*time.Millisecond), cancel).Stop()
+				}
+				return via.write(ctx, w)
+			})
+			r.out.Writes.Add(w)
+		})
+	}
+	writes.Wait()
+}
