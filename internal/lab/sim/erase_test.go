@@ -70,6 +70,7 @@ func TestAnOldDiskBringsBackNoDeletedPoint(t *testing.T) {
 		m.start()
 		w.requireHealth()
 		w.readOften()
+		w.requireKeepersAlike()
 	})
 }
 

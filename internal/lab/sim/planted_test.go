@@ -172,7 +172,7 @@ var otherBugs = []plantedBug{
 	{
 		name: "write a point before its directory entry", file: "node/replica/write.go", old: "case len(w.Unregistered) > 0:",
 		// The client still writes the entry, but the points no longer wait for it.
-		new:  "case len(w.Unregistered) > 0:\nif early := *w; BUG {\nearly.Done, early.Unregistered = func(protocol.WriteResult) {}, nil\nh.Write(h.now, early)\n}",
+		new:  "case len(w.Unregistered) > 0:\nif early := *w; BUG {\nearly.Done, early.Unregistered = func(protocol.WriteResult) {}, nil\nearly.Trace()\nh.Write(h.now, early)\n}",
 		sign: "a point is missing",
 	},
 	{
