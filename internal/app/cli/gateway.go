@@ -13,8 +13,8 @@ func gatewayCommand() *cobra.Command {
 	config := gateway.Config{Version: version()}
 	cmd := &cobra.Command{
 		Use:   "gateway --addr NODES --listen HOST:PORT",
-		Short: "Serve the HTTP API and the console, with no disk",
-		Long: `Serve the HTTP API and the console from a process that stores nothing.
+		Short: "Serve the HTTP API, the console and SQL, with no disk",
+		Long: `Serve the HTTP API, the console and PostgreSQL's protocol on one port, from a process that stores nothing.
 Run beside the readers, it fetches compact blocks from the nodes and spares them the encoding.
 Beyond loopback it needs --credentials. SIGHUP reloads the tokens and certificates.`,
 		Args: cobra.NoArgs,

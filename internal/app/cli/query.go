@@ -14,17 +14,16 @@ import (
 	"github.com/spf13/pflag"
 
 	"meterline/client"
-	"meterline/internal/base/safetext"
 	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/params"
 )
 
 type queryOptions struct {
 	params.Selection
-	summary           params.Summary
-	format            export.Format
-	meterFile, output string
-	partial, explain  bool
+	summary params.Summary
+	destination
+	meterFile        string
+	partial, explain bool
 }
 
 func queryCommand() *cobra.Command {
@@ -52,8 +51,7 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters")
 	flags.BoolVar(&o.summary.ByFeeder, "by-feeder", false, "with --every, add up each feeder's meters")
 	flags.BoolVar(&o.summary.Increase, "increase", false, "with --every, give a register's growth, as the sum")
-	choice(cmd, &o.format, "format", "the format (default by --output's extension, else table)", export.Formats...)
-	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
+	o.addFlags(cmd)
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
 	flags.BoolVar(&o.explain, "explain", false, "print hops, ranges and times to standard error")
 	strict(flags)
@@ -81,16 +79,8 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		return usageError{err}
 	}
 	query.Partial = o.partial
-	toFile := o.output != "" && o.output != "-"
-	if o.format, err = outputFormat(o.format, o.output); err != nil {
+	if err := o.check(cmd); err != nil {
 		return err
-	}
-	stdout := cmd.OutOrStdout()
-	if !toFile && isTerminal(stdout) {
-		if o.format.Binary() {
-			return usagef("%s is binary; pass --output FILE, or pipe it", o.format)
-		}
-		stdout = safetext.Terminal(stdout)
 	}
 
 	// An interrupted answer must end as a failed one does.
@@ -103,20 +93,12 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	defer rows.Close()
 	var partial *client.PartialError
-	write := func(out io.Writer) error {
-		if o.format == export.CSV || o.format == export.Table {
-			out = midRow(out)
-		}
+	err = o.write(func(out io.Writer) error {
 		if _, err := copyTo(out); !errors.As(err, &partial) {
 			return err
 		}
 		return nil
-	}
-	if toFile {
-		err = writeWhole(o.output, write)
-	} else {
-		err = write(stdout)
-	}
+	})
 	if o.explain {
 		sayf(cmd.ErrOrStderr(), "%s", strings.TrimSpace(rows.Explain().String()))
 	}

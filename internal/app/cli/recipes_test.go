@@ -31,7 +31,8 @@ func TestRecipesRunAsWritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir, printed := t.TempDir(), ""
-	for line := range strings.Lines(string(page)) {
+	// A line that is indented further goes on with the command before it.
+	for line := range strings.Lines(strings.ReplaceAll(string(page), "\n      ", " ")) {
 		if !strings.HasPrefix(line, "    ") {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,6 +107,8 @@ func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Confi
 	}
 	sayf(stdout, "ready on %s with %d nodes; Ctrl-C stops them", addrs[0], len(addrs))
 	sayf(stdout, "the console is at http://%s/", addrs[0])
+	host, port, _ := net.SplitHostPort(gateway.Addr) // it listens there
+	sayf(stdout, "for SQL: psql -h %s -p %s -U any meterline", host, port)
 	if withDemo {
 		printSuggestions(stdout, addrs[0], config.Binary)
 	}

@@ -5,7 +5,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"os"
@@ -34,17 +33,6 @@ type Config struct {
 	Memory  admission.Budget
 	Version string
 	Logger  *slog.Logger
-	// Extend adds what nodes do not serve. It may return the handler for the PostgreSQL wire.
-	Extend func(Parts) transport.ConnHandler
-}
-
-// Parts are what an extension is built on.
-type Parts struct {
-	API    *httpapi.API
-	Client *client.Client
-	Guard  *auth.Guard
-	// TLS is nil without credentials.
-	TLS *tls.Config
 }
 
 var errStopping = errors.New("the gateway is stopping")
@@ -84,9 +72,8 @@ func Run(ctx context.Context, config Config) error {
 		Memory: config.Memory, Logger: config.Logger, Version: config.Version, Running: running,
 	})
 	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
-	if config.Extend != nil {
-		served.Other = config.Extend(Parts{API: api, Client: db, Guard: guard, TLS: security.ListenTLS})
-	}
+	api.AddSQL()
+	served.Other = postgres(api, db, guard, security.ListenTLS).Serve
 	port := transport.NewServer(served)
 	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)
 	failed := make(chan error, 1)

@@ -22,6 +22,10 @@ func contentType(format export.Format) string {
 	switch format {
 	case export.CSV:
 		return "text/csv; charset=utf-8"
+	case export.Table:
+		return "text/plain; charset=utf-8"
+	case export.Parquet:
+		return "application/vnd.apache.parquet"
 	case export.JSON:
 		return "application/json; charset=utf-8"
 	}

@@ -127,11 +127,6 @@ func newAPI(config Config, l limits) *API {
 	return a
 }
 
-// Route adds a path, before the API serves. methods is a list such as "GET, POST".
-func (a *API) Route(path, methods string, right auth.Right, serve http.HandlerFunc) {
-	a.route(path, methods, right, serve)
-}
-
 // route checks the method itself, so that a wrong one gets a JSON error too.
 func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFunc) {
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -8,6 +8,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/dataio/lineproto"
+	"meterline/internal/sql/sqlerr"
 )
 
 // errorBody suits all versions of InfluxDB's clients: the second reads Code and Message, the others Error.
@@ -70,7 +71,7 @@ func unavailable(w http.ResponseWriter, err error) {
 
 // failRead reports an error from the cluster.
 func failRead(w http.ResponseWriter, err error) {
-	if errors.Is(err, client.ErrInvalid) {
+	if statement, ok := errors.AsType[*sqlerr.Error](err); ok && !statement.Passing() || errors.Is(err, client.ErrInvalid) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	} else {
 		unavailable(w, err)

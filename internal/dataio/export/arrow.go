@@ -193,7 +193,7 @@ func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
 // merely stops between two batches for a whole one.
 func (w *arrowWriter) Fail(error) {
 	w.release()
-	w.out.spoil([]byte(arrowContinuation + "\x00\x10\x00\x00ERROR: this answer is cut short\n"))
+	w.out.spoil([]byte(arrowCutShort))
 }
 
 func (w *arrowWriter) release() {

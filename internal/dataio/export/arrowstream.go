@@ -15,6 +15,7 @@ import (
 const (
 	arrowContinuation = "\xff\xff\xff\xff"
 	arrowEnd          = arrowContinuation + "\x00\x00\x00\x00"
+	arrowCutShort     = arrowContinuation + "\x00\x10\x00\x00ERROR: this answer is cut short\n"
 )
 
 // arrowSchema returns the first message of a stream. Its dictionaries are numbered as their columns are.

@@ -72,15 +72,23 @@ func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter
 	}
 	w.missingAt = len(nameColumns) + len(l.numbers)
 	w.nanosAt = w.missingAt + w.present
-	options := []parquet.WriterOption{parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0)}
-	// Bounds leave NaN out, so a reader that filters by them skips rows that match.
+	var floats []string
 	for _, column := range l.numbers {
 		if column.kind == floatKind {
-			options = append(options, parquet.SkipPageBounds(column.name), parquet.SkipPageStatistics(column.name))
+			floats = append(floats, column.name)
 		}
 	}
-	w.file = parquet.NewGenericWriter[any](w.out, options...)
+	w.open(parquetSchema(l, mayBePartial), floats)
 	return w
+}
+
+func (w *parquetWriter) open(schema *parquet.Schema, floats []string) {
+	options := []parquet.WriterOption{schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0)}
+	// Bounds leave NaN out, so a reader that filters by them skips rows that match.
+	for _, name := range floats {
+		options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+	}
+	w.file = parquet.NewGenericWriter[any](w.out, options...)
 }
 
 func (w *parquetWriter) writeColumns(s keys.Series, columns []numbers) error {

@@ -42,14 +42,14 @@ func newSheet(out io.Writer, format Format, subject string, columns []column) *s
 	s := &sheet{out: newBuffer(out), format: format, subject: subject, columns: columns}
 	names := make([]string, len(columns))
 	for i, c := range columns {
-		names[i] = c.name
+		names[i] = string(appendCell(nil, c.name))
 		switch format {
 		case CSV:
 			s.before = append(s.before, ","[:min(i, 1)])
 		case Table:
 			s.before = append(s.before, "  "[:min(2*i, 2)])
 		case JSON:
-			s.before = append(s.before, "{,"[min(i, 1):][:1]+`"`+c.name+`":`)
+			s.before = append(s.before, "{,"[min(i, 1):][:1]+string(appendString(nil, c.name))+":")
 		default:
 			panic("export: " + subject + " cannot be written as " + string(format))
 		}
@@ -66,19 +66,21 @@ func newSheet(out io.Writer, format Format, subject string, columns []column) *s
 // appendNames appends the first cells of a row.
 func (s *sheet) appendNames(dst []byte, names ...string) []byte {
 	for i, name := range names {
-		dst = append(dst, s.before[i]...)
-		switch start := len(dst); {
-		case s.format == JSON:
-			dst = appendString(dst, name)
-		case s.format == Table:
-			dst = s.pad(append(dst, safetext.Line(name)...), i, start)
-		case name == "" && len(s.columns) == 1:
-			dst = append(dst, `""`...) // readers skip an empty line
-		default:
-			dst = appendCell(dst, name)
-		}
+		dst = s.appendName(dst, i, name)
 	}
 	return dst
+}
+
+func (s *sheet) appendName(dst []byte, column int, name string) []byte {
+	switch dst = append(dst, s.before[column]...); {
+	case s.format == JSON:
+		return appendString(dst, name)
+	case s.format == Table:
+		return s.pad(append(dst, safetext.Line(name)...), column, len(dst))
+	case name == "" && len(s.columns) == 1:
+		return append(dst, `""`...) // readers skip an empty line
+	}
+	return appendCell(dst, name)
 }
 
 // pad fills out a table's cell, which began at start.
@@ -102,6 +104,8 @@ func (s *sheet) appendNumber(row []byte, column int, value float64) []byte {
 func (s *sheet) appendNothing(row []byte, column int) []byte {
 	if row = append(row, s.before[column]...); s.format == JSON {
 		return append(row, "null"...)
+	} else if s.format == CSV && len(s.columns) == 1 {
+		return s.appendName(row, column, "")
 	}
 	return s.pad(row, column, len(row))
 }

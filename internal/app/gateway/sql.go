@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+
+	"meterline/client"
+	"meterline/internal/app/httpapi"
+	"meterline/internal/sql/pgwire"
+	"meterline/internal/sql/render"
+	"meterline/internal/sql/session"
+	"meterline/internal/wire/auth"
+)
+
+var errWithdrawn = errors.New("the token was withdrawn")
+
+// postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
+func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config) *pgwire.Server {
+	return &pgwire.Server{
+		Session: session.Config{Engine: render.Engine(db), Admit: func(ctx context.Context, _ string, work func(context.Context) error) error {
+			return api.Query(ctx, 0, work)
+		}},
+		TLS: forPostgres(listen),
+		Login: func(ctx context.Context, token string) (context.Context, error) {
+			_, valid, err := guard.Login(token, auth.Read)
+			if err != nil {
+				return nil, err
+			}
+			ctx, end := context.WithCancelCause(ctx)
+			forget := context.AfterFunc(valid, func() { end(errWithdrawn) })
+			context.AfterFunc(ctx, func() { forget() })
+			return ctx, nil
+		},
+	}
+}
+
+// forPostgres offers that protocol in place of HTTP, as libpq 17 asks for it by name.
+func forPostgres(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	config = config.Clone()
+	config.NextProtos = []string{"postgresql"}
+	if current := config.GetConfigForClient; current != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			chosen, err := current(hello)
+			return forPostgres(chosen), err
+		}
+	}
+	return config
+}

@@ -1,0 +1,124 @@
+// Package analyze turns a SELECT's syntax into algebra: it finds what each name means, and gives each expression PostgreSQL's type.
+package analyze
+
+import (
+	"slices"
+	"strings"
+
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/syntax"
+	"meterline/internal/sql/value"
+)
+
+// The limits of a statement. A term counts each time that it is used, as through WITH or BETWEEN.
+const (
+	MaxTerms      = 100_000
+	MaxColumns    = 1664
+	MaxParameters = 65535
+)
+
+type (
+	expr = algebra.Expr
+	node = syntax.Node
+)
+
+type analyzer struct {
+	env        *value.Env
+	parameters []value.Type
+	terms      int
+	// scans counts the reads of the cluster so far.
+	scans int
+}
+
+// Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all.
+func Select(statement syntax.Node, parameters []value.Type, env *value.Env) (*algebra.Query, []value.Type) {
+	a := &analyzer{env: env, parameters: slices.Clone(parameters)}
+	return (&scope{analyzer: a}).query(statement), a.parameters
+}
+
+// Arguments returns the query whose one row is the arguments of EXECUTE.
+func Arguments(args []syntax.Node, types []value.Type, env *value.Env) *algebra.Query {
+	s := &scope{analyzer: &analyzer{env: env}}
+	row := make([]*expr, len(args))
+	for i, arg := range args {
+		row[i] = s.cast(s.plain(arg, "EXECUTE"), types[i], 0)
+	}
+	if len(s.parameters) > 0 {
+		panic(sqlerr.New(sqlerr.NoParameter, "there is no parameter $%d", len(s.parameters)))
+	}
+	return &algebra.Query{Source: algebra.Values{row}}
+}
+
+func (a *analyzer) spend(terms int) {
+	if a.terms += terms; a.terms > MaxTerms {
+		panic(sqlerr.New(sqlerr.TooComplex, "the statement has more than the limit of %d terms", MaxTerms))
+	}
+}
+
+// scope is what names can mean in one SELECT.
+type scope struct {
+	*analyzer
+	columns []column
+	with    []commonTable
+	outer   *link
+}
+
+// link leads from a subquery to the scope of the expression that it is in.
+type link struct {
+	*scope
+	used bool
+}
+
+type column struct {
+	value.Column
+	table string
+}
+
+// commonTable is one of a WITH. It is analyzed anew for each use, with the ones before it.
+type commonTable struct {
+	node
+	outer *link
+}
+
+// sibling returns the scope of a subquery in FROM, which does not see the tables beside it.
+func (s *scope) sibling() *scope {
+	return &scope{analyzer: s.analyzer, with: slices.Clip(s.with), outer: s.outer}
+}
+
+// matches returns the columns that a name or a star stands for.
+func (s *scope) matches(names []string) (found []*expr) {
+	name := names[len(names)-1]
+	for i, c := range s.columns {
+		if (name == "" || c.Name == name) && (len(names) == 1 || c.table == names[len(names)-2]) {
+			found = append(found, algebra.NewColumn(i, c.Column))
+		}
+	}
+	return found
+}
+
+func (s *scope) column(names []string) *expr {
+	switch found := s.matches(names); {
+	case names[len(names)-1] == "":
+		panic(sqlerr.Unsupported("a whole row as a value"))
+	case len(found) == 1:
+		return found[0]
+	case len(found) > 1:
+		panic(sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, found[0].Name))
+	case s.outer == nil:
+		panic(sqlerr.New(sqlerr.NoColumn, `column "%s" does not exist`, strings.Join(names, ".")))
+	}
+	s.outer.used = true
+	found := s.outer.column(names)
+	found.Up++
+	return found
+}
+
+// refuse names the first of some fields that a node has. They are given in pairs, with their words in SQL.
+func refuse(n node, fieldsAndWords ...string) {
+	for pair := range slices.Chunk(fieldsAndWords, 2) {
+		if n.Has(pair[0]) {
+			panic(sqlerr.Unsupported("%s", pair[1]))
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package analyze
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"meterline/internal/points/plan"
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/catalog"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+// from returns the rows of a FROM clause, and puts their columns in scope.
+func (s *scope) from(items []node) *algebra.Query {
+	if len(items) == 0 {
+		return &algebra.Query{Source: algebra.Table{nil}}
+	}
+	scans := s.scans
+	q, columns := s.fromItem(items[0])
+	for _, item := range items[1:] {
+		q, columns = s.join(q, columns, item, node{}, scans)
+	}
+	s.columns = columns
+	return q
+}
+
+func (s *scope) fromItem(n node) (*algebra.Query, []column) {
+	refuse(n, "lateral", "LATERAL", "ordinality", "WITH ORDINALITY", "is_rowsfrom", "ROWS FROM", "coldeflist", "a list of column definitions")
+	var q *algebra.Query
+	var name string
+	switch n.Kind {
+	case "RangeVar":
+		q, name = s.table(n.Text("schemaname"), n.Text("relname")), n.Text("relname")
+	case "RangeSubselect":
+		q = s.sibling().query(n.Get("subquery"))
+	case "RangeFunction":
+		call := n.List("functions")[0].List("items")[0]
+		name, _ = nameOf(call)
+		q = s.tableFunction(call, cmp.Or(n.Get("alias").Text("aliasname"), name))
+	case "JoinExpr":
+		scans := s.scans
+		left, columns := s.fromItem(n.Get("larg"))
+		return s.join(left, columns, n.Get("rarg"), n, scans)
+	default:
+		panic(sqlerr.Unsupported("%s in FROM", n.Words()))
+	}
+	return q, s.named(q, name, n.Get("alias"))
+}
+
+func (s *scope) named(q *algebra.Query, table string, alias node) []column {
+	s.spend(len(q.Columns))
+	rename(q, alias.Names("colnames"))
+	return algebra.Map(q.Columns, func(c value.Column) column { return column{c, cmp.Or(alias.Text("aliasname"), table)} })
+}
+
+func rename(q *algebra.Query, names []string) {
+	if len(names) > len(q.Columns) {
+		panic(sqlerr.New(sqlerr.BadReference, "a table has %d columns available but %d columns specified", len(q.Columns), len(names)))
+	}
+	for i, name := range names {
+		q.Columns[i].Name = name
+	}
+}
+
+// join is for the catalogue: it tries every pair of rows. scans is the count from before the left side.
+func (s *scope) join(left *algebra.Query, columns []column, item, how node, scans int) (*algebra.Query, []column) {
+	right, more := s.fromItem(item)
+	if s.scans > scans {
+		panic(sqlerr.New(sqlerr.NotSupported, "a JOIN of readings is not supported; join them in PostgreSQL, through postgres_fdw"))
+	}
+	refuse(how, "isNatural", "NATURAL JOIN", "usingClause", "JOIN with USING", "alias", "an alias for a JOIN")
+	kind := strings.TrimPrefix(how.Text("jointype"), "JOIN_")
+	if kind == "RIGHT" || kind == "FULL" {
+		panic(sqlerr.Unsupported("%s JOIN", kind))
+	}
+	both, on := s.sibling(), algebra.Truth(true)
+	both.columns = slices.Concat(columns, more)
+	if checkWidth(len(both.columns)); how.Has("quals") {
+		on = s.expect(both.plain(how.Get("quals"), "JOIN conditions"), value.Bool, "JOIN/ON")
+	}
+	return &algebra.Query{
+		Source:  algebra.Join{Left: left, Right: right, On: on, Outer: kind == "LEFT"},
+		Columns: slices.Concat(left.Columns, right.Columns),
+	}, both.columns
+}
+
+func (s *scope) table(schema, name string) *algebra.Query {
+	for i, common := range slices.Backward(s.with) {
+		if schema != "" || common.Text("ctename") != name {
+			continue
+		}
+		inner := &scope{analyzer: s.analyzer, with: slices.Clip(s.with[:i])}
+		if common.outer == s.outer { // from any other depth, outer rows would be miscounted
+			inner.outer = s.outer
+		}
+		q := inner.query(common.Get("ctequery"))
+		rename(q, common.Names("aliascolnames"))
+		return q
+	}
+	switch table := catalog.Find(schema, name); {
+	case table == nil && (strings.HasPrefix(name, "pg_") || schema == "information_schema"):
+		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" of the catalogue is not supported`, name))
+	case table == nil:
+		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" does not exist`, strings.TrimPrefix(schema+"."+name, ".")))
+	case !table.InCluster():
+		return &algebra.Query{Source: algebra.Table(table.Rows), Columns: slices.Clone(table.Columns)}
+	case name == "latest":
+		return s.scan(algebra.Scan{Of: plan.Latest})
+	}
+	return s.scan(algebra.Scan{Of: plan.Readings})
+}
+
+func (s *scope) scan(scan algebra.Scan) *algebra.Query {
+	s.scans++
+	return &algebra.Query{Source: scan, Columns: algebra.Map(scan.Columns(), func(e *expr) value.Column { return value.Column{Name: e.Name, Type: e.Type} })}
+}
+
+func (s *scope) tableFunction(call node, name string) *algebra.Query {
+	const place = "functions in FROM"
+	single := func(source algebra.Source, t value.Type) *algebra.Query {
+		return &algebra.Query{Source: source, Columns: []value.Column{{Name: name, Type: t}}}
+	}
+	switch call.Name("funcname") {
+	case "totals":
+		return s.scan(algebra.Scan{Of: plan.Loads, Args: s.figureArguments(call)})
+	case "increases":
+		return s.scan(algebra.Scan{Of: plan.Increases, Args: s.figureArguments(call)})
+	case "generate_series":
+		series := s.series(algebra.Map(call.List("args"), func(n node) *expr { return s.plain(n, place) }))
+		return single(series, series.First.Type)
+	}
+	e := s.settle(s.plain(call, place))
+	if e.Calls("unnest") {
+		return single(algebra.Unnest{Array: e.Args[0]}, e.Type)
+	}
+	return single(algebra.Values{{e}}, e.Type)
+}
+
+func (s *scope) series(args []*expr) algebra.Series {
+	if len(args) == 2 {
+		args = append(args, algebra.NewConstant(value.Int4, value.OfInt(1)))
+	}
+	args = s.call("generate_series", args...).Args
+	return algebra.Series{First: args[0], Last: args[1], Step: args[2], Next: s.call("+", args[0].At(0), args[2].At(1))}
+}
+
+func (s *scope) figureArguments(call node) []*expr {
+	parameters := algebra.FigureParameters()
+	args, byName := make([]*expr, len(parameters)), false
+	for i, arg := range call.List("args") {
+		if arg.Kind == "NamedArgExpr" {
+			i = slices.IndexFunc(parameters, func(p value.Column) bool { return p.Name == arg.Text("name") })
+			arg, byName = arg.Get("arg"), true
+		} else if byName {
+			i = -1
+		}
+		if i < 0 || i >= len(args) || args[i] != nil {
+			args[0] = nil
+			break
+		}
+		args[i] = s.expect(s.plain(arg, "functions in FROM"), parameters[i].Type, parameters[i].Name)
+	}
+	if args[0] == nil {
+		list := algebra.Map(parameters, func(p value.Column) string { return p.Name + " " + p.Type.String() })
+		panic(sqlerr.New(sqlerr.NoFunction, "%s takes %s, and then any of %s", call.Name("funcname"), list[0], strings.Join(list[1:], ", ")))
+	}
+	return args
+}

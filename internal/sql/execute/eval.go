@@ -1,0 +1,163 @@
+package execute
+
+import (
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+// MaxRowBytes bounds a row, an ARRAY[...] and the arguments of a call.
+const MaxRowBytes = 32 << 20
+
+func (r *Run) eval(e *expr, in row) value.Value {
+	switch e.Kind {
+	case algebra.Constant:
+		return e.Value
+	case algebra.Column:
+		if e.Up > 0 {
+			in = r.outer[len(r.outer)-e.Up]
+		}
+		return in[e.Index]
+	case algebra.Parameter:
+		return r.Parameters[e.Index]
+	case algebra.Call:
+		return r.call(e, in)
+	case algebra.And, algebra.Or:
+		return decide(e.Kind == algebra.Or, len(e.Args), func(i int) value.Value { return r.eval(e.Args[i], in) })
+	case algebra.Case:
+		args := e.Args
+		for len(args) > 1 && !r.eval(args[0], in).True() {
+			args = args[2:]
+		}
+		return r.eval(args[min(len(args)-1, 1)], in)
+	case algebra.Coalesce:
+		for _, arg := range e.Args {
+			if v := r.eval(arg, in); !v.Null {
+				return v
+			}
+		}
+		return value.Null
+	case algebra.Any, algebra.All:
+		return r.quantified(e, in)
+	case algebra.Array:
+		return value.OfArray(r.evalAll(nil, e.Args, in))
+	}
+	return r.subquery(e, in)
+}
+
+func (r *Run) evalAll(out row, list []*expr, in row) row {
+	base := r.push(list, in)
+	out, r.stack = append(out, r.stack[base:]...), r.stack[:base]
+	return out
+}
+
+// push computes some expressions onto the stack, and returns where they begin.
+func (r *Run) push(list []*expr, in row) (base int) {
+	base, bytes := len(r.stack), 0
+	for _, e := range list {
+		v := r.eval(e, in)
+		if bytes += len(v.Text) + value.Bytes(v.Elements()...); bytes > MaxRowBytes {
+			panic(sqlerr.New(sqlerr.PastLimit, "a row is larger than the limit of %d MiB", MaxRowBytes>>20))
+		}
+		r.stack = append(r.stack, v)
+	}
+	return base
+}
+
+func (r *Run) call(e *expr, in row) value.Value {
+	r.tick()
+	base, result := r.push(e.Args, in), value.Null
+	if args := r.stack[base:]; e.Func.TakesNull || !hasNull(args) {
+		result = e.Func.Eval(r.Env, args)
+	}
+	r.stack = r.stack[:base]
+	return result
+}
+
+func hasNull(values []value.Value) bool {
+	for i := range values {
+		if values[i].Null {
+			return true
+		}
+	}
+	return false
+}
+
+// decide is OR, if TRUE is decisive, and otherwise AND.
+func decide(decisive bool, count int, condition func(i int) value.Value) value.Value {
+	result := value.OfBool(!decisive)
+	for i := range count {
+		if v := condition(i); v.Null {
+			result = v
+		} else if v.True() == decisive {
+			return v
+		}
+	}
+	return result
+}
+
+func (r *Run) quantified(e *expr, in row) value.Value {
+	const fewElements = 8
+	left, elements, isAny := r.eval(e.Args[0], in), r.eval(e.Args[1], in).Elements(), e.Kind == algebra.Any
+	if isIn := e.Func.Name == "=" && isAny || e.Func.Name == "<>" && !isAny; isIn && e.Args[1].Known() && len(elements) > fewElements {
+		found := r.isMember(left, e.Args[1])
+		if left.Null || !found && r.isMember(value.Null, e.Args[1]) {
+			return value.Null
+		}
+		return value.OfBool(found == isAny)
+	}
+	if len(elements) == 0 && r.eval(e.Args[1], in).Null {
+		return value.Null
+	}
+	return decide(isAny, len(elements), func(i int) value.Value {
+		if r.tick(); left.Null || elements[i].Null {
+			return value.Null
+		}
+		pair := append(r.stack, left, elements[i])
+		r.stack = pair[:len(r.stack)]
+		return e.Func.Eval(r.Env, pair[len(r.stack):])
+	})
+}
+
+func (r *Run) isMember(v value.Value, array *expr) bool {
+	t, set := array.Type.Element(), r.members[array]
+	if set == nil {
+		(&account{run: r}).add(value.Bytes(array.Value))
+		set = map[string]bool{}
+		for _, element := range array.Value.Elements() {
+			set[string(t.AppendKey(nil, element))] = true
+		}
+		if r.members == nil {
+			r.members = map[*expr]map[string]bool{}
+		}
+		r.members[array] = set
+	}
+	r.key = t.AppendKey(r.key[:0], v)
+	return set[string(r.key)]
+}
+
+func (r *Run) subquery(e *expr, in row) value.Value {
+	memory := account{run: r}
+	r.outer = append(r.outer, in)
+	defer func() {
+		r.outer = r.outer[:len(r.outer)-1]
+		memory.close()
+	}()
+	var values []value.Value
+	for found := range r.rows(e.Query) {
+		if e.Kind == algebra.Exists {
+			return value.OfBool(true)
+		} else if e.Kind == algebra.Scalar && len(values) > 0 {
+			panic(sqlerr.New(sqlerr.Cardinality, "more than one row returned by a subquery used as an expression"))
+		}
+		memory.add(value.Bytes(found[0]))
+		values = append(values, found[0])
+	}
+	switch e.Kind {
+	case algebra.Exists:
+		return value.OfBool(false)
+	case algebra.Collect:
+		return value.OfArray(values)
+	}
+	return append(values, value.Null)[0]
+}

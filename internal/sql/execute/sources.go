@@ -1,0 +1,94 @@
+package execute
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+// MaxMadeRows bounds the rows of a statement that do not come from the cluster: those of series, and the pairs that joins try.
+const MaxMadeRows = 10_000_000
+
+func (r *Run) source(source algebra.Source) rows {
+	switch source := source.(type) {
+	case algebra.Remote:
+		return r.remote(source.Plan)
+	case algebra.Table:
+		return slices.Values(source)
+	case algebra.Values:
+		return each(slices.Values(source), func(list []*expr) row { return r.evalAll(nil, list, nil) })
+	case algebra.Unnest:
+		return slices.Chunk(r.eval(source.Array, nil).Elements(), 1)
+	case algebra.Series:
+		return r.series(source)
+	case algebra.Join:
+		return r.join(source)
+	case algebra.Append:
+		return func(yield func(row) bool) {
+			for _, q := range source {
+				for out := range r.rows(q) {
+					if !yield(out) {
+						return
+					}
+				}
+			}
+		}
+	}
+	panic(fmt.Sprintf("a %T was not prepared", source))
+}
+
+func each[T any](in iter.Seq[T], compute func(T) row) rows {
+	return func(yield func(row) bool) { in(func(item T) bool { return yield(compute(item)) }) }
+}
+
+func (r *Run) countMade() {
+	if r.made++; r.made > MaxMadeRows {
+		panic(sqlerr.New(sqlerr.PastLimit, "the statement's series and joins make more than the limit of %d rows", MaxMadeRows))
+	}
+	r.tick()
+}
+
+func (r *Run) series(s algebra.Series) rows {
+	return func(yield func(row) bool) {
+		state := r.evalAll(nil, []*expr{s.First, s.Step, s.Last}, nil)
+		if hasNull(state) {
+			return
+		}
+		order, direction := s.First.Type.Order(), s.Step.Type.Order()(state[1], value.Value{})
+		if direction == 0 {
+			panic(sqlerr.New(sqlerr.BadParameter, "step size cannot equal zero"))
+		}
+		for order(state[0], state[2]) != direction && yield(state[:1:1]) && order(state[0], state[2]) != 0 {
+			r.countMade()
+			state[0] = r.eval(s.Next, state)
+		}
+	}
+}
+
+func (r *Run) join(j algebra.Join) rows {
+	return func(yield func(row) bool) {
+		memory := account{run: r}
+		defer memory.close()
+		rights, nulls := slices.Collect(each(r.rows(j.Right), memory.keep)), slices.Repeat(row{value.Null}, len(j.Right.Columns))
+		var pair row
+		for left := range r.rows(j.Left) {
+			pair = append(pair[:0], left...)
+			alone := j.Outer
+			for _, right := range rights {
+				r.countMade()
+				if pair = append(pair[:len(left)], right...); r.eval(j.On, pair).True() {
+					if alone = false; !yield(pair) {
+						return
+					}
+				}
+			}
+			if alone && !yield(append(pair[:len(left)], nulls...)) {
+				return
+			}
+		}
+	}
+}

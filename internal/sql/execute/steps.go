@@ -1,0 +1,145 @@
+package execute
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+func (r *Run) filter(in rows, condition *expr) rows {
+	return func(yield func(row) bool) {
+		in(func(lent row) bool { return !r.eval(condition, lent).True() || yield(lent) })
+	}
+}
+
+func (r *Run) project(in rows, list []*expr) rows {
+	out := make(row, len(list))
+	if len(list) > algebra.FirstFigure+1 || slices.ContainsFunc(list, func(e *expr) bool { return e.Kind != algebra.Column || e.Up > 0 }) {
+		return each(in, func(lent row) row { return r.evalAll(out[:0], list, lent) })
+	}
+	return each(in, func(lent row) row { // the way of raw readings
+		for i, e := range list {
+			out[i] = lent[e.Index]
+		}
+		return out
+	})
+}
+
+func (r *Run) limit(in rows, l algebra.Limit) rows {
+	return func(yield func(row) bool) {
+		skip, count := r.eval(l.Offset, nil).Int, r.eval(l.Count, nil)
+		switch {
+		case skip < 0:
+			panic(sqlerr.New(sqlerr.BadOffset, "OFFSET must not be negative"))
+		case count.Int < 0:
+			panic(sqlerr.New(sqlerr.BadLimit, "LIMIT must not be negative"))
+		case count.Null:
+			count.Int = math.MaxInt64
+		case count.Int == 0:
+			return
+		}
+		for lent := range in {
+			if skip > 0 {
+				skip--
+			} else if count.Int--; !yield(lent) || count.Int == 0 {
+				return
+			}
+		}
+	}
+}
+
+// sorter returns a sort that can be cancelled.
+func (r *Run) sorter(keys algebra.Sort) func([]row) {
+	order := keys.Order()
+	return func(list []row) {
+		slices.SortFunc(list, func(a, b row) int {
+			r.tick()
+			return order(a, b)
+		})
+	}
+}
+
+// sort keeps only as many rows as the later steps reach.
+func (r *Run) sort(in rows, keys algebra.Sort, later []algebra.Step) rows {
+	const slack = 256
+	return func(yield func(row) bool) {
+		memory := account{run: r}
+		defer memory.close()
+		reach, limited := algebra.Reach(later)
+		sort, order := r.sorter(keys), keys.Order()
+		var kept []row
+		var beaten row
+		for lent := range in {
+			if beaten != nil && order(lent, beaten) >= 0 {
+				continue
+			}
+			if kept = append(kept, memory.keep(lent)); limited && len(kept) > 2*reach+slack {
+				sort(kept)
+				for _, dropped := range kept[reach:] {
+					memory.add(-sliceBytes - value.Bytes(dropped...))
+				}
+				kept, beaten = kept[:reach], kept[reach]
+			}
+		}
+		sort(kept)
+		slices.Values(kept)(yield)
+	}
+}
+
+func unique(in rows, keys algebra.Sort) rows {
+	return func(yield func(row) bool) {
+		var last row
+		order := keys.Order()
+		for lent := range in {
+			if last == nil || order(last, lent) != 0 {
+				if last = append(last[:0], lent...); !yield(lent) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// number computes a window function. It holds each row behind the function's own arguments.
+func (r *Run) number(in rows, window *expr) rows {
+	return func(yield func(row) bool) {
+		memory := account{run: r}
+		defer memory.close()
+		var out row
+		all := slices.Collect(each(in, func(lent row) row {
+			out = append(r.evalAll(out[:0], window.Args, lent), lent...)
+			return memory.keep(out)
+		}))
+		r.sorter(window.Over.Keys)(all)
+		partition, peers := window.Over.Keys[:window.Over.Partition].Order(), window.Over.Keys.Order()
+		together := func(i, other int) bool { return other >= 0 && other < len(all) && partition(all[i], all[other]) == 0 }
+		var number, rank, denseRank int
+		for i, held := range all {
+			if !together(i, i-1) {
+				number, denseRank = 0, 0
+			}
+			if number++; number == 1 || peers(held, all[i-1]) != 0 {
+				rank, denseRank = number, denseRank+1
+			}
+			result := value.Null
+			switch name := window.Func.Name; {
+			case name == "row_number":
+				result = value.OfInt(number)
+			case name == "rank":
+				result = value.OfInt(rank)
+			case name == "dense_rank":
+				result = value.OfInt(denseRank)
+			case name == "lag" && together(i, i-1):
+				result = all[i-1][0]
+			case name == "lead" && together(i, i+1):
+				result = all[i+1][0]
+			}
+			if out = append(append(out[:0], held[len(window.Args):]...), result); !yield(out) {
+				return
+			}
+		}
+	}
+}

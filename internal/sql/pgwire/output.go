@@ -1,0 +1,109 @@
+package pgwire
+
+import (
+	"encoding/binary"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/session"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+const flushBytes = 60 << 10
+
+// output gathers what goes to a client. It implements session.Output.
+type output struct {
+	socket net.Conn
+	data   []byte
+	broken error
+	env    *value.Env
+
+	// The rest describes the rows of the present statement.
+	columns []value.Column
+	binary  []bool
+	copying *session.CopyFormat
+	// lead is the header of a binary COPY, which clients expect in one message with what follows it.
+	lead []byte
+}
+
+func (o *output) send(message pgproto3.BackendMessage) {
+	if o.broken == nil {
+		o.data, o.broken = message.Encode(o.data)
+	}
+	if len(o.data) >= flushBytes {
+		o.flush()
+	}
+}
+
+func (o *output) flush() {
+	if o.broken == nil && len(o.data) > 0 {
+		_ = o.socket.SetWriteDeadline(time.Now().Add(readerPatience)) // on a closed socket the write fails too
+		_, o.broken = o.socket.Write(o.data)
+	}
+	if o.data = o.data[:0]; cap(o.data) > 2*flushBytes {
+		o.data = nil
+	}
+}
+
+func (o *output) sendError(severity string, e *sqlerr.Error) {
+	message := strings.ToValidUTF8(strings.ReplaceAll(e.Message, "\x00", ""), "?")
+	o.send(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: string(e.Code), Message: message, Position: int32(e.Position)})
+}
+
+func (o *output) describe(columns []value.Column, inBinary []bool) {
+	if columns == nil {
+		o.send(&pgproto3.NoData{})
+		return
+	}
+	fields := algebra.Map(columns, func(c value.Column) pgproto3.FieldDescription {
+		return pgproto3.FieldDescription{Name: []byte(c.Name), DataTypeOID: uint32(c.Type), DataTypeSize: c.Type.Size(), TypeModifier: c.Modifier.Wire()}
+	})
+	for i, is := range inBinary {
+		fields[i].Format = int16(value.OfBool(is).Int)
+	}
+	o.send(&pgproto3.RowDescription{Fields: fields})
+}
+
+// Row encodes in place, since the library's messages would have each field copied twice.
+func (o *output) Row(row algebra.Row, turn *admission.Turn) {
+	start, data := len(o.data), append(o.data, 'D', 0, 0, 0, 0)
+	if o.copying != nil {
+		data[start] = 'd'
+		data, o.lead = o.copying.AppendRow(append(data, o.lead...), o.columns, row, o.env), nil
+	} else {
+		data = binary.BigEndian.AppendUint16(data, uint16(len(o.columns)))
+		for i := range o.columns {
+			data = o.columns[i].Type.AppendField(data, row[i], i < len(o.binary) && o.binary[i], o.env)
+		}
+	}
+	binary.BigEndian.PutUint32(data[start+1:], uint32(len(data)-start-1))
+	if o.data = data; len(data) >= flushBytes {
+		if turn.Aside(o.flush); o.broken != nil {
+			panic(sqlerr.From(sqlerr.Shutdown, o.broken))
+		}
+	}
+}
+
+func (o *output) BeginCopy(columns []value.Column, format session.CopyFormat) {
+	o.columns, o.copying, o.lead = columns, &format, format.AppendHeader(nil, columns)
+	code := value.OfBool(format.Binary).Int
+	o.send(&pgproto3.CopyOutResponse{OverallFormat: byte(code), ColumnFormatCodes: slices.Repeat([]uint16{uint16(code)}, len(columns))})
+	if !format.Binary && o.lead != nil {
+		o.send(&pgproto3.CopyData{Data: o.lead})
+		o.lead = nil
+	}
+}
+
+func (o *output) EndCopy() {
+	if o.copying.Binary {
+		o.send(&pgproto3.CopyData{Data: append(o.lead, 0xff, 0xff)})
+	}
+	o.send(&pgproto3.CopyDone{})
+}

@@ -1,0 +1,130 @@
+// Package pgwire serves sessions over PostgreSQL's protocol, version 3.0.
+package pgwire
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"meterline/internal/sql/session"
+	"meterline/internal/sql/sqlerr"
+)
+
+const (
+	// MaxMessageBytes bounds a message, such as a statement's parameters.
+	MaxMessageBytes = 8 << 20
+	// A client has loginPatience to log in, readerPatience to take each piece of an answer, cursorPatience to go on with a
+	// query that is under way, and partingPatience to hear why its session has ended.
+	loginPatience, readerPatience, cursorPatience, partingPatience = 30 * time.Second, time.Minute, 10 * time.Minute, time.Second
+)
+
+// Server serves connections. Set its fields before the first.
+type Server struct {
+	// Session describes each session, but for its user.
+	Session session.Config
+	// TLS, if set, is demanded, and so is a password.
+	TLS *tls.Config
+	// Login checks a password, which is empty without TLS. Its context, which is made from the given one, ends with the right to read.
+	Login func(ctx context.Context, password string) (context.Context, error)
+
+	// byKey has each *conn by the key that cancels its statements.
+	byKey sync.Map
+}
+
+type conn struct {
+	server *Server
+	in     *pgproto3.Backend
+	output
+	session *session.Session
+	// told has the settings as the client knows them.
+	told map[string]string
+	// skipping is set from an error in the extended protocol until the next Sync.
+	skipping bool
+	cancel   atomic.Pointer[context.CancelCauseFunc]
+}
+
+// Serve talks to one client, until it leaves or ctx ends.
+func (s *Server) Serve(ctx context.Context, socket net.Conn) {
+	defer socket.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &conn{server: s, told: map[string]string{}}
+	c.use(socket)
+	_ = socket.SetReadDeadline(time.Now().Add(loginPatience)) // on a closed socket the read fails too
+	failure := sqlerr.Try(func() {
+		endWith(ctx, socket)
+		if ctx := c.logIn(ctx); ctx != nil {
+			defer c.session.Close()
+			endWith(ctx, socket)
+			c.converse(ctx)
+		}
+	})
+	if failure != nil {
+		c.sendError("FATAL", failure)
+		c.flush()
+	}
+}
+
+// endWith wakes a session that waits for its client, and soon after one that its client does not read from.
+func endWith(ctx context.Context, socket net.Conn) {
+	context.AfterFunc(ctx, func() {
+		if socket.SetReadDeadline(time.Now()) == nil {
+			time.AfterFunc(partingPatience, func() { socket.Close() })
+		}
+	})
+}
+
+func (c *conn) converse(ctx context.Context) {
+	var key [8]byte
+	rand.Read(key[:])
+	key[0] &= 0x7f // clients take the first half for a process id
+	c.server.byKey.Store(string(key[:]), c)
+	defer c.server.byKey.Delete(string(key[:]))
+	c.send(&pgproto3.AuthenticationOk{})
+	c.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32(key[:]), SecretKey: key[4:]})
+	c.in.SetMaxBodyLen(MaxMessageBytes)
+	for c.ready(); c.broken == nil; {
+		message := c.receive(ctx)
+		if _, leaves := message.(*pgproto3.Terminate); leaves {
+			return
+		}
+		c.handle(ctx, message)
+	}
+}
+
+func (c *conn) receive(ctx context.Context) pgproto3.FrontendMessage {
+	var deadline time.Time
+	if c.session.Reading() {
+		deadline = time.Now().Add(cursorPatience)
+	}
+	_ = c.socket.SetReadDeadline(deadline)
+	checkAlive(ctx)
+	message, err := c.in.Receive()
+	if checkAlive(ctx); err != nil && !deadline.IsZero() && time.Now().After(deadline) {
+		panic(sqlerr.New(sqlerr.Shutdown, "terminating connection, as a cursor has stood idle for %v", cursorPatience))
+	} else if err != nil {
+		panic(sqlerr.From(sqlerr.ProtocolViolation, err))
+	}
+	return message
+}
+
+func checkAlive(ctx context.Context) {
+	if ctx.Err() != nil {
+		panic(sqlerr.New(sqlerr.Shutdown, "terminating connection: %v", context.Cause(ctx)))
+	}
+}
+
+func (s *Server) cancelStatement(request *pgproto3.CancelRequest) {
+	if found, ok := s.byKey.Load(string(append(binary.BigEndian.AppendUint32(nil, request.ProcessID), request.SecretKey...))); ok {
+		if cancel := found.(*conn).cancel.Load(); cancel != nil {
+			(*cancel)(sqlerr.New(sqlerr.Canceled, "canceling statement due to user request"))
+		}
+	}
+}

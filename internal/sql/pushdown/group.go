@@ -1,0 +1,236 @@
+package pushdown
+
+import (
+	"reflect"
+	"slices"
+
+	"meterline/internal/points/plan"
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/builtin"
+	"meterline/internal/sql/value"
+)
+
+// A plan groups by names and by one bucket of time. Where a query's keys are just those, the plan does all of the step.
+// Otherwise, as for extract(hour FROM time) or a condition such as meter LIKE '1%', it makes groups fine enough that all such
+// expressions have one value in each. The gateway then filters and groups those, in place of the readings.
+
+// split is a grouping, divided between the plan and the gateway.
+type split struct {
+	*pusher
+	measures []plan.Measure
+	counts   map[int]bool
+	// merge is the gateway's grouping, or nil if it needs none.
+	merge *algebra.Group
+	// single says that each of the query's groups is one of the plan's.
+	single bool
+}
+
+// group returns the steps that finish a grouping, if the plan has taken any of it.
+func (p *pusher) group(step algebra.Group) (finish []algebra.Step, pushed bool) {
+	var told detail
+	for _, key := range step.Keys {
+		if g, exact := p.grainOf(key); exact && told.grain.and(g) == g {
+			told.grain = g
+		}
+		told.names |= nameOf(key)
+	}
+	aggregates := algebra.Map(step.Aggregates, takeApart)
+	var besides []*expr
+	for _, a := range aggregates {
+		besides = append(besides, a.besideFigures()...)
+	}
+	used := slices.Concat(step.Keys, p.unchecked, besides)
+	needed := p.detailOf(used...)
+	if slices.ContainsFunc(used, hasFigure) || needed.grain != told.grain && needed.grain.width > 0 && needed.grain.width < value.Minute {
+		return nil, false
+	}
+	s := &split{pusher: p, counts: map[int]bool{}, single: needed == told}
+	if !s.single || len(besides) > 0 || len(step.Keys) == 0 {
+		s.merge = &algebra.Group{Keys: step.Keys}
+	}
+	again := countGroups(aggregates, told, needed) && p.detailOf(slices.Concat(step.Keys, p.unchecked)...) == told
+	if !s.single && !again && needed.names&plan.Meter != 0 {
+		needed.names |= plan.Feeder // such groups end where they lie, and need no merging
+	}
+	results := algebra.Map(aggregates, func(a aggregate) *expr { return s.result(a, again) })
+	if slices.Contains(results, nil) || !s.push(needed) {
+		return nil, false
+	}
+	if s.merge == nil {
+		p.columns = slices.Concat(step.Keys, results)
+		return nil, true
+	}
+	p.columns = algebra.Scan{}.Columns()[:algebra.FirstFigure]
+	for i, m := range s.measures {
+		p.columns = append(p.columns, algebra.Figure(i, opNames[m.Op]))
+	}
+	for i, key := range step.Keys {
+		results = slices.Insert(results, i, key.At(i))
+	}
+	if finish = []algebra.Step{*s.merge, algebra.Project(results)}; again {
+		finish = p.take(finish)
+	}
+	return finish, true
+}
+
+func (s *split) push(by detail) bool {
+	onlyNames := len(s.measures) == 0 && !by.grain.cut && s.plain() && s.Select.From == nanoseconds(value.Dawn) && s.Select.To == nanoseconds(value.Doom)
+	if len(s.measures) == 0 {
+		s.measures = []plan.Measure{{Op: plan.Count}}
+	}
+	pushed := s.attempt(func(changed *plan.Plan) {
+		changed.Groups = append(changed.Groups, plan.Group{By: by.names, Bucket: by.grain.bucket(), Measures: s.measures})
+		if onlyNames {
+			changed.Source = plan.Latest // which has the same series
+		}
+	})
+	if pushed {
+		s.whole = s.counts
+	}
+	return pushed
+}
+
+func hasFigure(e *expr) bool { return e.Has(isFigure) }
+
+// aggregate is one with its FILTER in two parts.
+type aggregate struct {
+	*expr
+	args, onFigures, onOthers []*expr
+}
+
+func takeApart(e *expr) aggregate {
+	a := aggregate{expr: e, args: e.Args[1:]}
+	for _, condition := range e.Args[0].Conjuncts() {
+		if hasFigure(condition) {
+			a.onFigures = append(a.onFigures, condition)
+		} else {
+			a.onOthers = append(a.onOthers, condition)
+		}
+	}
+	if len(a.args) == 1 && e.Func.Name == "count" && !e.Over.Distinct && (a.args[0].Known() || isTime(a.args[0]) || nameOf(a.args[0]) != 0) {
+		a.args = nil // never NULL
+	}
+	return a
+}
+
+// ofSet reports whether it depends only on which names and buckets occur, and not on how often.
+func (a aggregate) ofSet() bool {
+	return (a.Over.Distinct || slices.Contains([]string{"min", "max", "bool_and", "bool_or"}, a.Func.Name)) && !slices.ContainsFunc(a.args, hasFigure)
+}
+
+func (a aggregate) besideFigures() []*expr {
+	if a.ofSet() {
+		return slices.Concat(a.onOthers, a.args)
+	}
+	return a.onOthers
+}
+
+// countGroups reports whether the plan's groups are finer by just the name in some count(DISTINCT name), which then counts them.
+func countGroups(aggregates []aggregate, told, needed detail) bool {
+	extra := needed.names &^ told.names
+	return extra != 0 && needed.grain == told.grain && !slices.ContainsFunc(aggregates, func(a aggregate) bool {
+		return len(a.onOthers) > 0 || a.ofSet() && (a.Func.Name != "count" || nameOf(a.args[0]) != extra)
+	})
+}
+
+// result returns an aggregate's value, or nil if a plan cannot help with it.
+func (s *split) result(a aggregate, countGroups bool) *expr {
+	var m plan.Measure
+	if len(a.onFigures) > 0 {
+		test, ok := s.test(allOf(a.onFigures))
+		if m.Of, m.Where = test.Of, test.In; !ok {
+			return nil
+		}
+	}
+	if a.ofSet() {
+		conditions := a.onOthers
+		if m.Op = plan.Count; len(a.onFigures) > 0 {
+			conditions = append(conditions, call(">", s.measure(m, true), algebra.NewConstant(value.Float8, value.OfFloat(0))))
+		}
+		if countGroups {
+			return s.gather(newAggregate("count", conditions))
+		}
+		return s.gather(a.With(append([]*expr{allOf(conditions)}, a.args...)...))
+	}
+	whole := false
+	if len(a.args) > 0 {
+		arg := a.args[len(a.args)-1]
+		of, ok := s.figure(arg)
+		if !ok || a.Over.Distinct || len(a.args) != len(a.Func.Args) || m.Of != nil && !slices.Equal(m.Of, of) {
+			return nil
+		}
+		m.Of, whole = of, s.wholeFigure(arg) != nil
+	}
+	return s.measured(a, m, whole)
+}
+
+func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
+	// part returns a measure over all of a query's group.
+	part := func(op plan.Op, merge string) *expr {
+		m.Op = op
+		e := s.measure(m, op == plan.Count || whole && op != plan.Mean && op != plan.PercentileCont)
+		if s.merge != nil {
+			e = s.gather(newAggregate(merge, a.onOthers, e))
+		}
+		if s.merge != nil && op == plan.Count && (len(a.onOthers) > 0 || len(s.merge.Keys) == 0) {
+			e = algebra.New(algebra.Coalesce, value.Float8, e, algebra.NewConstant(value.Float8, value.OfFloat(0)))
+		}
+		if a.Type.Element() != value.Float8 {
+			e = e.Cast(value.Int8, 0).Cast(a.Type.Element(), 0)
+		}
+		return e
+	}
+	switch op := plan.Op(max(slices.Index(opNames[:], a.Func.Name), 0)); {
+	case op == plan.Count || op == plan.Sum:
+		return part(op, "sum")
+	case op == plan.Min || op == plan.Max:
+		return part(op, a.Func.Name)
+	case op == plan.Mean && s.single && a.Type == value.Float8:
+		return part(op, "max")
+	case op == plan.Mean:
+		return call("/", part(plan.Sum, "sum"), part(plan.Count, "sum"))
+	case builtin.IsPercentile(a.Func.Name) && s.single && !a.Over.Keys[0].Descending && a.args[0].Known():
+		return percentiles(a, func(fraction value.Value) *expr {
+			m.Fraction = builtin.Fraction(fraction)
+			return part(op, "max")
+		})
+	}
+	return nil
+}
+
+func percentiles(a aggregate, at func(fraction value.Value) *expr) *expr {
+	fractions := a.args[0].Value.Elements()
+	if !a.Type.IsArray() {
+		return at(a.args[0].Value)
+	} else if len(fractions) == 0 || len(fractions) > plan.MaxMeasures || slices.ContainsFunc(fractions, func(v value.Value) bool { return v.Null }) {
+		return nil
+	}
+	each := algebra.Map(fractions, at)
+	return algebra.New(algebra.Case, a.Type, call(builtin.IsNull, each[0]), algebra.NewConstant(a.Type, value.Null), algebra.New(algebra.Array, a.Type, each...))
+}
+
+func (s *split) measure(m plan.Measure, whole bool) *expr {
+	if m.Of == nil && len(s.Groups) > 0 {
+		m.Of = plan.Number(1) // count(*), where the first figure may be NULL
+	} else if slices.Equal(m.Of, plan.Figure(0)) {
+		m.Of = nil
+	}
+	i := slices.IndexFunc(s.measures[:min(len(s.measures), plan.MaxMeasures)], func(other plan.Measure) bool { return reflect.DeepEqual(m, other) })
+	if i < 0 {
+		i, s.measures = len(s.measures), append(s.measures, m)
+	}
+	s.counts[i] = whole
+	return algebra.Figure(i, opNames[m.Op])
+}
+
+// gather adds an aggregate to the gateway's grouping.
+func (s *split) gather(e *expr) *expr {
+	s.merge.Aggregates = append(s.merge.Aggregates, e)
+	return e.At(len(s.merge.Keys) + len(s.merge.Aggregates) - 1)
+}
+
+func newAggregate(name string, conditions []*expr, args ...*expr) *expr {
+	e := *call(name, args...)
+	e.Kind, e.Over, e.Name = algebra.Aggregate, &algebra.Over{}, name
+	return e.With(append([]*expr{allOf(conditions)}, args...)...)
+}

@@ -1,0 +1,104 @@
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"strings"
+
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/syntax"
+	"meterline/internal/sql/value"
+)
+
+// copied returns the SELECT that a COPY stands for.
+func copied(n syntax.Node) syntax.Node {
+	switch {
+	case n.Has("is_from"):
+		panic(readOnly("COPY FROM"))
+	case n.Has("filename"):
+		panic(sqlerr.Unsupported("COPY to anything but STDOUT"))
+	case n.Has("query"):
+		return n.Get("query")
+	}
+	table := syntax.Quote(n.Get("relation").Text("relname"))
+	if schema := n.Get("relation").Text("schemaname"); schema != "" {
+		table = syntax.Quote(schema) + "." + table
+	}
+	return syntax.Parse("SELECT " + cmp.Or(strings.Join(algebra.Map(n.Names("attlist"), syntax.Quote), ","), "*") + " FROM " + table)[0]
+}
+
+// CopyFormat is how COPY writes rows.
+type CopyFormat struct {
+	Binary, csv, header bool
+	delimiter, null     string
+}
+
+func copyFormat(n syntax.Node) CopyFormat {
+	given := options(n, "format", "header", "delimiter", "null")
+	f := CopyFormat{header: isOn(given["header"]), delimiter: "\t", null: `\N`}
+	switch given["format"] {
+	case "", "text":
+	case "csv":
+		f.csv, f.delimiter, f.null = true, ",", ""
+	case "binary":
+		f.Binary = true
+	default:
+		panic(sqlerr.New(sqlerr.BadParameter, `COPY format "%s" not recognized`, given["format"]))
+	}
+	if null, ok := given["null"]; ok {
+		f.null = null
+	}
+	if f.delimiter = cmp.Or(given["delimiter"], f.delimiter); len(f.delimiter) != 1 || !strings.Contains("\t ,;:|^~#/@!", f.delimiter) {
+		panic(sqlerr.Unsupported("the delimiter %q", f.delimiter))
+	}
+	return f
+}
+
+// AppendHeader appends what comes before the rows.
+func (f *CopyFormat) AppendHeader(dst []byte, columns []value.Column) []byte {
+	if f.Binary {
+		return append(dst, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
+	} else if !f.header {
+		return dst
+	}
+	names := algebra.Map(columns, func(c value.Column) string { return c.Name })
+	return f.AppendRow(dst, textColumns(names...), algebra.Map(names, value.OfText), nil)
+}
+
+// AppendRow appends a row.
+func (f *CopyFormat) AppendRow(dst []byte, columns []value.Column, row algebra.Row, env *value.Env) []byte {
+	if f.Binary {
+		dst = binary.BigEndian.AppendUint16(dst, uint16(len(columns)))
+		for i, c := range columns {
+			dst = c.Type.AppendField(dst, row[i], true, env)
+		}
+		return dst
+	}
+	for i, c := range columns {
+		if dst = append(dst, f.delimiter[:min(i, 1)]...); row[i].Null {
+			dst = append(dst, f.null...)
+		} else {
+			dst = f.appendCell(dst, c.Type.Print(row[i], env), len(columns) == 1)
+		}
+	}
+	return append(dst, '\n')
+}
+
+func (f *CopyFormat) appendCell(dst []byte, text string, alone bool) []byte {
+	if f.csv && (text == f.null || alone && text == `\.` || strings.ContainsAny(text, f.delimiter+"\"\r\n")) {
+		return append(dst, `"`+strings.ReplaceAll(text, `"`, `""`)+`"`...)
+	} else if f.csv {
+		return append(dst, text...)
+	}
+	for _, letter := range []byte(text) {
+		if i := strings.IndexByte("\b\f\n\r\t\v\\", letter); i >= 0 {
+			dst = append(dst, '\\', `bfnrtv\`[i])
+		} else if letter == f.delimiter[0] {
+			dst = append(dst, '\\', letter)
+		} else {
+			dst = append(dst, letter)
+		}
+	}
+	return dst
+}

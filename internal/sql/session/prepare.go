@@ -1,0 +1,117 @@
+package session
+
+import (
+	"slices"
+
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/analyze"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/syntax"
+	"meterline/internal/sql/value"
+)
+
+// Prepared is a statement that has been analyzed.
+type Prepared struct {
+	Parameters []value.Type
+	// Columns is nil unless it returns rows.
+	Columns []value.Column
+
+	text string
+	node syntax.Node
+	// query is the SELECT that it is or has.
+	query *algebra.Query
+}
+
+// Prepare analyzes a statement of a text, given the types of its first parameters. The zero Node is the empty statement.
+func (s *Session) Prepare(text string, n syntax.Node, parameters []value.Type) *Prepared {
+	s.begin(n)
+	p := &Prepared{text: text, node: n, Parameters: parameters}
+	take := func(query syntax.Node) { p.query, p.Parameters = analyze.Select(query, parameters, &s.Env) }
+	switch n.Kind {
+	case "SelectStmt":
+		take(n)
+		p.Columns, p.node = p.query.Columns, syntax.Node{Kind: n.Kind}
+	case "VariableShowStmt":
+		p.query = show(n.Text("name"))
+		p.Columns = p.query.Columns
+	case "ExplainStmt":
+		take(n.Get("query"))
+		p.Columns = textColumns("QUERY PLAN")
+	case "DeclareCursorStmt":
+		take(n.Get("query"))
+	case "CopyStmt":
+		take(copied(n))
+	case "FetchStmt":
+		if cursor := s.portals[n.Text("portalname")]; cursor != nil && !n.Has("ismove") {
+			p.Columns = cursor.Columns
+		}
+	case "ExecuteStmt":
+		p.Columns = s.Statement(n.Text("name")).Columns
+	case "", "TransactionStmt", "VariableSetStmt", "ClosePortalStmt", "PrepareStmt", "DeallocateStmt", "DiscardStmt":
+	case "InsertStmt", "UpdateStmt", "DeleteStmt", "MergeStmt", "TruncateStmt", "CreateStmt", "DropStmt", "AlterTableStmt", "CreateTableAsStmt":
+		panic(readOnly(n.Words()))
+	default:
+		panic(sqlerr.Unsupported("the statement %s", n.Words()))
+	}
+	p.Parameters = algebra.Map(p.Parameters, func(t value.Type) value.Type {
+		if t == value.Unknown {
+			return value.Text
+		}
+		return t
+	})
+	return p
+}
+
+func readOnly(words string) *sqlerr.Error {
+	return sqlerr.New(sqlerr.ReadOnly, "%s is not supported, as SQL here is read-only", words)
+}
+
+// Keep gives a prepared statement a name. The empty name may be given again.
+func (s *Session) Keep(name string, p *Prepared) {
+	if name == "" {
+		s.Forget(name)
+	} else if s.prepared[name] != nil {
+		panic(sqlerr.New(sqlerr.DuplicateName, `prepared statement "%s" already exists`, name))
+	} else if len(s.prepared) >= MaxPrepared || s.preparedBytes+len(name)+len(p.text) > MaxPreparedBytes {
+		panic(sqlerr.New(sqlerr.PastLimit, "the session has its limit of %d prepared statements, or of %d MiB of them", MaxPrepared, MaxPreparedBytes>>20))
+	}
+	s.prepared[name] = p
+	s.preparedBytes += len(name) + len(p.text)
+}
+
+// Statement returns one that was kept.
+func (s *Session) Statement(name string) *Prepared {
+	if p := s.prepared[name]; p != nil {
+		return p
+	}
+	panic(sqlerr.New(sqlerr.NoStatement, `prepared statement "%s" does not exist`, name))
+}
+
+// Forget drops a statement, if it was kept.
+func (s *Session) Forget(name string) {
+	if p := s.prepared[name]; p != nil {
+		s.preparedBytes -= len(name) + len(p.text)
+		delete(s.prepared, name)
+	}
+}
+
+// options returns those of COPY or EXPLAIN as text. One with no value is "true".
+func options(n syntax.Node, allowed ...string) map[string]string {
+	all := map[string]string{}
+	for _, option := range n.List("options") {
+		name := option.Text("defname")
+		switch arg := option.Get("arg"); {
+		case !slices.Contains(allowed, name):
+			panic(sqlerr.Unsupported("the option %s of %s", name, n.Words()))
+		case arg.Kind == "String":
+			all[name] = arg.Text("sval")
+		case arg.Kind == "" || arg.Has("boolval") || arg.Has("ival"):
+			all[name] = "true"
+		default:
+			all[name] = "false"
+		}
+	}
+	return all
+}
+
+func isOn(option string) bool { return option != "" && value.Bool.Parse(option, nil).True() }

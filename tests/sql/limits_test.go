@@ -1,0 +1,87 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	us := connect(t, ours)
+	nest := func(before, inner, after string, times int) string {
+		return strings.Repeat(before, times) + inner + strings.Repeat(after, times)
+	}
+	doubling := "with t0 as (select 1)"
+	for i := range 40 {
+		doubling += fmt.Sprintf(", t%d as (table t%d union all table t%[2]d)", i+1, i)
+	}
+	for text, cause := range map[string]string{
+		"delete from readings":                                        "DELETE is not supported, as SQL here is read-only",
+		"with d as (delete from readings) select 1":                   "DELETE within WITH",
+		"select * into t from readings":                               "SELECT INTO",
+		"COPY readings from stdin":                                    "COPY FROM",
+		"COPY readings to 'file'":                                     "anything but STDOUT",
+		"vacuum":                                                      "VACUUM",
+		"select * from readings join latest on true":                  "JOIN of readings",
+		"select (select r.value from latest limit 1) from readings r": "correlated subquery",
+		"select sum(value) over () from readings":                     "sum with those arguments as a window function",
+		"select meter from readings group by rollup (meter)":          "ROLLUP",
+		"select 1 except select 2":                                    "EXCEPT",
+		"select to_char(now(), 'YYYY')":                               "to_char",
+		"select '{}'::jsonb":                                          "jsonb",
+		"select sqrt(2.0)":                                            "sqrt(numeric)",
+		"select (1, 2) < (3, 4)":                                      "ROW",
+		`select 'a' collate "en_US"`:                                  "en_US",
+		"select date '9999-12-31' + 1":                                "years 1 to 9999",
+		"set datestyle = german":                                      "DateStyle",
+		"set client_encoding = latin1":                                "client_encoding",
+
+		"select " + strings.Repeat(" ", 256<<10):                                   "256 KiB",
+		"select " + nest("abs(", "1", ")", 300):                                    "200 levels",
+		"select " + nest("(select ", "1", ")", 990):                                "200 levels",
+		"select " + nest("f(", "1", ")", 1990):                                     "200 levels",
+		"select 1" + strings.Repeat("+1", 100_000):                                 "2000 operators",
+		"select 1, 1" + strings.Repeat(" union select 1, 1", 10_000):               "2000 operators",
+		"select " + nest("(", "1", strings.Repeat("+1", 1000)+")", 100):            "2000 operators",
+		"select " + nest("(", "true", " between false and true)", 60):              "100000 terms",
+		doubling + " table t40":                                                    "100000 terms",
+		"select 1" + strings.Repeat(", 1", 2000):                                   "1664 columns",
+		nest("select x || x as x from (", "select meter x from latest", ") s", 40): "1 MiB",
+		nest("select x * x as x from (", "select 9.9 x", ") s", 40):                "2000 digits",
+		"select 1e2001": "2000 digits",
+		"select count(*) from generate_series(1, 4000) a, generate_series(1, 4000) b":                 "10000000 rows",
+		"select count(*) from (select distinct n from generate_series(1, 1000001) n) s":               "1000000 groups",
+		"select n, '" + strings.Repeat("x", 100_000) + "' from generate_series(1, 5000) n order by 1": "256 MiB",
+	} {
+		if got := ask(t, us, text, false); got.failure == nil || !strings.Contains(got.failure.Message, cause) {
+			t.Errorf("%.80s: got %v, want %s", text, got.failure, cause)
+		}
+	}
+	if got := ask(t, us, "select count(*) > 0 from readings where meter in ('7'"+strings.Repeat(", '12345'", 25_000)+")", false); fmt.Sprint(got.rows) != `["t" ]` {
+		t.Errorf("a long list gave %v", got)
+	}
+}
+
+func TestAStatementIsCancelledAndItsSessionGoesOn(t *testing.T) {
+	const endless = "select sum(n * 1e900 / 7e-900) from generate_series(1, 9000000) n"
+	us := connect(t, ours)
+	if got := ask(t, us, "set statement_timeout = '20ms'; "+endless, false); got.head != "57014 I" {
+		t.Errorf("after the timeout: %v", got)
+	}
+	running, ended := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ; running.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_ = us.CancelRequest(t.Context()) // one that comes too early does nothing
+		}
+	}()
+	got := ask(t, us, endless, false)
+	ended()
+	<-stopped
+	if next := ask(t, us, "select 1", false); got.head != "57014 I" || len(next.rows) != 1 {
+		t.Errorf("after cancelling: %v, and then %v", got, next)
+	}
+}

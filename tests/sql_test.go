@@ -1,0 +1,62 @@
+package tests
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+)
+
+func failsWith(err error, phrase string) error {
+	return expect(err != nil && strings.Contains(err.Error(), phrase), "got %v, want %q", err, phrase)
+}
+
+func TestSQLNeedsTLSAndATokenAndGivesNoPartialAnswer(t *testing.T) {
+	c, visitor := startSecured(t)
+	const alice, count = "mtl_alices", "select count(*) from readings"
+	tokens, reader := secret(t, c.secrets, "node", "tokens.sha256"), secret(t, c.secrets, "read", "token")
+	c.setNodeFile("tokens.sha256", tokens, fmt.Sprintf("read %x alice", sha256.Sum256([]byte(alice))))
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"))
+	eventually(t, "a write", func() error {
+		return c.nodes[0].post("power,feeder=1,meter=1 kw=1 1767225600").is(http.StatusNoContent)
+	})
+	logIn := func(token, mode string) (*pgx.Conn, error) {
+		return pgx.Connect(t.Context(), fmt.Sprintf("postgresql://any:%s@%s/meterline?sslmode=%s&sslrootcert=%s", token, g.addr, mode, filepath.Join(c.secrets, "read", "ca.crt")))
+	}
+	counts := func(db *pgx.Conn) error {
+		var n int
+		if err := db.QueryRow(t.Context(), count).Scan(&n); err != nil {
+			return err
+		}
+		return expect(n == 1, "counted %d", n)
+	}
+
+	_, err := logIn(alice, "disable")
+	check(t, failsWith(err, "needs TLS"))
+	for _, token := range []string{"", "mtl_unknown", secret(t, c.secrets, "write", "token")} {
+		_, err := logIn(token, "verify-full")
+		check(t, failsWith(err, "28P01"))
+	}
+	posted, _ := g.send(http.MethodPost, "/v1/sql", count)
+	check(t, posted.is(http.StatusUnauthorized))
+
+	hers, err := logIn(alice, "verify-full")
+	check(t, err)
+	other, err := logIn(reader, "verify-full")
+	check(t, err)
+	eventually(t, "an answer", func() error { return counts(hers) })
+	c.setNodeFile("tokens.sha256", tokens)
+	hangUp([]*node{g}, reloaded)
+	_, err = hers.WaitForNotification(t.Context())
+	check(t, failsWith(err, "token was withdrawn"))
+	eventually(t, "an answer", func() error { return counts(other) })
+
+	kill(c.nodes[:3]...)
+	check(t, failsWith(counts(other), "58000"))
+	posted, _ = g.send(http.MethodPost, "/v1/sql", count, "Authorization", "Token "+reader)
+	check(t, posted.is(http.StatusServiceUnavailable))
+}
