@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 	"meterline/internal/wire/transport"
@@ -131,6 +133,9 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 		}
 	}
 	packets := r.node.Flush(r.clock())
+	for _, feed := range r.node.Stores.Feeds(r.node.TickedAt() != r.tickedAt) {
+		r.followUps.run(flow.Write, admission.JobFunc(func(*admission.Turn) { feed.Run() }))
+	}
 	if at := r.node.TickedAt(); at != r.tickedAt {
 		r.tickedAt = at
 		r.ready.Store(r.node.Ready())

@@ -18,6 +18,7 @@ import (
 	"meterline/internal/node"
 	"meterline/internal/node/balance"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/vfs"
 )
@@ -66,7 +67,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
-		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
+		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
 		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {
@@ -75,6 +76,9 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	}
 	return r, err
 }
+
+// deferredPoints could add half to the heads, if each were of a new series with the longest name.
+func deferredPoints(headBytes int64) int { return int(headBytes / 2 / keys.MaxSeriesLength) }
 
 func catchDiskError(err *error) {
 	switch value := recover().(type) {

@@ -283,6 +283,10 @@ func (m *machine) dispatch(packets []node.Packet) {
 			m.compute(flow.Bulk, w.shape.prices.moving(read.Bytes()), func() { m.post(node.Entries, read.Bytes(), read.Done) })
 		})
 	}
+	// Late enough that readers often come first. The turn has paid for it.
+	for _, feed := range m.node.Stores.Feeds(true) {
+		m.timer(w.shape.slowFlush, feed.Run)
+	}
 	m.settle()
 	if at := m.node.WakeAt(); at != m.wakeAt || at <= m.clock() {
 		m.wakeAt = at

@@ -65,6 +65,14 @@ var otherBugs = []plantedBug{
 		new: "stored := s.believedTime() - held.Uncounted\nif BUG {\nstored = s.believedTime()\n}", story: "TestClocksThatCreepAheadRemoveNothingEarly", seeds: erasingSeeds,
 	},
 	{
+		name: "scan a head that has yet to be fed", file: "storage/store/scan.go", old: "through := s.caughtUp()",
+		new: "through := s.through.Load()\nif !BUG {\ns.caughtUp()\n}", seeds: plainSeeds,
+	},
+	{
+		name: "freeze a head that has yet to be fed", file: "storage/store/backlog.go", old: "	q := &s.backlog\n	for",
+		new: "q := &s.backlog\nif BUG && through == allListed {\nreturn\n}\nfor", seeds: plainSeeds,
+	},
+	{
 		name: "store points that have expired", file: "node/replica/erase.go", old: "points = points.From(retention.Horizon)",
 		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestAnExpiredWriteIsNamedAndNeverSeen",
 	},

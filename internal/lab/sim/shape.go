@@ -50,7 +50,7 @@ func drawShape(w *world) shape {
 			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 8000, 16000, 1<<30),
 		},
 		log:    wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1, BlockBytes: 32},
-		store:  store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
+		store:  store.Options{BlockPoints: pick(w, 4, 64), DeferredPoints: 200, PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
 		prices: usualPrices, clockRates: []float64{1, 1, slowestRate, 1.3},
 		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		slowFlush: pick(w, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond),

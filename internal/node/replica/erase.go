@@ -161,7 +161,7 @@ func (s *seat) skipTo(index uint64, span keys.Span) {
 // feedBatch gives the store the points of a saved batch that retention lets in. The writer is told of the rest.
 func (s *seat) feedBatch(index uint64, points batch.Batch) {
 	if points = s.unexpired(index, points); points != nil {
-		s.store.Apply(index, points)
+		s.store.Defer(index, points)
 	}
 }
 

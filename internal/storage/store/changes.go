@@ -117,7 +117,7 @@ var changeBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
 // It fails with ErrNotCovered, ErrHole or ErrTooFarBehind. Any goroutine may call it.
 func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (points batch.Batch, through uint64, err error) {
 	// In this order, an index past a split never goes with the span from before it.
-	through = s.through.Load()
+	through = s.caughtUp()
 	v := s.view.Load()
 	if v.dropped || !v.span.Covers(sel.Span) {
 		return nil, 0, ErrNotCovered

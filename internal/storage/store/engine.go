@@ -49,6 +49,10 @@ type Engine struct {
 	// excerptBytes may be out by what was being made at the last Age.
 	excerptBytes atomic.Int64
 	rollCalls    rollCalls
+	// deferred counts the points in backlogs. Only the loop uses unfed, the stores that await a Feed, and untaken, their sum.
+	deferred atomic.Int64
+	unfed    []*Store
+	untaken  int
 
 	// mu serialises changes of views, and guards the fields below. It is never held across disk work.
 	mu     sync.Mutex
@@ -143,6 +147,7 @@ func (e *Engine) drop(id cluster.RangeID) {
 	s := e.All()[at]
 	stores := slices.Delete(slices.Clone(e.All()), at, at+1)
 	e.stores.Store(&stores)
+	s.catchUp(allListed)
 	old := s.view.Load()
 	e.headBytes.Add(-old.head.Bytes())
 	s.change(&view{span: old.span, head: e.newHead(), epoch: old.epoch + 1, dropped: true})

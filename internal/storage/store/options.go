@@ -34,6 +34,8 @@ type Options struct {
 	InheritedBytes int64
 	// ChangeBytes bounds the latest batches that are kept for clients who follow.
 	ChangeBytes int64
+	// DeferredPoints bounds those that wait for a Feed. With zero, none do.
+	DeferredPoints int
 	// SlicePoints and TilePoints are the least that a series has in one slice, on a keeper by time and on one in tiles.
 	SlicePoints, TilePoints int
 	// TiledSeries is the least number of series for which a file is tiled.

@@ -59,7 +59,7 @@ var scanPool = sync.Pool{New: func() any { return new(scanMemory) }}
 // ErrNotCovered if sel does not start in the span, and ErrHole if it meets a hole.
 func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
 	for {
-		through := s.through.Load()
+		through := s.caughtUp()
 		v := s.view.Load()
 		if v.dropped || !v.span.Contains(sel.Span.Start) {
 			return nil, ErrNotCovered

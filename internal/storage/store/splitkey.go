@@ -35,6 +35,7 @@ var cuts = []struct {
 // writes. It falls between feeders or meters if that is near enough to the
 // middle. It reports false if it knows of fewer than two keys. It never waits for the disk.
 func (s *Store) SplitKey(byLoad bool) (keys.Key, bool) {
+	s.caughtUp()
 	v := s.view.Load()
 	var samples []weightedKey
 	if byLoad {

@@ -20,6 +20,7 @@ type Store struct {
 	load        loadSampler
 	excerpts    excerpts
 	changes     changes
+	backlog     backlog
 	arrangement arrangement
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
@@ -108,6 +109,11 @@ func (e *Engine) markDirty(s *Store) {
 // Apply adds a committed, valid batch that lies inside the span. Of two values
 // for one key the later wins. It does not keep b.
 func (s *Store) Apply(index uint64, b batch.Batch) {
+	s.catchUp(allListed)
+	s.apply(index, b)
+}
+
+func (s *Store) apply(index uint64, b batch.Batch) {
 	v := s.view.Load()
 	if v.dropped {
 		return
@@ -145,6 +151,7 @@ func (s *Store) Checkpoint(index uint64) {
 // restructure freezes the head at index, or at Through if that is later, and publishes what edit makes of that view.
 // Only then does it advance, so that no reader has the new index with the old view.
 func (s *Store) restructure(index uint64, edit func(*view) *view) {
+	s.catchUp(allListed)
 	defer s.Advance(index)
 	e := s.engine
 	e.mu.Lock()

@@ -64,6 +64,7 @@ func (e *Engine) Supply(need Need) (best Supply, err error) {
 			continue
 		}
 		err = ErrHole
+		s.catchUp(given)
 		if part, reach := need.partIn(v, given, wanted, current); !part.empty() && (best.store == nil || Precedes(reach, best.Reach)) {
 			best = Supply{part, reach, s, v}
 		}

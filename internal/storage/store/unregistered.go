@@ -25,6 +25,10 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
 	var unknown strangers
 	v.head.Strangers(b, unknown.add)
+	if len(unknown.list) == 0 {
+		return nil
+	}
+	s.caughtUp()
 	unknown.dropHeld(s.engine, v)
 	var positions []uint32
 	for _, stranger := range unknown.list {
@@ -36,6 +40,7 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 // Holds reports whether the store is known to hold a pair, given as the start of its series' keys.
 func (s *Store) Holds(pair []byte) bool {
 	unknown := strangers{list: []stranger{{pair: pair}}}
+	s.caughtUp()
 	unknown.dropHeld(s.engine, s.view.Load())
 	return len(unknown.list) == 0
 }
