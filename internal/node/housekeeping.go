@@ -202,6 +202,7 @@ func (n *Node) surroundings() *balance.Surroundings {
 	if around.Undercounted = !ok || status.RangesUnavailable > status.Ranges/20; ok {
 		around.Nodes, around.MeanBytes = status.Nodes, status.Bytes*cluster.Copies/int64(max(status.Nodes, 1))
 	}
+	around.Entering = n.Seats.Entering()
 	for _, name := range n.peers.Missing() {
 		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Silence(name)})
 	}

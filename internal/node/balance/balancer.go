@@ -77,6 +77,8 @@ type Surroundings struct {
 	Self cluster.Machine
 	// Partners are live and share seats with this machine. Strangers are light machines from the tree.
 	Partners, Strangers []cluster.Machine
+	// Entering names the new keepers in the moves of this machine's ranges, whose own reports may not yet say that they are copying.
+	Entering []string
 	// Absent are the other partners.
 	Absent []Absence
 	// Nodes and the cluster's means for a machine are zero until the tree has reported them.

@@ -1,6 +1,10 @@
 package balance
 
-import "meterline/internal/cluster"
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+)
 
 // A range whose writes fill its machines cannot wait for the lottery in spread.go, and has no need
 // to: few ranges can each be leastShare of one machine, so they make no herd. One that would fill
@@ -86,6 +90,9 @@ func (b *Balancer) unload(r *Range) bool {
 			if c := b.handOver(r, i, to, 0); c.found && b.risk(r, &c.goal) <= b.risk(r, &present) {
 				// Other leaders see the same idle machines. One that is copying may just have been given the range's other half.
 				_, copying := b.holdings(to)
+				if slices.Contains(b.around.Entering, to.Node.Name) {
+					copying = max(copying, 1)
+				}
 				best.consider(c.seat, c.goal, b.rand.Float64()+float64(copying)-load)
 			}
 		}

@@ -245,3 +245,15 @@ func (s *seat) continueMove() {
 		s.sendNews(learner)
 	}
 }
+
+// Entering names the keepers that are being added to this machine's ranges.
+func (h *Host) Entering() (names []string) {
+	for _, s := range h.ordered {
+		for _, other := range s.known().Seats {
+			if other.Keeper && (other.Standing == cluster.Learner || other.Standing == cluster.Incoming) {
+				names = append(names, other.Node.Name)
+			}
+		}
+	}
+	return names
+}
