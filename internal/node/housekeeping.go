@@ -68,6 +68,9 @@ func (n *Node) SetGauges(g Gauges) {
 	if full != n.full || g.Stalled != n.gauges.Stalled {
 		n.describeAt = 0
 	}
+	if lasted := n.now - n.gaugedAt; lasted > 0 {
+		n.Seats.SetBusy(float64(max((g.CPU-n.gauges.CPU)/time.Duration(max(g.Cores, 1)), g.Looped-n.gauges.Looped)) / float64(lasted))
+	}
 	n.gauges, n.gaugedAt, n.full, n.room = g, n.now, full, max(g.Free-reserve, 0)
 	if g.Total == 0 {
 		n.room = unknownRoom

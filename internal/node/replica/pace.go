@@ -13,12 +13,16 @@ import (
 // So a machine with many writers proposes for all of its ranges together, in
 // waves, and machines that share ranges fall into step: one that hears a
 // partner's wave sends its own at once, and each then waits a moment, so that a
-// single sync covers them all. A machine with few writers does none of this, as
-// they would only stand idle. Pacing delays entries and syncs, and decides nothing.
+// single sync covers them all. A machine with few writers, or with cores to spare, does none
+// of this. Pacing delays entries and syncs, and decides nothing.
 const (
-	// Waves are apart by the time that a commit takes, and pacePerWriter for each recent writer.
+	// Waves are apart by the time that a commit takes and, on a busy machine, pacePerWriter for each recent writer.
 	pacePerWriter = 400 * time.Microsecond
 	maxPace       = 20 * time.Millisecond
+	// A machine is quiet below the first share of its cores, and wholly busy from the second.
+	quietShare, busyShare = 0.3, 0.5
+	// A quiet machine has no waves while commits are prompt. Slow ones may mean that others have its cores.
+	promptCommit = 3 * time.Millisecond
 	// A single client uses two writers when it registers meters.
 	minPacedWriters = 3
 	// A writer counts for once to twice writerMemory.
@@ -57,6 +61,8 @@ type writeWave struct {
 	// nodes is the width of the latest wide write, or zero.
 	nodes      int
 	commitTime time.Duration // smoothed
+	// ease is 1 on a quiet machine, and 0 on a busy one.
+	ease float64
 }
 
 // writerCount estimates how many writers were seen lately, by one bit for each.
@@ -90,12 +96,18 @@ func (w *writeWave) pace(now time.Duration) time.Duration {
 	if writers < minPacedWriters {
 		return 0
 	}
-	crowd := time.Duration(writers) * pacePerWriter
+	crowd := min(time.Duration(writers)*pacePerWriter, maxPace)
 	if w.nodes == 0 {
-		return min(w.commitTime+crowd, maxPace)
+		return min(max(w.commitTime+crowd-time.Duration(w.ease*float64(crowd+promptCommit)), 0), maxPace)
 	}
-	stretched := min(crowd, maxPace) * time.Duration(w.nodes) / cluster.Voters
+	stretched := crowd * time.Duration(w.nodes) / cluster.Voters
 	return min(w.commitTime+stretched, max(maxWidePace, commitsPerWave*w.commitTime))
+}
+
+// SetBusy gives the share of its cores, or of its loop, that the machine has lately used.
+func (h *Host) SetBusy(share float64) {
+	w := &h.writeWave
+	w.ease += (min(max((busyShare-share)/(busyShare-quietShare), 0), 1) - w.ease) / 2
 }
 
 func (w *writeWave) note(now time.Duration, write *Write) {
