@@ -3,7 +3,7 @@
 //
 // It has no goroutines and no clock. One goroutine, the node's loop, calls the
 // methods that change a store, and never waits for the disk. Any goroutine may
-// scan, fill or ask for status. Disk work happens in Flush, Compact and Scrub,
+// scan, fill, run a Feed or ask for status. Disk work happens in Flush, Compact and Scrub,
 // each of which does one bounded step and may run on a goroutine of its own.
 package store
 
