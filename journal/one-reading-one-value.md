@@ -41,6 +41,7 @@ It has no splits, batches, retention or changes of the rule. `meterlab sim --joi
 - Declaring ids per feeder could leave a survey stuck for good, and let a late payer drop a new point.
 - Going back from ids per feeder dropped differing values with no word.
 - A declaration that was given up half way stayed so.
+- A query of the new feeder alone did not wait for the debt, to spare it the empty feeder's range. A fault run then read the reading there, and 0.3 s later on the empty feeder. Now every scan waits, and so does a client's copy.
 
 ## What it costs, and what is left
 
@@ -61,4 +62,4 @@ The total was expected to get faster, and did not. Neither it nor the move has b
 - A meter that has had a feeder and goes on reporting with none is looked up and registered at every write.
 - A long query of `all` fails if a reading moves meanwhile. The search could often carry on.
 - Retention still steps the empty feeder first. That is no search, and it covers the time for which a debt is unpaid.
-- A restore takes no turns. A survey mends the empty feeder afterwards, but nothing yet does that for two named feeders.
+- A restore takes no turns. A survey mends the empty feeder afterwards, and with unique ids it is refused if two named feeders would differ. Setting the other feeder too would need holds on every feeder.

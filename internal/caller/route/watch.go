@@ -39,15 +39,14 @@ func (r *Request) view() protocol.View {
 	case r.AsStored:
 		return protocol.AsStored
 	case r.Digest != nil && r.Digest.Kind.Lists():
-	case len(r.Spans) == 0 || keys.Spans(r.Spans).Overlaps(keys.EmptyFeeder):
-		return protocol.BesideEmpty
+		return protocol.Listed
 	}
 	return protocol.Settled
 }
 
 func (r *Request) needsWatch() bool {
 	spans := keys.Spans(r.Spans)
-	return len(r.Meters) == 0 && !r.Unwatched && spans.Overlaps(keys.EmptyFeeder) && r.view() == protocol.BesideEmpty &&
+	return len(r.Meters) == 0 && !r.Unwatched && spans.Overlaps(keys.EmptyFeeder) && r.view() == protocol.Settled &&
 		(spans.Overlaps(keys.NamedFeeders) || r.Digest != nil && r.Digest.Kind == digest.Totals)
 }
 

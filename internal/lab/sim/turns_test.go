@@ -126,6 +126,10 @@ func TestAnUnpaidDebtLetsNoQueryOrDeleteTell(t *testing.T) {
 		if j.tryRead(allJoined()) == nil {
 			w.failf("a query was answered")
 		}
+		own := allJoined()
+		if own.Spans = []keys.Span{keys.Feeders("20", "20")}; j.tryRead(own) == nil {
+			w.failf("its feeder has the reading, while the empty feeder has it too")
+		}
 		if w.await(func(then func(error)) { j.delete(j.clients[0], j.point("20", 0, 0), then) }) == nil {
 			w.failf("a delete has uncovered the copy")
 		}

@@ -46,10 +46,10 @@ type View uint8
 
 // The views.
 const (
-	// Settled waits for the survey of the empty feeder, and for debts if ids are unique.
+	// Settled waits for the survey of the empty feeder, and for debts, so that no later query finds what this one saw replaced.
 	Settled View = iota
-	// BesideEmpty waits for any debt, since the answer may have the empty feeder's copy too.
-	BesideEmpty
+	// Listed waits only for the survey. It is for names.
+	Listed
 	// AsStored waits for nothing. It is for those who write or settle.
 	AsStored
 )
