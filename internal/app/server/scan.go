@@ -33,7 +33,7 @@ func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 
 func (s *scan) begin(now time.Duration) {
 	r := s.runner
-	r.node.Seats.Read(now, s.request.Range, s.request.Selection.Span.Start, func(grant replica.ReadGrant) {
+	r.node.Seats.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
 		s.grant = grant
 		r.followUps.run(s.reply.Class, s)
 	})

@@ -46,8 +46,8 @@ type machine struct {
 	// stores is what its disk held when it was last looked at.
 	stores       []store.Status
 	stalledUntil time.Duration
-	// flushLag delays its flushes, and not its syncs.
-	flushLag time.Duration
+	// flushLag delays its flushes, and syncLag its syncs.
+	flushLag, syncLag time.Duration
 	// slowdown multiplies the cost of all its work, if it is above 1.
 	slowdown float64
 	full     bool
@@ -330,7 +330,7 @@ func (m *machine) sync() {
 		for _, id := range m.node.Seats.Ranges() {
 			m.syncedEnds[id] = m.node.Log.Group(id).Last()
 		}
-		m.after(m.w.upTo(m.w.shape.slowDisk/4), func() {
+		m.after(m.syncLag+m.w.upTo(m.w.shape.slowDisk/4), func() {
 			m.syncBegan = 0
 			m.node.Seats.Synced(m.clock(), ticket)
 		})

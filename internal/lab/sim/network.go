@@ -18,8 +18,8 @@ import (
 // weather is the state of the network.
 type weather struct {
 	loss, duplication, straggling float64
-	// delay is added to every envelope.
-	delay time.Duration
+	// delay is added to every envelope, and distance to those and to clients' messages too.
+	delay, distance time.Duration
 	// A cut link drops everything. A jammed one drops only the lane that carries log entries.
 	cut, jammed links
 	// A filtered link drops datagrams, until its sender has noticed and sent a packet the sure way.
@@ -46,7 +46,7 @@ func (w *world) latency() time.Duration {
 	if w.chance(w.weather.straggling) {
 		return w.upTo(pick(w, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second))
 	}
-	return 100*time.Microsecond + w.upTo(time.Millisecond)
+	return w.weather.distance + 100*time.Microsecond + w.upTo(time.Millisecond)
 }
 
 // carry delivers a packet to whichever process is at its address when it arrives.
@@ -206,7 +206,7 @@ func (m *machine) serve(x *exchange) {
 				m.stream(x, frames, 5*time.Millisecond)
 			})
 		}
-		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
+		m.post(node.Control, 0, func() { n.Seats.ReadFor(m.clock(), &request, granted) })
 	case protocol.MethodWave, protocol.MethodGather:
 		m.takeGather(x)
 	case protocol.MethodFollow:

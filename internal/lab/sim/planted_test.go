@@ -98,8 +98,8 @@ var otherBugs = []plantedBug{
 		story: "TestWitnessesSyncAtLeisureUntilAKeeperIsLate",
 	},
 	{
-		name: "decide a hedged read check on its first answer", file: "node/replica/waves.go", old: "s.askBest(late)",
-		new: "if s.askBest(late); BUG {\nround.target = s.durable\ns.reads.decided, s.reads.asking = append(s.reads.decided, round), nil\ns.touch()\n}",
+		name: "decide a hedged read check on its first answer", file: "node/replica/readcheck/wave.go", old: "w.askBest(c, r, late)",
+		new: "if w.askBest(c, r, late); BUG {\nr.target = c.seat.Answer().Last\nc.conclude(slices.Index(c.asking, r))\nc.release()\n}",
 	},
 	{
 		name: "sleep through a call", file: "node/peers/rest.go", old: "t.rouse(restAfter)", new: "if !BUG {\nt.rouse(restAfter)\n} else {\nt.busyUntil = 0\n}",
@@ -114,8 +114,12 @@ var otherBugs = []plantedBug{
 		new: "if BUG {\n} else if err := seg.file.Sync(); err != nil {",
 	},
 	{
-		name: "skip the read check", file: "node/replica/read.go", old: "s.reads.count++",
-		new: "s.reads.count++\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}",
+		name: "skip the read check", file: "node/replica/read.go", old: "s.reads.Add(read)",
+		new: "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\ns.reads.Add(read)",
+	},
+	{
+		name: "let a read pass an entry with its points", file: "node/replica/readcheck/pending.go", old: "if p.last < start ||",
+		new: "if BUG && p.first < start || p.last < start ||",
 	},
 	{
 		name: "keep an excerpt although a write has landed in it", file: "storage/store/excerpt.go", old: "if !xs.inUse.Load() {",
@@ -259,8 +263,8 @@ var otherBugs = []plantedBug{
 		story: "TestATombstoneLeadsOldDisksToTheSeatsThatMoved",
 	},
 	{
-		name: "read after two replies", file: "node/replica/read.go", old: "&& d.Majority(endsNoLater) {",
-		new: "&& (BUG && !candidate.last.Less(r.answers[0].last) && !candidate.last.Less(r.answers[1].last) || d.Majority(endsNoLater)) {",
+		name: "read after two replies", file: "node/replica/readcheck/round.go", old: "&& d.Majority(endsNoLater) {",
+		new: "&& (BUG && !candidate.Last.Less(r.answers[0].Last) && !candidate.Last.Less(r.answers[1].Last) || d.Majority(endsNoLater)) {",
 	},
 	{
 		name: "never commit on hearsay", file: "node/replica/election.go", old: "func (s *seat) commitOnHearsay() {",
@@ -353,7 +357,7 @@ var otherBugs = []plantedBug{
 		new: "(BUG || votes[other.ID].Term == candidate.Term)", story: "TestAnOverwrittenEntryIsNotRead",
 	},
 	{
-		name: "take no census", file: "node/replica/read.go", old: "s.takeCensus()", new: "if !BUG {\ns.takeCensus()\n}",
+		name: "take no census", file: "node/replica/read.go", old: "c.seat.takeCensus()", new: "if !BUG {\nc.seat.takeCensus()\n}",
 		story: "TestAPausedLeadersLastEntryIsReadBeforeAnyElection",
 	},
 }

@@ -37,7 +37,7 @@ func (m *machine) askWhereabouts(feeder, meter string, granted func(open func() 
 			request.Range = id
 		}
 	}
-	n.Seats.Read(m.clock(), request.Range, span.Start, func(grant replica.ReadGrant) {
+	n.Seats.ReadFor(m.clock(), &request, func(grant replica.ReadGrant) {
 		granted(func() bool {
 			var frame protocol.ScanFrame
 			frames := n.NewFrames()

@@ -142,7 +142,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		Intact: h.intactSpan(s.id, &right.Descriptor), Ranks: s.ranksBeforeSplit(fresh),
 	})
 	half.install(right)
-	half.reads.heldUntil = s.reads.heldUntil // or all its keepers would wait again, together
+	half.expiryWait.heldUntil = s.expiryWait.heldUntil // or all its keepers would wait again, together
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()
 	}

@@ -20,7 +20,7 @@ func (s *seat) takeCensus() {
 	if self, seated := s.state.Descriptor.Seat(s.id); !seated || self.Standing == cluster.Learner {
 		return
 	}
-	s.reads.census = census{}
+	s.census = census{}
 	s.broadcast(Message{Kind: KindCensus})
 }
 
@@ -34,7 +34,7 @@ func (s *seat) answerCensus(sender cluster.Seat) {
 }
 
 func (s *seat) counted(from cluster.SeatID, at cluster.Position) {
-	votes := s.reads.census
+	votes := s.census
 	if votes == nil || s.raft == nil || s.leader != nil {
 		return
 	}

@@ -16,7 +16,7 @@
 //	forget.go    an operator's word that a seat is gone
 //	loss.go      accepting a loss, which marks the keys that it may have struck
 //	fence.go     shutting out a forgotten seat that is running after all
-//	read.go      the leaderless check that a keeper is up to date
+//	read.go      reads, which package readcheck lets go
 //	census.go    committing a dead leader's last entry, so that reads need no election
 //	floor.go     how far the log may be trimmed
 //	feed.go      committed entries into the store, and when a keeper is whole

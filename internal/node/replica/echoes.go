@@ -101,10 +101,10 @@ func (s *seat) sendOldNotices() {
 
 // askForCommits goes out together with the read check, so that a first read waits no longer.
 func (s *seat) askForCommits() {
-	if s.reads.count == 0 || s.raft == nil || s.leader != nil || s.lead == 0 || s.host.now < s.askAt {
+	if s.reads.Waiting() == 0 || s.raft == nil || s.leader != nil || s.lead == 0 || s.host.now < s.askAt {
 		return
 	}
-	if s.state.Applied != s.log.Last() || len(s.reads.decided) > 0 {
+	if s.state.Applied != s.log.Last() || s.reads.AwaitLog() {
 		s.askAt = s.host.now + busyBeat
 		s.send(s.lead, Message{Kind: KindAwaiting})
 	}

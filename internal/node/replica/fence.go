@@ -108,7 +108,7 @@ func (s *seat) pressFence() {
 func (s *seat) recoverAgain() {
 	if s.recovery == nil {
 		s.stop()
-		s.reads.census = nil // surveys have passed this seat by
+		s.census = nil // surveys have passed this seat by
 		s.beginRecovery()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica/ordering"
+	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/wal"
@@ -79,7 +80,7 @@ type Host struct {
 	needed   uint64  // the latest ticket that must be synced without delay
 	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
-	readWave readWave
+	readWave *readcheck.Wave
 	// wideWave takes the small pieces of wide writes, and writeWave all others.
 	writeWave, wideWave writeWave
 	syncAt              time.Duration // no sync starts before
@@ -131,8 +132,8 @@ func Open(config Config, now time.Duration) (*Host, error) {
 		Config: config, now: now,
 		seats:       map[cluster.RangeID]*seat{},
 		tombstones:  map[cluster.RangeID]seatMeta{},
-		readWave:    newReadWave(),
 		trails:      ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
+		readWave:    readcheck.NewWave(config.Peers, config.Rand),
 		logReads:    logReads{open: map[logPlace]bool{}},
 		orphans:     map[cluster.RangeID]*orphanAudit{},
 		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
@@ -269,7 +270,7 @@ func (h *Host) Flush(now time.Duration) {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
-	h.advanceReadWave()
+	h.readWave.Advance(now)
 	h.hurryWitnesses()
 	if ticket := h.Log.Seal(); h.syncSoon {
 		h.needed, h.syncSoon = ticket, false
@@ -287,7 +288,7 @@ func (h *Host) WakeAt(at time.Duration) time.Duration {
 	for _, next := range h.hurries {
 		at = min(at, next.at)
 	}
-	return h.readWave.wakeAt(at)
+	return h.readWave.WakeAt(at)
 }
 
 // NeedsSync returns the log ticket that is waited for, and whether to sync it now.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,80 +8,15 @@ import (
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/readcheck"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/wire/protocol"
 )
 
-// A keeper serves a read without the leader and without a lease. After the read
-// arrives it asks the other seats where their logs end. Any majority includes a
-// seat that acknowledged each committed entry, so once the keeper has applied as
-// far as the greatest answer (term first), it has all that was committed when
-// the read arrived. A round belongs to one descriptor; if that changes, the
-// majority may have meant nothing, and the reads start again.
-type readChecks struct {
-	// queued arrived after the asking round began, and share the next.
-	queued []waitingRead
-	asking *readRound
-	// decided rounds wait for the log to be applied as far as their targets.
-	decided []*readRound
-	census  census
-	count   int
-	// inLine means that the seat waits for the next wave.
-	inLine bool
-	// chaseAt is when to chase the log ahead of the next tick, or zero.
-	chaseAt time.Duration
-	// heldUntil is when reads stop waiting for an overdue step of retention, or zero.
-	heldUntil time.Duration
-	// onTimeAt is when the range last ran with no such step.
-	onTimeAt time.Duration
-}
-
-type readRound struct {
-	nonce      uint64
-	generation uint64
-	began      time.Duration
-	answers    []readAnswer
-	target     cluster.Position
-	reads      []waitingRead
-	// first are the seats that were asked before the rest.
-	first [cluster.Quorum - 1]cluster.Seat
-	room  [cluster.Quorum]readAnswer // for answers
-}
-
-type readAnswer struct {
-	from cluster.SeatID
-	last cluster.Position
-}
-
-// lacks reports whether the round could use a seat's answer.
-func (r *readRound) lacks(other cluster.Seat) bool {
-	return other.Standing != cluster.Learner && !slices.ContainsFunc(r.answers, func(a readAnswer) bool { return a.from == other.ID })
-}
-
-// decide sets the target from the majority whose logs end soonest, and reports
-// whether there is one. Any majority will do, and an entry that only a minority
-// has may stay undecided for as long as disks are full.
-func (r *readRound) decide(d *cluster.Descriptor) (decided bool) {
-	for _, candidate := range r.answers {
-		endsNoLater := func(other cluster.Seat) bool {
-			return slices.ContainsFunc(r.answers, func(a readAnswer) bool { return a.from == other.ID && !candidate.last.Less(a.last) })
-		}
-		if (!decided || candidate.last.Less(r.target)) && d.Majority(endsNoLater) {
-			r.target, decided = candidate.last, true
-		}
-	}
-	return decided
-}
-
-type waitingRead struct {
-	start   keys.Key
-	arrived time.Duration
-	done    func(ReadGrant)
-}
-
 // ReadGrant is the outcome of a read check. Unless Fault is set, Store holds
-// every point of its span that was committed before the read arrived.
+// every point that the read is for, and that was committed before the read arrived.
 type ReadGrant struct {
 	Fault protocol.Fault
 	Store *store.Store
@@ -102,10 +36,32 @@ type ReadGrant struct {
 	oldest  *atomic.Int64
 }
 
-// Read starts a read check for a scan that begins at start. It calls done exactly once.
+// Read starts a read check for all that the range holds from start on. It calls done exactly once.
 func (h *Host) Read(now time.Duration, id cluster.RangeID, start keys.Key, done func(ReadGrant)) {
-	h.now = now
-	h.Peers.NoteWork(now)
+	h.read(id, start, readcheck.Read{Arrived: now}, done)
+}
+
+// ReadWithin is Read for a selection, which must not change meanwhile. Writes of other points do not hold it up.
+func (h *Host) ReadWithin(now time.Duration, id cluster.RangeID, selection *keys.Selection, done func(ReadGrant)) {
+	h.read(id, selection.Span.Start, readcheck.Read{Arrived: now, Selection: selection}, done)
+}
+
+// ReadFor is Read for all that a scan's answer depends on. The request must not change meanwhile.
+func (h *Host) ReadFor(now time.Duration, request *protocol.ScanRequest, done func(ReadGrant)) {
+	read, span := readcheck.Read{Arrived: now, Elsewhere: request.Elsewhere}, request.Selection.Span
+	switch {
+	case request.View == protocol.AsStored: // its frames list the whole range's debts
+	case request.Digest != nil: // it may look at a series' other times
+		read.Selection = new(keys.All(keys.Span{Start: keys.Key{Series: span.Start.Series, Time: keys.MinTime}, End: keys.Key{Series: span.End.Series, Time: keys.MaxTime}}))
+	default:
+		read.Selection = &request.Selection
+	}
+	h.read(request.Range, span.Start, read, done)
+}
+
+func (h *Host) read(id cluster.RangeID, start keys.Key, read readcheck.Read, done func(ReadGrant)) {
+	h.now = read.Arrived
+	h.Peers.NoteWork(h.now)
 	s := h.seats[id]
 	if s == nil {
 		done(ReadGrant{Fault: h.noSeat(id)})
@@ -113,17 +69,23 @@ func (h *Host) Read(now time.Duration, id cluster.RangeID, start keys.Key, done 
 	}
 	fault := s.readFault(start)
 	// One read waits in case the majority is only a moment away. More would shut out healthy ranges.
-	if fault.Code == protocol.OK && s.reads.count > 0 && !s.hasLiveMajority() {
+	if fault.Code == protocol.OK && s.reads.Waiting() > 0 && !s.hasLiveMajority() {
 		fault = s.fault(protocol.Unavailable, s.majorityProblem())
-	} else if fault.Code == protocol.OK && s.reads.count >= maxWaitingReads {
+	} else if fault.Code == protocol.OK && s.reads.Waiting() >= maxWaitingReads {
 		fault = s.fault(protocol.Overloaded, "too many reads are waiting")
 	}
 	if fault.Code != protocol.OK {
 		done(ReadGrant{Fault: fault})
 		return
 	}
-	s.reads.count++
-	s.reads.queued = append(s.reads.queued, waitingRead{start: start, arrived: now, done: done})
+	read.Done = func(fault protocol.Fault) {
+		if fault.Code == protocol.OK {
+			done(s.grant(start))
+		} else {
+			done(ReadGrant{Fault: fault})
+		}
+	}
+	s.reads.Add(read)
 	s.touch()
 }
 
@@ -149,53 +111,15 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 	return protocol.Fault{}
 }
 
-func (s *seat) advanceReads() {
-	r := &s.reads
-	if r.count == 0 {
-		return
+func (s *seat) grant(start keys.Key) ReadGrant {
+	grant := ReadGrant{
+		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
+		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest,
 	}
-	generation := s.state.Descriptor.Generation()
-	if r.asking != nil && r.asking.generation != generation {
-		r.queued, r.asking = append(r.asking.reads, r.queued...), nil
+	if s.store != nil && !s.reported.Whole {
+		grant.Holes = s.store.Status().Holes
 	}
-	r.decided = slices.DeleteFunc(r.decided, func(round *readRound) bool {
-		switch {
-		case round.generation != generation:
-			r.queued = append(r.queued, round.reads...)
-		case s.state.Applied.Less(round.target) || s.behindOnFeed() || s.awaitsExpiry():
-			return false
-		default:
-			s.grant(round.reads)
-		}
-		return true
-	})
-	s.watchLog()
-	if r.asking == nil && len(r.queued) > 0 && !r.inLine {
-		r.inLine = true
-		s.host.readWave.next = append(s.host.readWave.next, s)
-	}
-}
-
-// beginRound starts a round for the queued reads, and reports whether there were any.
-func (s *seat) beginRound() bool {
-	r := &s.reads
-	if r.inLine = false; r.asking != nil || len(r.queued) == 0 {
-		return false
-	}
-	r.asking = &readRound{
-		nonce: s.host.Rand.Uint64() | 1, generation: s.state.Descriptor.Generation(), began: s.host.now,
-		reads: r.queued,
-	}
-	r.asking.answers, r.queued = append(r.asking.room[:0], readAnswer{s.id, s.durable}), nil
-	return true
-}
-
-func (s *seat) askAll(round *readRound) {
-	for _, other := range s.state.Descriptor.Seats {
-		if round.lacks(other) {
-			s.sendTo(other, Message{Kind: KindReadAsk, Nonce: round.nonce})
-		}
-	}
+	return grant
 }
 
 func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
@@ -204,84 +128,62 @@ func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
 	}
 }
 
-func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Position) {
-	r, round := &s.reads, s.reads.asking
-	if at := slices.IndexFunc(r.decided, func(round *readRound) bool { return round.nonce == nonce }); at >= 0 {
-		round = r.decided[at]
-	}
-	if round == nil || round.nonce != nonce || round.generation != s.state.Descriptor.Generation() || !round.lacks(cluster.Seat{ID: from}) {
-		return
-	}
-	round.answers = append(round.answers, readAnswer{from, last})
-	if round.decide(&s.state.Descriptor) && round == r.asking {
-		r.decided, r.asking = append(r.decided, round), nil
-		s.host.readWave.usual.Observe(s.host.now - round.began)
-	}
-}
-
-func (s *seat) grant(reads []waitingRead) {
-	grant := ReadGrant{Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores, Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest}
-	if s.store != nil && !s.reported.Whole {
-		grant.Holes = s.store.Status().Holes
-	}
-	for _, read := range reads {
-		s.reads.count--
-		grant.Fault = s.readFault(read.start)
-		read.done(grant)
-	}
-}
-
 func (s *seat) tickReads() {
-	r, now := &s.reads, s.host.now
-	if s.tickExpiryWait(); r.count == 0 {
+	now, waiting := s.host.now, s.reads.Waiting()
+	s.tickExpiryWait()
+	if s.reads.Tick(now); waiting == 0 {
 		return
 	}
-	if r.asking != nil && now-r.asking.began >= s.host.readWave.chaseAfter() {
-		s.askAll(r.asking)
-	}
-	s.chaseLog()
 	switch cutoff := now - readPatience - 3*s.roundTrip(); {
 	case !s.hasLiveMajority():
-		s.endReads(s.fault(protocol.Unavailable, s.majorityProblem()), now-2*TickInterval)
-	case len(r.decided) > 0 && s.hasLiveLeader():
-		s.endReads(s.fault(protocol.Overloaded, "this keeper is behind with the log"), cutoff)
+		s.reads.Fail(s.fault(protocol.Unavailable, s.majorityProblem()), now-2*TickInterval)
+	case s.reads.AwaitLog() && s.hasLiveLeader():
+		s.reads.Fail(s.fault(protocol.Overloaded, "this keeper is behind with the log"), cutoff)
 	default:
-		s.endReads(s.fault(protocol.Unavailable, "the read check timed out waiting for the log"), cutoff)
+		s.reads.Fail(s.fault(protocol.Unavailable, "the read check timed out waiting for the log"), cutoff)
 	}
-}
-
-// chaseLog looks for a way past an entry that has kept reads waiting.
-func (s *seat) chaseLog() {
-	if r := &s.reads; len(r.decided) > 0 && s.host.now-r.decided[0].began >= s.host.readWave.chaseAfter()/2 {
-		for _, round := range r.decided {
-			s.askAll(round)
-		}
-		if s.leader == nil {
-			s.takeCensus()
-		}
-	}
-}
-
-func (s *seat) failReads(fault protocol.Fault) { s.endReads(fault, s.host.now) }
-
-// endReads fails the reads that arrived no later than cutoff.
-func (s *seat) endReads(fault protocol.Fault, cutoff time.Duration) {
-	r := &s.reads
-	expired := func(read waitingRead) bool {
-		if read.arrived <= cutoff {
-			r.count--
-			read.done(ReadGrant{Fault: fault})
-		}
-		return read.arrived <= cutoff
-	}
-	emptied := func(round *readRound) bool {
-		round.reads = slices.DeleteFunc(round.reads, expired)
-		return len(round.reads) == 0
-	}
-	r.queued = slices.DeleteFunc(r.queued, expired)
-	r.decided = slices.DeleteFunc(r.decided, emptied)
-	if r.asking != nil && emptied(r.asking) {
-		r.asking = nil
+	if s.reads.Waiting() < waiting {
 		s.touch()
+	}
+}
+
+func (s *seat) failReads(fault protocol.Fault) { s.reads.Fail(fault, s.host.now) }
+
+// checkedSeat is a seat as its read checks see it.
+type checkedSeat struct{ seat *seat }
+
+func (c checkedSeat) Descriptor() *cluster.Descriptor  { return &c.seat.state.Descriptor }
+func (c checkedSeat) Term(index uint64) (uint64, bool) { return c.seat.log.Term(index) }
+
+func (c checkedSeat) Answer() readcheck.Answer {
+	return readcheck.Answer{From: c.seat.id, Last: c.seat.durable}
+}
+
+func (c checkedSeat) Ask(other cluster.Seat, nonce uint64) {
+	c.seat.sendTo(other, Message{Kind: KindReadAsk, Nonce: nonce})
+}
+
+func (c checkedSeat) Readable() (cluster.Position, bool) {
+	return c.seat.state.Applied, !c.seat.behindOnFeed() && !c.seat.awaitsExpiry()
+}
+
+func (c checkedSeat) Points(index uint64) (batches []batch.Batch, plain bool) {
+	fetch := c.seat.log.Fetch(index, index+1, 0)
+	if fetch.Bytes() > 0 { // it is on the disk
+		return nil, false
+	}
+	command, _ := decodeEntry(mustRead(fetch.Entries())[0])
+	for _, w := range command.Writes {
+		if w.Kind != whereabouts.Points || w.Restore != 0 {
+			return nil, false
+		}
+		batches = append(batches, w.Batch)
+	}
+	return batches, command.Change == nil
+}
+
+func (c checkedSeat) Chase() {
+	if c.seat.leader == nil {
+		c.seat.takeCensus()
 	}
 }

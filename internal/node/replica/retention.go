@@ -141,9 +141,17 @@ func (s *seat) stepIsOverdue() bool {
 	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
 }
 
+// expiryWait holds reads back for an overdue step.
+type expiryWait struct {
+	// heldUntil is when they stop waiting, or zero.
+	heldUntil time.Duration
+	// onTimeAt is when the range last ran with no such step.
+	onTimeAt time.Duration
+}
+
 // wasJustOnTime reports whether the range was running, with no step overdue, too lately for an outage to lie between.
 func (s *seat) wasJustOnTime() bool {
-	return s.reads.onTimeAt != 0 && s.host.now-s.reads.onTimeAt <= 2*time.Second
+	return s.expiryWait.onTimeAt != 0 && s.host.now-s.expiryWait.onTimeAt <= 2*time.Second
 }
 
 // awaitsExpiry holds reads after an outage, until what expired meanwhile has gone. That only delays, so a wrong clock removes nothing.
@@ -151,27 +159,27 @@ func (s *seat) awaitsExpiry() bool {
 	if !s.stepIsOverdue() {
 		return false
 	}
-	if r := &s.reads; r.heldUntil == 0 {
+	if r := &s.expiryWait; r.heldUntil == 0 {
 		// If the range has run all along, the step is stuck, and waiting would only fail queries.
 		if r.heldUntil = s.host.now; !s.wasJustOnTime() {
 			r.heldUntil += expiryPatience
 		}
 	}
-	return s.host.now < s.reads.heldUntil
+	return s.host.now < s.expiryWait.heldUntil
 }
 
 func (s *seat) tickExpiryWait() {
 	if s.state != nil && s.state.Erased.Retention.Period != 0 {
 		s.countedTime() // also while the range is out of service
 	}
-	switch r := &s.reads; {
+	switch r := &s.expiryWait; {
 	case s.recovery != nil || !s.hasLiveMajority():
 		r.heldUntil = 0
 	case !s.stepIsOverdue():
 		r.heldUntil, r.onTimeAt = 0, s.host.now
 	case r.heldUntil == 0 && s.wasJustOnTime():
 		r.heldUntil = s.host.now
-	case r.heldUntil != 0 && len(r.decided) > 0:
+	case r.heldUntil != 0 && s.reads.AwaitLog():
 		s.touch()
 	}
 }

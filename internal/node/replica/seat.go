@@ -12,6 +12,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/wal"
 	"meterline/internal/wire/protocol"
@@ -64,8 +65,10 @@ type seat struct {
 	echoes
 	leader *leader // nil unless leading
 	keeper
-	reads readChecks
-	usage usage
+	reads      *readcheck.Checks
+	census     census
+	expiryWait expiryWait
+	usage      usage
 
 	// awaitsWave is the wave that will wake the seat, if any.
 	awaitsWave *writeWave
@@ -83,6 +86,7 @@ func (h *Host) addSeat(meta seatMeta) *seat {
 		usage:      usage{Reads: new(ReadCounter), sampledAt: h.now, checkpointedAt: h.now},
 	}
 	s.ledAt, s.fence = h.now, h.Rand.Uint64()
+	s.reads = readcheck.New(checkedSeat{s}, h.readWave)
 	s.beginRecovery()
 	s.saveMeta()
 	h.seats[id] = s
@@ -202,7 +206,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindReadAsk:
 		s.answerRead(sender, m.Nonce)
 	case KindReadAnswer:
-		s.readAnswered(m.From, m.Nonce, m.Position)
+		s.reads.Answered(s.host.now, m.Nonce, readcheck.Answer{From: m.From, Last: m.Position})
 	case KindReport:
 		s.takeReport(sender, m.Report)
 	case KindNoSeat:
@@ -285,7 +289,7 @@ func (s *seat) process() {
 	}
 	if !s.retired && s.state != nil {
 		s.retainUnapplied()
-		s.advanceReads()
+		s.reads.Advance(s.host.now)
 		s.askForCommits()
 	}
 }

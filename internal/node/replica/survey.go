@@ -99,7 +99,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		if slices.ContainsFunc(m.Forgotten, func(id cluster.SeatID) bool { return s.isBack(id, m.Route) }) {
 			return // the question is old, or the asker will soon hear from that seat
 		}
-		s.reads.census = nil // the asker may have lost what it vouched for
+		s.census = nil // the asker may have lost what it vouched for
 		s.fenceOff(m.Forgotten...)
 		if s.takeConsent(m.Consent, m.Spared); !h.Durable(s.fenceTicket) {
 			return // the report vouches for the fence, which a power cut must not lift

@@ -17,6 +17,9 @@ import (
 // unhurried is the Nonce of such an append.
 const unhurried = 1
 
+// hurryMargin is how much longer than two commits the keepers may take.
+const hurryMargin = 2 * time.Millisecond
+
 // hurry is when a leader gives up waiting for its keepers to commit an index.
 type hurry struct {
 	seat  *seat
@@ -36,7 +39,7 @@ func (s *seat) canSpare(m *pb.Message) bool {
 	if !d.Majority(prompt) {
 		return false
 	}
-	next := hurry{s, m.GetIndex() + uint64(len(m.GetEntries())), h.now + 2*h.writeWave.commitTime + wavePatience}
+	next := hurry{s, m.GetIndex() + uint64(len(m.GetEntries())), h.now + 2*h.writeWave.commitTime + hurryMargin}
 	if !slices.Contains(h.hurries, next) {
 		h.hurries = append(h.hurries, next)
 	}

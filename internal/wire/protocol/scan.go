@@ -39,6 +39,8 @@ type ScanRequest struct {
 	// Popular says that others are likely to ask the same, so it is worth cutting the blocks to the window for them all.
 	Popular bool
 	View    View
+	// Elsewhere lets a keeper answer Behind, since the sender has others to ask.
+	Elsewhere bool
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.

@@ -451,8 +451,8 @@ func (z *ScanFrame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -477,6 +477,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Whereabouts)
 	o = msgp.AppendBool(o, z.Popular)
 	o = msgp.AppendUint8(o, uint8(z.View))
+	o = msgp.AppendBool(o, z.Elsewhere)
 	return
 }
 
@@ -488,8 +489,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -547,6 +548,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.View = View(zb0002)
 	}
+	z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
 	o = bts
 	return
 }
@@ -559,7 +565,7 @@ func (z *ScanRequest) Msgsize() (s int) {
 	} else {
 		s += z.Digest.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
