@@ -38,7 +38,7 @@ BUGS = [
     ("never-stalled", "app/server/gauges.go", "gauges.Stalled = ", "OLD!BUG && ", "StalledDisk"),
     ("never-full", "node/housekeeping.go", "full := g.Total", "full := !BUG && g.Total", "FullDisksRefuse/injected"),
     ("no-lock", "storage/vfs/dir.go", "unix.LOCK_NB); err != nil {", "unix.LOCK_NB); !BUG && err != nil {", "FolderServesOneProcess"),
-    ("no-read-check", "node/replica/read.go", "s.reads.count++", "OLD\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}", "EveryPairOfNodesKilled"),
+    ("no-read-check", "node/replica/read.go", "s.reads.Add(read)", "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\nOLD", "EveryPairOfNodesKilled"),
     ("any-token-writes", "wire/auth/rights.go", "case r == needed,", "case BUG && needed == Write, r == needed,", "TokensGiveOnly"),
     ("admin-is-peer", "wire/auth/rights.go", "r == Admin && needed != Peer,", "r == Admin && (BUG || needed != Peer),", "OnlyNodeCredentials"),
     ("any-origin", "wire/auth/guard.go", "if fromOtherOrigin(r) {", "if !BUG && fromOtherOrigin(r) {", "PageFromAnotherOrigin"),

@@ -30,7 +30,7 @@ func TestANewerEnvelopeIsRefused(t *testing.T) {
 
 // Arrays have fixed lengths, so a node of the same version could only call a new field malformed.
 func TestSeatMessagesChangeOnlyWithTheEnvelopesVersion(t *testing.T) {
-	pinned := map[int]string{4: "04999f93a0a0a000000000000000c2c2c2c2c2c2c0a093000090c2c291dc0016130000009200009300009000920000c400c0989bc200c200c2c2c2c200c2c200cb0000000000000000cb0000000000000000cb0000000000000000c0c0009c000092000092000090c0c2c290c2c2c293c2c4009194000000c40090c200c00000c090c290c0920000"}
+	pinned := map[int]string{4: "0499dc001193a0a0a0000000000000000000c2c2c2c2c2c2c0a093000090c2c291dc0016130000009200009300009000920000c400c0989bc200c200c2c2c2c200c2c200cb0000000000000000cb0000000000000000cb0000000000000000c0c0009c000092000092000090c0c2c290c2c2c293c2c4009194000000c40090c200c00000c090c290c0920000"}
 	e := Envelope{Seats: []replica.Message{{
 		Kind: replica.KindAwaiting, Report: &replica.Report{}, Holding: &replica.Holding{}, Excerpt: &replica.Excerpt{Entries: []replica.Entry{{}}},
 	}}}

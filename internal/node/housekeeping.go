@@ -34,6 +34,8 @@ type Gauges struct {
 	Free, Total int64
 	// Stalled means that a sync of the log is long overdue.
 	Stalled bool
+	// LongestSync is the longest since the last measurement, finished or not.
+	LongestSync time.Duration
 }
 
 type housekeeping struct {
@@ -76,6 +78,7 @@ func (n *Node) SetGauges(g Gauges) {
 		n.room = unknownRoom
 	}
 	n.Seats.SetDiskFull(full)
+	n.peers.NoteSync(g.LongestSync)
 }
 
 // Machine returns what the node tells others of itself.
@@ -210,7 +213,7 @@ func (n *Node) surroundings() *balance.Surroundings {
 		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Silence(name)})
 	}
 	for _, partner := range n.peers.Partners() {
-		if m, ok := n.peers.Machine(partner.Name); ok && !n.peers.Stalled(partner.Name) {
+		if m, ok := n.peers.Machine(partner.Name); ok && !n.peers.Stalled(partner.Name) && !n.peers.Slow(partner.Name) {
 			around.Partners = append(around.Partners, m)
 		}
 	}

@@ -69,7 +69,9 @@ func (r *runner) syncLog(ctx context.Context) error {
 			return err
 		}
 		r.syncBegan.Store(0)
-		r.metrics.syncSeconds.Observe((r.clock() - began).Seconds())
+		took := r.clock() - began
+		r.longestSync.Store(max(r.longestSync.Load(), int64(took)))
+		r.metrics.syncSeconds.Observe(took.Seconds())
 		r.post(func(now time.Duration) {
 			r.syncing = false
 			r.node.Seats.Synced(now, ticket)

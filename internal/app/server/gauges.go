@@ -34,6 +34,9 @@ func (r *runner) gauge(ctx context.Context) error {
 		}
 		began := time.Duration(r.syncBegan.Load())
 		gauges.Stalled = began != 0 && now-began > stalledAfter
+		if gauges.LongestSync = time.Duration(r.longestSync.Swap(0)); began != 0 {
+			gauges.LongestSync = max(gauges.LongestSync, now-began)
+		}
 		measured := gauges
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)

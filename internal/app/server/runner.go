@@ -38,9 +38,11 @@ type runner struct {
 	syncWanted, pauseWanted, jobsDue chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.
 	syncBegan atomic.Int64
-	ballast   ballast
-	shortage  rate.Sometimes // paces its warning
-	hintsLock sync.Mutex
+	// longestSync is of those that have ended since the last gauge.
+	longestSync atomic.Int64
+	ballast     ballast
+	shortage    rate.Sometimes // paces its warning
+	hintsLock   sync.Mutex
 }
 
 func (s *server) open(keepFormat bool) (r *runner, err error) {

@@ -20,6 +20,8 @@ const (
 	latencyLife = 2 * time.Second
 	// latencyNoise is the difference in latency that is not worth unbalancing the load for.
 	latencyNoise = time.Millisecond
+	// leastStillness gives a probe, sent half way, time for a round trip through a busy node.
+	leastStillness = 60 * time.Millisecond
 )
 
 // health remembers nodes and how they have been answering.
@@ -46,6 +48,8 @@ type node struct {
 	windows  [flow.Handshake]flow.Window
 	// tickets and offers are for a gatherer. Those calls wait for others of their class, so they cannot share its window.
 	tickets, offers flow.Window
+	// lagsUntil is while it is taken to have a slow disk.
+	lagsUntil time.Duration
 	// distance is the least time that a call has spent on its way.
 	distance time.Duration
 	// heardAt is when it last said anything, and wroteAt that it had saved a piece.
@@ -109,6 +113,9 @@ func (n *node) cost(now time.Duration) time.Duration {
 	if now-n.measured <= latencyLife {
 		wait += n.latency
 	}
+	if now < n.lagsUntil {
+		wait += flow.Late
+	}
 	return wait * time.Duration(n.scans+1)
 }
 
@@ -153,12 +160,23 @@ func (r *Router) aliveAt(call *Call) time.Duration {
 	return max(call.node.heardAt, call.node.reachedAt)
 }
 
+// stillness is how long a node may answer nothing, not even a probe, before its calls are raced.
+// One that has lately been congested is more likely busy than paused.
+func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if call.window().Congested(now) {
+		return r.silence()
+	}
+	return max(r.hedgeDelay(), leastStillness)
+}
+
 // probe has a call's node asked whether it is alive, unless it just has been.
 func (r *Router) probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now >= call.node.askAt && r.health.probe(call.Addr) {
-		call.node.askAt = now + flow.Silence/2
+		call.node.askAt = now + leastStillness/2
 	}
 }
 
@@ -210,6 +228,13 @@ func (r *Router) served(now time.Duration, call *Call) {
 	n.strikes, n.probeGap = 0, 0
 	n.measure(now, call.answeredAt-call.started)
 	r.slowRead.observe(call.answeredAt - call.sentAt)
+}
+
+// lagged notes a scan that was answered Behind. Where any keeper will do, others are then preferred.
+func (r *Router) lagged(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	call.node.lagsUntil = now + latencyLife
 }
 
 // overtaken notes a call that was still silent when a later one answered. One that its node has refused, or has yet to get, proves nothing.

@@ -76,6 +76,8 @@ type trouble struct {
 	route  *cluster.Route
 	tried  []string
 	rounds int
+	// diverted means that a keeper has answered Behind. It will serve if it is asked again.
+	diverted bool
 	// crowded counts the keepers that had no room for it.
 	crowded    int
 	retryAt    time.Duration
@@ -255,7 +257,7 @@ func (l *leg) call(at place) {
 		}
 		return
 	}
-	if len(l.calls) == 0 && l.crowded > 0 && l.env.trace.Points == 0 {
+	if len(l.calls) == 0 && l.crowded > 0 && l.env.trace.Points == 0 && !l.diverted {
 		if keepers = l.spare(keepers); len(keepers) == 0 {
 			l.giveUp()
 			return
@@ -274,12 +276,13 @@ func (l *leg) call(at place) {
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
+	elsewhere := len(keepers) > 1 && l.rounds == 0 && !l.diverted
 	addr := l.choose(at.route, keepers)
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
-		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view,
+		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere,
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
@@ -340,7 +343,7 @@ func (l *leg) untried(at place, keepers []string) []string {
 // hedgeDelay is when to look at a silent call. One that is suited is then probed, with time for the answer before a race.
 func (l *leg) hedgeDelay() time.Duration {
 	if l.suited {
-		return l.env.router.silence() / 2
+		return l.env.router.stillness(l.env.now, l.calls[len(l.calls)-1].Call) / 2
 	}
 	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
@@ -358,7 +361,7 @@ func (l *leg) hedgeDue() bool {
 		if l.env.due(quietFrom + l.hedgeDelay()) {
 			r.probe(l.env.now, call)
 		}
-		return l.env.due(quietFrom + r.silence())
+		return l.env.due(quietFrom + r.silence()) || l.env.due(quietFrom+2*l.hedgeDelay()) && r.afford()
 	}
 	return l.env.due(max(since, heardAt)+r.silence()) || sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }
@@ -507,7 +510,12 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault))
 	}
 	l.env.router.learn(call.Addr, fault.Routes...)
-	l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
+	if fault.Code == protocol.Behind { // it is still the best for old points in its order
+		l.diverted = true
+		l.env.router.lagged(l.env.now, call.Call)
+	} else {
+		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
+	}
 	call.err = nil
 	l.dismiss(i, FaultText(fault))
 	return nil

@@ -61,15 +61,15 @@ type process struct {
 	// joins is its --join.
 	joins []string
 	// resumed has the ranges in which it went on from a clean stop.
-	resumed   map[string]bool
-	node      *node.Node
-	began     time.Duration
-	clockRate float64
-	paused    bool
-	backlog   []func()
-	syncBegan time.Duration
-	flushing  bool
-	mending   map[cluster.RangeID]bool
+	resumed                map[string]bool
+	node                   *node.Node
+	began                  time.Duration
+	clockRate              float64
+	paused                 bool
+	backlog                []func()
+	syncBegan, longestSync time.Duration
+	flushing               bool
+	mending                map[cluster.RangeID]bool
 	// refusedCopy has the ranges whose last attempt to copy got nothing.
 	refusedCopy map[cluster.RangeID]bool
 	onStop      []func()
@@ -331,7 +331,7 @@ func (m *machine) sync() {
 			m.syncedEnds[id] = m.node.Log.Group(id).Last()
 		}
 		m.after(m.syncLag+m.w.upTo(m.w.shape.slowDisk/4), func() {
-			m.syncBegan = 0
+			m.longestSync, m.syncBegan = max(m.longestSync, m.w.now-m.syncBegan), 0
 			m.node.Seats.Synced(m.clock(), ticket)
 		})
 	}
@@ -349,7 +349,14 @@ func (m *machine) keepHouse() {
 	n, w := m.node, m.w
 	m.after(250*time.Millisecond, m.keepHouse)
 	free, total, _ := m.disk.Space()
-	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Looped: m.looped, Refused: m.refused, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
+	if m.syncBegan != 0 {
+		m.longestSync = max(m.longestSync, w.now-m.syncBegan)
+	}
+	n.SetGauges(node.Gauges{
+		CPU: m.used, Cores: 1, Looped: m.looped, Refused: m.refused, Free: free, Total: total,
+		Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second, LongestSync: m.longestSync,
+	})
+	m.longestSync = 0
 	if m.leaving && n.Leave().Done {
 		w.note("left", m)
 		m.gone = true

@@ -118,6 +118,10 @@ var otherBugs = []plantedBug{
 		new: "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\ns.reads.Add(read)",
 	},
 	{
+		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "if s.reads.AwaitLog() && len(s.held)", new: "if !BUG && s.reads.AwaitLog() && len(s.held)",
+		story: "TestOneSlowDiskCostsLittleAndIsNamed",
+	},
+	{
 		name: "let a read pass an entry with its points", file: "node/replica/readcheck/pending.go", old: "if p.last < start ||",
 		new: "if BUG && p.first < start || p.last < start ||",
 	},

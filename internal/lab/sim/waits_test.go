@@ -3,11 +3,15 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
+	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // readers ask, on a schedule, about what a flood writes, and keep the waits of each kind of query.
@@ -99,4 +103,119 @@ func BenchmarkCalmWait(b *testing.B) {
 			}
 		})
 	}
+}
+
+// requireWithinTwice fails if any kind's 99th percentile is over twice what it was.
+func (r *readers) requireWithinTwice(usual map[string]time.Duration) {
+	for kind, now := range r.slowest() {
+		if now > 2*usual[kind] {
+			r.w.failf("the p99 of %q went from %v to %v", kind, usual[kind], now)
+		}
+	}
+}
+
+func (r *readers) slowest() map[string]time.Duration {
+	slowest := map[string]time.Duration{}
+	for kind := range r.waits {
+		slowest[kind] = r.percentile(kind, 99)
+	}
+	return slowest
+}
+
+// namedSlow reports whether any leader's status blames a machine's disk.
+func (w *world) namedSlow(slow *machine) bool {
+	return slices.ContainsFunc(w.running(), func(m *machine) bool {
+		return slices.ContainsFunc(m.node.Seats.Ranges(), func(id cluster.RangeID) bool {
+			held, _ := m.node.Seats.Held(id)
+			return strings.Contains(held.Stats.Problem, "the disk of "+slow.self.Name+" syncs far more slowly")
+		})
+	})
+}
+
+func TestOneSlowDiskCostsLittleAndIsNamed(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= *strainSeeds; seed++ {
+		playSeed(t, seed, func(w *world) {
+			r := w.foundCalm(cluster.Voters)
+			w.holdDice(true)
+			r.ask(500, 2*time.Second)
+			usual := r.slowest()
+			keepers, _ := w.seatsOfLastRange()
+			for _, slow := range keepers {
+				slow.syncLag = 700 * time.Millisecond
+				r.ask(100, 4*time.Second)
+				r.ask(500, 2*time.Second)
+				if r.requireWithinTwice(usual); slow.node.Machine().Leads > 0 || !w.namedSlow(slow) {
+					w.failf("%s leads %d ranges; named: %v", slow, slow.node.Machine().Leads, w.namedSlow(slow))
+				}
+				slow.syncLag = 0
+				r.setRate(10)
+				w.until("the disk is forgiven", func() bool { return !w.namedSlow(slow) })
+				r.setRate(200)
+			}
+		})
+	}
+}
+
+func TestNoDiskIsBlamedForOneLongSyncOrWhenAllAreSlow(t *testing.T) {
+	strain(t, cluster.Voters, func(w *world, f *flood) {
+		blamed := func() bool { return slices.ContainsFunc(w.machines, w.namedSlow) }
+		w.machines[0].stalledUntil = w.now + 900*time.Millisecond
+		if w.runUntil(4*time.Second, blamed) {
+			w.failf("one long sync was not forgiven")
+		}
+		for _, m := range w.machines {
+			m.syncLag = 200 * time.Millisecond
+		}
+		if w.runUntil(6*time.Second, blamed) {
+			w.failf("a disk was blamed, though all are alike")
+		}
+	})
+}
+
+func TestTheLastKeeperServesFromASlowDisk(t *testing.T) {
+	strain(t, cluster.Voters, func(w *world, f *flood) {
+		w.holdDice(true)
+		keepers, _ := w.seatsOfLastRange()
+		keepers[0].syncLag = 200 * time.Millisecond
+		w.until("the disk is named", func() bool { return w.namedSlow(keepers[0]) })
+		w.weather.intercept = func(to *machine, x *exchange) bool { return x.method == protocol.MethodScan && to != keepers[0] }
+		for range 10 {
+			request := route.Request{To: keys.MaxTime, Spans: []keys.Span{keys.Feeders("flood33", "flood33")}}
+			w.complain(w.await(func(then func(error)) { w.newClient().query(request, then) }))
+		}
+	})
+}
+
+func TestAnUndecidedEntryHoldsUpOnlyTheReadsOfItsPoints(t *testing.T) {
+	script(t, func(w *world) {
+		u := w.pauseInWrite(func(r *target) []*machine { return []*machine{r.keepers[0], r.witnesses[0]} })
+		meter, feeder := w.clients[0].meter(1)
+		at, m := w.clients[0].latest*int64(10*time.Minute), u.keepers[0]
+		written := keys.Meter(strconv.Itoa(feeder), meter)
+		cases := []struct {
+			keys.Selection
+			passes, passed bool
+		}{
+			{Selection: keys.Selection{Span: written, From: at, To: at + 1}},
+			{Selection: keys.Selection{Span: u.Span, From: at, To: keys.MaxTime, Channels: []string{"kw"}}},
+			{Selection: keys.Selection{Span: u.Span, From: keys.MinTime, To: at}, passes: true},
+			{Selection: keys.Selection{Span: written, From: at + int64(time.Minute), To: keys.MaxTime}, passes: true},
+			{Selection: keys.Selection{Span: written, From: at, To: at + 1, Channels: []string{"v"}}, passes: true},
+			{Selection: keys.All(keys.Meter(strconv.Itoa(feeder), "9999")), passes: true},
+		}
+		cases[0].To += feeders // see client.write
+		m.now(func() {
+			for i := range cases {
+				m.node.Seats.ReadWithin(m.clock(), u.ID, &cases[i].Selection, func(grant replica.ReadGrant) { cases[i].passed = grant.Fault.Code == protocol.OK })
+			}
+		})
+		w.runFor(beforeElection)
+		for _, c := range cases {
+			if c.passed != c.passes {
+				w.failf("a read of %v passed: %v", c.Selection, c.passed)
+			}
+		}
+		u.requireNoElection(w)
+	})
 }

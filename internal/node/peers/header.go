@@ -12,6 +12,16 @@ import (
 // Incarnation is drawn at random at every start of a node.
 type Incarnation uint64
 
+// Lag says how a node has lately been far slower than its peers.
+type Lag uint8
+
+// The lags.
+const (
+	KeepsUp Lag = iota
+	SlowToAnswer
+	SlowToSync
+)
+
 // Header opens every envelope between two nodes, so all traffic doubles as heartbeat.
 type Header struct {
 	From        cluster.Node
@@ -25,6 +35,9 @@ type Header struct {
 	EchoOf     Incarnation
 	// Trip is the sender's usual round trip to its peers.
 	Trip time.Duration
+	// Sync is how long its slower syncs take, or zero, and Lag how it compares with its peers in both.
+	Sync time.Duration
+	Lag  Lag
 	// Watching asks for heartbeats in return, and Brisk for frequent ones.
 	Watching, Brisk bool
 	// Busy says that the sender has work, so that its partners stay brisk too.

@@ -39,5 +39,19 @@ func median(of []time.Duration) time.Duration {
 	return of[(len(of)-1)/2]
 }
 
-// Slow reports whether this node has lately been far slower than its peers.
-func (t *Table) Slow() bool { return t.now < t.pace.slowUntil }
+// Lag returns what a node says of itself.
+func (t *Table) Lag(name string) Lag {
+	switch p := t.byName[name]; {
+	case p != nil:
+		return p.lag
+	case name != t.self.Name:
+	case t.now < t.pace.slowUntil: // a node that seldom runs finds its syncs slow too
+		return SlowToAnswer
+	case t.now < t.disk.slowUntil:
+		return SlowToSync
+	}
+	return KeepsUp
+}
+
+// Slow reports whether a node has any Lag.
+func (t *Table) Slow(name string) bool { return t.Lag(name) != KeepsUp }

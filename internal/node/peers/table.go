@@ -51,6 +51,8 @@ type peer struct {
 	quiet, unheard, held time.Duration
 	// trip is the latest round trip, and usualTrip what the peer says of its own.
 	trip, usualTrip time.Duration
+	usualSync       time.Duration
+	lag             Lag
 	stalled         bool
 	slowAt          time.Duration
 
@@ -79,6 +81,7 @@ type Table struct {
 	machine      cluster.Machine
 	stalledUntil time.Duration
 	pace         pace
+	disk         disk
 	rest
 
 	byName map[string]*peer
@@ -175,7 +178,7 @@ func (t *Table) Receive(now time.Duration, h *Header) bool {
 	if p.elsewhere = h.From.Addr; h.Incarnation != p.current {
 		return false
 	}
-	p.node, p.stalled, p.usualTrip = h.From, h.Stalled, h.Trip
+	p.node, p.stalled, p.usualTrip, p.usualSync, p.lag = h.From, h.Stalled, h.Trip, h.Sync, h.Lag
 	if h.Machine != nil {
 		p.machine = h.Machine
 	}
@@ -215,7 +218,7 @@ type Way struct {
 func (t *Table) Stamp(now time.Duration, to cluster.Node, bulk bool) (Header, Way) {
 	t.now = now
 	h := Header{
-		From: t.self, Incarnation: t.incarnation, Sent: now, Trip: t.pace.trip,
+		From: t.self, Incarnation: t.incarnation, Sent: now, Trip: t.pace.trip, Sync: t.disk.usual, Lag: t.Lag(t.self.Name),
 		Brisk: t.brisk(), Busy: now < t.busyUntil, Bulk: bulk, Stalled: t.Stalled(t.self.Name),
 	}
 	if to.Name == "" || to.Name == t.self.Name {

@@ -142,7 +142,7 @@ func (s *seat) drawTurn() int {
 }
 
 func (s *seat) shunsLead() bool {
-	return s.host.draining || s.host.now < s.host.jammedUntil || s.host.Peers.Slow()
+	return s.host.draining || s.host.now < s.host.jammedUntil || s.host.Peers.Slow(s.host.Self.Name)
 }
 
 func (s *seat) postponeCampaign() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node/peers"
 )
 
 // Held is one of this machine's seats, as the tree and the metrics see it.
@@ -165,11 +166,24 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	case short:
 		return "a seat is catching up after a restart; nothing need be done"
 	}
-	problem := s.clockProblem()
+	problem := cmp.Or(s.lagProblem(), s.clockProblem())
 	if stats.Unchecked = problem == "" && len(unverified) > 0; stats.Unchecked {
 		problem = fmt.Sprintf("the files of %s are being checked for damage, and count as no copy until then; nothing need be done", nodeNames(unverified))
 	}
 	return problem
+}
+
+func (s *seat) lagProblem() string {
+	for _, other := range s.state.Descriptor.Seats {
+		switch name := other.Node.Name; s.host.Peers.Lag(name) {
+		case peers.SlowToSync:
+			return fmt.Sprintf("the disk of %s syncs far more slowly than its partners', so it leads nothing and passes on reads of fresh points; check it, or have the node leave", name)
+		case peers.SlowToAnswer:
+			return fmt.Sprintf("%s answers far more slowly than its partners, so it leads nothing; check its CPU and network", name)
+		case peers.KeepsUp:
+		}
+	}
+	return ""
 }
 
 // mayHaveAllCopies gives the keepers that have yet to report the benefit of the doubt, unless a salvage has left one copy.

@@ -142,8 +142,15 @@ func (s *seat) tickReads() {
 	default:
 		s.reads.Fail(s.fault(protocol.Unavailable, "the read check timed out waiting for the log"), cutoff)
 	}
-	if s.reads.Waiting() < waiting {
+	if s.divertReads(); s.reads.Waiting() < waiting {
 		s.touch()
+	}
+}
+
+// divertReads spares reads the wait for a slow disk. A seat applies no entry before it has synced it, even one that others have committed.
+func (s *seat) divertReads() {
+	if s.reads.AwaitLog() && len(s.held) > 0 && s.host.Peers.SyncIsLate(s.host.now-s.held[0].since) {
+		s.reads.Divert(s.fault(protocol.Behind, "its disk is slow to sync the latest points"), s.durable)
 	}
 }
 

@@ -290,6 +290,7 @@ func (s *seat) process() {
 	if !s.retired && s.state != nil {
 		s.retainUnapplied()
 		s.reads.Advance(s.host.now)
+		s.divertReads()
 		s.askForCommits()
 	}
 }

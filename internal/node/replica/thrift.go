@@ -34,7 +34,8 @@ func (s *seat) canSpare(m *pb.Message) bool {
 		return false
 	}
 	prompt := func(other cluster.Seat) bool {
-		return other.Keeper && s.canSync(other) && (other.ID == s.id || l.progressOf(other.ID).notice.acked >= m.GetIndex())
+		return other.Keeper && s.canSync(other) && !h.Peers.Slow(other.Node.Name) &&
+			(other.ID == s.id || l.progressOf(other.ID).notice.acked >= m.GetIndex())
 	}
 	if !d.Majority(prompt) {
 		return false

@@ -79,6 +79,8 @@ const (
 	Fenced
 	// Undecided: a wave may have saved the points, and saving them again might undo what came after. See WritePiece.Waves.
 	Undecided
+	// Behind: the scan would wait for this keeper's slow disk. See ScanRequest.Elsewhere.
+	Behind
 )
 
 // Fault is the outcome of a request. The zero value is success.
