@@ -161,14 +161,14 @@ func (r *Router) aliveAt(call *Call) time.Duration {
 }
 
 // stillness is how long a node may answer nothing, not even a probe, before its calls are raced.
-// One that has lately been congested is more likely busy than paused.
+// It is short only for a node that has been prompt. Any other is probably reading its disk, which a race would cost another keeper many times over.
 func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.window().Congested(now) {
+	if call.node.measured == 0 || call.window().Congested(now) {
 		return r.silence()
 	}
-	return max(r.hedgeDelay(), leastStillness)
+	return min(max(r.hedgeDelay(), leastStillness, 8*call.node.latency), r.silence())
 }
 
 // probe has a call's node asked whether it is alive, unless it just has been.
