@@ -20,6 +20,10 @@ func tellWithManySeries(t *testing.T, story func(*world)) {
 		s.tuning.MaxHeadBytes, s.tuning.MessageBytes, s.tuning.MaxUnsyncedBytes = headsBound, 4096, 1<<20
 		s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 64<<20, time.Hour
 	}, func(w *world) {
+		// Full heads refuse some of these writes, and the balancer would answer that by changing the roles that the story sets.
+		for _, m := range w.machines {
+			m.node.FollowPause(func() {})
+		}
 		for write := range 30 {
 			var points []point
 			p := w.spread()[0]
