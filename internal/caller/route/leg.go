@@ -361,7 +361,7 @@ func (l *leg) hedgeDue() bool {
 		if l.env.due(quietFrom + l.hedgeDelay()) {
 			r.probe(l.env.now, call)
 		}
-		return l.env.due(quietFrom + r.silence()) || l.env.due(quietFrom+2*l.hedgeDelay()) && r.afford()
+		return l.env.due(quietFrom+r.silence()) || l.env.due(quietFrom+2*l.hedgeDelay()) && r.afford()
 	}
 	return l.env.due(max(since, heardAt)+r.silence()) || sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }

@@ -158,7 +158,7 @@ func TestOneSlowDiskCostsLittleAndIsNamed(t *testing.T) {
 }
 
 func TestNoDiskIsBlamedForOneLongSyncOrWhenAllAreSlow(t *testing.T) {
-	strain(t, cluster.Voters, func(w *world, f *flood) {
+	strain(t, cluster.Voters, func(w *world, _ *flood) {
 		blamed := func() bool { return slices.ContainsFunc(w.machines, w.namedSlow) }
 		w.machines[0].stalledUntil = w.now + 900*time.Millisecond
 		if w.runUntil(4*time.Second, blamed) {
@@ -174,7 +174,7 @@ func TestNoDiskIsBlamedForOneLongSyncOrWhenAllAreSlow(t *testing.T) {
 }
 
 func TestTheLastKeeperServesFromASlowDisk(t *testing.T) {
-	strain(t, cluster.Voters, func(w *world, f *flood) {
+	strain(t, cluster.Voters, func(w *world, _ *flood) {
 		w.holdDice(true)
 		keepers, _ := w.seatsOfLastRange()
 		keepers[0].syncLag = 200 * time.Millisecond
