@@ -2,12 +2,26 @@ package client
 
 import (
 	"runtime"
+	"runtime/metrics"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
 )
 
-// DefaultFollowBytes is the default for Config.FollowBytes.
+// DefaultFollowBytes is the default for Config.FollowBytes where the machine's memory is unknown.
 const DefaultFollowBytes = 256 << 20
+
+// usualFollowBytes is a sixteenth of the memory that the program may use. Copies take it only while they are in demand.
+func usualFollowBytes() int64 {
+	const share, most = 16, 4 << 30
+	memory, known := admission.MachineMemory()
+	if !known {
+		memory = share * DefaultFollowBytes
+	}
+	limit := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(limit)
+	return min(memory/share, int64(limit[0].Value.Uint64()/share), most)
+}
 
 func (c *Client) follow(bytes int64) {
 	d := c.remote.NewDriver(c.remote.Closed)

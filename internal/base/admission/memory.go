@@ -1,6 +1,11 @@
 package admission
 
-import "github.com/KimMachineGun/automemlimit/memlimit"
+import (
+	"math"
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
 
 // Budget is the bytes of memory that a node may use, apart from the page cache. Each thing that
 // load makes grow has a part of it. The rest is for connections, peers' messages, caches and garbage.
@@ -15,16 +20,24 @@ const (
 	maxDefault Budget = 8 << 30
 )
 
-// DefaultBudget is five eighths of the machine's memory, or of its control group's if that has less.
+// DefaultBudget is five eighths of the machine's memory.
 func DefaultBudget() Budget {
-	budget := maxDefault
+	if bytes, known := MachineMemory(); known {
+		return min(max(Budget(bytes/8*5), MinBudget), maxDefault)
+	}
+	return maxDefault
+}
+
+// MachineMemory returns the machine's memory, or its control group's if that has less.
+var MachineMemory = sync.OnceValues(func() (least int64, known bool) {
+	least = math.MaxInt64
 	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if bytes, err := limit(); err == nil {
-			budget = min(budget, Budget(bytes/8*5))
+			least, known = int64(min(uint64(least), bytes)), true
 		}
 	}
-	return max(budget, MinBudget)
-}
+	return least, known
+})
 
 // Heads is the part for points that are not yet in files.
 func (b Budget) Heads() int64 { return int64((b - unshared) / 4) }

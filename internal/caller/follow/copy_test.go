@@ -2,14 +2,12 @@ package follow
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"meterline/internal/points/batch"
 	"meterline/internal/points/block"
@@ -54,11 +52,7 @@ func (m model) fill(t testing.TB, feeder string, from int64, size int, r *rand.R
 			t.Fatal(err)
 		}
 	}
-	c, err := b.Finish()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return c
+	return b.Finish()
 }
 
 // read scribbles on each run, as a caller may, and calls between after it.
@@ -66,7 +60,7 @@ func read(t *testing.T, c *Copy, sel keys.Selection, between func()) model {
 	got, last := model{}, keys.Everything.Start
 	r := c.Read(sel)
 	defer r.Close()
-	for run := r.Next(); run != nil; run = r.Next() {
+	for run := new(Run); r.Next(run); {
 		if len(run.Times) == 0 || len(run.Times) > block.MaxPoints || len(run.Times) != len(run.Values) {
 			t.Fatalf("a run has %d times and %d values", len(run.Times), len(run.Values))
 		}
@@ -80,6 +74,9 @@ func read(t *testing.T, c *Copy, sel keys.Selection, between func()) model {
 		clear(run.Times[:cap(run.Times)])
 		clear(run.Values[:cap(run.Values)])
 		between()
+	}
+	if r.Err() != nil {
+		t.Fatal(r.Err())
 	}
 	return got
 }
@@ -110,7 +107,9 @@ func TestACopyAnswersAsAMapWould(t *testing.T) {
 			meters++
 			written := draw(1+r.IntN(100), from+r.Int64N(2)*span)
 			maps.Copy(truth, written)
-			c.apply(written.batch())
+			if _, err := c.apply(written.batch()); err != nil {
+				t.Fatal(err)
+			}
 		}
 		for range 10 {
 			sel := keys.Selection{Span: keys.Feeders("7", "7"), From: from + r.Int64N(2)*r.Int64N(span), To: []int64{keys.MaxTime, r.Int64N(2 * span)}[r.IntN(2)]}
@@ -152,61 +151,9 @@ func TestALongSeriesComesInRunsOrIsNotCopied(t *testing.T) {
 	b, one := NewBuilder("7", 0), block.Append(nil, []int64{1}, []float64{1})
 	var err error
 	for range maxSeriesPoints + 1 {
-		err = b.Add([]byte(c.series[0].key), one, 0, keys.MaxTime)
+		err = b.Add([]byte(seriesKey("7", 1, "kw")), one, 0, keys.MaxTime)
 	}
 	if !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a longer series gave %v", err)
 	}
-}
-
-const tick = int64(10 * time.Second)
-
-// feederOf has so many readings of each of 1,500 meters, whose clocks differ.
-func feederOf(name string, readings int) model {
-	m, r := model{}, rand.New(rand.NewPCG(1, 1))
-	for meter := range 1500 {
-		series, phase := seriesKey(name, 10_000_000+meter*977, "kw"), r.Int64N(10)*tick/10
-		for i := range int64(readings) {
-			m[keys.Key{Series: series, Time: i*tick + phase}] = float64(1000 + r.IntN(200))
-		}
-	}
-	return m
-}
-
-// BenchmarkRead goes round 53 feeders of an hour each, which do not fit the processor's cache.
-func BenchmarkRead(b *testing.B) {
-	hour := feederOf("7", 360)
-	first := hour.fill(b, "7", 0, 360, nil)
-	copies := []*Copy{first}
-	for len(copies) < 53 {
-		builder := NewBuilder("7", 0)
-		for _, s := range first.series {
-			_ = builder.Add([]byte(s.key), s.blocks, 0, keys.MaxTime)
-		}
-		c, _ := builder.Finish()
-		copies = append(copies, c)
-	}
-	for _, minutes := range []int64{5, 60} {
-		b.Run(fmt.Sprint(minutes, "m"), func(b *testing.B) {
-			sel := keys.Selection{Span: keys.Space(keys.SpacePoints), From: (360-6*minutes)*tick + tick/2, To: 360 * tick}
-			for i := 0; b.Loop(); i++ {
-				r := copies[i%len(copies)].Read(sel)
-				for r.Next() != nil {
-					continue
-				}
-				r.Close()
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*1500), "ns/series")
-		})
-	}
-	b.Run("fill", func(b *testing.B) {
-		for b.Loop() {
-			builder := NewBuilder("7", 0)
-			for _, s := range first.series {
-				_ = builder.Add([]byte(s.key), s.blocks, 0, keys.MaxTime)
-			}
-			c, _ := builder.Finish()
-			b.ReportMetric(float64(c.bytes)/1500, "B/series")
-		}
-	})
 }

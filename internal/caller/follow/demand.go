@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"meterline/internal/points/keys"
 )
 
 // Each query that finds no copy heats its feeder, and heat drains by a second a second. A feeder
@@ -12,6 +14,8 @@ import (
 const (
 	hot                   = time.Second
 	feederHeat, meterHeat = 800 * time.Millisecond, 300 * time.Millisecond
+	// An outage strikes adjacent feeders. So once strickenAt in a district of districtFeeders are followed, any query is enough for the others.
+	districtFeeders, strickenAt = 16, 4
 	// shunFor is how long a feeder is left alone when its copy is too large.
 	shunFor = 10 * time.Second
 	// Heat is kept in pages of slots, which are made when needed. Two feeders that share a slot cool each other.
@@ -24,7 +28,8 @@ const (
 	queryBytes     = 8 << 10
 	plainShare     = 32
 	usualFillBytes = 256 << 10
-	maxDebt        = 128 << 20
+	// The debt may reach the budget, so that a burst can fill half of that before any copy has paid, and leastCredit in any case.
+	leastCredit = 128 << 20
 )
 
 // worth is what a feeder's copy has saved of late, or would have, in queries by meter.
@@ -49,9 +54,11 @@ const noAsk = math.MaxInt64
 
 // demand decides which feeders are worth a copy.
 type demand struct {
-	eager bool
-	debt  int64
-	pages [heatPages]*[pageSlots]heat
+	eager        bool
+	debt, credit int64
+	// followed counts the feeders of each district that have a copy, or are getting one.
+	followed map[string]int
+	pages    [heatPages]*[pageSlots]heat
 }
 
 type heat struct {
@@ -85,7 +92,9 @@ func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, foll
 			warmth += hot
 		}
 	}
-	h.worth.add(now, value)
+	if h.worth.add(now, value); len(d.followed) > 0 && d.followed[districtOf(feeder)] >= strickenAt {
+		warmth += hot
+	}
 	if h.coldAt <= now {
 		h.coldAt, h.from = now, from
 	}
@@ -94,6 +103,22 @@ func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, foll
 		return nil
 	}
 	return h
+}
+
+// districtOf names a feeder's neighbours in key order. Only numbers have any.
+func districtOf(feeder string) string {
+	var room [16]byte
+	id := keys.AppendID(room[:0], feeder)
+	id[len(id)-1] /= districtFeeders
+	return string(id)
+}
+
+// follow counts a feeder in, or out.
+func (d *demand) follow(feeder string, by int) {
+	district := districtOf(feeder)
+	if d.followed[district] += by; d.followed[district] == 0 {
+		delete(d.followed, district)
+	}
 }
 
 func (d *demand) shun(until time.Duration, feeder string) {
@@ -113,4 +138,4 @@ func earlier(from int64, by time.Duration) int64 {
 }
 
 func (d *demand) earn(bytes int64) { d.debt = max(d.debt-bytes, 0) }
-func (d *demand) affords() bool    { return d.debt < maxDebt }
+func (d *demand) affords() bool    { return d.debt < d.credit }

@@ -2,106 +2,193 @@ package follow
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"meterline/internal/points/block"
 	"meterline/internal/points/keys"
-	"meterline/internal/storage/store/prefetch"
+	"meterline/internal/points/run"
 )
 
-// A reader fetches up to fetchSeries series or about fetchPoints points at a time, which stay in the processor's cache.
-const fetchSeries, fetchPoints = 64, 1024
-
-// fetchAhead is how many series ahead the processor is told to load.
-const fetchAhead = 6
+// fetchSeries is how many series a reader notes at a time.
+const fetchSeries = 128
 
 // Run is from one to block.MaxPoints points of one series.
 type Run struct {
-	Meter, Channel string
-	Times          []int64
-	Values         []float64
+	Feeder, Meter, Channel string
+	Times                  []int64
+	Values                 []float64
 }
 
-// Reader yields a selection of a copy in key order. Its caller may be slow, and may
-// write to what it is given, so it copies points out and holds no lock between calls.
+// Reader yields a selection of a table in key order. Its caller may be slow, and may
+// write to what it is given, so it decodes a block at a time and holds no lock between calls.
 type Reader struct {
-	copy *Copy
-	sel  keys.Selection
-	// last is the key of the last series that was looked at, and at its place then, plus one.
-	last           string
-	at             int
-	oneMeter, done bool
+	table *Table
+	sel   keys.Selection
+	// under begins the keys that are selected, less the table's prefix.
+	under string
+	// last is the key of the last series that was fetched.
+	last string
+	done bool
+	err  error
 
-	runs   []Run
+	// These are the table's as of the last fetch. The series before next have been begun.
+	series []series
 	next   int
-	times  []int64
-	values []float64
+	names  string
+	tiers  [tiers][]byte
+	// blocks are those of the current series that are still to be read.
+	blocks [tiers][]byte
+	points run.Points
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
-// Read starts a reader. The selection's span is the feeder's or a meter's, and its window begins no sooner than the copy.
-func (c *Copy) Read(sel keys.Selection) *Reader {
+// Read starts a reader. The selection's span is a meter's or covers the feeder's, and its window begins no sooner than the copy.
+func (t *Table) Read(sel keys.Selection) *Reader {
 	r := readers.Get().(*Reader)
-	*r = Reader{copy: c, sel: sel, oneMeter: keys.OneMeter(sel.Span), runs: r.runs[:0], times: r.times, values: r.values}
+	if r.table, r.sel = t, sel; keys.OneMeter(sel.Span) {
+		r.under = sel.Span.Start.Series[len(t.prefix):]
+	}
 	return r
 }
 
-// Next returns nil at the end. A run is valid until the next call.
-func (r *Reader) Next() *Run {
-	for r.next == len(r.runs) {
-		if r.done {
-			return nil
+// Next sets out to a run that is valid until the next call. It returns false at the end, or after an error.
+func (r *Reader) Next(out *Run) bool {
+	for r.err == nil {
+		if len(r.blocks[older])+len(r.blocks[latest]) == 0 && !r.nextSeries() {
+			break
 		}
-		r.fetch()
-	}
-	r.next++
-	return &r.runs[r.next-1]
-}
-
-func (r *Reader) fetch() {
-	r.copy.mu.RLock()
-	defer r.copy.mu.RUnlock()
-	all, sel := r.copy.series, &r.sel
-	if r.at == 0 {
-		r.at = seek(all, sel.Span.Start.Series)
-	} else if all[r.at-1].key != r.last {
-		r.at = seek(all, r.last) + 1
-	}
-	rest := all[r.at:]
-	if r.oneMeter {
-		rest = rest[:seek(rest, sel.Span.End.Series)]
-	}
-	decoding := len(rest) > 0 && len(rest[0].blocks) > 0 && sel.From < rest[0].times[0]
-	runs, times, values, i := r.runs[:0], r.times[:0], r.values[:0], 0
-	for ; i < min(len(rest), fetchSeries) && len(times) < fetchPoints; i++ {
-		if i+fetchAhead < len(rest) {
-			ahead := &rest[i+fetchAhead]
-			prefetch.Slice(ahead.times[:min(len(ahead.times), decodedRoom)])
-			prefetch.Slice(ahead.values[:min(len(ahead.values), decodedRoom)])
-			if decoding {
-				prefetch.Slice(ahead.blocks[:min(len(ahead.blocks), 1<<10)])
+		s, from, to := &r.series[r.next-1], r.sel.From, r.sel.To
+		b := block.Block(r.blocks[latest])
+		if len(r.blocks[older]) == 0 {
+			r.blocks[latest] = b[:0]
+		} else {
+			b, r.blocks[older], _ = block.Cut(r.blocks[older])
+			to = min(to, s.cut)
+			if first, last := b.Times(); first >= to || last < from {
+				continue
 			}
 		}
-		s, n := &rest[i], len(times)
-		if keys.IsExchangeChannel(s.channel) || len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
+		times, values, err := b.Decode(r.points.Times[:0], r.points.Values[:0])
+		if err != nil {
+			r.err = undecodable(r.table.prefix+s.key(r.names), err)
+			break
+		}
+		if len(times) > cap(r.points.Times) {
+			r.points.Times, r.points.Values = times, values
+		}
+		if first, end := between(times, from, to); first < end {
+			out.Feeder, out.Meter, out.Channel = r.table.Feeder, s.meter(r.names), s.channel(r.names)
+			out.Times, out.Values = times[first:end:end], values[first:end:end]
+			return true
+		}
+	}
+	return false
+}
+
+// nextSeries moves to the next that has blocks to read.
+func (r *Reader) nextSeries() bool {
+	for r.next < len(r.series) || r.fetch() {
+		s := &r.series[r.next]
+		r.next++
+		if channel := s.channel(r.names); keys.IsExchangeChannel(channel) || len(r.sel.Channels) > 0 && !slices.Contains(r.sel.Channels, channel) {
 			continue
 		}
-		for times, values = s.appendPoints(times, values, sel.From, sel.To); n < len(times); n += block.MaxPoints {
-			runs = slices.Grow(runs, 1)[:len(runs)+1]
-			run, end := &runs[len(runs)-1], min(n+block.MaxPoints, len(times))
-			run.Meter, run.Channel, run.Times, run.Values = s.meter, s.channel, times[n:end:end], values[n:end:end]
+		if r.sel.From < s.cut {
+			r.blocks[older] = s.blocks[older].of(r.tiers[older])
+		}
+		if s.cut < r.sel.To {
+			r.blocks[latest] = s.blocks[latest].of(r.tiers[latest])
+		}
+		if len(r.blocks[older])+len(r.blocks[latest]) > 0 {
+			return true
 		}
 	}
-	if r.done = i == len(rest); !r.done {
-		r.at, r.last = r.at+i, rest[i-1].key
-	}
-	r.runs, r.next, r.times, r.values = runs, 0, times, values
+	return false
 }
+
+// fetch notes the next series, and reports whether there are any. It gives a latest block to those that lack one.
+func (r *Reader) fetch() bool {
+	if r.done {
+		return false
+	}
+	t := r.table
+	t.mu.RLock()
+	r.note(r.ahead())
+	t.mu.RUnlock()
+	if r.under == "" && slices.ContainsFunc(r.series, func(s series) bool { return s.cut == keys.MaxTime }) {
+		r.err = t.change(r.makeLatest)
+	}
+	if r.done = len(r.series) < fetchSeries; !r.done {
+		r.last = r.series[fetchSeries-1].key(r.names)
+	}
+	return r.err == nil && len(r.series) > 0
+}
+
+func (r *Reader) makeLatest(e *editor) error {
+	t, ahead := r.table, r.ahead()
+	for i := range ahead {
+		if s := &ahead[i]; s.cut == keys.MaxTime {
+			if err := e.write(t, s, run.Points{}); err != nil {
+				return undecodable(t.prefix+s.key(t.names.String()), err)
+			}
+		}
+	}
+	r.note(ahead)
+	return nil
+}
+
+// ahead needs the lock. It goes by key, since series may have been added since the last fetch.
+func (r *Reader) ahead() []series {
+	t, names := r.table, r.table.names.String()
+	at := t.seek(max(r.under, r.last))
+	if r.last != "" {
+		at++
+	}
+	ahead := t.series[at:min(at+fetchSeries, len(t.series))]
+	for i := 0; r.under != "" && i < len(ahead); i++ {
+		if !strings.HasPrefix(ahead[i].key(names), r.under) {
+			return ahead[:i]
+		}
+	}
+	return ahead
+}
+
+func (r *Reader) note(ahead []series) {
+	r.series, r.next, r.names, r.tiers = append(r.series[:0], ahead...), 0, r.table.names.String(), r.table.tiers
+}
+
+// between finds the times from <= t < to, which are usually nearly all.
+func between(times []int64, from, to int64) (first, end int) {
+	const near = 16
+	first, end = countBefore(times, from), len(times)
+	if end-first > near && times[end-near] >= to {
+		end = countBefore(times, to)
+	}
+	for end > first && times[end-1] >= to {
+		end--
+	}
+	return first, end
+}
+
+// countBefore is a binary search with no branch on the times, which would be mispredicted in every series.
+func countBefore(times []int64, limit int64) (count int) {
+	for n := len(times); n > 0; n /= 2 {
+		step := 0
+		if times[count+(n-1)/2] < limit {
+			step = 1
+		}
+		count += (n + 1) / 2 & -step
+	}
+	return count
+}
+
+// Err says why the reader ended early.
+func (r *Reader) Err() error { return r.err }
 
 // Close must be called once.
 func (r *Reader) Close() {
-	clear(r.runs[:cap(r.runs)])
-	r.copy = nil
+	*r = Reader{series: r.series[:0], points: r.points}
 	readers.Put(r)
 }

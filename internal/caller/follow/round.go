@@ -67,7 +67,12 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 	var meters []string
 	// Replies may pass each other, and an older one would undo a correction.
 	if result.Index > p.At.Index && len(result.Points) > 0 {
-		meters = c.apply(result.Points)
+		var err error
+		if meters, err = c.apply(result.Points); err != nil || c.bytes.Load() > 2*s.largest() {
+			s.Shun(now, c.Feeder)
+			s.drop(c, false)
+			return
+		}
 	}
 	if result.Index >= p.At.Index {
 		if p.At.Index, p.Record = result.Index, nil; result.Vouches {
@@ -82,16 +87,17 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 		return
 	}
 	for _, meter := range meters {
-		s.meters[meter] = f
+		s.index.add(meter, f)
 	}
 	if result.Record != nil {
 		s.unlist(f, result.Record)
 	}
 	f.vouched = p.Record != nil && !p.Record.Proven.Empty()
-	s.settle(f)
-	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
-		s.order(f, f.asked)
+	if now >= f.slideAt {
+		s.slide(now, f)
 	}
+	s.settle(f)
+	s.count(f)
 	s.trim(now)
 }
 
@@ -106,7 +112,7 @@ func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
 	if len(entries) == 1 && entries[0] == string(keys.AppendDirectoryEntry(nil, w.span.Start.Series)) {
 		p.Checked = round
 	} else if s.decide(w, nil); len(entries) > 1 {
-		delete(s.meters, w.Meter)
+		s.index.remove(w.Meter, w.feeder)
 	}
 	s.settle(w.feeder)
 }
@@ -114,26 +120,24 @@ func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
 // unlist spares the meters that have moved a wait for a copy that cannot answer them.
 func (s *Shelf) unlist(f *feeder, record *whereabouts.Record) {
 	for _, row := range record.Rows {
-		if series, err := keys.ParseSeries(row); err == nil && s.meters[series.Meter] == f {
-			delete(s.meters, series.Meter)
+		if series, err := keys.ParseSeries(row); err == nil {
+			s.index.remove(series.Meter, f)
 		}
 	}
 }
 
 // Stale drops a copy that its keeper cannot bring up to date. Its waiters get a new one.
-func (s *Shelf) Stale(c *Copy) {
+func (s *Shelf) Stale(c *Copy) { s.drop(c, true) }
+
+func (s *Shelf) drop(c *Copy, again bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.holder(c)
 	if f == nil {
 		return
 	}
-	if s.replace(f, nil); f.fill == nil && len(f.waiters) > 0 && s.demand.affords() {
-		from := f.asked
-		for _, w := range f.waiters {
-			from = min(from, w.From)
-		}
-		s.order(f, from)
+	if s.replace(f, nil); again && f.fill == nil && len(f.waiters) > 0 && s.demand.affords() {
+		s.order(f, f.wanted())
 	}
 	s.settle(f)
 }

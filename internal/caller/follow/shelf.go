@@ -9,8 +9,8 @@ import (
 const (
 	// idleAfter is how long a copy is kept with no query.
 	idleAfter = 30 * time.Second
-	// A copy in use is fetched again after renewAfter, and up to as long again, which drops its old points.
-	renewAfter = time.Minute
+	// After slideAfter, and up to as long again, a copy drops the points that nobody has asked for in that time.
+	slideAfter = time.Minute
 	// restFor is how long a feeder's queries go the plain way after its keepers have failed the copy.
 	restFor = 500 * time.Millisecond
 	// A copy may take 1/copyShare of the budget.
@@ -20,7 +20,9 @@ const (
 // feeder is one that has a copy, or is getting one.
 type feeder struct {
 	name string
-	copy *Copy
+	// number is its name in the index.
+	number uint32
+	copy   *Copy
 	// fill is set from when a new copy is wanted until it is there.
 	fill *Fill
 	// waiters is in order of arrival.
@@ -29,8 +31,8 @@ type feeder struct {
 	vouched bool
 	// awaited means that it is in Shelf.awaited.
 	awaited                    bool
-	usedAt, renewAt, restUntil time.Duration
-	// asked is the earliest From since the copy was made.
+	usedAt, slideAt, restUntil time.Duration
+	// asked is the earliest From since the copy was made, or last slid.
 	asked int64
 	bytes int64
 	worth worth
@@ -55,7 +57,7 @@ type Shelf struct {
 	feeders map[string]*feeder
 	// all and awaited keep an order, which a map does not.
 	all, awaited []*feeder
-	meters       map[string]*feeder
+	index        index
 	orders       []*Fill
 	demand       demand
 	round        Round
@@ -74,7 +76,11 @@ type Stats struct {
 
 // NewShelf returns a shelf that keeps at most budget bytes. An eager one follows whatever it is asked for, which suits tests.
 func NewShelf(budget int64, eager bool, wake func()) *Shelf {
-	return &Shelf{budget: budget, wake: wake, feeders: map[string]*feeder{}, meters: map[string]*feeder{}, demand: demand{eager: eager}}
+	return &Shelf{
+		budget: budget, wake: wake, feeders: map[string]*feeder{},
+		demand: demand{eager: eager, credit: max(budget, leastCredit), followed: map[string]int{}},
+		index:  index{meters: map[uint32]uint32{}, feeders: map[uint32]*feeder{}},
+	}
 }
 
 // Stats returns the counts so far.
@@ -118,6 +124,7 @@ func (s *Shelf) miss(now time.Duration, name string, from int64, byMeter bool) *
 	case f == nil && s.hasRoom(now, heat.worth.value):
 		f = &feeder{name: name, usedAt: now, asked: heat.from, worth: heat.worth}
 		s.feeders[name], s.all = f, append(s.all, f)
+		s.demand.follow(name, 1)
 		s.order(f, heat.from)
 	case f != nil && f.fill == nil && s.hasRoom(now, f.worth.now(now)):
 		s.order(f, heat.from)
@@ -160,12 +167,14 @@ func (s *Shelf) NextFill() *Fill {
 func (s *Shelf) Grow(now time.Duration, fill *Fill, bytes int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if bytes > s.budget/copyShare {
+	if bytes > s.largest() {
 		return false
 	}
 	s.stats.Bytes, fill.bytes = s.stats.Bytes+bytes-fill.bytes, bytes
 	return s.trim(now)
 }
+
+func (s *Shelf) largest() int64 { return min(s.budget/copyShare, maxTableBytes) }
 
 // trim drops the copies that are worth least, and reports whether that was enough.
 func (s *Shelf) trim(now time.Duration) bool {
@@ -185,18 +194,16 @@ func (s *Shelf) trim(now time.Duration) bool {
 	return true
 }
 
-// Filled ends a fill that fetched so many bytes. It has failed if c is nil. Chance, in [0, 1), spreads renewals.
+// Filled ends a fill that fetched so many bytes. It has failed if c is nil. Chance, in [0, 1), spreads the times at which copies slide.
 func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, chance float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.feeders[fill.Feeder]
-	f.fill, f.renewAt = nil, now+renewAfter+time.Duration(chance*float64(renewAfter))
+	f.fill, f.slideAt = nil, now+slideAfter+time.Duration(chance*float64(slideAfter))
 	s.stats.Bytes -= fill.bytes
 	s.demand.earn(usualFillBytes - 2*fetched)
 	if c == nil {
-		if s.demand.shun(now+restFor, f.name); f.copy != nil {
-			f.copy.filledBytes = f.copy.bytes // or its size would order another at once
-		}
+		s.demand.shun(now+restFor, f.name)
 	} else {
 		for _, p := range c.Parts {
 			p.Checked = fill.round
@@ -224,25 +231,42 @@ func (s *Shelf) Shun(now time.Duration, feeder string) {
 }
 
 func (s *Shelf) replace(f *feeder, c *Copy) {
-	if f.copy != nil {
-		for i := range f.copy.series {
-			if meter := f.copy.series[i].meter; s.meters[meter] == f {
-				delete(s.meters, meter)
-			}
-		}
-	}
-	if f.copy = c; c != nil {
-		for i := range c.series {
-			s.meters[c.series[i].meter] = f
-		}
-	}
+	s.index.replace(f, f.copy.table(), c.table())
+	f.copy = c
 	s.count(f)
+}
+
+func (c *Copy) table() *Table {
+	if c == nil {
+		return nil
+	}
+	return c.Table
+}
+
+// wanted returns the earliest time that the feeder's queries have lately asked for.
+func (f *feeder) wanted() int64 {
+	from := f.asked
+	for _, w := range f.waiters {
+		from = min(from, w.From)
+	}
+	return from
+}
+
+// slide drops a copy's old points.
+func (s *Shelf) slide(now time.Duration, f *feeder) {
+	if c, from := f.copy, f.wanted(); from != noAsk {
+		c.From = max(c.From, earlier(from, margin))
+		next := c.since(c.From)
+		s.index.replace(f, c.Table, next)
+		c.Table = next
+	}
+	f.asked, f.slideAt = noAsk, now+slideAfter
 }
 
 func (s *Shelf) count(f *feeder) {
 	s.stats.Bytes -= f.bytes
 	if f.bytes = 0; f.copy != nil {
-		f.bytes = f.copy.bytes
+		f.bytes = f.copy.bytes.Load()
 	}
 	s.stats.Bytes += f.bytes
 }

@@ -48,7 +48,7 @@ func (d *desk) serve(t *testing.T) {
 		b := NewBuilder(fill.Feeder, fill.From)
 		b.Cover(keys.Feeders(fill.Feeder, fill.Feeder), protocol.Bookmark{})
 		_ = b.Add([]byte(seriesKey(fill.Feeder, 1, "kw")), block.Append(nil, []int64{1}, []float64{1}), fill.From, keys.MaxTime)
-		c, _ := b.Finish()
+		c := b.Finish()
 		d.filled += 2 * answerBytes
 		d.Filled(d.now, fill, c, answerBytes, 0)
 	}
@@ -105,7 +105,7 @@ func TestAFullShelfKeepsTheBusiestFeeders(t *testing.T) {
 			t.Errorf("a copy answered %d of the %d queries for the busiest feeder", answered, asked)
 		}
 	}
-	if d.now += idleAfter + 1; d.Age(d.now) || d.Stats().Bytes != 0 || len(d.meters) > 0 {
+	if d.now += idleAfter + 1; d.Age(d.now) || d.Stats().Bytes != 0 || len(d.index.meters) > 0 {
 		t.Errorf("an idle shelf keeps %+v", d.Stats())
 	}
 }

@@ -27,7 +27,7 @@ type Waiter struct {
 	// lookUp is its entries in the directory, unless its range is expected to vouch for it. It is checked once they show one feeder.
 	lookUp  *Part
 	feeder  *feeder
-	copy    *Copy
+	table   *Table
 	decided atomic.Bool
 }
 
@@ -41,23 +41,24 @@ func (w *Waiter) Span() keys.Span { return cmp.Or(w.span, allPoints) }
 
 var allPoints = keys.Space(keys.SpacePoints)
 
-// Outcome returns the copy that may answer, or nil if the query must go the plain way.
-func (w *Waiter) Outcome() (c *Copy, decided bool) {
+// Outcome returns the points that may answer, or nil if the query must go the plain way.
+func (w *Waiter) Outcome() (t *Table, decided bool) {
 	if !w.decided.Load() {
 		return nil, false
 	}
-	return w.copy, true
+	return w.table, true
 }
 
 // Join reports whether a query that has just begun is to wait for a copy.
 func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f := s.meters[w.Meter]
-	if w.Meter == "" {
-		if f = s.feeders[w.Feeder]; !f.serves(w.From) && !f.awaits(w.From) {
-			f = s.miss(now, w.Feeder, w.From, false)
-		}
+	if w.Meter != "" {
+		return s.join(now, w, s.index.find(w.Meter))
+	}
+	f := s.feeders[w.Feeder]
+	if !f.serves(w.From) && !f.awaits(w.From) {
+		f = s.miss(now, w.Feeder, w.From, false)
 	}
 	return s.join(now, w, f)
 }
@@ -67,7 +68,7 @@ func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.Meter != "" {
-		return s.join(now, w, s.meters[w.Meter])
+		return s.join(now, w, s.index.find(w.Meter))
 	}
 	return s.join(now, w, s.feeders[w.Feeder])
 }
@@ -110,14 +111,15 @@ func (s *Shelf) settle(f *feeder) {
 		}
 		return w.decided.Load()
 	})
-	if f.copy == nil && f.fill == nil {
+	if f.copy == nil && f.fill == nil && s.feeders[f.name] == f {
+		s.demand.follow(f.name, -1)
 		delete(s.feeders, f.name)
 		s.all = slices.DeleteFunc(s.all, func(other *feeder) bool { return other == f })
 	}
 }
 
 func (s *Shelf) decide(w *Waiter, c *Copy) {
-	w.copy = c
+	w.table = c.table()
 	w.decided.Store(true)
 	s.crowd.leave()
 	w.Wake()

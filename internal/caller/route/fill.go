@@ -9,10 +9,10 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Few copies are fetched at once, since answers wait while they are built. A client that is already
-// behind gets few turns, and fetches one more for each latenessPerFill by which its timers are late.
+// Each core fetches a few copies at once, since answers share the links with them. A client that is already
+// behind gets few turns, and fetches one more a core for each latenessPerFill by which its timers are late.
 const (
-	usualFills, maxFills = 4, 24
+	usualFills, maxFills = 4, 32
 	latenessPerFill      = 2 * time.Millisecond
 )
 
@@ -25,7 +25,7 @@ type fill struct {
 
 func (f *Follower) stepFills() {
 	f.fills = slices.DeleteFunc(f.fills, f.stepFill)
-	for len(f.fills) < min(usualFills+int(f.lateness/latenessPerFill), maxFills) {
+	for len(f.fills) < min(f.cores*(usualFills+int(f.lateness/latenessPerFill)), maxFills) {
 		order := f.shelf.NextFill()
 		if order == nil {
 			return
@@ -62,8 +62,8 @@ func (f *Follower) stepFill(fl *fill) bool {
 		f.wake = min(f.wake, q.Wake())
 		return false
 	}
-	made, err := fl.builder.Finish()
-	if q.Close(q.err); err != nil || q.err != nil {
+	made := fl.builder.Finish()
+	if q.Close(q.err); q.err != nil {
 		made = nil
 	}
 	if errors.Is(q.err, follow.ErrTooLarge) {

@@ -12,7 +12,6 @@ type followed struct {
 	waiter follow.Waiter
 	// since is when it began to wait, and zero before that.
 	since  time.Duration
-	feeder string
 	reader *follow.Reader
 	// plain means that no copy will answer, and joined that it has had its last chance of one.
 	plain, joined bool
@@ -52,7 +51,7 @@ func (f *followed) step(q *Query) bool {
 	if c != nil {
 		selection := q.selection
 		selection.Span = f.waiter.Span()
-		f.reader, f.feeder, q.trace.Followed = c.Read(selection), c.Feeder, true
+		f.reader, q.trace.Followed = c.Read(selection), true
 	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
 		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
 	}
@@ -79,14 +78,11 @@ func (f *followed) next(q *Query) bool {
 	if f.reader == nil {
 		return false
 	}
-	run := f.reader.Next()
-	if run == nil || q.draining {
-		q.Close(nil)
+	if q.draining || !f.reader.Next((*follow.Run)(&q.columns)) {
+		q.Close(f.reader.Err())
 		return false
 	}
-	c := &q.columns
-	c.Feeder, c.Meter, c.Channel, c.Times, c.Values = f.feeder, run.Meter, run.Channel, run.Times, run.Values
-	q.trace.Points += int64(len(run.Times))
+	q.trace.Points += int64(len(q.columns.Times))
 	return true
 }
 

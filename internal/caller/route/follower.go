@@ -42,11 +42,11 @@ type Following struct {
 // It is an Operation that never ends by itself, and has a driver of its own, since a query's caller may dawdle.
 type Follower struct {
 	env
-	shelf   *follow.Shelf
-	callGap time.Duration
-	calls   []*followCall
-	fills   []*fill
-	pace    flow.Pace
+	shelf *follow.Shelf
+	cores int
+	calls []*followCall
+	fills []*fill
+	pace  flow.Pace
 	// slow is about the 95th percentile of the wait for a call, which busy keepers lengthen on purpose.
 	slow          flow.Percentile
 	waveAt, ageAt time.Duration
@@ -63,7 +63,7 @@ type Follower struct {
 func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
 	return &Follower{
-		env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1)),
+		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1),
 		thronged: map[string]time.Duration{},
 		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
 	}
@@ -151,7 +151,7 @@ func (f *Follower) ask(wave bool) {
 	}
 	if f.troubled = false; wave {
 		f.waveAt = f.now
-		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*f.callGap, min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
+		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores), min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
 	}
 }
 

@@ -1,0 +1,220 @@
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"meterline/internal/points/batch"
+	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+const (
+	// A latest block begins with latestPoints, which is over five minutes of most meters. It grows by leastGrowth
+	// and up to growthSpread more, so that neighbours do not all hand on their oldest points in the same round.
+	latestPoints, leastGrowth, growthSpread = 33, 8, 8
+	// Those join the last older block if it is shorter than shortBlock, since a block has a fixed cost to hold and to read.
+	shortBlock, longBlock = 192, 512
+)
+
+var errUnsorted = errors.New("a block's times do not ascend")
+
+// editor is the working memory for changing one series after another.
+type editor struct {
+	points, spare run.Points
+	blocks        []byte
+}
+
+var editors = sync.Pool{New: func() any { return new(editor) }}
+
+func (t *Table) change(by func(*editor) error) error {
+	e := editors.Get().(*editor)
+	defer editors.Put(e)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer t.weigh()
+	return by(e)
+}
+
+// apply writes a valid batch, and returns the meters of the series that are new.
+// After an error the table has only some of the batch.
+func (t *Table) apply(points batch.Batch) (meters []string, err error) {
+	err = t.change(func(e *editor) (err error) {
+		known, at := len(t.series), 0
+		for r := points.Reader(); err == nil && r.Next(); {
+			key, names := r.Series()[len(t.prefix):], t.names.String()
+			var s *series
+			if at += seekIn(t.series[at:known], names, key); at < known && t.series[at].key(names) == string(key) {
+				s, at = &t.series[at], at+1
+			} else {
+				s = t.addSeries(r.Series())
+				meters = append(meters, s.meter(t.names.String()))
+			}
+			times, values := r.Points()
+			err = e.write(t, s, run.Points{Times: times, Values: values})
+		}
+		if names := t.names.String(); len(t.series) > known {
+			slices.SortFunc(t.series, func(a, b series) int { return strings.Compare(a.key(names), b.key(names)) })
+		}
+		return err
+	})
+	return meters, err
+}
+
+// write puts points, if any, into a series, and leaves it with a latest block.
+func (e *editor) write(t *Table, s *series, written run.Points) error {
+	if err := e.openLatest(t, s); err != nil {
+		return err
+	}
+	cut, earliest := firstTime(e.points), firstTime(written)
+	if earliest < cut || len(e.points.Times)+len(written.Times) > latestPoints+leastGrowth+int(s.nameAt/16%growthSpread) {
+		if err := e.openOlder(s.blocks[older].of(t.tiers[older]), min(earliest, cut), cut); err != nil {
+			return err
+		}
+		merge(&e.points, written)
+		end := max(len(e.points.Times)-latestPoints, 0)
+		for at := 0; at < end; {
+			next := at + run.EvenCut(end-at, longBlock)
+			e.blocks, at = block.Append(e.blocks, e.points.Times[at:next], e.points.Values[at:next]), next
+		}
+		t.put(s, older, e.blocks)
+		e.points.Discard(end)
+	} else {
+		merge(&e.points, written)
+	}
+	e.blocks, s.cut = block.Append(e.blocks[:0], e.points.Times, e.points.Values), e.points.Times[0]
+	t.put(s, latest, e.blocks)
+	return nil
+}
+
+func firstTime(p run.Points) int64 {
+	if len(p.Times) == 0 {
+		return keys.MaxTime
+	}
+	return p.Times[0]
+}
+
+// openLatest sets e.points to those of a series' latest block, or to those that it should have.
+func (e *editor) openLatest(t *Table, s *series) error {
+	if e.points.Reset(); s.cut != keys.MaxTime {
+		return decodeAll(&e.points, s.blocks[latest].of(t.tiers[latest]))
+	}
+	blocks := s.blocks[older].of(t.tiers[older])
+	for left := countPoints(blocks); left > latestPoints; {
+		first, rest, _ := block.Cut(blocks)
+		if left -= first.Count(); left >= latestPoints {
+			blocks = rest
+		}
+	}
+	err := decodeAll(&e.points, blocks)
+	e.points.Discard(max(len(e.points.Times)-latestPoints, 0))
+	return err
+}
+
+// openOlder leaves in e.blocks the older blocks that end before from, and puts the others' points before e.points.
+func (e *editor) openOlder(blocks []byte, from, cut int64) error {
+	opened := blocks
+	for len(opened) > 0 {
+		first, rest, _ := block.Cut(opened)
+		if _, last := first.Times(); last >= from || len(rest) == 0 && first.Count() < shortBlock {
+			break
+		}
+		opened = rest
+	}
+	if countPoints(blocks) > 2*maxSeriesPoints {
+		return ErrTooLarge
+	}
+	e.spare.Reset()
+	err := decodeAll(&e.spare, opened)
+	n, _ := slices.BinarySearch(e.spare.Times, cut)
+	e.blocks = append(e.blocks[:0], blocks[:len(blocks)-len(opened)]...)
+	e.points, e.spare = run.Points{Times: append(e.spare.Times[:n], e.points.Times...), Values: append(e.spare.Values[:n], e.points.Values...)}, e.points
+	return err
+}
+
+func countPoints(blocks []byte) (points int) {
+	for len(blocks) > 0 {
+		var b block.Block
+		b, blocks, _ = block.Cut(blocks)
+		points += b.Count()
+	}
+	return points
+}
+
+// decodeAll appends points that are fit to be encoded again.
+func decodeAll(p *run.Points, blocks []byte) (err error) {
+	for len(blocks) > 0 && err == nil {
+		var b block.Block
+		b, blocks, _ = block.Cut(blocks)
+		p.Times, p.Values, err = b.Decode(p.Times, p.Values)
+	}
+	for i := 1; i < len(p.Times); i++ {
+		if p.Times[i-1] >= p.Times[i] {
+			return cmp.Or(err, errUnsorted)
+		}
+	}
+	return err
+}
+
+// merge writes some points over others.
+func merge(p *run.Points, written run.Points) {
+	old, extra := len(p.Times), len(written.Times)
+	for _, t := range written.Times {
+		if old == 0 || t > p.Times[old-1] {
+			break
+		}
+		if _, found := slices.BinarySearch(p.Times, t); found {
+			extra--
+		}
+	}
+	// Make room for the new times, and merge from the back.
+	p.Times, p.Values = append(p.Times, written.Times[:extra]...), append(p.Values, written.Values[:extra]...)
+	for i, j, out := old-1, len(written.Times)-1, old+extra-1; j >= 0; out-- {
+		if i >= 0 && p.Times[i] > written.Times[j] {
+			p.Times[out], p.Values[out] = p.Times[i], p.Values[i]
+			i--
+			continue
+		}
+		if i >= 0 && p.Times[i] == written.Times[j] {
+			i--
+		}
+		p.Times[out], p.Values[out] = written.Times[j], written.Values[j]
+		j--
+	}
+}
+
+// since returns a table without the blocks that end before from. Open readers may still want those, and keep this one.
+func (t *Table) since(from int64) *Table {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	next, names := newTable(t.Feeder), t.names.String()
+	next.series, next.tiers = make([]series, 0, len(t.series)), t.tiers
+	next.names.Grow(len(names))
+	for _, s := range t.series {
+		for in := range tiers {
+			for blocks := &s.blocks[in]; blocks.size > 0; {
+				first, _, _ := block.Cut(blocks.of(t.tiers[in]))
+				if _, last := first.Times(); last >= from {
+					break
+				}
+				blocks.at, blocks.size = blocks.at+uint32(len(first)), blocks.size-uint32(len(first))
+			}
+		}
+		if s.blocks[older].size+s.blocks[latest].size > 0 {
+			key, meter := s.key(names), s.meter(names)
+			s.nameAt = uint32(next.names.Len())
+			next.names.WriteString(key)
+			next.names.WriteString(meter)
+			next.series = append(next.series, s)
+		}
+	}
+	for in := range tiers {
+		next.pack(in, next.used(in))
+	}
+	next.weigh()
+	return next
+}
