@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -29,17 +30,45 @@ type changes struct {
 	mu    sync.Mutex
 	since uint64
 	// list is only added to and cut at the front, so a reader may keep a slice of it.
-	list  []change
+	list  []*change
 	bytes int64
+	// written is the bytes added of late, and earned what it may keep for them beyond its share.
+	written, earned int64
 }
 
 type change struct {
 	index uint64
 	batch batch.Batch
+	// extent is noted by the first reader, so that the others pass over a batch of other feeders, or a backlog, at a glance.
+	extent atomic.Pointer[extent]
+}
+
+type extent struct {
+	first, last keys.Key
+	// newest is a time that no point is after.
+	newest int64
 }
 
 func (e *Engine) changeShare() int64 {
 	return e.options.ChangeBytes / int64(max(len(e.Stores()), leastChangeShares))
+}
+
+// shareChanges deals out a second Options.ChangeBytes by recent writes. An even share would last a range with a backlog under a second.
+func (e *Engine) shareChanges() {
+	stores := e.Stores()
+	written, all := make([]int64, len(stores)), int64(1)
+	for i, s := range stores {
+		s.changes.mu.Lock()
+		written[i], s.changes.written = s.changes.written, s.changes.written/2
+		s.changes.mu.Unlock()
+		all += written[i]
+	}
+	for i, s := range stores {
+		s.changes.mu.Lock()
+		s.changes.earned = int64(float64(written[i]) / float64(all) * float64(e.options.ChangeBytes))
+		s.changes.mu.Unlock()
+		s.changes.trim(e.changeShare())
+	}
 }
 
 func (c *changes) add(index uint64, b batch.Batch, limit int64) {
@@ -48,8 +77,9 @@ func (c *changes) add(index uint64, b batch.Batch, limit int64) {
 		return
 	}
 	c.mu.Lock()
-	c.list, c.bytes = append(c.list, change{index, slices.Clone(b)}), c.bytes+int64(len(b))+changeOverhead
-	over := c.bytes > limit
+	c.list, c.bytes = append(c.list, &change{index: index, batch: slices.Clone(b)}), c.bytes+int64(len(b))+changeOverhead
+	c.written += int64(len(b))
+	over := c.bytes > limit+c.earned
 	c.mu.Unlock()
 	if over {
 		c.trim(limit)
@@ -60,7 +90,7 @@ func (c *changes) add(index uint64, b batch.Batch, limit int64) {
 func (c *changes) trim(limit int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.bytes <= limit {
+	if limit += c.earned; c.bytes <= limit {
 		return
 	}
 	for c.bytes > limit-limit/4 {
@@ -85,7 +115,7 @@ func (c *changes) inherit(whole *changes) {
 	c.since, c.list, c.bytes = whole.since, slices.Clone(whole.list), whole.bytes
 }
 
-func (c *changes) between(since, through uint64) (list []change, known bool) {
+func (c *changes) between(since, through uint64) (list []*change, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if since < c.since || since > through {
@@ -136,7 +166,7 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 	defer changeBuilders.Put(selected)
 	selected.Reset()
 	for _, c := range list {
-		if !addSelected(selected, c.batch, &sel, left) {
+		if !c.addSelected(selected, &sel, left) {
 			return nil, 0, ErrTooFarBehind
 		}
 	}
@@ -149,18 +179,25 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 	return points, through, nil
 }
 
-// addSelected reports whether the selected points of b fitted.
-func addSelected(out *batch.Builder, b batch.Batch, sel *keys.Selection, left *Allowance) bool {
+// addSelected reports whether the selected points fitted.
+func (c *change) addSelected(out *batch.Builder, sel *keys.Selection, left *Allowance) bool {
 	if left.Read -= changeOverhead; left.Read < 0 {
 		return false
 	}
-	if first, last := b.Bounds(); last.Less(sel.Span.Start) || !first.Less(sel.Span.End) {
+	x := c.extent.Load()
+	if x == nil {
+		x = &extent{newest: keys.MaxTime}
+		x.first, x.last = c.batch.Bounds()
+		c.extent.Store(x)
+	}
+	if x.newest < sel.From || x.last.Less(sel.Span.Start) || !x.first.Less(sel.Span.End) {
 		return true
 	}
-	left.Read -= len(b)
-	for r := b.Reader(); r.Next(); {
+	left.Read -= len(c.batch)
+	newest := int64(keys.MinTime)
+	for r := c.batch.Reader(); r.Next(); {
 		times, values := r.Points()
-		if times[len(times)-1] < sel.From {
+		if newest = max(newest, times[len(times)-1]); times[len(times)-1] < sel.From {
 			continue
 		}
 		from, to := sel.Window(r.Series())
@@ -172,6 +209,9 @@ func addSelected(out *batch.Builder, b batch.Batch, sel *keys.Selection, left *A
 		if out.Len() > min(left.Reply/replyPointBytes, batch.MaxPoints) {
 			return false
 		}
+	}
+	if newest < x.newest {
+		c.extent.Store(&extent{x.first, x.last, newest})
 	}
 	return true
 }

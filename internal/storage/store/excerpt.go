@@ -220,11 +220,11 @@ func (e *Engine) Age() {
 	var bytes int64
 	for _, s := range e.Stores() {
 		s.ageArrangement()
-		s.changes.trim(e.changeShare())
 		s.ageFilter()
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}
 	e.excerptBytes.Store(bytes)
+	e.shareChanges()
 }
 
 // ExcerptBytes returns the memory that ready answers take.
