@@ -39,7 +39,7 @@ type Reader struct {
 	tiers  [tiers][]byte
 	// blocks are those of the current series that are still to be read.
 	blocks [tiers][]byte
-	points run.Points
+	window block.Window
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -47,7 +47,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read starts a reader. The selection's span is a meter's or covers the feeder's, and its window begins no sooner than the copy.
 func (t *Table) Read(sel keys.Selection) *Reader {
 	r := readers.Get().(*Reader)
-	if r.table, r.sel = t, sel; keys.OneMeter(sel.Span) {
+	if r.table, r.sel, r.window.From = t, sel, sel.From; keys.OneMeter(sel.Span) {
 		r.under = sel.Span.Start.Series[len(t.prefix):]
 	}
 	return r
@@ -59,28 +59,20 @@ func (r *Reader) Next(out *Run) bool {
 		if len(r.blocks[older])+len(r.blocks[latest]) == 0 && !r.nextSeries() {
 			break
 		}
-		s, from, to := &r.series[r.next-1], r.sel.From, r.sel.To
-		b := block.Block(r.blocks[latest])
-		if len(r.blocks[older]) == 0 {
-			r.blocks[latest] = b[:0]
+		s, b := &r.series[r.next-1], block.Block(r.blocks[latest])
+		if r.window.To = r.sel.To; len(r.blocks[older]) == 0 {
+			r.blocks[latest] = r.blocks[latest][:0]
 		} else {
 			b, r.blocks[older], _ = block.Cut(r.blocks[older])
-			to = min(to, s.cut)
-			if first, last := b.Times(); first >= to || last < from {
+			r.window.To = min(r.sel.To, s.cut)
+			if first, last := b.Times(); first >= r.window.To || last < r.sel.From {
 				continue
 			}
 		}
-		times, values, err := b.Decode(r.points.Times[:0], r.points.Values[:0])
-		if err != nil {
+		if times, values, err := r.window.Decode(b); err != nil {
 			r.err = undecodable(r.table.prefix+s.key(r.names), err)
-			break
-		}
-		if len(times) > cap(r.points.Times) {
-			r.points.Times, r.points.Values = times, values
-		}
-		if first, end := between(times, from, to); first < end {
-			out.Feeder, out.Meter, out.Channel = r.table.Feeder, s.meter(r.names), s.channel(r.names)
-			out.Times, out.Values = times[first:end:end], values[first:end:end]
+		} else if len(times) > 0 {
+			out.Feeder, out.Meter, out.Channel, out.Times, out.Values = r.table.Feeder, s.meter(r.names), s.channel(r.names), times, values
 			return true
 		}
 	}
@@ -159,36 +151,11 @@ func (r *Reader) note(ahead []series) {
 	r.series, r.next, r.names, r.tiers = append(r.series[:0], ahead...), 0, r.table.names.String(), r.table.tiers
 }
 
-// between finds the times from <= t < to, which are usually nearly all.
-func between(times []int64, from, to int64) (first, end int) {
-	const near = 16
-	first, end = countBefore(times, from), len(times)
-	if end-first > near && times[end-near] >= to {
-		end = countBefore(times, to)
-	}
-	for end > first && times[end-1] >= to {
-		end--
-	}
-	return first, end
-}
-
-// countBefore is a binary search with no branch on the times, which would be mispredicted in every series.
-func countBefore(times []int64, limit int64) (count int) {
-	for n := len(times); n > 0; n /= 2 {
-		step := 0
-		if times[count+(n-1)/2] < limit {
-			step = 1
-		}
-		count += (n + 1) / 2 & -step
-	}
-	return count
-}
-
 // Err says why the reader ended early.
 func (r *Reader) Err() error { return r.err }
 
 // Close must be called once.
 func (r *Reader) Close() {
-	*r = Reader{series: r.series[:0], points: r.points}
+	*r = Reader{series: r.series[:0], window: r.window}
 	readers.Put(r)
 }

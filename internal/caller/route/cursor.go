@@ -3,10 +3,10 @@ package route
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
+	"meterline/internal/points/block"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -19,20 +19,15 @@ type Columns struct {
 	Values []float64
 }
 
-// decoded holds one block, so that it is still in the processor's cache when it is read.
-type decoded struct {
-	times  []int64
-	values []float64
-}
-
-var decodedPool = sync.Pool{New: func() any { return new(decoded) }}
+// A window holds one block, so that it is still in the processor's cache when it is read.
+var decodedPool = sync.Pool{New: func() any { return new(block.Window) }}
 
 // cursor decodes a scan a block at a time.
 type cursor struct {
 	scan *scan
 	// Columns holds the points of the current block that have not been taken.
 	Columns
-	buffer *decoded
+	buffer *block.Window
 	// time and value hold the point, if the scan is for last readings.
 	time   [1]int64
 	value  [1]float64
@@ -68,22 +63,13 @@ func (c *cursor) fill() progress {
 
 func (c *cursor) decode(b *clipped) error {
 	if c.buffer == nil {
-		c.buffer = decodedPool.Get().(*decoded)
+		c.buffer = decodedPool.Get().(*block.Window)
 	}
-	times, values, err := b.block.Decode(c.buffer.times[:0], c.buffer.values[:0])
-	if err != nil {
+	c.buffer.From, c.buffer.To = b.from, b.to
+	var err error
+	if c.Times, c.Values, err = c.buffer.Decode(b.block); err != nil {
 		return fmt.Errorf("cannot decode a block of %s: %w", keys.First(string(b.series)), err)
 	}
-	c.buffer.times, c.buffer.values = times, values
-	first, end := 0, len(times)
-	if times[0] < b.from {
-		first, _ = slices.BinarySearch(times, b.from)
-	}
-	if times[end-1] >= b.to {
-		end, _ = slices.BinarySearch(times, b.to)
-	}
-	end = max(first, end)
-	c.Times, c.Values = times[first:end], values[first:end]
 	c.name(b.series)
 	return nil
 }

@@ -134,26 +134,62 @@ var errUnreadable = fmt.Errorf("%w: its parts do not fit together", ErrCorrupt)
 // Decode appends the points of a verified block. Bad bytes never make it panic,
 // but only Verify is sure to notice them. On an error nothing is appended.
 func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, error) {
+	w := Window{Times: times, Values: values, From: math.MinInt64, To: math.MaxInt64}
+	_, _, err := w.append(b)
+	return w.Times, w.Values, err
+}
+
+// Window decodes blocks, and finds their points at the times From <= t < To as it does so.
+type Window struct {
+	Times    []int64
+	Values   []float64
+	From, To int64
+}
+
+// Decode returns the points of a verified block that are in the window. They are valid until the next call.
+func (w *Window) Decode(b Block) ([]int64, []float64, error) {
+	w.Times, w.Values = w.Times[:0], w.Values[:0]
+	first, end, err := w.append(b)
+	end = max(first, end)
+	return w.Times[first:end:end], w.Values[first:end:end], err
+}
+
+// append is Block.Decode. It also counts the block's points before From, and before To.
+func (w *Window) append(b Block) (first, end int, err error) {
 	var r reader
 	if !r.readHeader(b) {
-		return times, values, errUnreadable
+		return 0, 0, errUnreadable
 	}
-	t, v, n := len(times), len(values), r.header.count
+	t, v, n := len(w.Times), len(w.Values), r.header.count
+	if t+n > cap(w.Times) || v+n > cap(w.Values) {
+		w.Times, w.Values = slices.Grow(w.Times, n), slices.Grow(w.Values, n)
+	}
+	times, values := w.Times[t:t+n], w.Values[v:v+n]
+	var short kernel.Short
+	if n < kernel.FewDeltas() && readQuick(&short, b, &r.header, r.at) {
+		if first, end = short.Decode(times, values, w.From, w.To); times[n-1] != r.header.last {
+			return 0, 0, errUnreadable
+		}
+	} else if r.decodePlanned(times, values) {
+		first, end = kernel.Between(times, w.From, w.To)
+	} else {
+		return 0, 0, errUnreadable
+	}
+	w.Times, w.Values = w.Times[:t+n], w.Values[:v+n]
+	return first, end, nil
+}
+
+// decodePlanned decodes any block whose header has been read.
+func (r *reader) decodePlanned(times []int64, values []float64) bool {
 	if r.header.clock == originClock && r.finished() {
-		return append(times, 0), append(values, 0), nil
-	}
-	times, values = slices.Grow(times, n), slices.Grow(values, n)
-	if n < kernel.FewDeltas() && r.decodeQuick(times[t:t+n], values[v:v+n]) {
-		return times[:t+n], values[:v+n], nil
+		times[0], values[0] = 0, 0
+		return true
 	}
 	d := r.decoder()
 	defer d.close()
 	var column valueColumn
 	d.values(&column)
-	d.floats(&column, values[v:v+n])
-	d.times(times[t : t+n])
-	if !d.finished() {
-		return times, values, errUnreadable
-	}
-	return times[:t+n], values[:v+n], nil
+	d.floats(&column, values)
+	d.times(times)
+	return d.finished()
 }

@@ -146,44 +146,50 @@ func packDeltas(out []byte, integers []int64, least int64, width uint, unit quic
 // quickColumn reads the column of n differences at b[at:]. It returns where that ends, or 0 if it is of another kind.
 // b has a checksum after the column.
 func quickColumn(q *kernel.Deltas, b []byte, at, n int) (end int) {
-	if at+3+checksumSize > len(b) || b[at] != quickColumnHead || b[at+1]&^1 != listHasCenter {
+	if at+3+checksumSize > len(b) {
 		return 0
 	}
-	center, size := wordUvarint(uint64(binary.LittleEndian.Uint32(b[at+2:])) | 0x80808080<<32)
-	if end = at + 2 + int(size); size > 4 {
+	// Every column has a byte before it, so that one load can take in all of its head.
+	word := binary.LittleEndian.Uint64(b[at-1:]) >> 8
+	center, size := wordUvarint(word>>16 | 0x80808080<<32)
+	if uint16(word)&^0x100 != uint16(quickColumnHead)|listHasCenter<<8 || size > 4 {
 		return 0
 	}
-	if q.Center, q.Width = int32(unzigzag(center)), 0; b[at+1]&1 != 0 {
-		q.Width, end = uint32(b[end]>>4)+1, end+1
-	}
-	q.Packed = b[end:]
-	return end + (n*int(q.Width)+7)/8
+	tiers := word >> 8 & 1
+	width := (word>>((20+8*size)&63)&15 + 1) * tiers
+	end = at + 2 + int(size) + int(tiers)
+	q.Packed, q.Center, q.Width = b[end:], int32(unzigzag(center)), uint32(width)
+	return end + (n*int(width)+7)>>3
 }
 
-// decodeQuick decodes a quick block whose header has been read, and reports false for any other. It leaves the reader where it was.
-func (r *reader) decodeQuick(times []int64, values []float64) bool {
-	h, c := &r.header, r.cursor
-	form := c.byte()
+// readQuick reports whether b, whose values start at b[at], is a quick block.
+func readQuick(s *kernel.Short, b Block, h *header, at int) bool {
+	end := len(b) - checksumSize
+	if at+2 > end {
+		return false
+	}
+	form := b[at]
 	if form&(formPatched|formSummary) != 0 || form>>roundingShift == rawBits {
 		return false
 	}
-	first, b := c.varint(), c.data[:len(c.data)+checksumSize]
-	var digits, moves kernel.Deltas
-	at := c.at
-	if h.count > 1 {
-		at = quickColumn(&digits, b, at, h.count-1)
+	code, size := wordUvarint(uint64(binary.LittleEndian.Uint32(b[at+1:])) | 0x80808080<<32)
+	if size > 4 {
+		long, width := binary.Uvarint(b[at+1 : end])
+		if code, size = long, uint(width); width <= 0 {
+			return false
+		}
+	}
+	s.Decimal = kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift)}
+	s.FirstDigits, s.FirstTime = unzigzag(code), h.first
+	if at += 1 + int(size); h.count > 1 {
+		at = quickColumn(&s.Digits, b, at, h.count-1)
+	} else {
+		s.Digits.Packed = b
 	}
 	if h.clock == columnClock && at > 0 {
-		at = quickColumn(&moves, b, at, h.count-1)
-	}
-	if c.bad || at != len(c.data) {
-		return false
-	}
-	digits.Floats(values, first, kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift)})
-	if h.clock == columnClock {
-		moves.Integers(times, h.first, scales[h.scale&3])
+		s.Unit, at = scales[h.scale&3], quickColumn(&s.Moves, b, at, h.count-1)
 	} else {
-		kernel.Ramp(times, h.first, int64(h.span()/uint64(max(1, h.count-1))))
+		s.Unit, s.Moves = int64(h.span()/uint64(max(1, h.count-1))), kernel.Deltas{Packed: b, Center: 1}
 	}
-	return times[len(times)-1] == h.last
+	return at == end
 }

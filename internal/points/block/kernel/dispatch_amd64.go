@@ -5,6 +5,7 @@ package kernel
 import (
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
 )
@@ -74,15 +75,26 @@ func accumulateVector(sums []int32, codes []uint32, n int, f Fold) {
 	}
 }
 
-func sumIntegersVector(dst []int64, q *Deltas, first, unit int64) {
-	packed := q.Packed[:(len(dst)*int(q.Width)+7)/8+1]
-	sumIntegersAVX512(&dst[0], &packed[0], len(packed)-1, &spreads[q.Width].bytes[0], len(dst), q.Width, q.Center, first, unit)
+func shortVector(times []int64, values []float64, s *Short, from, to int64) (first, end int) {
+	form := &shortForms[s.Decimal.Rounding&3][s.Decimal.Exponent&MaxExponent]
+	return shortAVX512(&times[0], &values[:len(times)][0], len(times), (*byte)(unsafe.Pointer(s)), form.high, form.low, form.singles, from, to)
 }
 
-func sumFloatsVector(dst []float64, q *Deltas, first int64, d Decimal) {
-	packed, r := q.Packed[:(len(dst)*int(q.Width)+7)/8+1], d.reciprocal()
-	sumFloatsAVX512(&dst[0], &packed[0], len(packed)-1, &spreads[q.Width].bytes[0], len(dst), q.Width, q.Center, float64(first), r.high, r.low, d.Rounding == Single)
-}
+// shortForms spares a branch on the rounding. singles masks the lanes that pass through a float32.
+var shortForms = func() (table [4][MaxExponent + 1]struct {
+	high, low float64
+	singles   uint32
+}) {
+	for rounding := range table {
+		for exponent := range table[rounding] {
+			form, r := &table[rounding][exponent], Decimal{uint8(exponent), Rounding(rounding)}.reciprocal()
+			if form.high, form.low = r.high, r.low; Rounding(rounding) == Single {
+				form.singles = math.MaxUint16
+			}
+		}
+	}
+	return table
+}()
 
 // factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.
 func factor(unit int64) (odd, shift uint64, ok bool) {

@@ -2,11 +2,11 @@ package kernel
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 )
 
-// Deltas is differences of one width, counted up from Center. Its loops do in one pass and with
-// no working memory what Unpack, Accumulate and Widen or Floats do, which pays on short columns.
+// Deltas is differences of one width, counted up from Center.
 type Deltas struct {
 	// Packed has room to load 4 bytes at any code.
 	Packed []byte
@@ -22,13 +22,9 @@ func FewDeltas() int {
 	return 24
 }
 
-// Integers sets dst[i] to first + unit times the sum of i differences.
-func (q *Deltas) Integers(dst []int64, first, unit int64) {
+// integers sets dst[i] to first + unit times the sum of i differences.
+func (q *Deltas) integers(dst []int64, first, unit int64) {
 	dst[0], dst = first, dst[1:]
-	if len(dst) > 0 && level == AVX512 {
-		sumIntegersVector(dst, q, first, unit)
-		return
-	}
 	packed, width, mask, center := q.Packed, uint(q.Width), uint32(1)<<(q.Width&31)-1, q.Center
 	var step int32
 	var bit uint
@@ -39,14 +35,38 @@ func (q *Deltas) Integers(dst []int64, first, unit int64) {
 	}
 }
 
-// Floats sets dst[i] to d.Float(first + the sum of i differences).
-func (q *Deltas) Floats(dst []float64, first int64, d Decimal) {
-	if len(dst) > 1 && level == AVX512 && -MaxDigits <= first && first <= MaxDigits {
-		dst[0] = d.Float(first)
-		sumFloatsVector(dst[1:], q, first, d)
-		return
+// Short is points whose times and digits are both Deltas. It does in one pass and with no working memory what
+// Unpack, Accumulate, Widen and Floats do, which pays on short columns. The assembly knows where its fields lie.
+type Short struct {
+	Moves, Digits Deltas
+	// A time is FirstTime plus Unit times the sum of the moves before it.
+	FirstTime, Unit, FirstDigits int64
+	Decimal                      Decimal
+}
+
+// Decode fills the columns, which have one length above zero. If the times ascend, those at first <= i < end are the ones with from <= t < to.
+func (s *Short) Decode(times []int64, values []float64, from, to int64) (first, end int) {
+	if level == AVX512 && -MaxDigits <= s.FirstDigits && s.FirstDigits <= MaxDigits {
+		return shortVector(times, values, s, from, to)
 	}
-	digits := unsafe.Slice((*int64)(unsafe.Pointer(&dst[0])), len(dst))
-	q.Integers(digits, first, 1)
-	d.Floats(dst, digits)
+	digits := unsafe.Slice((*int64)(unsafe.Pointer(&values[0])), len(values))
+	s.Digits.integers(digits, s.FirstDigits, 1)
+	s.Decimal.Floats(values, digits)
+	if s.Moves.Width == 0 && s.Moves.Center == 1 {
+		Ramp(times, s.FirstTime, s.Unit)
+	} else {
+		s.Moves.integers(times, s.FirstTime, s.Unit)
+	}
+	return Between(times, from, to)
+}
+
+// Between counts the times before from, and before to. There is at least one, and they ascend.
+func Between(times []int64, from, to int64) (first, end int) {
+	if times[0] < from {
+		first, _ = slices.BinarySearch(times, from)
+	}
+	if end = len(times); times[end-1] >= to {
+		end, _ = slices.BinarySearch(times, to)
+	}
+	return first, end
 }

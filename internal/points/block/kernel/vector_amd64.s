@@ -936,229 +936,170 @@ group:
 	VZEROUPPER
 	RET
 
-// func sumIntegersAVX512(dst *int64, packed *byte, size int, spread *byte, n int, width uint32, center int32, first int64, unit int64)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI2, CMOV
-TEXT ·sumIntegersAVX512(SB), NOSPLIT, $0-64
-	VBROADCASTSD first+48(FP), Z0
-	VBROADCASTSD unit+56(FP), Z1
-	MOVQ         dst+0(FP), AX
-	MOVQ         packed+8(FP), CX
-	MOVQ         size+16(FP), DX
-	MOVQ         spread+24(FP), BX
-	MOVQ         n+32(FP), SI
-	MOVL         width+40(FP), DI
-	VBROADCASTSS width+40(FP), Z3
-	MOVL         $0x00000001, R8
-	VMOVD        R8, X2
-	VPBROADCASTD X2, Z2
-	VPSLLVD      Z3, Z2, Z4
-	VPSUBD       Z2, Z4, Z4
-	VBROADCASTSS center+44(FP), Z5
-	VMOVUPS      (BX), Z2
-	VMOVUPS      64(BX), Z3
-	VXORPS       Z6, Z6, Z6
-	VXORPS       Z7, Z7, Z7
-	MOVL         $0x0000000f, BX
-	VMOVD        BX, X8
-	VPBROADCASTD X8, Z8
+// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, singles uint32, from int64, to int64) (first int, end int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VL, BMI2, CMOV, POPCNT
+TEXT ·shortAVX512(SB), NOSPLIT, $0-88
+	MOVQ           s+24(FP), AX
+	VXORPS         Z0, Z0, Z0
+	MOVL           $0x0000000f, CX
+	VMOVD          CX, X1
+	VPBROADCASTD   X1, Z1
+	MOVQ           (AX), CX
+	MOVL           24(AX), BX
+	MOVQ           BX, DX
+	SHLQ           $0x07, DX
+	LEAQ           ·spreads+0(SB), SI
+	VXORPS         Z6, Z6, Z6
+	VMOVUPS        (SI)(DX*1), Z2
+	VMOVUPS        64(SI)(DX*1), Z3
+	MOVQ           8(AX), DX
+	VPBROADCASTD   24(AX), Z4
+	VPBROADCASTD   28(AX), Z5
+	ADDQ           BX, BX
+	MOVL           $0x00000001, SI
+	VMOVD          SI, X7
+	VPBROADCASTD   X7, Z7
+	VPSLLVD        Z4, Z7, Z4
+	VPSUBD         Z7, Z4, Z4
+	MOVQ           32(AX), SI
+	MOVL           56(AX), R8
+	MOVQ           R8, DI
+	SHLQ           $0x07, DI
+	LEAQ           ·spreads+0(SB), R9
+	VXORPS         Z13, Z13, Z13
+	VMOVUPS        (R9)(DI*1), Z7
+	VMOVUPS        64(R9)(DI*1), Z10
+	MOVQ           40(AX), DI
+	VPBROADCASTD   56(AX), Z11
+	VPBROADCASTD   60(AX), Z12
+	ADDQ           R8, R8
+	MOVL           $0x00000001, R9
+	VMOVD          R9, X14
+	VPBROADCASTD   X14, Z14
+	VPSLLVD        Z11, Z14, Z11
+	VPSUBD         Z14, Z11, Z11
+	VPBROADCASTQ   64(AX), Z14
+	VPBROADCASTQ   72(AX), Z15
+	VCVTQQ2PD.BCST 80(AX), Z16
+	KMOVW          singles+48(FP), K1
+	VBROADCASTSD   high+32(FP), Z17
+	VBROADCASTSD   low+40(FP), Z18
+	VBROADCASTSD   from+56(FP), Z19
+	VBROADCASTSD   to+64(FP), Z20
+	MOVQ           times+0(FP), AX
+	MOVQ           values+8(FP), R9
+	MOVQ           n+16(FP), R10
+	XORQ           R11, R11
+	XORQ           R12, R12
 
 group:
-	MOVQ          $0x00000020, BX
-	CMPQ          DX, BX
-	CMOVQLT       DX, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VMOVDQU8.Z    (CX), K1, Z9
-	VPERMB        Z9, Z2, Z9
-	VPSRLVD       Z3, Z9, Z9
-	VPANDD        Z4, Z9, Z9
-	VPADDD        Z5, Z9, Z9
-	VALIGND       $0x0f, Z6, Z9, Z10
-	VPADDD        Z10, Z9, Z9
-	VALIGND       $0x0e, Z6, Z9, Z10
-	VPADDD        Z10, Z9, Z9
-	VALIGND       $0x0c, Z6, Z9, Z10
-	VPADDD        Z10, Z9, Z9
-	VALIGND       $0x08, Z6, Z9, Z10
-	VPADDD        Z10, Z9, Z9
-	VPADDD        Z7, Z9, Z9
-	VPERMD        Z9, Z8, Z7
-	MOVQ          $0x00000010, BX
-	CMPQ          SI, BX
-	CMOVQLT       SI, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VEXTRACTI64X4 $0x01, Z9, Y10
-	VPMOVSXDQ     Y9, Z9
-	VPMULLQ       Z1, Z9, Z9
-	VPADDQ        Z0, Z9, Z9
-	VMOVUPD       Z9, K1, (AX)
-	KSHIFTRW      $0x08, K1, K1
-	VPMOVSXDQ     Y10, Z9
-	VPMULLQ       Z1, Z9, Z9
-	VPADDQ        Z0, Z9, Z9
-	VMOVUPD       Z9, K1, 64(AX)
+	MOVQ          $0x00000020, R13
+	CMPQ          DX, R13
+	CMOVQLT       DX, R13
+	MOVQ          $-1, R14
+	BZHIQ         R13, R14, R14
+	KMOVQ         R14, K2
+	VMOVDQU8.Z    (CX), K2, Y8
+	MOVQ          BX, R13
+	CMPQ          DX, R13
+	CMOVQLT       DX, R13
+	ADDQ          R13, CX
+	SUBQ          R13, DX
+	VPERMB        Z8, Z2, Z8
+	VPSRLVD       Z3, Z8, Z8
+	VPANDD        Z4, Z8, Z8
+	VPADDD        Z5, Z8, Z8
+	VALIGND       $0x0f, Z0, Z8, Z22
+	VPADDD        Z22, Z8, Z21
+	VALIGND       $0x0e, Z0, Z21, Z22
+	VPADDD        Z22, Z21, Z21
+	VALIGND       $0x0c, Z0, Z21, Z22
+	VPADDD        Z22, Z21, Z21
+	VALIGND       $0x08, Z0, Z21, Z22
+	VPADDD        Z22, Z21, Z21
+	VPADDD        Z6, Z21, Z21
+	VPERMD        Z21, Z1, Z6
+	VPSUBD        Z8, Z21, Z21
+	MOVQ          $0x00000020, R13
+	CMPQ          DI, R13
+	CMOVQLT       DI, R13
+	MOVQ          $-1, R14
+	BZHIQ         R13, R14, R14
+	KMOVQ         R14, K2
+	VMOVDQU8.Z    (SI), K2, Y9
+	MOVQ          R8, R13
+	CMPQ          DI, R13
+	CMOVQLT       DI, R13
+	ADDQ          R13, SI
+	SUBQ          R13, DI
+	VPERMB        Z9, Z7, Z9
+	VPSRLVD       Z10, Z9, Z9
+	VPANDD        Z11, Z9, Z9
+	VPADDD        Z12, Z9, Z9
+	VALIGND       $0x0f, Z0, Z9, Z23
+	VPADDD        Z23, Z9, Z22
+	VALIGND       $0x0e, Z0, Z22, Z23
+	VPADDD        Z23, Z22, Z22
+	VALIGND       $0x0c, Z0, Z22, Z23
+	VPADDD        Z23, Z22, Z22
+	VALIGND       $0x08, Z0, Z22, Z23
+	VPADDD        Z23, Z22, Z22
+	VPADDD        Z13, Z22, Z22
+	VPERMD        Z22, Z1, Z13
+	VPSUBD        Z9, Z22, Z22
+	MOVQ          $0x00000010, R13
+	CMPQ          R10, R13
+	CMOVQLT       R10, R13
+	MOVQ          $-1, R14
+	BZHIQ         R13, R14, R14
+	KMOVQ         R14, K2
+	VPMOVSXDQ     Y21, Z23
+	VPMULLQ       Z15, Z23, Z23
+	VPADDQ        Z14, Z23, Z23
+	VMOVUPD       Z23, K2, (AX)
+	VPCMPGTQ      Z23, Z19, K2, K3
+	KMOVW         K3, R13
+	POPCNTQ       R13, R13
+	ADDQ          R13, R11
+	VPCMPGTQ      Z23, Z20, K2, K3
+	KMOVW         K3, R13
+	POPCNTQ       R13, R13
+	ADDQ          R13, R12
+	VCVTDQ2PD     Y22, Z23
+	VADDPD        Z16, Z23, Z23
+	VMULPD        Z18, Z23, Z24
+	VFMADD231PD   Z17, Z23, Z24
+	VCVTPD2PS     Z24, Y8
+	VCVTPS2PD     Y8, K1, Z24
+	VMOVUPD       Z24, K2, (R9)
+	VEXTRACTI64X4 $0x01, Z21, Y21
+	VEXTRACTI64X4 $0x01, Z22, Y22
+	KSHIFTRW      $0x08, K2, K2
+	VPMOVSXDQ     Y21, Z21
+	VPMULLQ       Z15, Z21, Z21
+	VPADDQ        Z14, Z21, Z21
+	VMOVUPD       Z21, K2, 64(AX)
+	VPCMPGTQ      Z21, Z19, K2, K3
+	KMOVW         K3, R13
+	POPCNTQ       R13, R13
+	ADDQ          R13, R11
+	VPCMPGTQ      Z21, Z20, K2, K3
+	KMOVW         K3, R13
+	POPCNTQ       R13, R13
+	ADDQ          R13, R12
+	VCVTDQ2PD     Y22, Z21
+	VADDPD        Z16, Z21, Z21
+	VMULPD        Z18, Z21, Z22
+	VFMADD231PD   Z17, Z21, Z22
+	VCVTPD2PS     Z22, Y8
+	VCVTPS2PD     Y8, K1, Z22
+	VMOVUPD       Z22, K2, 64(R9)
 	ADDQ          $0x00000080, AX
-	LEAQ          (CX)(DI*2), CX
-	SUBQ          DI, DX
-	SUBQ          DI, DX
-	SUBQ          $0x10, SI
+	ADDQ          $0x00000080, R9
+	SUBQ          $0x10, R10
 	JG            group
-	VZEROUPPER
-	RET
-
-// func sumFloatsAVX512(dst *float64, packed *byte, size int, spread *byte, n int, width uint32, center int32, first float64, high float64, low float64, single bool)
-// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI2, CMOV
-TEXT ·sumFloatsAVX512(SB), NOSPLIT, $0-73
-	VBROADCASTSD first+48(FP), Z0
-	VBROADCASTSD high+56(FP), Z1
-	VBROADCASTSD low+64(FP), Z2
-	CMPB         single+72(FP), $0x00
-	JNE          single_set
-	MOVQ         dst+0(FP), AX
-	MOVQ         packed+8(FP), CX
-	MOVQ         size+16(FP), DX
-	MOVQ         spread+24(FP), BX
-	MOVQ         n+32(FP), SI
-	MOVL         width+40(FP), DI
-	VBROADCASTSS width+40(FP), Z4
-	MOVL         $0x00000001, R8
-	VMOVD        R8, X3
-	VPBROADCASTD X3, Z3
-	VPSLLVD      Z4, Z3, Z5
-	VPSUBD       Z3, Z5, Z5
-	VBROADCASTSS center+44(FP), Z6
-	VMOVUPS      (BX), Z3
-	VMOVUPS      64(BX), Z4
-	VXORPS       Z7, Z7, Z7
-	VXORPS       Z8, Z8, Z8
-	MOVL         $0x0000000f, BX
-	VMOVD        BX, X9
-	VPBROADCASTD X9, Z9
-
-without_single:
-	MOVQ          $0x00000020, BX
-	CMPQ          DX, BX
-	CMOVQLT       DX, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VMOVDQU8.Z    (CX), K1, Z10
-	VPERMB        Z10, Z3, Z10
-	VPSRLVD       Z4, Z10, Z10
-	VPANDD        Z5, Z10, Z10
-	VPADDD        Z6, Z10, Z10
-	VALIGND       $0x0f, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x0e, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x0c, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x08, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VPADDD        Z8, Z10, Z10
-	VPERMD        Z10, Z9, Z8
-	MOVQ          $0x00000010, BX
-	CMPQ          SI, BX
-	CMOVQLT       SI, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VEXTRACTI64X4 $0x01, Z10, Y11
-	VCVTDQ2PD     Y10, Z10
-	VADDPD        Z0, Z10, Z10
-	VMULPD        Z2, Z10, Z12
-	VFMADD231PD   Z1, Z10, Z12
-	VMOVUPD       Z12, K1, (AX)
-	KSHIFTRW      $0x08, K1, K1
-	VCVTDQ2PD     Y11, Z10
-	VADDPD        Z0, Z10, Z10
-	VMULPD        Z2, Z10, Z11
-	VFMADD231PD   Z1, Z10, Z11
-	VMOVUPD       Z11, K1, 64(AX)
-	ADDQ          $0x00000080, AX
-	LEAQ          (CX)(DI*2), CX
-	SUBQ          DI, DX
-	SUBQ          DI, DX
-	SUBQ          $0x10, SI
-	JG            without_single
-	VZEROUPPER
-	RET
-
-single_set:
-	MOVQ         dst+0(FP), AX
-	MOVQ         packed+8(FP), CX
-	MOVQ         size+16(FP), DX
-	MOVQ         spread+24(FP), BX
-	MOVQ         n+32(FP), SI
-	MOVL         width+40(FP), DI
-	VBROADCASTSS width+40(FP), Z4
-	MOVL         $0x00000001, R8
-	VMOVD        R8, X3
-	VPBROADCASTD X3, Z3
-	VPSLLVD      Z4, Z3, Z5
-	VPSUBD       Z3, Z5, Z5
-	VBROADCASTSS center+44(FP), Z6
-	VMOVUPS      (BX), Z3
-	VMOVUPS      64(BX), Z4
-	VXORPS       Z7, Z7, Z7
-	VXORPS       Z8, Z8, Z8
-	MOVL         $0x0000000f, BX
-	VMOVD        BX, X9
-	VPBROADCASTD X9, Z9
-
-with_single:
-	MOVQ          $0x00000020, BX
-	CMPQ          DX, BX
-	CMOVQLT       DX, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VMOVDQU8.Z    (CX), K1, Z10
-	VPERMB        Z10, Z3, Z10
-	VPSRLVD       Z4, Z10, Z10
-	VPANDD        Z5, Z10, Z10
-	VPADDD        Z6, Z10, Z10
-	VALIGND       $0x0f, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x0e, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x0c, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VALIGND       $0x08, Z7, Z10, Z11
-	VPADDD        Z11, Z10, Z10
-	VPADDD        Z8, Z10, Z10
-	VPERMD        Z10, Z9, Z8
-	MOVQ          $0x00000010, BX
-	CMPQ          SI, BX
-	CMOVQLT       SI, BX
-	MOVQ          $-1, R8
-	BZHIQ         BX, R8, R8
-	KMOVQ         R8, K1
-	VEXTRACTI64X4 $0x01, Z10, Y11
-	VCVTDQ2PD     Y10, Z10
-	VADDPD        Z0, Z10, Z10
-	VMULPD        Z2, Z10, Z12
-	VFMADD231PD   Z1, Z10, Z12
-	VCVTPD2PS     Z12, Y10
-	VCVTPS2PD     Y10, Z12
-	VMOVUPD       Z12, K1, (AX)
-	KSHIFTRW      $0x08, K1, K1
-	VCVTDQ2PD     Y11, Z10
-	VADDPD        Z0, Z10, Z10
-	VMULPD        Z2, Z10, Z11
-	VFMADD231PD   Z1, Z10, Z11
-	VCVTPD2PS     Z11, Y10
-	VCVTPS2PD     Y10, Z11
-	VMOVUPD       Z11, K1, 64(AX)
-	ADDQ          $0x00000080, AX
-	LEAQ          (CX)(DI*2), CX
-	SUBQ          DI, DX
-	SUBQ          DI, DX
-	SUBQ          $0x10, SI
-	JG            with_single
+	MOVQ          R11, first+72(FP)
+	MOVQ          R12, end+80(FP)
 	VZEROUPPER
 	RET
 

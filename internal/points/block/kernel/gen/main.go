@@ -32,8 +32,7 @@ func main() {
 		v.floats()
 		v.reduce()
 	}
-	avx512.sumIntegers()
-	avx512.sumFloats()
+	avx512.short()
 	avx512.quantize()
 	avx512.narrow()
 	avx512.differences()

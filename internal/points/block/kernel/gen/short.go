@@ -6,7 +6,16 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-const sumsArguments = "packed *byte, size int, spread *byte, n int, width uint32, center int32"
+// member is the address of a field of an argument that is a pointer, by its offset.
+func member(base Register, offset int) Mem { return Mem{Base: base, Disp: offset} }
+
+// Offsets in kernel.Short and kernel.Deltas.
+const (
+	movesAt, digitsAt                   = 0, 32
+	firstTimeAt, unitAt, firstDigitsAt  = 64, 72, 80
+	packedAt, sizeAt, widthAt, centerAt = 0, 8, 24, 28
+	spreadBits                          = 7
+)
 
 // firstBits returns a mask of the first count lanes, or of most if that is fewer.
 func firstBits(count Register, most int) OpmaskVirtual {
@@ -20,64 +29,91 @@ func firstBits(count Register, most int) OpmaskVirtual {
 	return mask
 }
 
-// sums unpacks and adds up n differences, and has widen turn each half of a vector of sums into results.
-// Its loads and stores are masked, so it needs no slack and no loop for a remainder.
-func (v isa) sums(label string, widen func(sums VecVirtual) VecVirtual) {
-	dst, packed, size, spread, n := argument("dst"), argument("packed"), argument("size"), argument("spread"), argument("n")
-	width := GP64()
-	Load(Param("width"), width.As32())
-	bytes, shifts, low, center := v.full(), v.full(), v.lowBits(v.splat32("width")), v.splat32("center")
-	VMOVUPS(Mem{Base: spread}, bytes)
-	VMOVUPS(Mem{Base: spread, Disp: 64}, shifts)
-	zero, carry, top := v.constant(0), v.constant(0), v.constant(uint32(v.lanes-1))
-	Label(label)
-	x, moved, upper := v.full(), v.full(), v.half()
-	VMOVDQU8_Z(Mem{Base: packed}, firstBits(size, 32), x)
-	VPERMB(x, bytes, x)
-	VPSRLVD(shifts, x, x)
-	VPANDD(low, x, x)
-	VPADDD(center, x, x)
-	for distance := 1; distance < v.lanes; distance *= 2 {
-		VALIGND(U8(v.lanes-distance), zero, x, moved)
-		VPADDD(moved, x, x)
+// sums prepares to read a column. The function that it returns emits the loading of the next vector of sums, of which the very first is zero.
+func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func() VecVirtual) {
+	packed, size, width, spread := GP64(), GP64(), GP64(), GP64()
+	MOVQ(member(short, column+packedAt), packed)
+	MOVL(member(short, column+widthAt), width.As32())
+	MOVQ(width, size)
+	SHLQ(U8(spreadBits), size)
+	LEAQ(NewDataAddr(Symbol{Name: "·spreads"}, 0), spread)
+	bytes, shifts, widths, center, carry := v.full(), v.full(), v.full(), v.full(), v.constant(0)
+	VMOVUPS(at(spread, size, 1), bytes)
+	VMOVUPS(at(spread, size, 1).Offset(64), shifts)
+	MOVQ(member(short, column+sizeAt), size)
+	VPBROADCASTD(member(short, column+widthAt), widths)
+	VPBROADCASTD(member(short, column+centerAt), center)
+	ADDQ(width, width)
+	low := v.lowBits(widths)
+	return func() VecVirtual {
+		x, sums, moved, taken := v.full(), v.full(), v.full(), GP64()
+		VMOVDQU8_Z(Mem{Base: packed}, firstBits(size, 32), x.AsY())
+		MOVQ(width, taken)
+		CMPQ(size, taken)
+		CMOVQLT(size, taken)
+		ADDQ(taken, packed)
+		SUBQ(taken, size)
+		VPERMB(x, bytes, x)
+		VPSRLVD(shifts, x, x)
+		VPANDD(low, x, x)
+		VPADDD(center, x, x)
+		for distance, from := 1, x; distance < v.lanes; distance, from = 2*distance, sums {
+			VALIGND(U8(v.lanes-distance), zero, from, moved)
+			VPADDD(moved, from, sums)
+		}
+		VPADDD(carry, sums, sums)
+		VPERMD(sums, top, carry)
+		VPSUBD(x, sums, sums)
+		return sums
 	}
-	VPADDD(carry, x, x)
-	VPERMD(x, top, carry)
-	wanted := firstBits(n, v.lanes)
-	VEXTRACTI64X4(U8(1), x, upper)
-	VMOVUPD(widen(x), wanted, Mem{Base: dst})
-	KSHIFTRW(U8(v.lanes/2), wanted, wanted)
-	VMOVUPD(widen(upper), wanted, Mem{Base: dst, Disp: 64})
-	ADDQ(U32(8*v.lanes), dst)
-	LEAQ(at(packed, width, 2), packed)
-	SUBQ(width, size)
-	SUBQ(width, size)
+}
+
+// short has no branch but its loop's, since neighbouring series differ in their clocks and roundings.
+// Its loads and stores are masked, so it needs no slack and no loop for a remainder.
+func (v isa) short() {
+	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, singles uint32, from, to int64) (first, end int)")
+	short := argument("s")
+	zero, top := v.constant(0), v.constant(uint32(v.lanes-1))
+	moves, digits := v.sums(short, movesAt, zero, top), v.sums(short, digitsAt, zero, top)
+	firstTime, unit, firstDigits, singles := v.full(), v.full(), v.full(), K()
+	VPBROADCASTQ(member(short, firstTimeAt), firstTime)
+	VPBROADCASTQ(member(short, unitAt), unit)
+	VCVTQQ2PD_BCST(member(short, firstDigitsAt), firstDigits)
+	KMOVW(address("singles"), singles)
+	high, low, from, to := v.splat64("high"), v.splat64("low"), v.splat64("from"), v.splat64("to")
+	times, values, n, first, end := argument("times"), argument("values"), argument("n"), counter(), counter()
+	Label("group")
+	steps, sums, wanted := moves(), digits(), firstBits(n, v.lanes)
+	for half := range 2 {
+		if half == 1 {
+			VEXTRACTI64X4(U8(1), steps, steps.AsY())
+			VEXTRACTI64X4(U8(1), sums, sums.AsY())
+			KSHIFTRW(U8(v.lanes/2), wanted, wanted)
+		}
+		time, x, narrow := v.full(), v.full(), v.half()
+		VPMOVSXDQ(steps.AsY(), time)
+		VPMULLQ(unit, time, time)
+		VPADDQ(firstTime, time, time)
+		VMOVUPD(time, wanted, Mem{Base: times, Disp: 64 * half})
+		for i, count := range []GPVirtual{first, end} {
+			before, lanes := K(), GP64()
+			VPCMPGTQ(time, []VecVirtual{from, to}[i], wanted, before)
+			KMOVW(before, lanes.As32())
+			POPCNTQ(lanes, lanes)
+			ADDQ(lanes, count)
+		}
+		VCVTDQ2PD(sums.AsY(), x)
+		VADDPD(firstDigits, x, x)
+		value := v.scale(x, high, low, false)
+		VCVTPD2PS(value, narrow)
+		VCVTPS2PD(narrow, singles, value)
+		VMOVUPD(value, wanted, Mem{Base: values, Disp: 64 * half})
+	}
+	ADDQ(U32(8*v.lanes), times)
+	ADDQ(U32(8*v.lanes), values)
 	SUBQ(U8(v.lanes), n)
-	JG(LabelRef(label))
+	JG(LabelRef("group"))
+	Store(first, Return("first"))
+	Store(end, Return("end"))
 	finish()
-}
-
-func (v isa) sumIntegers() {
-	v.function("sumIntegers", "func(dst *int64, "+sumsArguments+", first, unit int64)")
-	first, unit := v.splat64("first"), v.splat64("unit")
-	v.sums("group", func(sums VecVirtual) VecVirtual {
-		x := v.full()
-		VPMOVSXDQ(sums.AsY(), x)
-		VPMULLQ(unit, x, x)
-		VPADDQ(first, x, x)
-		return x
-	})
-}
-
-func (v isa) sumFloats() {
-	v.function("sumFloats", "func(dst *float64, "+sumsArguments+", first, high, low float64, single bool)")
-	first, high, low := v.splat64("first"), v.splat64("high"), v.splat64("low")
-	branch("single", func(label string, single bool) {
-		v.sums(label, func(sums VecVirtual) VecVirtual {
-			digits := v.full()
-			VCVTDQ2PD(sums.AsY(), digits)
-			VADDPD(first, digits, digits)
-			return v.scale(digits, high, low, single)
-		})
-	})
 }
