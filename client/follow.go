@@ -24,11 +24,19 @@ func usualFollowBytes() int64 {
 }
 
 func (c *Client) follow(bytes int64) {
+	c.start(func(network route.Network) route.Operation {
+		c.follower = c.remote.Router().Follow(network, route.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0), Start: c.start})
+		return c.follower
+	})
+}
+
+// start runs an operation in the background, until it ends or the client is closed.
+func (c *Client) start(prepare func(route.Network) route.Operation) {
 	d := c.remote.NewDriver(c.remote.Closed)
-	c.follower = c.remote.Router().Follow(d, route.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0)})
+	op := prepare(d)
 	c.remote.Spawn(func() {
-		for !c.follower.Done() {
-			d.Step(c.follower, nil)
+		for !op.Done() {
+			d.Step(op, nil)
 		}
 		d.End()
 	})

@@ -40,7 +40,8 @@ func BenchmarkCopies(b *testing.B) {
 		}
 		c := builder.Finish()
 		for _, points := range writes {
-			_, _ = c.apply(points)
+			c.enqueue(points)
+			c.change(nil)
 		}
 		return c
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 
 	"meterline/internal/points/batch"
@@ -107,9 +108,7 @@ func TestACopyAnswersAsAMapWould(t *testing.T) {
 			meters++
 			written := draw(1+r.IntN(100), from+r.Int64N(2)*span)
 			maps.Copy(truth, written)
-			if _, err := c.apply(written.batch()); err != nil {
-				t.Fatal(err)
-			}
+			c.enqueue(written.batch())
 		}
 		for range 10 {
 			sel := keys.Selection{Span: keys.Feeders("7", "7"), From: from + r.Int64N(2)*r.Int64N(span), To: []int64{keys.MaxTime, r.Int64N(2 * span)}[r.IntN(2)]}
@@ -156,4 +155,79 @@ func TestALongSeriesComesInRunsOrIsNotCopied(t *testing.T) {
 	if !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a longer series gave %v", err)
 	}
+}
+
+func TestACopyThatSlidesStaysSmallAndSparesItsReaders(t *testing.T) {
+	const meters, window = 200, 360
+	r, truth := rand.New(rand.NewPCG(1, 1)), model{}
+	c := truth.fill(t, "7", 0, 1, nil)
+	for now := range int64(4 * window) {
+		written := model{}
+		for meter := range meters {
+			// One meter stops, and a few readings are late.
+			if at := now - int64(r.IntN(100)/99*r.IntN(60)); (meter > 0 || now < window) && at >= c.From {
+				written[keys.Key{Series: seriesKey("7", meter, "kw"), Time: at}] = float64(r.IntN(100))
+			}
+		}
+		maps.Copy(truth, written)
+		if c.enqueue(written.batch()); now%120 != 119 {
+			continue
+		}
+		sel := keys.Selection{Span: keys.Feeders("7", "7"), From: c.From, To: keys.MaxTime}
+		got := read(t, c, sel, func() {
+			if c.From < now-window {
+				c.From, c.Table = now-window, c.since(now-window)
+			}
+		})
+		if truth = truth.selected(sel); !maps.Equal(got, truth) {
+			t.Fatalf("at %d, a reader had %d points of %d", now, len(got), len(truth))
+		}
+	}
+	if bytes := c.bytes.Load(); len(c.series) != meters-1 || bytes > meters*800 {
+		t.Errorf("%d series take %d bytes", len(c.series), bytes)
+	}
+}
+
+func TestACopyThatCannotTakeAWriteGivesNoMoreAnswers(t *testing.T) {
+	series, all := seriesKey("7", 1, "kw"), keys.All(keys.Feeders("7", "7"))
+	c := model{}.fill(t, "7", 0, 1, nil)
+	for round := range int64(4) {
+		written := model{}
+		for i := range int64(maxSeriesPoints) {
+			written[keys.Key{Series: series, Time: round*maxSeriesPoints + i}] = 1
+		}
+		c.enqueue(written.batch())
+	}
+	if c.Read(all) != nil {
+		t.Error("a series grew without bound")
+	}
+
+	b, forged := NewBuilder("7", 0), block.Append(nil, []int64{1, 2, 4}, []float64{1, 2, 3})
+	forged[4]++ // the span
+	_ = b.Add([]byte(series), forged, 0, keys.MaxTime)
+	c = b.Finish()
+	if r := c.Read(all); r.Next(new(Run)) || !errors.Is(r.Err(), block.ErrCorrupt) || c.Read(all) != nil {
+		t.Errorf("a block that does not decode gave %v", r.Err())
+	}
+}
+
+func TestReadersSeeEveryBatchThatCameBeforeThem(t *testing.T) {
+	const meters, rounds = 300, 100
+	c := model{}.fill(t, "7", 0, 1, nil)
+	var readers sync.WaitGroup
+	for round := range int64(rounds) {
+		written := model{}
+		for meter := range meters + int(round) {
+			written[keys.Key{Series: seriesKey("7", meter*7919%1000, "kw"), Time: round}] = float64(round)
+		}
+		c.enqueue(written.batch())
+		for range 3 {
+			readers.Go(func() {
+				if got := read(t, c, keys.Selection{Span: allPoints, From: round, To: round + 1}, func() {}); !maps.Equal(got, written) {
+					t.Errorf("round %d had %d points of %d", round, len(got), len(written))
+				}
+			})
+		}
+	}
+	readers.Wait()
 }

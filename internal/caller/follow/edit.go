@@ -31,38 +31,76 @@ type editor struct {
 
 var editors = sync.Pool{New: func() any { return new(editor) }}
 
-func (t *Table) change(by func(*editor) error) error {
+// enqueue takes a valid batch, and returns the meters of the series that are new. Waves wait for it, so it
+// leaves the points to the next reader, unless many have piled up.
+func (t *Table) enqueue(points batch.Batch) (meters []string) {
+	var unknown [][]byte
+	names, at := t.names.String(), 0
+	for r := points.Reader(); r.Next(); {
+		var found bool
+		if at, found = t.find(at, names, r.Series()); !found {
+			unknown = append(unknown, slices.Clone(r.Series()))
+		}
+	}
+	if len(unknown) > 0 {
+		t.mu.Lock()
+		for _, key := range unknown {
+			added := t.addSeries(key)
+			meters = append(meters, added.meter(t.names.String()))
+		}
+		names = t.names.String()
+		slices.SortFunc(t.series, func(a, b series) int { return strings.Compare(a.key(names), b.key(names)) })
+		t.mu.Unlock()
+	}
+	t.queueMu.Lock()
+	t.queue = append(t.queue, points)
+	full := t.queued.Add(int64(len(points))) > t.bytes.Load()/4
+	t.queueMu.Unlock()
+	if full {
+		t.change(nil)
+	}
+	return meters
+}
+
+// find returns the place after a series if the table has it, and else that of the next. It is not before from.
+func (t *Table) find(from int, names string, key []byte) (next int, found bool) {
+	key = key[len(t.prefix):]
+	if from < len(t.series) && t.series[from].key(names) != string(key) {
+		from += seekIn(t.series[from:], names, key)
+	}
+	if from < len(t.series) && t.series[from].key(names) == string(key) {
+		return from + 1, true
+	}
+	return from, false
+}
+
+// change writes the batches that wait, and then calls more, if that is set. It reports whether the table is still sound.
+func (t *Table) change(more func(*editor) error) bool {
 	e := editors.Get().(*editor)
 	defer editors.Put(e)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	defer t.weigh()
-	return by(e)
+	t.queueMu.Lock()
+	queue := t.queue
+	t.queue = nil
+	t.queueMu.Unlock()
+	for _, points := range queue {
+		t.failed.Store(t.failed.Load() || e.apply(t, points) != nil)
+		t.queued.Add(-int64(len(points)))
+	}
+	t.failed.Store(t.failed.Load() || more != nil && more(e) != nil)
+	t.weigh()
+	return !t.failed.Load()
 }
 
-// apply writes a valid batch, and returns the meters of the series that are new.
-// After an error the table has only some of the batch.
-func (t *Table) apply(points batch.Batch) (meters []string, err error) {
-	err = t.change(func(e *editor) (err error) {
-		known, at := len(t.series), 0
-		for r := points.Reader(); err == nil && r.Next(); {
-			key, names := r.Series()[len(t.prefix):], t.names.String()
-			var s *series
-			if at += seekIn(t.series[at:known], names, key); at < known && t.series[at].key(names) == string(key) {
-				s, at = &t.series[at], at+1
-			} else {
-				s = t.addSeries(r.Series())
-				meters = append(meters, s.meter(t.names.String()))
-			}
-			times, values := r.Points()
-			err = e.write(t, s, run.Points{Times: times, Values: values})
-		}
-		if names := t.names.String(); len(t.series) > known {
-			slices.SortFunc(t.series, func(a, b series) int { return strings.Compare(a.key(names), b.key(names)) })
-		}
-		return err
-	})
-	return meters, err
+func (e *editor) apply(t *Table, points batch.Batch) (err error) {
+	names, at := t.names.String(), 0
+	for r := points.Reader(); err == nil && r.Next(); {
+		at, _ = t.find(at, names, r.Series())
+		times, values := r.Points()
+		err = e.write(t, &t.series[at-1], run.Points{Times: times, Values: values})
+	}
+	return err
 }
 
 // write puts points, if any, into a series, and leaves it with a latest block.
@@ -188,7 +226,11 @@ func merge(p *run.Points, written run.Points) {
 }
 
 // since returns a table without the blocks that end before from. Open readers may still want those, and keep this one.
+// It returns nil if this one has failed.
 func (t *Table) since(from int64) *Table {
+	if !t.change(nil) {
+		return nil
+	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	next, names := newTable(t.Feeder), t.names.String()

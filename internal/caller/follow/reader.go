@@ -45,7 +45,11 @@ type Reader struct {
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
 // Read starts a reader. The selection's span is a meter's or covers the feeder's, and its window begins no sooner than the copy.
+// It returns nil if the table cannot answer after all.
 func (t *Table) Read(sel keys.Selection) *Reader {
+	if t.queued.Load() > 0 && !t.change(nil) || t.failed.Load() {
+		return nil
+	}
 	r := readers.Get().(*Reader)
 	if r.table, r.sel, r.window.From = t, sel, sel.From; keys.OneMeter(sel.Span) {
 		r.under = sel.Span.Start.Series[len(t.prefix):]
@@ -109,21 +113,23 @@ func (r *Reader) fetch() bool {
 	t.mu.RLock()
 	r.note(r.ahead())
 	t.mu.RUnlock()
-	if r.under == "" && slices.ContainsFunc(r.series, func(s series) bool { return s.cut == keys.MaxTime }) {
-		r.err = t.change(r.makeLatest)
+	if r.under == "" && slices.ContainsFunc(r.series, lacksLatest) {
+		t.change(r.makeLatest) // if it fails, what has been noted is still right
 	}
 	if r.done = len(r.series) < fetchSeries; !r.done {
 		r.last = r.series[fetchSeries-1].key(r.names)
 	}
-	return r.err == nil && len(r.series) > 0
+	return len(r.series) > 0
 }
+
+func lacksLatest(s series) bool { return s.cut == keys.MaxTime && s.blocks[older].size > 0 }
 
 func (r *Reader) makeLatest(e *editor) error {
 	t, ahead := r.table, r.ahead()
 	for i := range ahead {
-		if s := &ahead[i]; s.cut == keys.MaxTime {
+		if s := &ahead[i]; lacksLatest(*s) {
 			if err := e.write(t, s, run.Points{}); err != nil {
-				return undecodable(t.prefix+s.key(t.names.String()), err)
+				return err
 			}
 		}
 	}

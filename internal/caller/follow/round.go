@@ -67,12 +67,12 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 	var meters []string
 	// Replies may pass each other, and an older one would undo a correction.
 	if result.Index > p.At.Index && len(result.Points) > 0 {
-		var err error
-		if meters, err = c.apply(result.Points); err != nil || c.bytes.Load() > 2*s.largest() {
-			s.Shun(now, c.Feeder)
-			s.drop(c, false)
-			return
-		}
+		meters = c.enqueue(result.Points)
+	}
+	if c.failed.Load() || c.bytes.Load() > 2*s.largest() {
+		s.Shun(now, c.Feeder)
+		s.drop(c, false)
+		return
 	}
 	if result.Index >= p.At.Index {
 		if p.At.Index, p.Record = result.Index, nil; result.Vouches {
@@ -80,25 +80,31 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 		}
 	}
 	p.Checked = max(p.Checked, round)
+	if s.answer(now, need, meters, result.Record) {
+		s.shed(c)
+	}
+}
+
+// answer follows a part's check, which brought some new meters and perhaps a record. It reports whether the copy has slid.
+func (s *Shelf) answer(now time.Duration, need Need, meters []string, record *whereabouts.Record) (slid bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f := s.holder(c)
+	f, p := s.holder(need.Copy), need.Part
 	if f == nil {
-		return
+		return false
 	}
 	for _, meter := range meters {
 		s.index.add(meter, f)
 	}
-	if result.Record != nil {
-		s.unlist(f, result.Record)
+	if record != nil {
+		s.unlist(f, record)
 	}
 	f.vouched = p.Record != nil && !p.Record.Proven.Empty()
-	if now >= f.slideAt {
-		s.slide(now, f)
-	}
+	slid = now >= f.slideAt && f.slide(now)
 	s.settle(f)
 	s.count(f)
 	s.trim(now)
+	return slid
 }
 
 // LookedUp ends a look-up that found the given entries, or none if it failed.

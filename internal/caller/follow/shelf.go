@@ -44,6 +44,8 @@ type Fill struct {
 	From   int64
 	round  Round
 	bytes  int64
+	// awaited counts the queries that have come to wait for it.
+	awaited int
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
@@ -150,21 +152,24 @@ func (s *Shelf) order(f *feeder, from int64) {
 	s.wake()
 }
 
-// NextFill returns an order, if there is one. Its scan must be sent afterwards, and so is a read check for all who wait now.
+// NextFill returns the order that most queries wait for, if there is any. Its scan must be sent afterwards, and so is a read check for all who wait now.
 func (s *Shelf) NextFill() *Fill {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.orders) == 0 {
 		return nil
 	}
-	fill := s.orders[0]
+	fill := slices.MaxFunc(s.orders, func(a, b *Fill) int { return a.awaited - b.awaited })
 	s.round++
-	s.orders, fill.round = s.orders[1:], s.round
+	s.orders, fill.round = slices.DeleteFunc(s.orders, func(other *Fill) bool { return other == fill }), s.round
 	return fill
 }
 
 // Grow makes room for a fill that has reached so many bytes, and reports whether it may go on.
 func (s *Shelf) Grow(now time.Duration, fill *Fill, bytes int64) bool {
+	if bytes == fill.bytes {
+		return true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if bytes > s.largest() {
@@ -252,15 +257,24 @@ func (f *feeder) wanted() int64 {
 	return from
 }
 
-// slide drops a copy's old points.
-func (s *Shelf) slide(now time.Duration, f *feeder) {
-	if c, from := f.copy, f.wanted(); from != noAsk {
-		c.From = max(c.From, earlier(from, margin))
-		next := c.since(c.From)
+// slide has a copy begin where its queries lately have, and reports whether that is later.
+func (f *feeder) slide(now time.Duration) (moved bool) {
+	if from := f.wanted(); from != noAsk && earlier(from, margin) > f.copy.From {
+		f.copy.From, moved = earlier(from, margin), true
+	}
+	f.asked, f.slideAt = noAsk, now+slideAfter
+	return moved
+}
+
+// shed drops the points that a copy has slid past.
+func (s *Shelf) shed(c *Copy) {
+	next := c.since(c.From)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.holder(c); f != nil && next != nil {
 		s.index.replace(f, c.Table, next)
 		c.Table = next
 	}
-	f.asked, f.slideAt = noAsk, now+slideAfter
 }
 
 func (s *Shelf) count(f *feeder) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
 
@@ -17,6 +18,13 @@ type Table struct {
 	// prefix begins every key of the feeder, and is left out of names.
 	prefix string
 	bytes  atomic.Int64
+	// failed means that a batch could not be written, so the table must give no new answer.
+	failed atomic.Bool
+
+	queueMu sync.Mutex
+	// queue has the batches that are yet to be written, and queued their bytes until they have been.
+	queue  []batch.Batch
+	queued atomic.Int64
 
 	mu sync.RWMutex
 	// series is in key order. Only the goroutine that makes the calls adds any, so it may read their names with no lock.

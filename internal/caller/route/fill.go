@@ -3,6 +3,7 @@ package route
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/caller/follow"
@@ -16,37 +17,71 @@ const (
 	latenessPerFill      = 2 * time.Millisecond
 )
 
-// fill fetches a new copy by an ordinary scan.
+// fill fetches a new copy by an ordinary scan. It is an Operation with a driver of its own. A client that is short of CPU
+// gives each driver the same share, so if the Follower's did this work, neither fills nor waves would get enough.
 type fill struct {
+	*Query
 	order   *follow.Fill
-	query   *Query
 	builder *follow.Builder
+	// tell wakes the Follower.
+	tell func()
+
+	// bytes is the memory taken so far. The Follower sets refused if there is no room for that.
+	bytes   atomic.Int64
+	refused atomic.Bool
+	// ended hands all the rest over to the Follower.
+	ended atomic.Bool
+	made  *follow.Copy
 }
 
+// A fill has the Follower make room after each fillStep bytes.
+const fillStep = 1 << 20
+
 func (f *Follower) stepFills() {
-	f.fills = slices.DeleteFunc(f.fills, f.stepFill)
+	f.fills = slices.DeleteFunc(f.fills, f.tendFill)
 	for len(f.fills) < min(f.cores*(usualFills+int(f.lateness/latenessPerFill)), maxFills) {
 		order := f.shelf.NextFill()
 		if order == nil {
 			return
 		}
-		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From)}
-		next.query = f.router.Query(f.net, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})
-		// It does not stand in line behind the queries that it will relieve.
-		next.query.admitted, next.query.passed, next.query.forCopy = true, true, true
-		next.query.all.scan.opened = next.cover
-		if !f.stepFill(next) {
-			f.fills = append(f.fills, next)
-		}
+		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From), tell: f.net.Wake}
+		f.fills = append(f.fills, next)
+		f.start(func(network Network) Operation {
+			q := f.router.Query(network, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})
+			// It does not stand in line behind the queries that it will relieve.
+			q.admitted, q.passed, q.forCopy = true, true, true
+			q.all.scan.opened, next.Query = next.cover, q
+			return next
+		})
 	}
+}
+
+// tendFill reports whether the fill has ended.
+func (f *Follower) tendFill(fl *fill) bool {
+	ended := fl.ended.Load()
+	if !f.shelf.Grow(f.now, fl.order, fl.bytes.Load()) {
+		fl.refused.Store(true)
+	}
+	if !ended {
+		return false
+	}
+	if fl.refused.Load() || errors.Is(fl.err, follow.ErrTooLarge) {
+		fl.made = nil
+		f.shelf.Shun(f.now, fl.order.Feeder)
+	}
+	f.shelf.Filled(f.now, fl.order, fl.made, fl.trace.Bytes, f.router.chance())
+	return true
 }
 
 func (fl *fill) cover(f *frame) { fl.builder.Cover(f.selection.Span, f.at) }
 
-// stepFill reports whether the fill has ended.
-func (f *Follower) stepFill(fl *fill) bool {
-	q := fl.query
-	q.Step(f.now)
+// Step takes in the frames that have come.
+func (fl *fill) Step(now time.Duration) {
+	q := fl.Query
+	if q.done {
+		return
+	}
+	q.Step(now)
 	state := waiting
 	for s := q.all.scan; q.err == nil; {
 		if state = s.next(); state != ready {
@@ -55,22 +90,25 @@ func (f *Follower) stepFill(fl *fill) bool {
 		b := &s.blocks.clipped
 		q.waiting, q.err = false, fl.builder.Add(b.series, b.block, b.from, b.to)
 	}
-	if !f.shelf.Grow(f.now, fl.order, fl.builder.Bytes()) {
+	if fl.refused.Load() {
 		q.fail(follow.ErrTooLarge)
 	}
-	if state != finished && q.err == nil {
-		f.wake = min(f.wake, q.Wake())
-		return false
+	if bytes := fl.builder.Bytes(); fl.bytes.Swap(bytes)/fillStep < bytes/fillStep {
+		fl.tell()
 	}
-	made := fl.builder.Finish()
-	if q.Close(q.err); q.err != nil {
-		made = nil
+	if state == finished && q.err == nil {
+		fl.made = fl.builder.Finish()
 	}
-	if errors.Is(q.err, follow.ErrTooLarge) {
-		f.shelf.Shun(f.now, fl.order.Feeder)
+	if state == finished || q.err != nil {
+		fl.Close(q.err)
 	}
-	f.shelf.Filled(f.now, fl.order, made, q.trace.Bytes, f.router.chance())
-	return true
+}
+
+// Close hands the fill back.
+func (fl *fill) Close(cause error) {
+	if fl.Query.Close(cause); !fl.ended.Swap(true) {
+		fl.tell()
+	}
 }
 
 func (r *Router) chance() float64 {

@@ -51,7 +51,10 @@ func (f *followed) step(q *Query) bool {
 	if c != nil {
 		selection := q.selection
 		selection.Span = f.waiter.Span()
-		f.reader, q.trace.Followed = c.Read(selection), true
+		f.reader = c.Read(selection)
+	}
+	if f.reader != nil {
+		q.trace.Followed = true
 	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
 		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
 	}

@@ -36,6 +36,8 @@ type Following struct {
 	Cores int
 	// Eager follows whatever is asked for, which suits tests.
 	Eager bool
+	// Start gives an operation a driver of its own, which runs it to its end.
+	Start func(func(Network) Operation)
 }
 
 // Follower keeps a router's copies current for the queries that wait for them. See package follow.
@@ -44,6 +46,7 @@ type Follower struct {
 	env
 	shelf *follow.Shelf
 	cores int
+	start func(func(Network) Operation)
 	calls []*followCall
 	fills []*fill
 	pace  flow.Pace
@@ -63,7 +66,7 @@ type Follower struct {
 func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
 	return &Follower{
-		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1),
+		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
 		thronged: map[string]time.Duration{},
 		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
 	}
@@ -225,12 +228,12 @@ func (f *Follower) Done() bool { return f.done }
 func (f *Follower) Err() error { return nil }
 
 // Close ends its calls. Queries that wait for it go the plain way in the end.
-func (f *Follower) Close(cause error) {
+func (f *Follower) Close(error) {
 	for _, call := range f.calls {
 		f.hangUp(call)
 	}
 	for _, fill := range f.fills {
-		fill.query.Close(cause)
+		fill.refused.Store(true)
 	}
 	f.done, f.calls, f.fills = true, nil, nil
 }

@@ -34,6 +34,10 @@ func (w *world) addWatcher() {
 
 func (w *world) newWatcher(config route.Following) *watcher {
 	c := w.newClient()
+	config.Start = func(prepare func(route.Network) route.Operation) {
+		driver := &client{w: w, number: c.number, router: c.router}
+		driver.run(prepare(driver), math.MaxInt64/2, func() {}, func() {})
+	}
 	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: w.rand.IntN(feeders)}
 	c.run(v.follower, math.MaxInt64/2, func() {
 		if stats := v.follower.Stats(); stats.Bytes > config.Bytes {
