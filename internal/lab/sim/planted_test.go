@@ -143,8 +143,11 @@ var otherBugs = []plantedBug{
 		}`,
 	},
 	{
-		name: "miss a correction in a copy", file: "caller/follow/copy.go", old: "if i >= 0 && s.times[i] == times[j] {",
-		new: "if i >= 0 && s.times[i] == times[j] {\nif BUG {\nvalues[j] = s.values[i]\n}", sign: "stale",
+		name: "miss a correction in a copy", file: "caller/follow/edit.go", old: "if i >= 0 && p.Times[i] == written.Times[j] {",
+		new: "if i >= 0 && p.Times[i] == written.Times[j] {\nif BUG {\nwritten.Values[j] = p.Values[i]\n}", sign: "stale",
+	},
+	{
+		name: "read a copy without the writes that wait for it", file: "caller/follow/reader.go", old: "if t.queued.Load() > 0 &&", new: "if !BUG && t.queued.Load() > 0 &&",
 	},
 	{
 		name: "keep a copy current by one half of a split", file: "node/follow.go", old: "err := store.ErrNotCovered",
