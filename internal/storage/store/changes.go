@@ -30,7 +30,7 @@ type changes struct {
 	mu    sync.Mutex
 	since uint64
 	// list is only added to and cut at the front, so a reader may keep a slice of it.
-	list  []*change
+	list  []*keptChange
 	bytes int64
 	// written is the bytes added of late, and earned what it may keep for them beyond its share.
 	written, earned int64
@@ -39,6 +39,10 @@ type changes struct {
 type change struct {
 	index uint64
 	batch batch.Batch
+}
+
+type keptChange struct {
+	change
 	// extent is noted by the first reader, so that the others pass over a batch of other feeders, or a backlog, at a glance.
 	extent atomic.Pointer[extent]
 }
@@ -77,7 +81,7 @@ func (c *changes) add(index uint64, b batch.Batch, limit int64) {
 		return
 	}
 	c.mu.Lock()
-	c.list, c.bytes = append(c.list, &change{index: index, batch: slices.Clone(b)}), c.bytes+int64(len(b))+changeOverhead
+	c.list, c.bytes = append(c.list, &keptChange{change: change{index, slices.Clone(b)}}), c.bytes+int64(len(b))+changeOverhead
 	c.written += int64(len(b))
 	over := c.bytes > limit+c.earned
 	c.mu.Unlock()
@@ -115,7 +119,7 @@ func (c *changes) inherit(whole *changes) {
 	c.since, c.list, c.bytes = whole.since, slices.Clone(whole.list), whole.bytes
 }
 
-func (c *changes) between(since, through uint64) (list []*change, known bool) {
+func (c *changes) between(since, through uint64) (list []*keptChange, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if since < c.since || since > through {
@@ -180,7 +184,7 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 }
 
 // addSelected reports whether the selected points fitted.
-func (c *change) addSelected(out *batch.Builder, sel *keys.Selection, left *Allowance) bool {
+func (c *keptChange) addSelected(out *batch.Builder, sel *keys.Selection, left *Allowance) bool {
 	if left.Read -= changeOverhead; left.Read < 0 {
 		return false
 	}

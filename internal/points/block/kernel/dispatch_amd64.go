@@ -83,7 +83,7 @@ func shortVector(times []int64, values []float64, s *Short, from, to int64) (fir
 // shortForms spares a branch on the rounding. singles masks the lanes that pass through a float32.
 var shortForms = func() (table [4][MaxExponent + 1]struct {
 	high, low float64
-	singles   uint32
+	singles   uint16
 }) {
 	for rounding := range table {
 		for exponent := range table[rounding] {

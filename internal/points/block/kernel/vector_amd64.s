@@ -936,7 +936,7 @@ group:
 	VZEROUPPER
 	RET
 
-// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, singles uint32, from int64, to int64) (first int, end int)
+// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, singles uint16, from int64, to int64) (first int, end int)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VL, BMI2, CMOV, POPCNT
 TEXT ·shortAVX512(SB), NOSPLIT, $0-88
 	MOVQ           s+24(FP), AX

@@ -71,7 +71,7 @@ func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func()
 // short has no branch but its loop's, since neighbouring series differ in their clocks and roundings.
 // Its loads and stores are masked, so it needs no slack and no loop for a remainder.
 func (v isa) short() {
-	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, singles uint32, from, to int64) (first, end int)")
+	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, singles uint16, from, to int64) (first, end int)")
 	short := argument("s")
 	zero, top := v.constant(0), v.constant(uint32(v.lanes-1))
 	moves, digits := v.sums(short, movesAt, zero, top), v.sums(short, digitsAt, zero, top)
