@@ -83,6 +83,9 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 	if report.FollowedFeeders == 0 || report.FollowedMeters == 0 {
 		t.Errorf("clients' copies answered for %d feeders and %d meters", report.FollowedFeeders, report.FollowedMeters)
 	}
+	if report.BySQL == 0 {
+		t.Error("no statement was answered")
+	}
 	if report.Violations[verify.Missing] == nil {
 		t.Errorf("the loss of %s at %d went unnoticed", lost.Series, lost.Times[0])
 	}

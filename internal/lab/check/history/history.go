@@ -116,6 +116,8 @@ type Read struct {
 	Garbled bool
 	// Followed marks an answer that a Go client gave from its own copy.
 	Followed bool
+	// SQL is the statement that was run for the query, if any. Its summaries have no First or Last.
+	SQL string
 }
 
 // Range is one range and the addresses of its seats.

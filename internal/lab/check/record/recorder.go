@@ -15,6 +15,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/check/history"
+	"meterline/internal/sql/syntax"
 )
 
 const (
@@ -68,6 +69,7 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 	}
 	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.Prefix)}
 	r.SetNodes(config.Addrs)
+	syntax.Load()
 	var err error
 	if r.web, err = newWeb(config.Credentials); err != nil {
 		return nil, err
@@ -133,6 +135,7 @@ func (r *Recorder) Load(ctx context.Context) {
 	each(writes/100, r.writeRegister)
 	each(reads/40, func(time.Duration) { r.read(r.workload.figureQuery(r.workload.someRegister()), 0, nil) })
 	each(reads/40, func(now time.Duration) { r.read(r.workload.latestQuery(now), 0, nil) })
+	each(reads/10, r.askInSQL)
 	if r.config.Erase {
 		each(deletesPerSecond, r.delete)
 		loops.Go(func() { r.toggleRetention(ctx) })

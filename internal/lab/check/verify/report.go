@@ -38,6 +38,8 @@ type Report struct {
 	LargeAnswers int
 	// FollowedFeeders and FollowedMeters count the answers that Go clients gave from their copies.
 	FollowedFeeders, FollowedMeters int
+	// BySQL counts the whole answers to statements.
+	BySQL int
 	// Erasures counts the acknowledged deletes and settings of the retention, and TooOld the writes that it refused.
 	Erasures, TooOld int
 
@@ -118,6 +120,9 @@ func (r *Report) countAnswer(read *history.Read) {
 	if read.Gateway != "" && read.Outcome == history.Complete && countPoints(read.Runs) >= largeAnswerPoints {
 		r.LargeAnswers++
 	}
+	if read.SQL != "" && read.Outcome == history.Complete {
+		r.BySQL++
+	}
 	if read.Followed && len(read.Query.Meters) > 0 {
 		r.FollowedMeters++
 	} else if read.Followed {
@@ -166,6 +171,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "writes    %s\n          %d could reach no majority\n", &r.Writes, r.MinorityWrites)
 	fmt.Fprintf(&b, "reads     %s\n          %d whole answers by HTTP had %d points or more\n", &r.Reads, r.LargeAnswers, largeAnswerPoints)
 	fmt.Fprintf(&b, "followed  %d answers for feeders and %d for meters came from Go clients' copies\n", r.FollowedFeeders, r.FollowedMeters)
+	fmt.Fprintf(&b, "in SQL    %d whole answers\n", r.BySQL)
 	fmt.Fprintf(&b, "summaries %d, of %d buckets; %d of those had one right answer\n", r.Summaries, r.Buckets, r.ExactBuckets)
 	fmt.Fprintf(&b, "figures   %d rows of totals and increases; %d of those had one right answer; %d last readings\n", r.TotalRows, r.ExactTotalRows, r.LastReadings)
 	if r.Shed > 0 {

@@ -51,7 +51,7 @@ func (c *checker) checkSummaries(r *history.Read) {
 					exact++
 				}
 			}
-			if given && !b.allows(row) || !given && b.due > 0 {
+			if given && (!b.allows(row) || r.SQL == "" && !b.allowsEnds(row)) || !given && b.due > 0 {
 				c.report.violate(WrongSummary, r.ID, "read %s gave %+v for %s, which allows %+v", r.Call, row, describe(s.Series, start), b)
 				return
 			}
@@ -96,8 +96,11 @@ func (b *bucket) allows(row history.Summary) bool {
 	// The documented bound, and half as much again for the rounding of this checker's own sum.
 	slack := 1.5 * float64(b.possible) * 0x1p-52 * b.size
 	return max(b.due, 1) <= row.Count && row.Count <= b.possible &&
-		b.min.hold(row.Min, 0) && b.max.hold(row.Max, 0) && b.sum.hold(row.Sum, slack) &&
-		slices.Contains(b.firsts, row.First) && slices.Contains(b.lasts, row.Last)
+		b.min.hold(row.Min, 0) && b.max.hold(row.Max, 0) && b.sum.hold(row.Sum, slack)
+}
+
+func (b *bucket) allowsEnds(row history.Summary) bool {
+	return slices.Contains(b.firsts, row.First) && slices.Contains(b.lasts, row.Last)
 }
 
 // appendVisible appends the values that a read may find: those that had been sent
