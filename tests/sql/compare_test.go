@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -174,4 +175,26 @@ func TestPushingDownChangesNoAnswer(t *testing.T) {
 	compareRandomQueries(t, connect(t, ours), *queries/4, func(text string) string {
 		return regexp.MustCompile(`from (readings|latest)`).ReplaceAllString(text, "from (select * from $1 offset 0) $1")
 	})
+}
+
+func TestParametersGetPostgreSQLsTypes(t *testing.T) {
+	us, them := connect(t, ours), connect(t, theirs)
+	for text, arguments := range map[string]string{
+		"select count(*) from readings where meter = any($1) and time between $2 and $3 and value > $4 and channel in ($5, $6)":                                  "{7,a}|2025-01-01|2026-01-01|2|kw|v",
+		"select date_bin($1, time, $2), date_trunc($3, time, $4), max(value) * $5 from readings group by 1, 2 order by 1, 2 limit $6 offset $7":                  "1h|epoch|day|Europe/Berlin|2|5|1",
+		"select percentile_cont($1::float8) within group (order by value), round(avg(value)::numeric, $2) from readings where channel = $3 having count(*) > $4": "0.95|2|v|1",
+		"select floor(extract(epoch from time) / $1) * $1, count(*) from readings group by floor(extract(epoch from time) / $1) * $1 order by 1":                 "86400",
+		"select $1, $2 + 1, $3::date - $4::interval, to_timestamp($5) at time zone $6, case when $7 then $8 else 1.5 end, $9 || 'b', abs($10)":                   "a|1|2026-01-01|1 day|0|Asia/Tokyo|t|2|a|-1",
+	} {
+		answer := func(conn *pgconn.PgConn) outcome {
+			described, err := conn.Prepare(t.Context(), "", text, nil)
+			check(t, err)
+			o := outcome{head: fmt.Sprint(described.ParamOIDs)}
+			check(t, o.read(conn.ExecPrepared(t.Context(), "", bytes.Split([]byte(arguments), []byte("|")), nil, nil)))
+			return o
+		}
+		if err := answer(us).differs(answer(them)); err != nil {
+			t.Errorf("%s\n%v", text, err)
+		}
+	}
 }

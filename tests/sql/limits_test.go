@@ -31,6 +31,9 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"select 1 except select 2":                                    "EXCEPT",
 		"select to_char(now(), 'YYYY')":                               "to_char",
 		"select '{}'::jsonb":                                          "jsonb",
+		"select 0.1::float8 ^ 2":                                      "power",
+		"select date 'Jan 2 2026'":                                    "not supported",
+		"select interval '1 day 1 day'":                               "invalid",
 		"select sqrt(2.0)":                                            "sqrt(numeric)",
 		"select (1, 2) < (3, 4)":                                      "ROW",
 		`select 'a' collate "en_US"`:                                  "en_US",
@@ -83,5 +86,22 @@ func TestAStatementIsCancelledAndItsSessionGoesOn(t *testing.T) {
 	<-stopped
 	if next := ask(t, us, "select 1", false); got.head != "57014 I" || len(next.rows) != 1 {
 		t.Errorf("after cancelling: %v, and then %v", got, next)
+	}
+}
+
+func TestPreparedStatementsAreBoundedAndGivenBack(t *testing.T) {
+	us, large := connect(t, ours), "select '"+strings.Repeat("x", 250_000)+"'"
+	fill := func() (count int) {
+		for ; count < 100; count++ {
+			if _, err := us.Prepare(t.Context(), fmt.Sprint("s", count), large, nil); err != nil {
+				break
+			}
+		}
+		return count
+	}
+	first := fill()
+	ask(t, us, "deallocate all", false)
+	if second := fill(); first == 0 || first == 100 || second != first {
+		t.Errorf("%d fitted, and then %d", first, second)
 	}
 }

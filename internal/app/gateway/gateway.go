@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
 	api.AddSQL()
-	served.Other = postgres(api, db, guard, security.ListenTLS).Serve
+	served.Other = postgres(api, db, guard, security.ListenTLS, config.Memory).Serve
 	port := transport.NewServer(served)
 	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)
 	failed := make(chan error, 1)

@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 
+	"golang.org/x/sync/semaphore"
+
 	"meterline/client"
 	"meterline/internal/app/httpapi"
+	"meterline/internal/base/admission"
 	"meterline/internal/sql/pgwire"
 	"meterline/internal/sql/render"
 	"meterline/internal/sql/session"
@@ -16,9 +19,9 @@ import (
 var errWithdrawn = errors.New("the token was withdrawn")
 
 // postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
-func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config) *pgwire.Server {
+func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget) *pgwire.Server {
 	return &pgwire.Server{
-		Session: session.Config{Engine: render.Engine(db), Admit: func(ctx context.Context, _ string, work func(context.Context) error) error {
+		Session: session.Config{Engine: render.Engine(db), Room: semaphore.NewWeighted(int64(memory) / 8), Admit: func(ctx context.Context, _ string, work func(context.Context) error) error {
 			return api.Query(ctx, 0, work)
 		}},
 		TLS: forPostgres(listen),

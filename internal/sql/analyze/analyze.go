@@ -31,10 +31,11 @@ type analyzer struct {
 	scans int
 }
 
-// Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all.
-func Select(statement syntax.Node, parameters []value.Type, env *value.Env) (*algebra.Query, []value.Type) {
+// Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all, and its size.
+func Select(statement syntax.Node, parameters []value.Type, env *value.Env) (q *algebra.Query, all []value.Type, terms int) {
 	a := &analyzer{env: env, parameters: slices.Clone(parameters)}
-	return (&scope{analyzer: a}).query(statement), a.parameters
+	q = (&scope{analyzer: a}).query(statement)
+	return q, a.parameters, a.terms
 }
 
 // Arguments returns the query whose one row is the arguments of EXECUTE.
@@ -48,6 +49,15 @@ func Arguments(args []syntax.Node, types []value.Type, env *value.Env) *algebra.
 		panic(sqlerr.New(sqlerr.NoParameter, "there is no parameter $%d", len(s.parameters)))
 	}
 	return &algebra.Query{Source: algebra.Values{row}}
+}
+
+// Literal returns a value of SET.
+func Literal(n syntax.Node, t value.Type, env *value.Env) value.Value {
+	e := (&scope{analyzer: &analyzer{env: env}}).expr(n)
+	if !e.Known() {
+		panic(sqlerr.New(sqlerr.Syntax, "SET takes only literals"))
+	}
+	return value.Cast(e.Type, t)(e.Value, env)
 }
 
 func (a *analyzer) spend(terms int) {

@@ -53,7 +53,7 @@ func (s *scope) function(n node) *expr {
 	case builtin.IsAggregate(name):
 		return s.aggregate(name, n, args)
 	case n.Has("agg_star") || n.Has("agg_distinct") || n.Has("agg_filter") || n.Has("agg_order"):
-		panic(sqlerr.New(sqlerr.NoFunction, "aggregate %s does not exist, or is not supported", name))
+		panic(sqlerr.Unsupported("aggregate %s", name))
 	case isType && len(args) == 1:
 		return s.cast(args[0], t, 0)
 	}

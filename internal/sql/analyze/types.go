@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/builtin"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
@@ -46,7 +47,7 @@ func (a *analyzer) parameter(number int) *expr {
 func Type(name syntax.Node) value.Type {
 	t, ok := value.Named(name.Name("names"))
 	if !ok {
-		panic(sqlerr.New(sqlerr.NoObject, `type "%s" does not exist, or is not supported`, name.Name("names")))
+		panic(sqlerr.Unsupported(`type "%s"`, name.Name("names")))
 	} else if name.Has("arrayBounds") {
 		return t.Array()
 	}
@@ -65,7 +66,7 @@ func (s *scope) typeCast(n node) *expr {
 	}
 	if to == value.Interval && e.Type == value.Unknown && e.Known() && len(numbers) == 1 {
 		const anyPrecision = 0xffff
-		return &expr{Type: to, Modifier: value.Modifier(numbers[0]<<16|anyPrecision) + 1, Value: value.OfSpan(spanOfFields(e.Value.Text, numbers[0]))}
+		return &expr{Type: to, Modifier: value.Modifier(numbers[0]<<16|anyPrecision) + 1, Value: spanOfFields(e.Value.Text, numbers[0])}
 	}
 	modifier, ok := to.Modifier(numbers...)
 	if !ok {
@@ -75,7 +76,7 @@ func (s *scope) typeCast(n node) *expr {
 }
 
 // spanOfFields reads a literal such as INTERVAL '1' DAY, whose last field is both its unit and its precision.
-func spanOfFields(text string, fields int) value.Span {
+func spanOfFields(text string, fields int) value.Value {
 	const month, year, day, hour, minute, second = 1 << 1, 1 << 2, 1 << 3, 1 << 10, 1 << 11, 1 << 12
 	unit, ok := map[int]string{
 		year: "year", month: "month", year | month: "month", day: "day", hour: "hour", minute: "minute", hour | minute: "minute",
@@ -84,16 +85,11 @@ func spanOfFields(text string, fields int) value.Span {
 	if !ok {
 		panic(sqlerr.Unsupported("an interval with those fields"))
 	}
-	span := value.ParseSpan(text, unit)
-	switch _, length := value.Unit(unit); {
-	case length.Months > 0:
-		return value.Span{Months: span.Months - span.Months%length.Months}
-	case length.Days > 0:
-		span.Micros = 0
-	case unit != "second":
-		span.Micros -= span.Micros % length.Micros
+	span := value.OfSpan(value.ParseSpan(text, unit))
+	if unit == "second" {
+		return span
 	}
-	return span
+	return builtin.TruncateSpan(value.OfText(unit), span)
 }
 
 // cast is also where a quoted literal is read, and where a parameter gets its type.

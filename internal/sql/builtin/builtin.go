@@ -122,7 +122,9 @@ func Resolve(name string, args ...value.Type) *Func {
 			fit = append(fit, f)
 		}
 	}
-	if len(fit) == 0 {
+	if len(all()[name]) == 0 {
+		panic(sqlerr.Unsupported("%s", signature(name, args)))
+	} else if len(fit) == 0 {
 		panic(sqlerr.New(sqlerr.NoFunction, "%s does not exist, or is not supported", signature(name, args)))
 	}
 	for _, good := range []func(given, taken value.Type) bool{

@@ -21,7 +21,7 @@ func (l library) addCalendar() {
 	l.add("date_trunc", types{value.Text, value.TimestampTZ, value.Text}, value.TimestampTZ, func(_ *value.Env, v []value.Value) value.Value {
 		return dateTrunc(value.TimestampTZ, v[0].Text, v[1].Int, value.ZoneOrAbbreviation(v[2].Text))
 	})
-	l.refuse("date_trunc", types{value.Text, value.Interval}, value.Interval)
+	l.binary("date_trunc", value.Text, value.Interval, value.Interval, TruncateSpan)
 	for _, t := range (types{value.TimestampTZ, value.Timestamp, value.Date, value.Time, value.Interval}) {
 		l.add("extract", types{value.Text, t}, value.Numeric, func(env *value.Env, v []value.Value) value.Value {
 			return value.Scaled(extract(t, v[0].Text, v[1], env))
@@ -91,6 +91,22 @@ func dateTrunc(t value.Type, word string, instant int64, zone *time.Location) va
 		panic(badUnit(t, unit))
 	}
 	return value.OfInt(value.Instant(local, zone))
+}
+
+// TruncateSpan is date_trunc of an interval.
+func TruncateSpan(word, v value.Value) value.Value {
+	s := v.Span()
+	switch unit, length := value.Unit(word.Text); {
+	case length.Micros > 0:
+		s.Micros -= s.Micros % length.Micros
+	case length.Days == 1:
+		s.Micros = 0
+	case length.Months > 0:
+		s = value.Span{Months: s.Months - s.Months%length.Months}
+	default:
+		panic(badUnit(value.Interval, unit))
+	}
+	return value.OfSpan(s)
 }
 
 // extract returns a field as n / 10^scale.

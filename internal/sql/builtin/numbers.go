@@ -3,7 +3,6 @@ package builtin
 import (
 	"cmp"
 	"math"
-	"math/big"
 
 	"github.com/shopspring/decimal"
 
@@ -96,28 +95,17 @@ func squareRoot(x float64) float64 {
 	return math.Sqrt(x)
 }
 
-// power rounds once. The last digit of math.Pow often differs from that of C's.
+// power gives only results that need no rounding. The last digit of any other depends on PostgreSQL's C library.
 func power(base, exponent value.Value) value.Value {
 	x, n := base.Float(), exponent.Float()
-	switch {
-	case n != math.Trunc(n) || math.Abs(n) > 64:
-		panic(sqlerr.Unsupported("a power whose exponent is not a whole number from -64 to 64"))
-	case x == 0 && n < 0:
-		panic(sqlerr.New(sqlerr.BadPower, "zero raised to a negative power is undefined"))
-	case x == 0 || infinite(x) || math.IsNaN(x):
-		return value.OfFloat(math.Pow(x, n))
-	case n == 2:
-		return value.Float8.Real(x*x, false, false)
+	product, exact := 1.0, n == math.Trunc(n) && n >= 0 && n <= 64
+	for ; exact && n > 0; n-- {
+		exact, product = math.FMA(product, x, -float64(product*x)) == 0, product*x
 	}
-	product := big.NewFloat(1).SetPrec(256)
-	for range int(math.Abs(n)) {
-		product.Mul(product, big.NewFloat(x))
+	if !exact {
+		panic(sqlerr.New(sqlerr.NotSupported, "a power that is not whole and exact is not supported; write x * x, or sqrt(x)"))
 	}
-	if n < 0 {
-		product.Quo(big.NewFloat(1), product)
-	}
-	result, _ := product.Float64()
-	return value.Float8.Real(result, false, false)
+	return value.Float8.Real(product, false, x == 0)
 }
 
 // addNumerics leaves NaN and the infinities to floats, whose rules for them are the same.

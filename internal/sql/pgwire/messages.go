@@ -130,11 +130,8 @@ func (c *conn) bind(m *pgproto3.Bind) {
 	if len(m.Parameters) != len(statement.Parameters) {
 		panic(sqlerr.New(sqlerr.ProtocolViolation, "bind message supplies %d parameters, but the prepared statement requires %d", len(m.Parameters), len(statement.Parameters)))
 	}
-	arguments := make([]value.Value, len(m.Parameters))
-	portal := c.session.Bind(m.DestinationPortal, statement, arguments) // first, as it fixes what 'now' means
-	for i, inBinary := range formats(m.ParameterFormatCodes, len(arguments)) {
-		arguments[i] = statement.Parameters[i].Decode(m.Parameters[i], inBinary, c.env)
-	}
+	inBinary := formats(m.ParameterFormatCodes, len(m.Parameters))
+	portal := c.session.Bind(m.DestinationPortal, statement, func(i int, t value.Type) value.Value { return t.Decode(m.Parameters[i], inBinary[i], c.env) })
 	portal.Binary = formats(m.ResultFormatCodes, len(portal.Columns))
 	c.send(&pgproto3.BindComplete{})
 }

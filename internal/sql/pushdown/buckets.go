@@ -3,6 +3,7 @@ package pushdown
 import (
 	"time"
 
+	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/builtin"
@@ -112,9 +113,13 @@ func (p *pusher) calendar(word string, zone *time.Location, withOffset bool) (g 
 		return grain{}, false
 	}
 	from, to := p.Select.From/1000, p.Select.To/1000
+	inWindow := p.Source == plan.Readings && len(p.Groups) == 0
+	if !inWindow {
+		from, to = keys.MinTime/1000, keys.MaxTime/1000
+	}
 	changes, tidy := clockChanges(zone, from-value.Day, to, width+unit.Months*value.Day)
-	switch inWindow := p.Source == plan.Readings && len(p.Groups) == 0; {
-	case !tidy || !inWindow && zone != time.UTC: // a plan knows a zone's rules only within its window
+	switch {
+	case !tidy || !inWindow && changes: // a plan knows a zone's rules only within its window
 		return finest, false
 	case changes || unit.Months > 0:
 		return grain{cut: true, zone: zone, width: width, months: unit.Months}, withOffset || unit.Micros == 0

@@ -58,7 +58,7 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 	case "TransactionStmt":
 		return s.transact(n)
 	case "VariableSetStmt":
-		return s.setStatement(ctx, n)
+		return s.setStatement(n)
 	case "PrepareStmt":
 		s.Keep(n.Text("name"), s.Prepare(p.text, n.Get("query"), algebra.Map(n.List("argtypes"), analyze.Type)))
 		return "PREPARE"
@@ -84,7 +84,7 @@ func (s *Session) declare(p *Portal) (tag string) {
 	}
 	query := *p.Prepared
 	query.node, query.Columns = syntax.Node{Kind: "SelectStmt"}, p.query.Columns
-	cursor := s.Bind(p.node.Text("portalname"), &query, p.arguments)
+	cursor := s.Bind(p.node.Text("portalname"), &query, func(i int, _ value.Type) value.Value { return p.arguments[i] })
 	cursor.held, cursor.Binary = flags&hold != 0, slices.Repeat([]bool{flags&binary != 0}, len(query.Columns))
 	return "DECLARE CURSOR"
 }
@@ -120,10 +120,10 @@ func (s *Session) drop(n syntax.Node) (tag string) {
 		s.restore(changes{s.initial, s.initial})
 	}
 	if tag != "DEALLOCATE" {
-		s.Close()
+		s.closePortals(true)
 	}
 	if tag != "CLOSE CURSOR" {
-		s.prepared, s.preparedBytes = map[string]*Prepared{}, 0
+		s.forgetAll()
 	}
 	return tag + " ALL"
 }

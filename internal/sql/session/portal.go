@@ -19,6 +19,7 @@ type Portal struct {
 	Binary []bool
 
 	arguments []value.Value
+	reserved  int
 	// held says that it outlives its transaction.
 	held, finished bool
 	failure        *sqlerr.Error
@@ -30,11 +31,11 @@ type Portal struct {
 	cancel context.CancelCauseFunc
 }
 
-// Bind makes a portal. The empty name may be given again.
-func (s *Session) Bind(name string, p *Prepared, arguments []value.Value) *Portal {
+// Bind makes a portal. The empty name may be given again. decode gives each parameter, and is nil if the client has none.
+func (s *Session) Bind(name string, p *Prepared, decode func(i int, t value.Type) value.Value) *Portal {
 	s.begin(p.node)
 	switch {
-	case len(arguments) != len(p.Parameters):
+	case decode == nil && len(p.Parameters) > 0:
 		panic(sqlerr.New(sqlerr.NoParameter, "there is no parameter $%d", len(p.Parameters)))
 	case name == "":
 		s.ClosePortal(name)
@@ -43,7 +44,16 @@ func (s *Session) Bind(name string, p *Prepared, arguments []value.Value) *Porta
 	case len(s.portals) > MaxCursors:
 		panic(sqlerr.New(sqlerr.PastLimit, "the session has its limit of %d cursors", MaxCursors))
 	}
-	s.portals[name] = &Portal{Prepared: p, arguments: arguments}
+	arguments, bytes := make([]value.Value, len(p.Parameters)), 0
+	for i := 0; i < len(arguments) && bytes <= MaxKeptBytes; i++ {
+		arguments[i] = decode(i, p.Parameters[i])
+		bytes += value.Bytes(arguments[i])
+	}
+	if name != "" { // it may outlive its statement
+		bytes += len(name) + p.bytes
+	}
+	s.reserve(bytes)
+	s.portals[name] = &Portal{Prepared: p, arguments: arguments, reserved: bytes}
 	if cursor := s.portals[p.node.Text("portalname")]; p.node.Kind == "FetchStmt" && cursor != nil {
 		s.portals[name].Prepared, s.portals[name].Binary = s.Prepare(p.text, p.node, nil), cursor.Binary // the cursor may be a new one
 	}
@@ -60,16 +70,20 @@ func (s *Session) Portal(name string) *Portal {
 
 // ClosePortal ends one, if it exists.
 func (s *Session) ClosePortal(name string) {
-	if p := s.portals[name]; p != nil && p.stop != nil {
+	p := s.portals[name]
+	if p == nil {
+		return
+	} else if p.stop != nil {
 		p.stop()
 		p.cancel(nil)
 	}
+	s.reserve(-p.reserved)
 	delete(s.portals, name)
 }
 
-func (s *Session) closePortals(which func(*Portal) bool) {
+func (s *Session) closePortals(evenHeld bool) {
 	for name, p := range s.portals {
-		if which(p) {
+		if evenHeld || !p.held {
 			s.ClosePortal(name)
 		}
 	}

@@ -20,13 +20,24 @@ type Prepared struct {
 	node syntax.Node
 	// query is the SELECT that it is or has.
 	query *algebra.Query
+	bytes int
 }
+
+// Memory is estimated generously: for each term, and for each byte of text as a literal or as syntax.
+const termBytes, literalBytes, syntaxBytes = 192, 24, 200
 
 // Prepare analyzes a statement of a text, given the types of its first parameters. The zero Node is the empty statement.
 func (s *Session) Prepare(text string, n syntax.Node, parameters []value.Type) *Prepared {
 	s.begin(n)
-	p := &Prepared{text: text, node: n, Parameters: parameters}
-	take := func(query syntax.Node) { p.query, p.Parameters = analyze.Select(query, parameters, &s.Env) }
+	p := &Prepared{text: text, node: n, Parameters: parameters, bytes: termBytes + literalBytes*len(text)}
+	if n.Kind != "SelectStmt" {
+		p.bytes += syntaxBytes * len(text)
+	}
+	take := func(query syntax.Node) {
+		var terms int
+		p.query, p.Parameters, terms = analyze.Select(query, parameters, &s.Env)
+		p.bytes += termBytes * terms
+	}
 	switch n.Kind {
 	case "SelectStmt":
 		take(n)
@@ -72,11 +83,9 @@ func (s *Session) Keep(name string, p *Prepared) {
 		s.Forget(name)
 	} else if s.prepared[name] != nil {
 		panic(sqlerr.New(sqlerr.DuplicateName, `prepared statement "%s" already exists`, name))
-	} else if len(s.prepared) >= MaxPrepared || s.preparedBytes+len(name)+len(p.text) > MaxPreparedBytes {
-		panic(sqlerr.New(sqlerr.PastLimit, "the session has its limit of %d prepared statements, or of %d MiB of them", MaxPrepared, MaxPreparedBytes>>20))
 	}
+	s.reserve(len(name) + p.bytes)
 	s.prepared[name] = p
-	s.preparedBytes += len(name) + len(p.text)
 }
 
 // Statement returns one that was kept.
@@ -90,8 +99,14 @@ func (s *Session) Statement(name string) *Prepared {
 // Forget drops a statement, if it was kept.
 func (s *Session) Forget(name string) {
 	if p := s.prepared[name]; p != nil {
-		s.preparedBytes -= len(name) + len(p.text)
+		s.reserve(-len(name) - p.bytes)
 		delete(s.prepared, name)
+	}
+}
+
+func (s *Session) forgetAll() {
+	for name := range s.prepared {
+		s.Forget(name)
 	}
 }
 

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"iter"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/analyze"
 	"meterline/internal/sql/builtin"
 	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/sqlerr"
@@ -171,14 +171,14 @@ func timeoutText(d time.Duration) string {
 	return "0"
 }
 
-func (s *Session) setStatement(ctx context.Context, n syntax.Node) (tag string) {
+func (s *Session) setStatement(n syntax.Node) (tag string) {
 	switch name := n.Text("name"); n.Text("kind") {
 	case "VAR_SET_VALUE":
 		words := algebra.Map(n.List("args"), func(arg syntax.Node) string {
 			if arg.Kind == "TypeCast" { // SET TIME ZONE INTERVAL
-				return builtin.ZoneOf(value.Interval, s.evaluate(ctx, []syntax.Node{arg}, value.Interval)[0]).String()
+				return builtin.ZoneOf(value.Interval, analyze.Literal(arg, value.Interval, &s.Env)).String()
 			}
-			return s.evaluate(ctx, []syntax.Node{arg}, value.Text)[0].Text
+			return analyze.Literal(arg, value.Text, &s.Env).Text
 		})
 		s.set(name, strings.Join(words, ", "), n.Has("is_local"))
 	case "VAR_SET_DEFAULT", "VAR_RESET":

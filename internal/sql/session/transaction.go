@@ -66,7 +66,7 @@ func (s *Session) end(commit bool) {
 	}
 	s.restore(changes{s.lasting, s.lasting})
 	s.marks, s.explicit, s.failed = s.marks[:0], false, false
-	s.closePortals(func(p *Portal) bool { return !p.held })
+	s.closePortals(false)
 }
 
 func (s *Session) transact(n syntax.Node) (tag string) {

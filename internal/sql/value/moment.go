@@ -126,9 +126,12 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 	if moment, ok := t.namedMoment(strings.ToLower(text), env); ok {
 		return moment
 	}
+	if len(text) == len("20260131") && strings.Trim(text, decimalDigits) == "" {
+		text = text[:4] + "-" + text[4:6] + "-" + text[6:]
+	}
 	parts := momentForm().FindStringSubmatch(text)
 	if parts == nil || t == Time && parts[4] == "" || t != Time && parts[1] == "" {
-		panic(sqlerr.New(sqlerr.BadTime, `invalid input syntax for type %s: "%.64s"; forms other than 2026-01-31 12:00:00+01 are not supported`, t, text))
+		panic(unreadable(t, text, "2026-01-31 12:00:00+01"))
 	}
 	year, month, day := int(number(parts[1])), time.Month(number(parts[2])), int(number(parts[3]))
 	date := Midnight(year, month, day)
@@ -149,6 +152,18 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 		return date + clock
 	}
 	return Instant(date+clock, zone)
+}
+
+const decimalDigits = "0123456789"
+
+// unreadable allows that PostgreSQL knows more ways to write a time.
+func unreadable(t Type, text, example string) *sqlerr.Error {
+	if strings.ContainsAny(text, decimalDigits) {
+		return sqlerr.New(sqlerr.NotSupported, `"%.64s" is invalid for type %s, or its form is not supported; write it like %s`, text, t, example)
+	}
+	failure := badText(t, text)
+	failure.Code = sqlerr.BadTime
+	return failure
 }
 
 func (t Type) namedMoment(word string, env *Env) (moment int64, ok bool) {

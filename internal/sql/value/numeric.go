@@ -72,7 +72,7 @@ func numericText(v Value) string {
 
 func parseNumeric(text string) Value {
 	x, _ := scanFloat(Numeric, text)
-	if !strings.ContainsAny(text, "0123456789") {
+	if !strings.ContainsAny(text, decimalDigits) {
 		return NumericOf(x, 1)
 	}
 	if len(text) > 2*MaxDigits {

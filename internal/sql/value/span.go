@@ -151,9 +151,7 @@ var (
 
 // ParseSpan reads an interval. A last number with no unit has the one that is given.
 func ParseSpan(text, bareUnit string) (sum Span) {
-	bad := func() *sqlerr.Error {
-		return sqlerr.New(sqlerr.BadTime, `invalid input syntax for type interval: "%.64s"; forms other than 1 day 2 hours, 1 day 02:00:00 and P1DT2H are not supported`, text)
-	}
+	bad := func() *sqlerr.Error { return unreadable(Interval, text, "1 day 2 hours") }
 	rest, ago := strings.CutSuffix(strings.Trim(strings.ToLower(text), "@"+spaces), " ago")
 	if parts := isoSpan().FindStringSubmatch(text); parts != nil {
 		rest = ""
