@@ -6,7 +6,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
-	"meterline/internal/points/plan/naive"
 )
 
 // Answer streams the rows of a plan, and is for one goroutine at a time.
@@ -14,7 +13,6 @@ type Answer struct {
 	plan   *plan.Plan
 	run    run
 	source source
-	rest   []naive.Row
 	rows   plan.Rows
 	// given counts the rows so far.
 	given        int64
@@ -26,9 +24,9 @@ type Answer struct {
 func (a *Answer) Next() bool {
 	switch {
 	case a.closed:
-	case a.plan.HasSteps():
-		if a.nextOfSteps() {
-			a.given += int64(len(a.rows.Times))
+	case a.source.steps != nil:
+		if a.source.steps.next() {
+			a.given += int64(len(a.Rows().Times))
 			return true
 		}
 	case a.source.next():
@@ -39,39 +37,17 @@ func (a *Answer) Next() bool {
 	return false
 }
 
-// nextOfSteps reads the whole source, and takes the steps here.
-func (a *Answer) nextOfSteps() bool {
-	if a.given == 0 {
-		for a.source.next() {
-			a.rest = naive.Append(a.rest, a.sourceRows())
-		}
-		a.rest = naive.Run(a.plan, a.rest)
-	}
-	if len(a.rest) == 0 || a.source.err != nil {
-		return false
-	}
-	row := a.rest[0]
-	a.rows, a.rest = plan.Rows{Series: row.Series, Times: []int64{row.Time}}, a.rest[1:]
-	for i := range row.Figures {
-		a.rows.Figures = append(a.rows.Figures, row.Figures[i:i+1])
-	}
-	return true
-}
-
 // Rows returns the current rows. Their slices are valid until Next or Close; their strings may be kept.
 func (a *Answer) Rows() *plan.Rows {
-	if a.closed || a.plan.HasSteps() {
-		return &a.rows
-	}
-	return a.sourceRows()
-}
-
-func (a *Answer) sourceRows() *plan.Rows {
-	if a.plan.Source.Figures() == 1 {
-		c := a.source.columns()
+	switch s := &a.source; {
+	case a.closed || s.err != nil || s.reads == 0:
+	case s.steps != nil:
+		return s.steps.merger.Rows()
+	case a.plan.Source <= plan.Latest:
+		c := s.columns()
 		a.rows.SetReadings(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
-	} else {
-		d := a.source.digested()
+	default:
+		d := s.digested()
 		a.rows.SetBuckets(d.Series, d.Rows, d.Loads)
 	}
 	return &a.rows

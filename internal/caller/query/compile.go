@@ -24,8 +24,11 @@ const (
 
 // Check returns the route.ErrInvalid that running a plan at some time of day would, if any.
 func Check(p *plan.Plan, now int64) error {
-	_, err := compile(p, now)
-	return err
+	if _, err := compile(p, now); err != nil {
+		return err
+	}
+	_, err := p.Steps()
+	return route.Invalid(err)
 }
 
 // Request returns the read of a checked selection's points.
@@ -47,8 +50,11 @@ var kinds = [...]digest.Kind{
 
 // compile returns the read of a plan's source, as far as that is known without asking the cluster.
 func compile(p *plan.Plan, now int64) (request route.Request, err error) {
-	if err := cmp.Or(p.Select.Check(), p.CheckSteps()); err != nil {
+	if err := p.Select.Check(); err != nil {
 		return request, route.Invalid(err)
+	}
+	if p.Source > plan.ChannelNames {
+		return request, fmt.Errorf("%w: source %d is unknown", route.ErrInvalid, p.Source)
 	}
 	request = Request(&p.Select)
 	if addHints(&request, time.Unix(0, now)); p.Source != plan.Readings {
@@ -103,7 +109,7 @@ func addTotal(request *route.Request, p *plan.Plan) error {
 	spec.Increase, spec.Window = p.Source == plan.Increases, digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}
 	// A total of all feeders, and a meter's own increase, follow a meter wherever it goes.
 	spec.Absences = spec.Increase && (len(s.Feeders) > 0 || s.All && spec.Group != digest.AllTogether)
-	request.ManyFeeders = s.All || len(s.Feeders) > 1 || len(s.Feeders) == 1 && s.Feeders[0].First != s.Feeders[0].Last
+	request.ManyFeeders = len(s.Meters) == 0 && s.HasManyFeeders()
 	request.Apart = false
 	return nil
 }

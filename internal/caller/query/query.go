@@ -53,8 +53,15 @@ func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
 func Failed(err error) *Answer { return &Answer{source: source{err: err}, closed: true} }
 
 func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) *Answer {
+	rest, err := p.Steps()
+	if err != nil {
+		return Failed(route.Invalid(err))
+	}
 	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
 	a.source = source{run: &a.run, request: request}
+	if rest != nil {
+		a.source.steps = &steps{plan: p, steps: rest, source: &a.source}
+	}
 	if err := a.source.prepare(p); err != nil {
 		a.source.lackPresent(err)
 	} else {

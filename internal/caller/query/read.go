@@ -89,9 +89,20 @@ func (r *run) explain() (e Explanation) {
 }
 
 // Next moves to the next run. After it returns false, check Err.
-func (r *Reader) Next() bool {
+func (r *Reader) Next() bool { return r.await() == nextRun }
+
+// news is what a read has waited for.
+type news uint8
+
+const (
+	nextRun news = iota
+	steppedFrames
+	theEnd
+)
+
+func (r *Reader) await() news {
 	if r.driver == nil {
-		return false
+		return theEnd
 	}
 	// Much of the answer may have arrived already, and must not delay an interruption.
 	if r.driver.Stopped() != nil {
@@ -104,11 +115,14 @@ func (r *Reader) Next() bool {
 	for !r.Query.Next() {
 		if r.Done() {
 			r.Close()
-			return false
+			return theEnd
+		}
+		if r.HasStepped() {
+			return steppedFrames
 		}
 		r.driver.Advance(r.Query)
 	}
-	return true
+	return nextRun
 }
 
 // Each calls each for every run until that returns false, and returns the closed query.

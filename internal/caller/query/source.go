@@ -27,6 +27,8 @@ type source struct {
 	request route.Request
 	// search, if set, completes the request before each read.
 	search func(*route.Request) error
+	// steps, if set, reads it in place of next.
+	steps *steps
 	// rows is the read that is under way, if any, and the last of so many.
 	rows  *Reader
 	reads int
@@ -91,32 +93,40 @@ func (s *source) begin() {
 	for ; !known; watched, known = s.rows.Watched() {
 		s.rows.driver.Advance(s.rows.Query)
 	}
-	if s.streaming = !watched; watched {
+	if s.streaming = !watched; watched || s.steps != nil {
 		s.stopped = s.rows.driver.Stopped
 	}
 }
 
 func (s *source) read() {
 	s.reads++
-	if s.search == nil {
+	if s.search == nil && s.steps == nil {
 		s.rows = s.run.read(s.request)
 		return
 	}
 	request := s.request
-	if request.Looked = s.run.look(request); request.Looked != nil {
-		s.err = request.Looked.Err()
+	if s.search != nil {
+		s.err = s.complete(&request)
 	}
-	if request.Digest = new(*request.Digest); s.err == nil {
-		s.err = s.search(&request)
+	if s.err == nil && s.steps != nil {
+		s.steps.begin(&request)
 	}
 	if s.err == nil {
 		s.rows = s.run.read(request)
 	}
 }
 
+// complete makes the search, after the first look of any watch.
+func (s *source) complete(request *route.Request) error {
+	if request.Looked = s.run.look(*request); request.Looked != nil && request.Looked.Err() != nil {
+		return request.Looked.Err()
+	}
+	request.Digest = new(*request.Digest)
+	return s.search(request)
+}
+
 // endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
-func (s *source) endRead() (again bool) {
-	err := s.rows.Query.Err()
+func (s *source) endRead(err error) (again bool) {
 	switch s.gaps, s.rows = s.rows.Gaps(), nil; {
 	case err == nil:
 		return false
@@ -136,7 +146,7 @@ func (s *source) next() bool {
 		if s.streaming && s.rows.Next() {
 			return true
 		}
-		if ended := s.streaming || s.holdBack(); ended && s.endRead() {
+		if ended := s.streaming || s.holdBack(); ended && s.endRead(s.rows.Query.Err()) {
 			s.read()
 		}
 	}

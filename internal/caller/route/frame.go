@@ -19,6 +19,8 @@ type frame struct {
 	stream Stream
 	raw    []byte
 	body   []byte
+	// entries is what a digest's Steps have made of it.
+	entries []byte
 	// selection is the query's, narrowed to the keys that this frame answers for.
 	selection keys.Selection
 	// tight means that check found no block to pass over, as is usual.
@@ -91,6 +93,12 @@ func (b *blocks) next() bool {
 // check reads the whole frame before any of it is used, while its keys can
 // still be asked of another keeper.
 func (f *frame) check(spec *digest.Spec) error {
+	if spec != nil && spec.Steps != nil {
+		var err error
+		if f.body, f.entries, err = digest.CutEntries(f.body); err != nil {
+			return err
+		}
+	}
 	if spec != nil {
 		return digest.Check(f.body, spec.Kind, f.selection.Span)
 	}

@@ -47,6 +47,8 @@ type Request struct {
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
+	// Stepped takes what the Steps of Digest make of each frame, in order, during Next. Its error fails the query.
+	Stepped func(entries []byte) error
 	// AsStored waits for no unfinished write, and so may give a reading twice. See protocol.View.
 	AsStored bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
@@ -77,6 +79,9 @@ type Query struct {
 	partial   bool
 	exchanges bool
 	digest    *digest.Spec
+	// stepped is the Request's, and hasStepped says that it has been called since HasStepped was.
+	stepped    func([]byte) error
+	hasStepped bool
 	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
 	unsurveyed *digest.Spec
 	// One of reduction and last is set along with digest.
@@ -122,6 +127,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		partial:   request.Partial,
 		exchanges: request.Exchanges,
 		digest:    request.Digest,
+		stepped:   request.Stepped,
 		done:      request.From >= request.To,
 		followed:  newFollowed(r, net, &request),
 	}
@@ -296,7 +302,7 @@ func (q *Query) Next() bool {
 		return false
 	}
 	state := q.read()
-	if state == ready {
+	if state == ready && (q.err == nil || q.stepped == nil) {
 		q.waiting = false
 		q.trace.Points += int64(len(q.columns.Times))
 		if q.reduction != nil {
@@ -366,6 +372,21 @@ func (q *Query) eachMeter(next func(*meterRead) progress) progress {
 		return waiting
 	}
 	return finished
+}
+
+func (q *Query) giveEntries(entries []byte) {
+	if len(entries) > 0 && q.err == nil {
+		q.err, q.hasStepped = q.stepped(entries), true
+	}
+}
+
+// HasStepped reports whether Request.Stepped has been called since it was last asked. That is progress, though Next returned false.
+func (q *Query) HasStepped() (has bool) {
+	if has, q.hasStepped = q.hasStepped, false; has {
+		q.waiting = false
+		q.trace.Points++
+	}
+	return has
 }
 
 // fail dooms the query. It is closed once the caller's stack has unwound.

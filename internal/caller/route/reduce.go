@@ -92,7 +92,7 @@ func (r *reduction) next() progress {
 		return r.nextName(kind)
 	case kind == digest.Totals:
 		return r.totals.next(&r.out)
-	case kind == digest.Fringes, kind == digest.ExchangePoints:
+	case kind != digest.Summaries:
 		state := r.query.nextPart(&r.fresh)
 		r.out = r.fresh.Digested
 		return state

@@ -156,6 +156,7 @@ func (s *scan) open(f *frame) {
 	}
 	if s.reading = true; s.digest != nil {
 		s.records = digest.NewReader(f.body)
+		s.query.giveEntries(f.entries)
 	} else {
 		s.blocks = f.blocks()
 		s.blocks.exchanges = s.query.exchanges

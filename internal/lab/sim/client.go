@@ -178,11 +178,15 @@ func (s *stream) Withdraw() (unsent bool) {
 func (s *stream) Release([]byte) {}
 func (s *stream) Close()         { s.closed, s.withdrawn = true, true }
 
-// run drives an operation. poll is called after each step; done when it has ended.
-func (c *client) run(op route.Operation, limit time.Duration, poll, done func()) {
+func (c *client) answerProbes() {
 	for _, addr := range c.router.Probes() {
 		c.router.Reached(c.w.now, addr, c.w.byAddr[addr].answers())
 	}
+}
+
+// run drives an operation. poll is called after each step; done when it has ended.
+func (c *client) run(op route.Operation, limit time.Duration, poll, done func()) {
+	c.answerProbes()
 	c.op, c.deadline, c.busy = op, c.w.now+limit, true
 	c.poll = func() {
 		if poll(); op.Done() {

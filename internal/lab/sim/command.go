@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, gather bool
+	var trace, erase, join, gather, plans bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -28,6 +28,8 @@ func Command() *cobra.Command {
 				run, flags = RunErasing, " --erase"
 			} else if join {
 				run, flags = RunJoining, " --join"
+			} else if plans {
+				run, flags = RunAnalysing, " --plans"
 			}
 			if gather {
 				first |= GatheringSeeds
@@ -45,7 +47,8 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
 	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
 	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
-	command.MarkFlagsMutuallyExclusive("erase", "join")
+	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
+	command.MarkFlagsMutuallyExclusive("erase", "join", "plans")
 	return command
 }
 

@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -20,6 +21,13 @@ const (
 // first midnight. Others begin whenever it reads a multiple of their length, or
 // jumps forward over one, so the hour that comes twice is two buckets.
 func (b *Buckets) Around(t int64) (start, end int64) {
+	if b.Endless {
+		return keys.MinTime, keys.MaxTime
+	}
+	if width := b.Width; width > 0 {
+		into := modulo(modulo(t, width)-modulo(b.Origin, width), width)
+		return before(t, uint64(into)), after(t, uint64(width-into))
+	}
 	second := floorDiv(t, 1e9)
 	if b.Seconds%day == 0 {
 		start, end = b.calendar(second)
@@ -31,6 +39,12 @@ func (b *Buckets) Around(t int64) (start, end int64) {
 
 // Count returns about how many buckets lie between two times.
 func (b *Buckets) Count(from, to int64) int64 {
+	if b.Endless {
+		return 1
+	}
+	if b.Width > 0 {
+		return int64(min(uint64(to-from)/uint64(b.Width), math.MaxInt64))
+	}
 	const averageMonth = 2629746
 	length := b.Seconds + b.Months*averageMonth
 	return (to/1e9 - from/1e9 + length - 1) / length
@@ -170,6 +184,8 @@ func floorDiv(a, b int64) int64 {
 	}
 	return a / b
 }
+
+func modulo(a, b int64) int64 { return a - floorDiv(a, b)*b }
 
 // nanoseconds clamps the edges of the first and last bucket that a time can lie in.
 func nanoseconds(second int64) int64 {

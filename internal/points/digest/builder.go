@@ -41,7 +41,10 @@ type Builder struct {
 	last     lastReading
 	outliner outliner
 	edger    edger
-	key      []byte
+	sharer   sharer
+	// stepper is set if the spec has Steps.
+	stepper Stepper
+	key     []byte
 	// wanted is the meters whose keys may still come, if picks is set.
 	wanted []string
 	picks  bool
@@ -62,11 +65,17 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 // Kind returns what the runs are reduced to.
 func (b *Builder) Kind() Kind { return b.kind }
 
+// HasSteps reports whether steps take some of that out of the body.
+func (b *Builder) HasSteps() bool { return b.stepper != nil }
+
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
 	b.start, b.work, b.edger.passed = start, 0, -1
 	b.totaler.series.Reset()
+	if b.sharer.last = b.sharer.last[:0]; b.stepper != nil {
+		b.stepper.Begin(start)
+	}
 }
 
 // Add takes the next run. No series before skipTo is of any more use.
@@ -78,6 +87,10 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	}
 	if b.kind == Entries {
 		b.body = appendRecord(b.body, r.Series, nil)
+		return nil, nil
+	}
+	if b.kind == SharedEntries {
+		b.body, b.work = b.sharer.add(b.body, r.Series), b.work+len(r.Series)
 		return nil, nil
 	}
 	if b.kind == ExchangePoints {
@@ -108,6 +121,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 			b.totaler.series.NoteSeries(string(b.series))
 		}
 	}
+	if b.kind == Stepped {
+		return nil, b.stepper.AddRun(r, b.from, b.to)
+	}
 	if b.kind == Fringes {
 		b.work += bytesPerRun + len(r.Times)/pointsPerByte
 		return nil, b.edger.addRun(r)
@@ -135,7 +151,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 			return nil, nil
 		}
 	}
-	b.rows, err = b.folder.run(b.rows, r, b.from, b.to)
+	b.rows, err = b.folder.Run(b.rows, r, b.from, b.to)
 	return nil, err
 }
 
@@ -164,7 +180,7 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
 		b.work += len(b.totaler.series.list)/pointsPerByte + b.totaler.series.register.work
 	case b.kind == Latest:
-		b.body, err = b.last.endSeries(b.body, b.series)
+		err = b.sendLatest(ended && !b.beganEarlier())
 	case b.kind == Courses:
 		b.body = b.outliner.endSeries(b.body, b.series)
 	case b.kind == Fringes:
@@ -183,14 +199,19 @@ func (b *Builder) sendRows() {
 
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
-	series := &b.totaler.series
-	return max(b.work, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
+	series, stepped := &b.totaler.series, 0
+	if b.stepper != nil {
+		stepped = b.stepper.Size()
+	}
+	return max(stepped, b.work, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.
 func (b *Builder) End(end keys.Key) ([]byte, error) {
 	err := b.endSeries(string(b.series) != end.Series)
-	b.body = seal(b.totaler.endFrame(b.body))
+	if b.body = seal(b.sharer.end(b.totaler.endFrame(b.body))); b.stepper != nil {
+		b.body = appendEntries(b.body, b.stepper.End(end))
+	}
 	return b.body, err
 }
 
@@ -198,7 +219,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
 	b.edger.reset()
-	b.spec = nil
+	b.spec, b.stepper, b.totaler.stepper = nil, nil, nil
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)

@@ -24,8 +24,8 @@ type Folder struct {
 	points    run.Points
 }
 
-// run extends a series' rows by those points of its next run with from <= time < to.
-func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
+// Run extends a series' rows by those points of its next run with from <= time < to.
+func (f *Folder) Run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
 	first, last := max(r.First, from), min(r.Last, to-1)
 	if from >= to || first > last {
 		return rows, nil
@@ -62,10 +62,10 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	return rows, err
 }
 
-// hours is run for a block whose stored hours are cut by no bucket, nor by the window. It reports false for any other.
+// hours is Run for a block whose stored hours are cut by no bucket, nor by the window. It reports false for any other.
 func (f *Folder) hours(rows []Row, r *run.Run, from, to int64) ([]Row, bool) {
 	cuts := func(edge int64) bool { return r.First < edge && edge <= r.Last && edge%block.Hour != 0 }
-	if f.Buckets.Seconds%3600 != 0 || cuts(from) || cuts(to) {
+	if f.Buckets.Seconds%3600 != 0 || f.Buckets.Width%block.Hour != 0 || cuts(from) || cuts(to) {
 		return rows, false
 	}
 	edges := f.edgesAround(r.First, r.Last)

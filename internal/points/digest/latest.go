@@ -42,27 +42,32 @@ func (l *lastReading) setPoints(p run.Points) {
 	}
 }
 
-// endSeries appends the series' record to body, if it has a reading.
-func (l *lastReading) endSeries(body, series []byte) ([]byte, error) {
+// sendLatest passes on the series' last reading in this frame, if it has one.
+func (b *Builder) sendLatest(whole bool) error {
+	l := &b.last
 	switch {
 	case !l.found:
-		return body, nil
+		return nil
 	case l.block != nil:
 		l.decoded.Reset()
 		if err := l.decoded.Append(&run.Run{Block: l.block}); err != nil {
-			return body, err
+			return err
 		}
 		l.setPoints(l.decoded)
 	case l.hours != nil:
 		hours, _ := l.hours.Append(make([]block.Summary, 0, usualHours))
 		if len(hours) == 0 {
-			return body, errors.New("a block's stored hours are unreadable")
+			return errors.New("a block's stored hours are unreadable")
 		}
 		l.value, l.hours = hours[len(hours)-1].Last, nil
 	}
-	l.found = false
+	if l.found = false; whole && b.stepper != nil {
+		b.stepper.AddReading(b.series, l.time, l.value)
+		return nil
+	}
 	var room [8 * pointWords]byte
-	return appendPayloadRecord(body, series, appendWords(room[:0], []int64{l.time}, l.value)), nil
+	b.body = appendPayloadRecord(b.body, b.series, appendWords(room[:0], []int64{l.time}, l.value))
+	return nil
 }
 
 // Reading returns the current record's point. The digest must be of the kind Latest.

@@ -22,8 +22,8 @@ type outage struct {
 
 // note takes a series that has readings of the register.
 func (o *outage) note(all *Outages, series string) {
-	o.before, o.after, o.around = o.before || all.Before.has(series), o.after || all.After.has(series), o.around || all.Around.has(series)
-	o.begun, o.ended = o.begun || !all.SoughtBefore || all.Begun.has(series), o.ended || !all.SoughtAfter || all.Ended.has(series)
+	o.before, o.after, o.around = o.before || all.Before.Has(series), o.after || all.After.Has(series), o.around || all.Around.Has(series)
+	o.begun, o.ended = o.begun || !all.SoughtBefore || all.Begun.Has(series), o.ended || !all.SoughtAfter || all.Ended.Has(series)
 }
 
 // HasForgotten reports whether a series is of one of those meters.
@@ -32,7 +32,8 @@ func (s *Spec) HasForgotten(series string) bool {
 	return n > 0 && strings.HasPrefix(series, s.Forgotten[n-1])
 }
 
-func (s *SeriesSet) has(series string) bool {
+// Has reports whether a key is in the set.
+func (s *SeriesSet) Has(series string) bool {
 	_, found := slices.BinarySearch(s.Keys, series)
 	return found || s.All
 }

@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Exchange
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Exchange Steps
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -43,11 +43,15 @@ const (
 	Fringes
 	// ExchangePoints gives a row for each point that stores an exchange. No other kind sees those.
 	ExchangePoints
+	// SharedEntries gives the keys of the directory entries of all meters that have several, and of a few others.
+	SharedEntries
+	// Stepped gives nothing but what Steps make of the readings.
+	Stepped
 )
 
 var kindNames = [...]string{
 	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
-	"registers' courses", "series' edges", "exchanges",
+	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -70,6 +74,8 @@ func (k Kind) Buckets() bool { return k <= Totals }
 type Spec struct {
 	Kind    Kind
 	Buckets Buckets
+	// Steps goes with Stepped, and may with Latest or the Totals of EachMeter.
+	Steps *Steps
 	// The rest is for Totals, whose scan selects the Margins.
 	Window Window
 	Group  Group
@@ -91,6 +97,13 @@ type Spec struct {
 	Rules     []Rule
 	Resets    []Buckets
 	Exchanges Exchanges
+}
+
+// Steps is the rest of a plan, which keepers take as far as one frame allows. Package plan makes and reads it.
+type Steps struct {
+	Plan []byte
+	// Shared has the starts of the keys of those meters that may be on several of the feeders that are read. It is always right to name more.
+	Shared SeriesSet
 }
 
 // Rule is a declared.Channel as it travels.
@@ -174,6 +187,9 @@ type Buckets struct {
 	// Zone ascends, and its first offset holds from the beginning of time. It
 	// travels with the request because two machines' zone files may differ.
 	Zone []Shift
+	// A plan's groups may have others in place of those: buckets of Width nanoseconds, one of which begins at Origin, or a single Endless one.
+	Width, Origin int64
+	Endless       bool
 }
 
 // Shift sets the local clock to Offset seconds ahead of UTC, from the Unix second At on.
@@ -195,10 +211,12 @@ func (s *Spec) Check() error {
 		return err
 	}
 	switch {
-	case s.Kind < Summaries || s.Kind > ExchangePoints:
+	case s.Kind < Summaries || s.Kind > Stepped:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")
+	case s.Steps != nil && !s.takesSteps(), s.Steps == nil && s.Kind == Stepped:
+		return errors.New("the steps do not go with the kind")
 	case s.Window.From > s.Window.To:
 		return errors.New("the window ends before it begins")
 	case !s.Kind.Buckets():
@@ -211,10 +229,18 @@ func (s *Spec) Check() error {
 
 func (b *Buckets) check() error { return b.checkBehind(0) }
 
+// CheckAny reports what is wrong with the buckets of a plan's group.
+func (b *Buckets) CheckAny() error {
+	if (b.Width > 0 || b.Endless) && b.Seconds == 0 && b.Months == 0 {
+		return nil
+	}
+	return b.check()
+}
+
 // checkBehind lets the clock be up to so many seconds behind that of any zone.
 func (b *Buckets) checkBehind(behind int64) error {
 	switch {
-	case min(b.Seconds, b.Months) != 0 || max(b.Seconds, b.Months) == 0:
+	case b.Width != 0 || b.Endless || min(b.Seconds, b.Months) != 0 || max(b.Seconds, b.Months) == 0:
 		return errors.New("a bucket needs one positive length, either a time or a number of months")
 	case b.Seconds > maxSeconds || b.Months > maxMonths:
 		return errors.New("a bucket can be at most 100 years long")

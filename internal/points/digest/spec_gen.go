@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Buckets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Seconds)
 	o = msgp.AppendInt64(o, z.Months)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Zone)))
@@ -27,6 +27,9 @@ func (z *Buckets) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Zone[za0001].At)
 		o = msgp.AppendInt64(o, z.Zone[za0001].Offset)
 	}
+	o = msgp.AppendInt64(o, z.Width)
+	o = msgp.AppendInt64(o, z.Origin)
+	o = msgp.AppendBool(o, z.Endless)
 	return
 }
 
@@ -38,8 +41,8 @@ func (z *Buckets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Seconds, bts, err = msgp.ReadInt64Bytes(bts)
@@ -89,13 +92,28 @@ func (z *Buckets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Width, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Width")
+		return
+	}
+	z.Origin, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	z.Endless, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Endless")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Buckets) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Zone) * (11 + msgp.Int64Size + msgp.Int64Size))
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Zone) * (11 + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -753,13 +771,22 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Buckets")
 		return
+	}
+	if z.Steps == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Steps.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
 	}
 	// array header, size 3
 	o = append(o, 0x93)
@@ -823,8 +850,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	{
@@ -840,6 +867,22 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Buckets")
 		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Steps = nil
+	} else {
+		if z.Steps == nil {
+			z.Steps = new(Steps)
+		}
+		bts, err = z.Steps.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1040,7 +1083,13 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Buckets.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint8Size + z.Buckets.Msgsize()
+	if z.Steps == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Steps.Msgsize()
+	}
+	s += 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
@@ -1061,6 +1110,105 @@ func (z *Spec) Msgsize() (s int) {
 		s += z.Exchanges.List[za0005].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Steps) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Plan)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Shared.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shared.Keys)))
+	for za0001 := range z.Shared.Keys {
+		o = msgp.AppendString(o, z.Shared.Keys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Steps) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Plan")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Plan == nil || uint32(cap(z.Plan)) < zb0002 {
+		z.Plan = make([]byte, zb0002)
+	} else {
+		z.Plan = z.Plan[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Plan, bts[:zb0002])
+	bts = bts[zb0002:]
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Shared.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared", "All")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared", "Keys")
+		return
+	}
+	if zb0004 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Shared.Keys) >= int(zb0004) {
+		z.Shared.Keys = (z.Shared.Keys)[:zb0004]
+	} else {
+		z.Shared.Keys = make([]string, zb0004)
+	}
+	for za0001 := range z.Shared.Keys {
+		z.Shared.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared", "Keys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Steps) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Plan) + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Shared.Keys {
+		s += msgp.StringPrefixSize + len(z.Shared.Keys[za0001])
+	}
 	return
 }
 

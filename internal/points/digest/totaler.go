@@ -15,6 +15,8 @@ const maxTotalBytes = 15 << 20
 type totaler struct {
 	series Integrator
 	total  Total
+	// stepper, if set, takes the loads in place of the body.
+	stepper Stepper
 	// group is the key of the series in total, with no channel.
 	group, nextGroup []byte
 	overflowed       bool
@@ -55,7 +57,11 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 
 func (t *totaler) sendLoads(body []byte) []byte {
 	for _, total := range t.total.Take() {
-		t.key, t.payload = append(append(t.key[:0], t.group...), total.Channel...), appendLoads(t.payload[:0], total.Loads)
+		if t.key = append(append(t.key[:0], t.group...), total.Channel...); t.stepper != nil {
+			t.stepper.AddLoads(t.key[1:], total.Loads)
+			continue
+		}
+		t.payload = appendLoads(t.payload[:0], total.Loads)
 		body = appendPayloadRecord(body, t.key, t.payload)
 	}
 	return body

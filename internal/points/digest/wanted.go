@@ -8,21 +8,26 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its Meters, Outages and Exchanges that may have keys in a span.
+// Within returns the spec with only those of its Meters, Outages, Exchanges and shared meters that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() && !s.Outages.namesAny() && len(s.Exchanges.List) == 0 {
+	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List) == 0 {
 		return s
 	}
-	from, _ := slices.BinarySearch(s.Meters, span.Start.Series)
-	if from > 0 && strings.HasPrefix(span.Start.Series, s.Meters[from-1]) {
-		from--
-	}
-	to := sort.Search(len(s.Meters), func(i int) bool { return !keys.First(s.Meters[i]).Less(span.End) })
 	within := *s
-	within.Meters = s.Meters[from:max(from, to)]
+	within.Meters = metersWithin(s.Meters, span)
+	within.Steps = s.Steps.within(span)
 	within.Outages.cutTo(span)
 	within.Exchanges.cutTo(span)
 	return &within
+}
+
+func metersWithin(meters []string, span keys.Span) []string {
+	from, _ := slices.BinarySearch(meters, span.Start.Series)
+	if from > 0 && strings.HasPrefix(span.Start.Series, meters[from-1]) {
+		from--
+	}
+	to := sort.Search(len(meters), func(i int) bool { return !keys.First(meters[i]).Less(span.End) })
+	return meters[from:max(from, to)]
 }
 
 // skipUnwanted returns nil if a series is of a meter that is wanted, and otherwise the start of the next that is.

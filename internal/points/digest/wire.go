@@ -25,6 +25,7 @@ const (
 var (
 	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
 	errMalformed = errors.New("malformed digest")
+	errChecksum  = fmt.Errorf("%w: checksum mismatch", errMalformed)
 )
 
 func appendCounted(dst, b []byte) []byte {
@@ -52,6 +53,11 @@ func appendRecord(dst, key []byte, rows []Row) []byte {
 
 func seal(body []byte) []byte {
 	return binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+}
+
+func isSealed(body []byte) bool {
+	end := len(body) - checksumSize
+	return end >= 1 && crc32.Checksum(body[:end], castagnoli) == binary.LittleEndian.Uint32(body[end:])
 }
 
 // Reader steps through the records of a body that has passed Check.
@@ -120,9 +126,8 @@ func (r *Reader) AppendRows(dst []Row) []Row {
 
 // Check reports whether body is a sound digest of the given kind, of series that meet covered.
 func Check(body []byte, kind Kind, covered keys.Span) error {
-	end := len(body) - checksumSize
-	if end < 1 || crc32.Checksum(body[:end], castagnoli) != binary.LittleEndian.Uint32(body[end:]) {
-		return fmt.Errorf("%w: checksum mismatch", errMalformed)
+	if !isSealed(body) {
+		return errChecksum
 	}
 	if body[0] != version {
 		return fmt.Errorf("digest version %d is unknown: the node may be newer than this client", body[0])
@@ -136,13 +141,15 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		switch {
 		case kind == Totals:
 			sound = r.soundInTotal(covered) && (sound || r.key[0] == totalTag)
+		case kind == Stepped:
+			sound = false
 		case kind == Latest:
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*pointWords
 		case kind == Courses:
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*courseWords
 		case kind == Fringes:
 			sound = sound && r.within(covered) && r.hasEdges()
-		case kind.Lists() || kind == Entries:
+		case kind.Lists() || kind == Entries || kind == SharedEntries:
 			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0
 		default:
 			var first int64

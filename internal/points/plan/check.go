@@ -17,29 +17,26 @@ const (
 	MaxTop      = 10_000
 )
 
-// CheckSteps reports what is wrong with the steps that follow the source.
-func (p *Plan) CheckSteps() error {
-	figures := p.Source.Figures()
+// check takes how many figures the source's rows have.
+func (s *Steps) check(figures int) error {
 	switch {
-	case p.Source > ChannelNames:
-		return fmt.Errorf("source %d is unknown", p.Source)
-	case p.Filter.Only && figures != 1:
+	case s.Filter.Only && figures != 1:
 		return errors.New("only readings can be filtered by value")
-	case figures == 0 && (len(p.Groups) > 0 || p.Top.K > 0):
+	case figures == 0 && (len(s.Groups) > 0 || s.Top.K > 0):
 		return errors.New("a listing cannot be grouped or ranked")
-	case len(p.Groups) > MaxSteps:
-		return fmt.Errorf("rows are grouped %d times; the limit is %d", len(p.Groups), MaxSteps)
-	case p.Top.K < 0 || p.Top.K > MaxTop:
-		return fmt.Errorf("the top %d rows are asked for; the limit is %d", p.Top.K, MaxTop)
+	case len(s.Groups) > MaxSteps:
+		return fmt.Errorf("rows are grouped %d times; the limit is %d", len(s.Groups), MaxSteps)
+	case s.Top.K < 0 || s.Top.K > MaxTop:
+		return fmt.Errorf("the top %d rows are asked for; the limit is %d", s.Top.K, MaxTop)
 	}
-	err := p.Filter.check()
-	for i := range p.Groups {
-		err, figures = cmp.Or(err, p.Groups[i].check(figures)), len(p.Groups[i].Measures)
+	err := s.Filter.check()
+	for i := range s.Groups {
+		err, figures = cmp.Or(err, s.Groups[i].Buckets.CheckAny(), s.Groups[i].check(figures)), len(s.Groups[i].Measures)
 	}
-	return cmp.Or(err, p.Top.By.check(figures))
+	return cmp.Or(err, s.Top.By.check(figures))
 }
 
-func (g *Group) check(figures int) (err error) {
+func (g *Grouping) check(figures int) (err error) {
 	if g.By > Series || len(g.Measures) == 0 || len(g.Measures) > MaxMeasures {
 		return fmt.Errorf("a group is by feeder, meter or channel, and has 1 to %d measures", MaxMeasures)
 	}

@@ -11,7 +11,7 @@ import (
 // Plan is a query. Its steps apply in the order of its fields, and only Select is needed.
 //
 // Every step gives rows: a series' names, a time and some figures. Figures compare as in
-// PostgreSQL, so a NaN equals itself and is above all else.
+// PostgreSQL, so a NaN equals itself and is above all else. Only a source by itself, and a Top, promise an order.
 type Plan struct {
 	Select Select
 	Source Source
@@ -23,10 +23,12 @@ type Plan struct {
 	// Each of Groups reduces the rows of the step before.
 	Groups []Group
 	Top    Top
+	// MaxBytes bounds the groups and rows that the caller holds at once. Zero means DefaultMaxBytes.
+	MaxBytes int
 }
 
 // HasSteps reports whether any follows the source.
-func (p *Plan) HasSteps() bool { return p.Filter.Only || len(p.Groups) > 0 || p.Top.K > 0 }
+func (p *Plan) HasSteps() bool { return p.Filter.Only || len(p.Groups) > 0 || p.Top.K != 0 }
 
 // Source says what rows are made of the selected points.
 type Source uint8
@@ -120,7 +122,7 @@ func (k Keys) Of(series keys.Series) keys.Series {
 }
 
 // Group gives one row for all that have the same names By and the same Bucket. It has the bucket's
-// start as its time, or zero, and a figure for each measure. Rows come in key order, and no group is empty.
+// start as its time, or zero, and a figure for each measure. No group is empty.
 type Group struct {
 	By       Keys
 	Bucket   Bucket
@@ -150,6 +152,9 @@ const (
 	Max
 	Sum
 	Mean
+	// Earliest and Newest are of the rows' times, in whole microseconds since 1970.
+	Earliest
+	Newest
 	PercentileDisc
 	PercentileCont
 )

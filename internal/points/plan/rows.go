@@ -13,6 +13,8 @@ type Rows struct {
 	// Times has one for each row, and so has each column of Figures. A listing has only names.
 	Times   []int64
 	Figures [][]float64
+	// flat is room for the figures, one row after another.
+	flat []float64
 }
 
 // SetReadings makes the rows those of some points, whose slices it shares.
@@ -22,37 +24,39 @@ func (r *Rows) SetReadings(series keys.Series, times []int64, values []float64) 
 
 // SetBuckets makes the rows those of some summaries or loads, in the memory that it last used for that.
 func (r *Rows) SetBuckets(series keys.Series, summaries []digest.Row, loads []digest.Load) {
-	r.reset(series, bucketFigures)
+	r.Times, r.flat = appendBuckets(r.Times[:0], r.flat[:0], summaries, loads)
+	r.set(series, r.Times, r.flat, bucketFigures)
+}
+
+// set copies some rows, whose figures lie one row after another.
+func (r *Rows) set(series keys.Series, times []int64, figures []float64, width int) {
+	r.Series, r.Times = series, append(r.Times[:0], times...)
+	if len(r.Figures) != width {
+		r.Figures = make([][]float64, width)
+	}
+	for i, column := range r.Figures {
+		column = column[:0]
+		for at := i; at < len(figures); at += width {
+			column = append(column, figures[at])
+		}
+		r.Figures[i] = column
+	}
+}
+
+// appendBuckets appends the times of some summaries or loads, and their figures one row after another.
+func appendBuckets(times []int64, figures []float64, summaries []digest.Row, loads []digest.Load) ([]int64, []float64) {
 	for _, s := range summaries {
 		estimated := 0.0
 		if s.Estimated {
 			estimated = 1
 		}
-		r.add(s.Start, float64(s.Count), s.Min, s.Max, s.Sum, s.First, s.Last, 0, estimated)
+		times, figures = append(times, s.Start), append(figures, float64(s.Count), s.Min, s.Max, s.Sum, s.First, s.Last, 0, estimated)
 	}
 	for _, l := range loads {
-		r.add(l.Start, float64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, float64(l.Estimated))
+		times, figures = append(times, l.Start), append(figures, float64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, float64(l.Estimated))
 	}
-	for _, column := range r.Figures {
-		for i, figure := range column {
-			column[i] = NotNull(figure)
-		}
-	}
-}
-
-func (r *Rows) reset(series keys.Series, figures int) {
-	r.Series, r.Times = series, r.Times[:0]
-	if len(r.Figures) != figures {
-		r.Figures = make([][]float64, figures)
-	}
-	for i := range r.Figures {
-		r.Figures[i] = r.Figures[i][:0]
-	}
-}
-
-func (r *Rows) add(time int64, figures ...float64) {
-	r.Times = append(r.Times, time)
 	for i, figure := range figures {
-		r.Figures[i] = append(r.Figures[i], figure)
+		figures[i] = NotNull(figure)
 	}
+	return times, figures
 }

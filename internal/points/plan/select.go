@@ -34,6 +34,11 @@ type FeederSpan struct {
 	First, Last string
 }
 
+// HasManyFeeders reports whether the selection may take in more than one.
+func (s *Select) HasManyFeeders() bool {
+	return len(s.Feeders) != 1 || s.Feeders[0].First != s.Feeders[0].Last
+}
+
 // MaxChannels bounds those that a selection lists.
 const MaxChannels = 1024
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"meterline/internal/points/block"
 )
 
 // Values is a set of numbers. The zero value has them all.
@@ -114,4 +116,32 @@ func (v *Values) search(x float64) int {
 		}
 	}
 	return low
+}
+
+func (v *Values) equal(other *Values) bool {
+	return v.Only == other.Only && v.NaN == other.NaN && slices.Equal(v.Ranges, other.Ranges)
+}
+
+// share says how many of some values are in a set.
+type share uint8
+
+const (
+	// someValues is the answer too if it is not known.
+	someValues share = iota
+	noValues
+	allValues
+)
+
+func (v *Values) shareOf(s *block.Summary) share {
+	if !v.Only {
+		return allValues
+	}
+	switch i := v.search(s.Min); {
+	case s.Count == 0 || math.IsNaN(s.Min):
+	case i == len(v.Ranges) || s.Max < v.Ranges[i].Low:
+		return noValues
+	case v.Ranges[i].Low <= s.Min && s.Max <= v.Ranges[i].High:
+		return allValues
+	}
+	return someValues
 }

@@ -11,6 +11,7 @@ import (
 // Digester reduces a scan's runs to something smaller, a piece at a time.
 type Digester interface {
 	Kind() digest.Kind
+	HasSteps() bool
 	Begin(start keys.Key)
 	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
@@ -27,6 +28,9 @@ func (sc *Scan) NextDigest(d Digester) (Piece, error) {
 	if sc.err == nil && !sc.reader.started {
 		if sc.reader.hoursFirst, sc.reader.namesOnly = true, d.Kind().Lists(); d.Kind() == digest.Latest {
 			sc.useRollCall()
+		}
+		if d.HasSteps() {
+			sc.calling = nil // its pieces would not name every series
 		}
 	}
 	piece, err := sc.nextPiece(d)

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/points/run"
 	"meterline/internal/wire/protocol"
 )
@@ -23,7 +24,10 @@ func digestFrames(request *protocol.ScanRequest, frames [][]byte) [][]byte {
 			continue
 		}
 		selection.Span = head.Covered
-		b := digest.NewBuilder(request.Digest, selection)
+		b, err := plan.NewBuilder(request.Digest, selection)
+		if err != nil {
+			panic(err)
+		}
 		b.Begin(head.Covered.Start)
 		skipTo := ""
 		for records := chunk.NewReader(body); records.Next(); {

@@ -3,8 +3,10 @@ package naive
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -53,22 +55,27 @@ func inKeyOrder(a, b Row) int {
 }
 
 func group(g plan.Group, rows []Row) (groups []Row) {
-	for i, row := range rows {
-		cut, _ := g.Bucket.Cut(row.Time, row.Time)
-		rows[i].Series = g.By.Of(row.Series)
-		rows[i].Time, _ = cut.Around(row.Time)
+	type key struct {
+		keys.Series
+		time int64
 	}
-	slices.SortStableFunc(rows, inKeyOrder)
-	for len(rows) > 0 {
-		n := 1
-		for n < len(rows) && inKeyOrder(rows[0], rows[n]) == 0 {
-			n++
+	var order []key
+	members := map[key][]Row{}
+	for _, row := range rows {
+		k := key{Series: g.By.Of(row.Series)}
+		if cut, _ := g.Bucket.Cut(row.Time, row.Time); !cut.Endless {
+			k.time, _ = cut.Around(row.Time)
 		}
-		row := Row{Series: rows[0].Series, Time: rows[0].Time}
+		if members[k] = append(members[k], row); len(members[k]) == 1 {
+			order = append(order, k)
+		}
+	}
+	for _, k := range order {
+		row := Row{Series: k.Series, Time: k.time}
 		for _, m := range g.Measures {
-			row.Figures = append(row.Figures, measure(m, rows[:n]))
+			row.Figures = append(row.Figures, measure(m, members[k]))
 		}
-		if rows = rows[n:]; g.Having.Holds(row.Figures) {
+		if g.Having.Holds(row.Figures) {
 			groups = append(groups, row)
 		}
 	}
@@ -80,6 +87,9 @@ func measure(m plan.Measure, rows []Row) float64 {
 	sum := 0.0
 	for _, row := range rows {
 		if x := m.Of.Eval(row.Figures); !plan.IsNull(x) && m.Where.Has(x) {
+			if m.Op == plan.Earliest || m.Op == plan.Newest {
+				x = float64(time.Unix(0, row.Time).UnixMicro())
+			}
 			values, sum = append(values, x), sum+x
 		}
 	}
@@ -89,9 +99,9 @@ func measure(m plan.Measure, rows []Row) float64 {
 		return n
 	case n == 0:
 		return plan.Null()
-	case m.Op == plan.Min:
+	case m.Op == plan.Min || m.Op == plan.Earliest:
 		return values[0]
-	case m.Op == plan.Max:
+	case m.Op == plan.Max || m.Op == plan.Newest:
 		return values[len(values)-1]
 	case m.Op == plan.Sum:
 		return plan.NotNull(sum)
@@ -127,4 +137,22 @@ func top(t plan.Top, rows []Row) []Row {
 		n++
 	}
 	return rows[:n]
+}
+
+// Differ describes the first difference between the answer to a plan and its twin's.
+func Differ(p *plan.Plan, got, want []Row) error {
+	if p.Top.K == 0 {
+		got, want = slices.SortedFunc(slices.Values(got), inKeyOrder), slices.SortedFunc(slices.Values(want), inKeyOrder)
+	}
+	same := func(a, b float64) bool {
+		return plan.Compare(a, b) == 0 && (len(p.Groups) == 0 || plan.IsNull(a) == plan.IsNull(b))
+	}
+	i := 0
+	for i < min(len(got), len(want)) && inKeyOrder(got[i], want[i]) == 0 && slices.EqualFunc(got[i].Figures, want[i].Figures, same) {
+		i++
+	}
+	if i == max(len(got), len(want)) {
+		return nil
+	}
+	return fmt.Errorf("the plan %+v gave %d rows and its twin %d; from row %d on, %v and %v", *p, len(got), len(want), i, got[i:min(i+2, len(got))], want[i:min(i+2, len(want))])
 }

@@ -1,0 +1,90 @@
+package query
+
+import (
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// sharedBytes bounds the list of meters that are on several feeders, each of whose keys takes sharedKeyBytes more. Past it, all count as that.
+const sharedBytes, sharedKeyBytes = 32 << 20, 16
+
+// findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt.
+func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found bool) {
+	var spans []keys.Span
+	var entries []string
+	for _, meter := range request.Meters {
+		entries = append(entries, keys.Directory(meter).Start.Series)
+	}
+	slices.Sort(entries)
+	entries = slices.Compact(entries)
+	asked := keys.Spans(request.Spans).Disjoint()
+	whole := r.eachMeter(&digest.Spec{Kind: digest.Entries, Meters: entries}, func(names []keys.Series) bool {
+		// A reading with no feeder may leave for one that the directory has yet to list.
+		if names[0].Feeder == "" {
+			return false
+		}
+		on := keysWithin(names, asked)
+		for _, key := range on {
+			spans = append(spans, keys.Under(key))
+		}
+		if len(on) > 1 {
+			shared.Keys = append(shared.Keys, on...)
+		}
+		return len(on) <= route.MaxFeedersOfMeter
+	})
+	if !whole {
+		return digest.SeriesSet{All: true}, false
+	}
+	slices.Sort(shared.Keys)
+	request.Meters, request.Spans = nil, spans
+	return shared, true
+}
+
+// keysWithin returns the keys of those of a meter's names that lie in some ascending spans, or of all if there are none.
+func keysWithin(names []keys.Series, spans keys.Spans) (within []string) {
+	for _, name := range names {
+		if key := name.Key(); len(spans) == 0 || len(spans.Near(keys.Under(key))) > 0 {
+			within = append(within, key)
+		}
+	}
+	return within
+}
+
+// sharedMeters returns those that the directory has on several feeders of some spans, or all if it cannot tell.
+func (r *run) sharedMeters(spans keys.Spans) (shared digest.SeriesSet) {
+	spans, size := spans.Disjoint(), 0
+	if !r.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series) bool {
+		if on := keysWithin(names, spans); len(on) > 1 {
+			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
+		}
+		return size <= sharedBytes
+	}) {
+		return digest.SeriesSet{All: true}
+	}
+	slices.Sort(shared.Keys)
+	return shared
+}
+
+// eachMeter gives the entries in a digest of the directory, a meter at a time. It reports whether it has given them all.
+func (r *run) eachMeter(spec *digest.Spec, take func([]keys.Series) (goOn bool)) bool {
+	if len(spec.Meters) > digest.MaxNames {
+		return false
+	}
+	rows := r.read(route.Request{Spans: []keys.Span{directory}, From: keys.MinTime, To: keys.MaxTime, Digest: spec})
+	defer rows.Close()
+	var names []keys.Series
+	for rows.Next() {
+		entry := rows.Digested() // its two ids are the other way round
+		if len(names) > 0 && names[0].Meter != entry.Feeder {
+			if !take(names) {
+				return false
+			}
+			names = names[:0]
+		}
+		names = append(names, keys.Series{Feeder: entry.Meter, Meter: entry.Feeder})
+	}
+	return rows.Err() == nil && (len(names) == 0 || take(names))
+}

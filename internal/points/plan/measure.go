@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/points/block"
+)
+
+// cell is a measure of so many figures: their least, their greatest or their sum.
+type cell struct {
+	count int64
+	value float64
+}
+
+// include adds the figures of another cell.
+func (c *cell) include(op Op, other cell) {
+	switch {
+	case other.count == 0:
+		return
+	case c.count == 0, (op == Min || op == Earliest) && Compare(other.value, c.value) < 0, (op == Max || op == Newest) && Compare(other.value, c.value) > 0:
+		c.value = other.value
+	case op == Sum || op == Mean:
+		c.value += other.value
+	}
+	c.count += other.count
+}
+
+func (m *Measure) isPercentile() bool { return m.Op >= PercentileDisc }
+
+// isPlain reports whether it is of a row's first figure, as that is.
+func (m *Measure) isPlain() bool { return m.Of.isPlain() && !m.isOfTimes() }
+
+func (m *Measure) isOfTimes() bool { return m.Op == Earliest || m.Op == Newest }
+
+func (e Expr) isPlain() bool { return len(e) == 0 || len(e) == 1 && e[0] == Term{} }
+
+func (s *stage) shareTallies() {
+	tallies := 0
+	for i, m := range s.Measures {
+		first := slices.IndexFunc(s.Measures[:i], func(other Measure) bool {
+			return other.isPercentile() && slices.Equal(other.Of, m.Of) && other.Where.equal(&m.Where)
+		})
+		switch {
+		case !m.isPercentile():
+			s.tallies, s.counted = append(s.tallies, -1), append(s.counted, true)
+		case first >= 0:
+			s.tallies, s.counted = append(s.tallies, s.tallies[first]), append(s.counted, false)
+		default:
+			s.tallies, s.counted, tallies = append(s.tallies, tallies), append(s.counted, true), tallies+1
+		}
+	}
+	s.near = table{cells: len(s.Measures), tallies: tallies}
+	s.far = s.near
+}
+
+func (s *stage) addRow(g group, time int64, figures []float64) {
+	for i := range s.Measures {
+		if s.counted[i] {
+			s.addFigure(g, i, time, s.Measures[i].Of.Eval(figures))
+		}
+	}
+}
+
+func (s *stage) addFigure(g group, i int, at int64, x float64) {
+	switch m := &s.Measures[i]; {
+	case IsNull(x) || !m.Where.Has(x):
+	case m.isPercentile():
+		g.tallies[s.tallies[i]].add(x, 1)
+	case m.isOfTimes():
+		g.cells[i].include(m.Op, cell{1, float64(time.Unix(0, at).UnixMicro())})
+	default:
+		g.cells[i].include(m.Op, cell{1, x})
+	}
+}
+
+// addValues is addRow for each of some readings.
+func (s *stage) addValues(g group, times []int64, values []float64) {
+	var summary block.Summary
+	for i := range s.Measures {
+		m := &s.Measures[i]
+		if summary.Count == 0 && m.isPlain() && !m.isPercentile() {
+			summary = block.SummaryOf(values)
+		}
+		switch {
+		case !s.counted[i]:
+		case m.isPlain() && m.isPercentile() && !m.Where.Only:
+			g.tallies[s.tallies[i]].addAll(values)
+		case m.isPlain() && !m.isPercentile() && !math.IsNaN(summary.Min) && m.Where.shareOf(&summary) != someValues:
+			m.addSummary(&g.cells[i], &summary)
+		default:
+			for at, value := range values {
+				s.addFigure(g, i, times[at], m.Of.Eval([]float64{NotNull(value)}))
+			}
+		}
+	}
+}
+
+// takesSummaries reports whether the measures need no more of most readings than their summaries.
+func (s *stage) takesSummaries() bool {
+	return !slices.ContainsFunc(s.Measures, func(m Measure) bool { return m.isPercentile() || !m.isPlain() })
+}
+
+// addSummary takes that of some readings, which must be all in Where or all outside.
+func (m *Measure) addSummary(c *cell, s *block.Summary) {
+	if m.Where.shareOf(s) == noValues {
+		return
+	}
+	value := s.Sum
+	switch m.Op {
+	case Min:
+		value = s.Min
+	case Max:
+		value = s.Max
+	}
+	c.include(m.Op, cell{int64(s.Count), value})
+}
+
+func (s *stage) appendFigures(figures []float64, g group) []float64 {
+	for i, c := range g.cells {
+		figure := NotNull(c.value)
+		switch m := &s.Measures[i]; {
+		case m.Op == Count:
+			figure = float64(c.count)
+		case m.isPercentile():
+			figure = g.tallies[s.tallies[i]].percentile(m.Fraction, m.Op == PercentileCont)
+		case c.count == 0:
+			figure = Null()
+		case m.Op == Mean:
+			figure = NotNull(c.value / float64(c.count))
+		}
+		figures = append(figures, figure)
+	}
+	return figures
+}
