@@ -34,7 +34,7 @@ func RunAnalysing(seed uint64, trace io.Writer) (Counts, error) {
 		w.found()
 		a := &analyst{w: w, client: w.newClient(), stored: map[point]float64{}}
 		healed, ended := false, false
-		a.client.runErrand(route.Forever, func(c settle.Cluster) {
+		a.runErrand(route.Forever, func(c settle.Cluster) {
 			a.errand = c.(*errand)
 			for !healed && !a.errand.done {
 				a.write()

@@ -143,7 +143,10 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 				merged = append(merged, other.Time)
 			}
 			merged = slices.Compact(merged)
-			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
+			k := slices.Index(merged, h.Time)
+			if h.end, h.followed = h.Time+longestHold(merged, k), false; k+1 < len(merged) {
+				h.end = min(h.end, merged[k+1])
+			}
 		} else {
 			if lone && i > 0 && all[i-1].end == h.Time {
 				h.end = max(h.end, all[i-1].uncut)
