@@ -12,7 +12,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -137,13 +136,11 @@ func TestACancelledWritesCallEndsAtItsNode(t *testing.T) {
 	atNode := <-calls
 	cancel()
 	wantError(t, <-outcome, client.ErrUnknown, context.Canceled)
-	var symptom error
 	select {
 	case <-atNode.Done():
 	case <-time.After(time.Second):
-		symptom = errors.New("the call runs on")
+		t.Error("the call runs on")
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestEachWideWriteKeepsItsDeadline(t *testing.T) {

@@ -26,11 +26,11 @@ func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tl
 		}},
 		TLS: forPostgres(listen),
 		Login: func(ctx context.Context, token string) (context.Context, error) {
-			_, valid, err := guard.Login(token, auth.Read)
+			name, valid, err := guard.Login(token, auth.Read)
 			if err != nil {
 				return nil, err
 			}
-			ctx, end := context.WithCancelCause(ctx)
+			ctx, end := context.WithCancelCause(auth.WithName(ctx, name))
 			forget := context.AfterFunc(valid, func() { end(errWithdrawn) })
 			context.AfterFunc(ctx, func() { forget() })
 			return ctx, nil

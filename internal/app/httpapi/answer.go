@@ -43,7 +43,11 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if p.class == flow.Small {
 		out.owed = queryMemory - smallMemory
 	}
-	if !a.admit(w, lease, p.class, queryMemory-out.owed+p.memory) {
+	v := visit{class: p.class, memory: queryMemory - out.owed + p.memory}
+	if p.query != nil {
+		v.part = a.lane(p.query)
+	}
+	if !a.admit(ctx, w, lease, v) {
 		return
 	}
 	// Cut JSON is never valid, but CSV and Arrow often are.
@@ -55,7 +59,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	}
 	var rows int64
 	var err error
-	a.inTurn(ctx, p.class, func(ctx context.Context, turn *admission.Turn) {
+	a.inTurn(ctx, lease, func(ctx context.Context, turn *admission.Turn) {
 		out.turn = turn
 		rows, err = p.write(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow), out)
 	})

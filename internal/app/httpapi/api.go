@@ -53,15 +53,15 @@ type API struct {
 	// unread holds the last bytes of answers whose readers have stalled.
 	unread *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
-	info       atomic.Pointer[client.Info]
-	buckets    *setting.Cache[client.Buckets]
-	refusals   *refusals
-	turnstiles [flow.Classes]turnstile
+	info     atomic.Pointer[client.Info]
+	buckets  *setting.Cache[client.Buckets]
+	refusals *refusals
+	doors    [flow.Handshake]*admission.Door
 
 	// These are the client's, except in tests.
-	clusterBusy func(flow.Class) bool
-	query       func(context.Context, client.Query) export.Rows
-	save        func(context.Context, *client.Batch) error
+	lane  func(*client.Query) uint64
+	query func(context.Context, client.Query) export.Rows
+	save  func(context.Context, *client.Batch) error
 }
 
 // New registers the gateway's metrics and returns its handler.
@@ -74,15 +74,13 @@ func newAPI(config Config, l limits) *API {
 		writes:  &pool{limit: int64(config.Memory.HTTPWrites())},
 		queries: &pool{limit: int64(config.Memory.HTTPQueries())},
 		unread:  &pool{limit: int64(config.Memory.HTTPUnread())},
-		clusterBusy: func(class flow.Class) bool {
-			if class == flow.Write {
-				return config.Client.WritesBusy()
-			}
-			return config.Client.QueriesBusy()
-		},
+		lane:    config.Client.Lane,
 		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:    config.Client.WriteBatch,
 		buckets: setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }), refusals: newRefusals(config),
+	}
+	for class := range flow.Handshake {
+		a.doors[class] = admission.NewDoor(class)
 	}
 	a.metrics = newMetrics(a)
 	if config.Running != nil {
@@ -91,7 +89,7 @@ func newAPI(config Config, l limits) *API {
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 
 	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp"} {
-		a.route(path, "POST", auth.Write, a.whileSenderWaits(a.write))
+		a.route(path, "POST", auth.Write, a.write)
 	}
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", auth.None, a.ping)
@@ -123,7 +121,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("/debug/pprof/goroutine", "GET", auth.Admin, goroutineProfile)
 	a.route("/debug/pprof/profile", "GET", auth.Admin, pprof.Profile)
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
-	a.mux.Handle("/", a.metrics.observe("other", inLine(http.HandlerFunc(notFound))))
+	a.mux.Handle("/", a.metrics.observe("other", inLine(false, http.HandlerFunc(notFound))))
 	return a
 }
 
@@ -139,8 +137,9 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 		w.Header().Set("Allow", methods)
 		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
 	})
+	hasDoor := right == auth.Write || path == "/v1/points" || path == "/v1/summary"
 	handler = a.config.Guard.Require(right, handler)
-	a.mux.Handle(path, a.metrics.observe(path, inLine(handler)))
+	a.mux.Handle(path, a.metrics.observe(path, inLine(hasDoor, handler)))
 }
 
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {

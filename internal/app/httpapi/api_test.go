@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"meterline/client"
-	"meterline/internal/base/flow"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/dataio/export"
 )
@@ -41,7 +40,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 		return client.Buckets{Names: []string{"", "b", "d", "raw", "telegraf"}, AllOrgs: true}, nil
 	})
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
-	g.clusterBusy = func(flow.Class) bool { return false }
+	g.lane = func(*client.Query) uint64 { return 0 }
 	if script != nil {
 		script(g.API)
 	}

@@ -53,7 +53,7 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 	case r.Method == http.MethodPost && r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
 		return nil, errNoLength // net/http would give an empty body, whatever was sent
 	}
-	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	body, err := a.receive(r, lease)
 	if _, failed := errors.AsType[net.Error](err); failed || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, fmt.Errorf("%w in %v, and nothing was saved: %w", errNotArrived, a.limits.slowPeer, err)
 	} else if err != nil {
@@ -63,7 +63,7 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 	if zipped && len(body) > 0 {
 		defer keepBody(body)
-		a.inTurn(r.Context(), lease.class, func(_ context.Context, turn *admission.Turn) {
+		a.inTurn(r.Context(), lease, func(_ context.Context, turn *admission.Turn) {
 			unzip := spareGzip.Get().(*gzip.Reader)
 			defer spareGzip.Put(unzip)
 			if err = unzip.Reset(bytes.NewReader(body)); err == nil {
@@ -72,6 +72,19 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 				body, err = a.readAll(yielding{unzip, turn}, size, -1, lease)
 			}
 		})
+	}
+	return body, err
+}
+
+// receive keeps no place at the door for a sender who is slow.
+func (a *API) receive(r *http.Request, lease *lease) ([]byte, error) {
+	aside := make(chan struct{})
+	slow := time.AfterFunc(flow.Silence, func() { lease.pass.StandAside(); close(aside) })
+	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	if !slow.Stop() {
+		if <-aside; err == nil && lease.pass.Resume(r.Context(), time.Now().Add(a.savingTime())) != nil {
+			err = errBusy
+		}
 	}
 	return body, err
 }

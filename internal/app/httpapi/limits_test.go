@@ -17,6 +17,7 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/lineproto"
+	"meterline/internal/wire/auth"
 )
 
 // takeAllCores returns once every turn is the test's.
@@ -32,15 +33,36 @@ func takeAllCores(g *gateway) (release func()) {
 	}
 }
 
-func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
-	g := newGateway(t, defaultLimits, answering(1, nil))
-	release := takeAllCores(g)
-	nothing := admission.JobFunc(func(*admission.Turn) {})
-	for range 8*flow.Few + 1 {
-		g.config.Gate.Go(flow.Write, nothing)
+// flood keeps a class's door as far behind as a flood would, until the test ends.
+func flood(g *gateway, class flow.Class) {
+	ctx, stop := context.WithCancel(g.t.Context())
+	var senders sync.WaitGroup
+	g.t.Cleanup(func() { stop(); senders.Wait() })
+	lane := flow.Lane{Sender: auth.NameIn(ctx)}
+	if class == flow.Write {
+		lane.Part = collectorOf(&http.Request{RemoteAddr: "127.0.0.1:1"})
 	}
-	g.config.Gate.Go(flow.Scan, nothing) // a hold-up, and no crowd
-	time.Sleep(3 * flow.QueueTarget)
+	for range 1000 {
+		senders.Go(func() {
+			if pass, err := g.doors[class].Enter(ctx, lane, time.Now().Add(time.Hour)); err == nil {
+				defer pass.End()
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					pass.Renew()
+				}
+			}
+		})
+	}
+	for _, parked := g.doors[class].State(); parked < 800; _, parked = g.doors[class].State() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
+	l := defaultLimits
+	l.patience = time.Second
+	g := newGateway(t, l, answering(1, nil))
+	flood(g, flow.Write)
+	release := takeAllCores(g)
 	response, err := http.ReadResponse(bufio.NewReader(g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\nExpect: 100-continue\r\n\r\n")), nil)
 	if err != nil {
 		t.Fatal(err)
@@ -56,12 +78,29 @@ func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
 }
 
 func TestTheDoorShutsWhileTheClusterIsBehind(t *testing.T) {
-	g := newGateway(t, defaultLimits, func(a *API) {
-		answering(1, nil)(a)
-		a.clusterBusy = func(class flow.Class) bool { return class == flow.Write }
-	})
+	l := defaultLimits
+	l.patience = time.Second
+	g := newGateway(t, l, answering(1, nil))
+	flood(g, flow.Write)
 	if w, q := g.do("POST", "/write", "", goodLine), g.do("GET", "/v1/points?meter=1", "", ""); w.status != 503 || q.status != 200 || g.saved.Load() != 0 {
 		t.Errorf("a write got %d and a query %d", w.status, q.status)
+	}
+}
+
+func TestNothingIsDoneForAReaderWhoHasGone(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.query = func(context.Context, client.Query) export.Rows {
+			t.Error("the query was run")
+			return new(scriptedRows)
+		}
+	})
+	flood(g, flow.Small)
+	reader := g.stall("GET /v1/points?meter=1&last=1h HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	g.awaitRequests(g.queries, 1)
+	reader.Close()
+	g.awaitRequests(g.queries, 0)
+	if r := g.do("POST", "/write", "", goodLine); r.status != 204 {
+		t.Errorf("a write beside the flood got %d", r.status)
 	}
 }
 
@@ -138,7 +177,11 @@ func TestALineOfManyLongChannelsIsChargedForItsPoints(t *testing.T) {
 }
 
 func TestSendersWhoTryAgainAtOnceAreRefusedSeldom(t *testing.T) {
-	g := newGateway(t, defaultLimits, func(a *API) { a.clusterBusy = func(flow.Class) bool { return true } })
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	g := newGateway(t, defaultLimits, func(a *API) { a.queries.limit = 1 })
+	all := g.queries.lease()
+	defer all.release()
+	_ = all.grow(1) // the first always has room
 	var refused atomic.Int64
 	var senders sync.WaitGroup
 	began := time.Now()
@@ -152,7 +195,7 @@ func TestSendersWhoTryAgainAtOnceAreRefusedSeldom(t *testing.T) {
 		})
 	}
 	senders.Wait()
-	if most := int64((time.Since(began) + flow.Silence) / refusalGap); refused.Load() == 0 || refused.Load() > most {
+	if most := int64((time.Since(began) + flow.Silence) / (admission.RefusalGap / 2)); refused.Load() == 0 || refused.Load() > most {
 		t.Errorf("%d refusals, where there was time for %d", refused.Load(), most)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"meterline/internal/base/flow"
 )
 
 // metrics take their labels from the fixed set of routes, never from a request.
@@ -32,6 +34,11 @@ func newMetrics(a *API) *metrics {
 		labels := prometheus.Labels{"kind": kind}
 		gauge("http_in_flight_requests", "Requests being served.", labels, func() int { return int(p.requests.Load()) })
 		gauge("http_in_flight_bytes", "Memory lent to requests being served.", labels, func() int { return int(p.bytes.Load()) })
+	}
+	for class, door := range a.doors {
+		labels := prometheus.Labels{"class": flow.Class(class).String()}
+		gauge("http_places", "Requests that may be served at once.", labels, func() int { places, _ := door.State(); return places })
+		gauge("http_waiting_requests", "Requests that wait for a place, or for their refusal.", labels, func() int { _, parked := door.State(); return parked })
 	}
 	gauge("memory_budget_bytes", "The memory that this node may use, apart from the page cache.", nil, func() int { return int(a.config.Memory) })
 	gauge("build_info", "The version of this node.", prometheus.Labels{"version": a.config.Version}, func() int { return 1 })
@@ -65,14 +72,14 @@ func newMetrics(a *API) *metrics {
 	}
 }
 
-func (m *metrics) observe(route string, next http.Handler) http.Handler {
+func (m *metrics) observe(route string, next func(*statusRecorder, *http.Request)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		start, recorder := time.Now(), &statusRecorder{w, http.StatusOK}
 		defer func() {
 			m.requests.WithLabelValues(route, strconv.Itoa(recorder.status)).Inc()
 			m.duration.WithLabelValues(route).Observe(time.Since(start).Seconds())
 		}()
-		next.ServeHTTP(recorder, r)
+		next(recorder, r)
 	})
 }
 

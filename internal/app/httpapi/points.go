@@ -14,7 +14,7 @@ func (a *API) points(rawQuery string, meters []string) (plan, error) {
 	}
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow)
 	query, err := form.query(meters)
-	return plan{format: format, class: classOf(&query), write: func(ctx context.Context, out *answer) (_ int64, err error) {
+	return plan{format: format, class: classOf(&query), query: &query, write: func(ctx context.Context, out *answer) (_ int64, err error) {
 		rows := a.query(ctx, query)
 		if query.Partial {
 			if rows, out.missing, err = a.probe(ctx, query, rows, out.lease); err != nil {

@@ -26,6 +26,8 @@ const (
 type plan struct {
 	format export.Format
 	class  flow.Class
+	// query is nil for a listing.
+	query *client.Query
 	// memory is what it needs beyond that of any query.
 	memory int
 	write  producer
@@ -84,7 +86,7 @@ func (a *API) read(parse planner) http.HandlerFunc {
 			if !ok {
 				return
 			}
-			a.inTurn(r.Context(), lease.class, func(context.Context, *admission.Turn) { p, err = parseWithList(parse, r, body) })
+			a.inTurn(r.Context(), lease, func(context.Context, *admission.Turn) { p, err = parseWithList(parse, r, body) })
 		}
 		if err != nil {
 			refuse(w, http.StatusBadRequest, err.Error())
@@ -106,7 +108,7 @@ func (a *API) takeList(w http.ResponseWriter, r *http.Request, lease *lease) (bo
 	if r.ContentLength < 0 || int(r.ContentLength)+len(query) > shortRequest {
 		class = flow.Bulk
 	}
-	if !a.admit(w, lease, class, 2*len(query)+listedMeterBytes*bytes.Count(query, []byte(","))) {
+	if !a.admit(r.Context(), w, lease, visit{class: class, memory: 2*len(query) + listedMeterBytes*bytes.Count(query, []byte(","))}) {
 		return nil, false
 	}
 	body, err := a.readBody(w, r, lease)

@@ -27,13 +27,17 @@ func (a *API) whileSenderWaits(serve http.HandlerFunc) http.HandlerFunc {
 			unavailable(w, err)
 			return
 		}
-		serve(w, r.WithContext(admission.WhileWanted(ctx, func() error {
-			if transport.SenderOf(ctx).Gone {
-				return errSenderGone
-			}
-			return nil
-		})))
+		serve(w, r.WithContext(whileWanted(ctx)))
 	}
+}
+
+func whileWanted(ctx context.Context) context.Context {
+	return admission.WhileWanted(ctx, func() error {
+		if transport.SenderOf(ctx).Gone {
+			return errSenderGone
+		}
+		return nil
+	})
 }
 
 // deadlineOf returns the last time for the cluster to save what has arrived of a request.

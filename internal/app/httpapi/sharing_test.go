@@ -75,11 +75,11 @@ func TestATotalWaitsForTheMemoryOfTheOneBeforeIt(t *testing.T) {
 	const total = queryMemory + totalOverhead
 	first, second, reply := g.queries.lease(), g.queries.lease(), httptest.NewRecorder()
 	defer second.release()
-	if !g.admit(reply, first, flow.Scan, total) {
+	if !g.admit(t.Context(), reply, first, visit{class: flow.Scan, memory: total}) {
 		t.Fatal(reply.Body)
 	}
 	ended := make(chan bool, 1)
-	go func() { ended <- g.admit(reply, second, flow.Scan, total) }()
+	go func() { ended <- g.admit(t.Context(), reply, second, visit{class: flow.Scan, memory: total}) }()
 	for g.queries.waiting.Load() == 0 && len(ended) == 0 {
 		time.Sleep(time.Millisecond)
 	}
@@ -88,7 +88,7 @@ func TestATotalWaitsForTheMemoryOfTheOneBeforeIt(t *testing.T) {
 	}
 	third := g.queries.lease()
 	defer third.release()
-	if g.admit(reply, third, flow.Scan, total) || reply.Code != http.StatusServiceUnavailable {
+	if g.admit(t.Context(), reply, third, visit{class: flow.Scan, memory: total}) || reply.Code != http.StatusServiceUnavailable {
 		t.Errorf("a total beside one that does not end got %d", reply.Code)
 	}
 }

@@ -18,7 +18,7 @@ const totalOverhead = 64 << 20
 
 func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 	query, format, err := parseSummary(rawQuery, meters)
-	p := plan{format: format, class: max(classOf(&query.Query), flow.Scan)}
+	p := plan{format: format, class: max(classOf(&query.Query), flow.Scan), query: &query.Query}
 	if query.Total || query.ByFeeder || query.Increase {
 		p.memory = totalOverhead
 	}

@@ -40,7 +40,18 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	}
 	lease := a.writes.lease()
 	defer lease.release()
-	if !a.admit(w, lease, flow.Write, writeOverhead) {
+	came, ctx := time.Now(), whileWanted(r.Context())
+	deadline, err := a.deadlineOf(ctx)
+	if err == nil {
+		err = a.enter(ctx, lease, visit{class: flow.Write, part: collectorOf(r), deadline: deadline, memory: writeOverhead})
+	}
+	atDoor := time.Since(came)
+	if err == nil && atDoor > flow.Late {
+		err = admission.WantedOf(ctx)()
+	}
+	if err != nil {
+		lease.pass.StandAside()
+		unavailable(w, err)
 		return
 	}
 
@@ -56,7 +67,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	if options.stamp {
 		parser.Now = time.Now()
 	}
-	if err := a.saveLines(r.Context(), &parser, body, options, lease); err != nil {
+	if err := a.saveLines(ctx, &parser, body, options, lease, atDoor); err != nil {
 		if errors.Is(err, errNotAccepted) {
 			refusedBucket.give(w)
 		}
@@ -85,10 +96,14 @@ func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 	sendJSON(w, http.StatusBadRequest, reply)
 }
 
-func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease) error {
+func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease, atDoor time.Duration) error {
 	deadline, err := a.deadlineOf(ctx)
 	if err != nil {
 		return err
+	}
+	// The end of a long body arrives only once it is read, so the kernel knows nothing of that wait.
+	if latest := time.Now().Add(a.savingTime() - atDoor); latest.Before(deadline) {
+		deadline = latest
 	}
 	info, err := a.clusterInfo(ctx, deadline)
 	if err != nil {
@@ -102,7 +117,7 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	if err := lease.grow(batchBytes); err != nil {
 		return err
 	}
-	a.inTurn(ctx, lease.class, func(ctx context.Context, turn *admission.Turn) {
+	a.inTurn(ctx, lease, func(ctx context.Context, turn *admission.Turn) {
 		parser.Yield = turn.Yield
 		err = a.saveInParts(ctx, parser, text, lease, batchBytes, deadline)
 	})
@@ -159,6 +174,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		// After a pause of this node, the sender may have given up.
 		if now := time.Now(); now.Before(deadline) {
 			deadline = now.Add(a.savingTime())
+		}
+		if len(rest) > 0 && lease.pass != nil {
+			admission.TurnOf(ctx).Aside(func() { err = lease.pass.Resume(ctx, deadline) })
+			if err != nil {
+				return fmt.Errorf("%w: %w", ErrBusy, err)
+			}
 		}
 		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless)
 	}

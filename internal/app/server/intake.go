@@ -29,15 +29,15 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 }
 
 // Admit implements transport.Intake. An operator's calls are few, and must work during an overload.
-func (s *server) Admit(method uint8, asked flow.Class) (take bool, retryAfter time.Duration) {
+func (s *server) Admit(method uint8, asked flow.Class, age time.Duration) (take bool, retryAfter time.Duration) {
 	class, take := classOf(method, asked)
 	r := s.current.Load()
 	// A write that has been let in is finished, and its gatherer has a bound of its own.
 	if !take || r == nil || method == protocol.MethodGather {
 		return take, 0
 	}
-	if retryAfter = s.gate.Busy(class); retryAfter == 0 && class == flow.Write {
-		if retryAfter = r.writes.load(r.clock()).RetryAfter; retryAfter > 0 {
+	if retryAfter = s.gate.Busy(class, age); retryAfter == 0 && class == flow.Write {
+		if retryAfter = r.writes.load(r.clock()).For(age); retryAfter > 0 {
 			s.gate.Refuse(class)
 		}
 	} else if retryAfter == 0 {

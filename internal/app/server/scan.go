@@ -87,11 +87,11 @@ func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transpor
 	disk := r.diskGate.Use(turn)
 	defer disk.End()
 	frames.SetWaiter(disk.Wait)
-	// Nobody tells a node that a caller has gone, so a reply is bounded in time as well as in size.
+	// A caller may vanish without a word, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()
 		var parts [][]byte
-		parts, last = frames.Next(made-began > flow.Silence)
+		parts, last = frames.Next(made-began > flow.Silence || reply.GivenUp())
 		reply.Congested = reply.Congested || disk.Congested()
 		if err = reply.Queue(last, parts...); !last {
 			reply.Flusher().Flush()

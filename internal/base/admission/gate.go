@@ -51,8 +51,8 @@ func (g *Gate) now() time.Duration { return time.Since(g.epoch) }
 
 // Busy is the door: it returns zero if new work may come in, and otherwise when to try again.
 // Ask before spending anything on a request. Work that has come in is never turned out.
-func (g *Gate) Busy(class flow.Class) (retryAfter time.Duration) {
-	if retryAfter = g.Load(class).RetryAfter; retryAfter > 0 {
+func (g *Gate) Busy(class flow.Class, age time.Duration) (retryAfter time.Duration) {
+	if retryAfter = g.Load(class).For(age); retryAfter > 0 {
 		g.Refuse(class)
 	}
 	return retryAfter
@@ -68,7 +68,7 @@ func (g *Gate) Load(class flow.Class) flow.Load {
 	return g.queue.Load(g.now(), class)
 }
 
-// Crowded is the door for work whose sender would take a refusal for a failure.
+// Crowded is the door for handshakes, whose sender would take a refusal for a failure.
 func (g *Gate) Crowded(class flow.Class) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -97,9 +97,12 @@ func (g *Gate) Go(class flow.Class, job Job) {
 	}
 }
 
-// Enter waits for a turn, which the caller must Leave. After flow.LongWork it is of class Bulk.
-func (g *Gate) Enter(class flow.Class) *Turn {
-	t := &Turn{gate: g, class: class, entered: true}
+// Enter waits for a turn, which the caller must Leave. Its class falls as it uses the core.
+func (g *Gate) Enter(class flow.Class) *Turn { return g.EnterWith(class, nil) }
+
+// EnterWith is Enter for a request with a pass, whose door hears of its waits.
+func (g *Gate) EnterWith(class flow.Class, pass *Pass) *Turn {
+	t := &Turn{gate: g, class: class, entered: true, pass: pass}
 	t.take(slice)
 	return t
 }
@@ -117,6 +120,7 @@ type Turn struct {
 	// A turn that was entered is one request's, and counts the time that it has used.
 	entered bool
 	used    time.Duration
+	pass    *Pass
 }
 
 // slice is about the longest that a turn keeps output back, or peers' messages unread.
@@ -168,18 +172,25 @@ func (t *Turn) Yield() {
 
 func (t *Turn) take(untilPoll time.Duration) {
 	g := t.gate
-	if t.entered && t.used > flow.LongWork {
+	if t.entered && t.used > flow.LongWork && t.class != flow.Bulk {
+		if t.class != flow.Write {
+			t.pass.StandAside()
+		}
 		t.class = flow.Bulk
+	} else if t.entered && t.used > flow.ShortWork && t.class == flow.Small {
+		t.class = flow.Scan
 	}
 	g.mu.Lock()
 	if g.running < g.cores {
 		g.running++
 		g.mu.Unlock()
 	} else {
-		granted := make(chan struct{})
-		g.queue.Push(g.now(), t.class, waiter{granted: granted})
+		granted, since := make(chan struct{}), g.now()
+		g.queue.Push(since, t.class, waiter{granted: granted})
 		g.mu.Unlock()
-		<-granted
+		if <-granted; t.pass != nil {
+			t.pass.waitedForCore(g.now() - since)
+		}
 	}
 	t.began = g.now()
 	t.pollAt = t.began + untilPoll

@@ -55,11 +55,11 @@ func TestTheDoorShutsOnlyForTheClassThatWaits(t *testing.T) {
 	turn, ran := g.Enter(flow.Write), make(chan struct{})
 	g.Go(flow.Scan, JobFunc(func(*Turn) { close(ran) }))
 	time.Sleep(3 * flow.QueueTarget)
-	if g.Busy(flow.Scan) == 0 || g.Busy(flow.Write) != 0 || g.Refused(flow.Scan) != 1 {
+	if g.Busy(flow.Scan, 0) == 0 || g.Busy(flow.Write, 0) != 0 || g.Refused(flow.Scan) != 1 {
 		t.Error("want only scans refused")
 	}
 	turn.Leave()
-	if <-ran; g.Busy(flow.Scan) != 0 {
+	if <-ran; g.Busy(flow.Scan, 0) != 0 {
 		t.Error("the door stayed shut")
 	}
 }

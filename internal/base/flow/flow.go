@@ -1,10 +1,10 @@
 // Package flow is all of Meterline's overload control. It does no I/O, reads no
 // clock and takes no lock, so servers, clients and the simulator run the same code.
 //
-// A node keeps the work that awaits a core in a Queue, and answers "busy" at the
-// door while that stands. A client keeps a Window for each node, which narrows when
-// the node is busy or answers come late, so that the excess waits in the client
-// and costs the node nothing. A Budget bounds the calls that trouble would add.
+// Each request is let in once, by its Entrance, and its priority is then its class and its age. A node keeps
+// the work that awaits a core in a Queue, and answers "busy" to the youngest while that stands. A client keeps a
+// Window for each node, which narrows when the node is busy or answers come late, so that the excess waits in the
+// client and costs the node nothing. That wait narrows the Entrance. A Budget bounds the calls that trouble would add.
 // docs/internals/architecture.md explains how the parts work together.
 package flow
 
@@ -47,6 +47,12 @@ const (
 	Memory = time.Second
 	// MaxPause bounds a Backoff.
 	MaxPause = 500 * time.Millisecond
+	// ShortWork is the time at a core after which a request is no longer Small.
+	ShortWork = 5 * time.Millisecond
+	// LongWork is that after which it is Bulk.
+	LongWork = 100 * time.Millisecond
+	// Few may always wait, since one long wait may show only that a process was held up.
+	Few = 64
 
 	// A Window begins at firstWidth, and never narrows below minWidth.
 	minWidth, firstWidth = 4, 128

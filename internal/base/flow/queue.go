@@ -18,7 +18,6 @@ type class[T any] struct {
 	first int
 	// used is the time that it has had, divided by its share.
 	used time.Duration
-	door door
 }
 
 type job[T any] struct {
@@ -34,17 +33,36 @@ func (q *Queue[T]) Load(now time.Duration, c Class) Load {
 	return Load{}
 }
 
+// Crowded reports whether a class is behind, with more than a Few waiting.
+func (q *Queue[T]) Crowded(now time.Duration, c Class) bool {
+	k := &q.classes[c]
+	return len(k.jobs)-k.first > Few && q.Load(now, c).RetryAfter > 0
+}
+
 // Load is what a node tells its clients of one class of work.
 type Load struct {
 	// Congested goes with each answer, so that windows narrow before anything need be refused.
 	Congested bool
 	// RetryAfter, unless zero, means that new work is refused at the door.
 	RetryAfter time.Duration
+	// Work whose request is older than leastAge comes in all the same, unless that is zero.
+	leastAge time.Duration
+}
+
+// For returns RetryAfter for a call whose request has the given age. All
+// nodes thus refuse the same requests, and finish those that are under way.
+func (l Load) For(age time.Duration) time.Duration {
+	if l.leastAge > 0 && age > l.leastAge {
+		return 0
+	}
+	return l.RetryAfter
 }
 
 func loadOf(wait, target time.Duration) Load {
-	if wait > 2*target {
-		return Load{true, min(wait, MaxPause)}
+	if wait > 4*target {
+		return Load{Congested: true, RetryAfter: min(wait, MaxPause)}
+	} else if wait > 2*target {
+		return Load{true, min(wait, MaxPause), 4 * (wait - 2*target)}
 	}
 	return Load{Congested: wait > target}
 }

@@ -1,49 +1,65 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// Window bounds the calls that a client has out, as TCP's congestion window does: prompt
-// answers widen it by a step, and a congested node or late answers narrow it by a share (AIMD).
-// The rest wait in line, first come first served. The zero value is ready to use.
-//
-// If more comes than can ever be served, that line would make every call as late as its
-// deadline allows, for long after the overload. So once the line is old, a few newcomers
-// go by a short express line, and the old one gets what room they leave (adaptive LIFO).
+// Window bounds the work that is under way, as TCP's congestion window does: prompt answers widen it by
+// a step, and a congested node or late answers narrow it by a share (AIMD). The rest waits in line.
+// The zero value is ready to use.
 type Window struct {
-	// Least, if set, is the width below which it never narrows.
-	Least int
+	// Least and First, if set, are the width below which it never narrows, and the one at which it begins.
+	Least, First int
+	// Late, if set, takes the place of the constant.
+	Late time.Duration
 	// width is zero until the first use.
 	width float64
 	// out has the tickets that hold places, oldest first.
-	out, express, line list
-	// pace is that of the line.
+	out     list
+	senders []*sender
+	waiting int
+	// pace is that of the lines, apart from the express ones.
 	pace meter
-	// oldUntil is a while after the line was last seen to be flooded or hopeless.
-	oldUntil time.Duration
-	// The line last outgrew its earlier length at grewAt, to grewTo.
-	grewTo int
-	grewAt time.Duration
+	// usual is how long a place is needed for.
+	usual time.Duration
+	// ended is a fading count of the requests that had ended by endedAt.
+	ended   float64
+	endedAt time.Duration
 
 	heardAt, narrowedAt, congestedUntil time.Duration
 	// Calls that left before overtakenFrom have been passed by a prompt answer.
 	overtakenFrom time.Duration
 	// lateShare is that of recent answers.
 	lateShare float64
-	door      door
 }
+
+// Stage says how much would be wasted if a ticket were refused.
+type Stage uint8
+
+// The stages.
+const (
+	// New work has cost nothing yet.
+	New Stage = iota
+	// Begun marks the later calls of a query. They have more room in the express line, so that it is served whole.
+	Begun
+	// Owed work is part of a write that has been let in. It is never refused, and the oldest write goes first.
+	Owed
+)
 
 // Ticket is one place in a Window, or in its line.
 type Ticket struct {
-	// Deadline is when its holder gives up.
-	Deadline time.Duration
-	// Begun marks the later calls of an operation. They have more room in the express line, so that it is served whole.
-	Begun bool
+	Lane
+	Stage Stage
+	// Its request was let in at Began, and gives up at Deadline.
+	Began, Deadline time.Duration
 	// Wake is called when a ticket that had to wait is granted.
 	Wake func()
 
 	// since is when it joined its list.
 	since               time.Duration
 	granted, passedOver bool
+	lane                *lane
 	list                *list
 	prev, next          *Ticket
 }
@@ -55,60 +71,64 @@ func (t *Ticket) Granted() bool { return t.granted }
 func (t *Ticket) PassedOver() bool { return t.passedOver }
 
 // Enter gives the ticket a place, or puts it in line, and then it must Leave.
-// If its turn would come after its deadline, Enter does neither and reports false.
+// If its turn would come too near its deadline, Enter does neither and reports false.
 func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	if w.width == 0 {
-		w.width = firstWidth
+		w.width = float64(cmp.Or(w.First, firstWidth))
 	}
-	if w.out.size == 0 && w.Waiting() == 0 {
+	if !w.inUse() {
 		w.heardAt = now // nothing was owed
 	}
-	// With no answers at all, this is an outage or a client too far behind to hear any.
-	silent := w.Silent(now)
-	if silent && now-w.narrowedAt > Late {
-		w.narrow(now)
-	}
 	w.Advance(now)
-	t.since = now
-	hopeless := !silent && w.line.size > Few && now+w.pace.timeFor(float64(w.line.size)) > t.Deadline
-	if w.flooded(now) || hopeless && now-w.line.first.since > MaxPause {
-		w.oldUntil = now + Memory
-	}
+	t.since, t.lane = now, w.laneOf(t.Lane)
 	switch {
 	case float64(w.out.size) < w.width:
+		w.pace.add(now, 1) // with no line, all that is served shows how fast one would move
 		w.place(now, t)
-	case w.line.size == 0 || now >= w.oldUntil:
-		w.line.push(t)
-	case w.express.size < int(w.width), t.Begun && w.express.size < 2*int(w.width):
-		w.express.push(t)
-	case hopeless:
-		t.passedOver, w.oldUntil = true, now+Memory
-		return false
+	case t.Stage == Owed:
+		after := t.lane.express.last
+		for after != nil && (after.Stage != Owed || after.Began > t.Began) {
+			after = after.prev
+		}
+		w.join(&t.lane.express, t, after)
 	default:
-		t.passedOver = true
-		w.line.push(t)
+		return w.lineUp(now, t)
 	}
 	return true
 }
 
-// flooded reports whether the line is old and still growing, or nearly out of time.
-// One that is only long is a closed loop, all of which can be served in turn.
-func (w *Window) flooded(now time.Duration) bool {
-	if size := w.line.size; size > w.grewTo+w.grewTo/32 {
-		w.grewTo, w.grewAt = size, now
-	} else if size < w.grewTo/2 {
-		w.grewTo = size
+func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
+	l, s := t.lane, t.lane.sender
+	lanes, oldest := s.survey()
+	if s.flooded(now, oldest) {
+		s.floodedUntil = now + Memory
 	}
-	oldest := w.line.first
-	if oldest == nil {
+	flooded, room := s.behind > 0 && now < s.floodedUntil, max(int(w.width)/max(lanes, 1), 1)
+	if flooded && (l.express.size < room || t.Stage == Begun && l.express.size < 2*room) {
+		w.join(&l.express, t, l.express.last)
+		return true
+	}
+	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
+	judged := s.behind > Few && !w.Silent(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
+	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
+		t.passedOver, s.grewAt = true, now
 		return false
 	}
-	waited, allowed := now-oldest.since, oldest.Deadline-oldest.since
-	return waited > allowed-allowed/6 || waited > allowed/3 && (now-w.grewAt < MaxPause || now < w.oldUntil)
+	w.join(&l.line, t, l.line.last)
+	return true
 }
+
+func (w *Window) inUse() bool { return w.out.size+w.waiting > 0 }
 
 // Silent reports whether nothing has been heard for long. It is for a window that is in use.
 func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt > MaxPause }
+
+// NarrowIfSilent is for when silence may mean that the user is too far behind to hear any answer.
+func (w *Window) NarrowIfSilent(now time.Duration) {
+	if w.inUse() && w.Silent(now) && now-w.narrowedAt > Late {
+		w.narrow(now)
+	}
+}
 
 // Congested reports whether the node has said so in the last while, which is long since a client may call it seldom.
 func (w *Window) Congested(now time.Duration) bool {
@@ -117,60 +137,67 @@ func (w *Window) Congested(now time.Duration) bool {
 
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
-	if t.list == &w.out {
-		// With no line, all that is served shows how fast one would move.
-		if w.pace.add(now, 0); w.express.size == 0 {
-			w.pace.add(now, 1)
-		}
-	}
 	if t.list != nil {
-		t.list.remove(t)
+		w.remove(t)
 		w.Advance(now)
 	}
 }
 
 func (w *Window) place(now time.Duration, t *Ticket) {
 	t.granted, t.since = true, now
-	w.out.push(t)
+	w.join(&w.out, t, w.out.last)
 }
 
-// Advance grants the places that are free. Those who wait should call it now and then, since a call loses its
+// Renew lets a ticket keep its place, since load is what holds it up.
+func (w *Window) Renew(now time.Duration, t *Ticket) {
+	if t.list == &w.out {
+		w.remove(t)
+		w.place(now, t)
+	}
+}
+
+// Advance grants the places that are free. Those who wait should call it now and then, since a ticket loses its
 // place when it has been silent for longer than others are: one that waits for a dead range must not keep others out.
 func (w *Window) Advance(now time.Duration) {
-	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > Silence && t.since < w.overtakenFrom); t = w.out.first {
-		w.out.remove(t)
+	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > max(Silence, 2*w.usual) && t.since < w.overtakenFrom); t = w.out.first {
+		w.remove(t)
 	}
-	for float64(w.out.size) < w.width {
-		t := w.express.first
-		if t == nil {
-			t = w.line.first
-		}
-		if t == nil {
-			return
-		}
+	for w.waiting > 0 && float64(w.out.size) < w.width {
+		t := w.next(now)
+		express := t.isExpress()
 		// One that is nearly out of time would only waste its place, so it waits for its end.
-		if t.list.remove(t); t.Deadline-now > min(Late, (t.Deadline-t.since)/3) {
-			w.place(now, t)
-			t.Wake()
+		if w.remove(t); t.Deadline-now <= min(max(Late, 2*w.usual), (t.Deadline-t.since)/2) {
+			continue
 		}
+		if w.pace.add(now, 0); !express {
+			w.pace.add(now, 1)
+		}
+		w.place(now, t)
+		t.Wake()
 	}
 }
 
-// Answered notes the answer to a call that was sent at sentAt, and was held up for delay on its way.
+// Answered notes the end of work that began at sentAt, and was held up for delay on its way.
 // congested is the node's word that it will soon be busy, as with TCP's explicit congestion notification.
 func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
-	if w.heardAt = now; congested {
+	late, took := cmp.Or(w.Late, Late), now-sentAt
+	if delay < late/4 {
+		took = min(took, MaxPause) // more was an outage
+	}
+	// Where answers are few, each says more.
+	weight := min(max(float64(now-w.heardAt)/float64(Memory), 1.0/16), 1.0/2)
+	if w.heardAt, w.usual = now, w.usual+(took-w.usual)/16; congested {
 		w.congestedUntil = now + Memory
 	}
-	if congested || delay > Late {
-		w.Late(now, sentAt, congested)
+	if congested || delay > late {
+		w.heldUp(now, sentAt, weight, congested)
 		return
 	}
-	w.lateShare, w.overtakenFrom = w.lateShare*15/16, max(w.overtakenFrom, sentAt+1)
+	w.lateShare, w.overtakenFrom = w.lateShare*(1-weight), max(w.overtakenFrom, sentAt+1)
 	if 2*float64(w.out.size) < w.width {
 		return // a window that is hardly used proves nothing about a wider one
 	}
-	if delay < Late/4 && now >= w.congestedUntil {
+	if delay < late/4 && now >= w.congestedUntil {
 		w.width++
 	} else {
 		w.width += 2 / w.width
@@ -178,55 +205,22 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 	w.Advance(now)
 }
 
-// Late notes that a call sent at sentAt has been held up, or will be.
-func (w *Window) Late(now, sentAt time.Duration, congested bool) {
+// HeldUp notes that work which began at sentAt will be late.
+func (w *Window) HeldUp(now, sentAt time.Duration) { w.heldUp(now, sentAt, 1.0/16, false) }
+
+func (w *Window) heldUp(now, sentAt time.Duration, weight float64, congested bool) {
 	// While some answers are prompt, the late ones share no queue with the rest.
-	if w.lateShare += (1 - w.lateShare) / 16; (congested || w.lateShare > 0.8) && sentAt > w.narrowedAt {
+	if w.lateShare += (1 - w.lateShare) * weight; (congested || w.lateShare > 0.8) && sentAt > w.narrowedAt {
 		w.narrow(now)
 	}
 }
 
-// Refused notes that a call sent at sentAt found its node busy. Its ticket keeps its place.
-func (w *Window) Refused(now, sentAt time.Duration, t *Ticket) {
-	if t.list == &w.out {
-		w.out.remove(t)
-		w.place(now, t)
-	}
-	w.Answered(now, sentAt, 0, true)
-}
-
 func (w *Window) narrow(now time.Duration) {
-	w.width, w.narrowedAt = max(min(w.width, float64(w.out.size))*3/4, minWidth, float64(w.Least)), now
+	w.width, w.narrowedAt = min(w.width, max(min(w.width, float64(w.out.size))*3/4, float64(cmp.Or(w.Least, minWidth)))), now
 }
 
 // Waiting returns how many tickets are in line.
-func (w *Window) Waiting() int { return w.express.size + w.line.size }
+func (w *Window) Waiting() int { return w.waiting }
 
-// list is a queue that a ticket can leave from any place.
-type list struct {
-	first, last *Ticket
-	size        int
-}
-
-func (l *list) push(t *Ticket) {
-	if t.list, t.prev = l, l.last; l.last == nil {
-		l.first = t
-	} else {
-		l.last.next = t
-	}
-	l.last, l.size = t, l.size+1
-}
-
-func (l *list) remove(t *Ticket) {
-	if t.prev == nil {
-		l.first = t.next
-	} else {
-		t.prev.next = t.next
-	}
-	if t.next == nil {
-		l.last = t.prev
-	} else {
-		t.next.prev = t.prev
-	}
-	t.list, t.prev, t.next, l.size = nil, nil, nil, l.size-1
-}
+// Width returns how many places there are.
+func (w *Window) Width() int { return int(w.width) }

@@ -21,6 +21,8 @@ const (
 	// A collection costs by the memory that has pointers, which points and series
 	// have not. So a large heap gets as much headroom as that, or minPercent.
 	minPercent = 15
+	// A byte of stack costs many times as much to scan, which counts when thousands of requests are parked.
+	stackWeight = 16
 	// minHeap is the heap size that Go scales by the percentage when less is live.
 	minHeap = 4 << 20
 	// quietIntervals of little allocation give spare memory back to the system.
@@ -41,7 +43,7 @@ func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var allocated, headroom, peak uint64
@@ -56,7 +58,7 @@ func Run(ctx context.Context) {
 		total, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), minHeap)
 		perSecond := (total - allocated) * uint64(time.Second/interval)
 		allocated, headroom = total, min(max(min(perSecond, max(usualHeadroom, live/2)), perSecond/maxPerSecond, headroom/2), maxHeadroom)
-		withPointers := min(samples[2].Value.Uint64(), live/2)
+		withPointers := min(samples[2].Value.Uint64(), live/2) + min(stackWeight*samples[3].Value.Uint64(), maxHeadroom)
 		// Changing the pace stops the world, so only a large change is worth it.
 		if wanted := max(int(100*max(headroom, withPointers)/live), minPercent); 2*wanted > 3*percent || 3*wanted <= 2*percent {
 			percent = wanted

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/wire/transport"
@@ -50,6 +51,9 @@ func (c *Cluster) NewDriver(ctx context.Context) *Driver {
 
 // Open implements route.Network.
 func (d *Driver) Open(call *route.Call) route.Stream { return &stream{driver: d, call: call} }
+
+// Pass implements route.Passing.
+func (d *Driver) Pass() flow.Pass { return admission.PassOf(d.ctx) }
 
 // Wake implements route.Network.
 func (d *Driver) Wake() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -17,6 +18,7 @@ type stream struct {
 	call   *route.Call
 	// answered is for the session's reader.
 	answered bool
+	ended    atomic.Bool
 
 	mu sync.Mutex
 	// try is nil while nothing is with a session.
@@ -42,7 +44,7 @@ func (s *stream) SendAfter(pause time.Duration) {
 
 func (s *stream) start() transport.Flusher {
 	c := s.call
-	try := &transport.Call{Addr: c.Addr, Method: c.Method, Class: c.Class, Request: c.Request, Unhurried: c.Unhurried, Receiver: s}
+	try := &transport.Call{Addr: c.Addr, Method: c.Method, Class: c.Class, Age: c.Age(s.driver.client.Now()), Request: c.Request, Unhurried: c.Unhurried, Receiver: s}
 	try.Deadline, _ = s.driver.ctx.Deadline()
 	s.mu.Lock()
 	closed := s.closed
@@ -65,7 +67,19 @@ func (s *stream) Withdraw() (unsent bool) {
 }
 
 // Close implements route.Stream.
-func (s *stream) Close() { s.Withdraw() }
+func (s *stream) Close() {
+	s.mu.Lock()
+	try := s.try
+	s.closed = true
+	s.mu.Unlock()
+	switch {
+	case try == nil || s.ended.Load():
+	case try.Class == flow.Small:
+		try.Withdraw() // a packet would cost the node as much as the call
+	default:
+		try.Cancel()
+	}
+}
 
 // Release implements route.Stream.
 func (s *stream) Release(frame []byte) { transport.Release(frame) }
@@ -85,7 +99,7 @@ var errNoReply = errors.New("the reply was empty")
 // End implements transport.Receiver.
 func (s *stream) End(err error) {
 	if errors.Is(err, io.EOF) {
-		if s.answered {
+		if s.ended.Store(true); s.answered {
 			return // a reply marks its own last frame
 		}
 		err = errNoReply

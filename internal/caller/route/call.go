@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -94,9 +95,11 @@ type Call struct {
 	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
 	Unhurried bool
 
-	env     *env
-	stream  Stream
-	started time.Duration
+	// forRange is zero unless the call is for one.
+	forRange cluster.RangeID
+	env      *env
+	stream   Stream
+	started  time.Duration
 	paced
 	// answeredAt is when the first frame came, or zero.
 	answeredAt time.Duration

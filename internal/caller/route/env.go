@@ -38,7 +38,7 @@ type env struct {
 	overloadAt time.Duration
 	entrance   entrance
 	// passed means that it is known to hold no place at the gate.
-	admitted, passed bool
+	arrived, admitted, passed bool
 	// legs counts those stepped in this step, and legsBefore in the last.
 	legs, legsBefore int
 	trace            Trace

@@ -280,7 +280,7 @@ func (l *leg) call(at place) {
 	addr := l.choose(at.route, keepers)
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
-	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
+	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere,
 	})

@@ -10,10 +10,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// A client has a flow.Window for each node and class of call, and one in front of all
-// of those for its queries and another for its writes. The first kind keeps a busy node's
-// excess here. The second holds back whole operations when everything is late, as when
-// this client is itself short of CPU or bandwidth.
+// A client has a flow.Window for each node and class of call, which keeps a busy node's excess here.
+// A flood of one range leaves that node's other ranges their share of it.
 //
 // A place is freed when the answer arrives, and the next call leaves then. Neither waits
 // for an operation to be stepped, or a caller who reads slowly would hold up the rest.
@@ -30,20 +28,6 @@ type paced struct {
 	heard    bool
 }
 
-// entrance is an operation's part. Router.mu guards it.
-type entrance struct {
-	// gate is nil once the operation has passed it.
-	gate   *flow.Window
-	ticket flow.Ticket
-	// passedOver means that one of its calls was, and that the gate has been told.
-	passedOver bool
-	// unheard counts its calls that have had no answer.
-	unheard    int
-	admittedAt time.Duration
-	// inLine is the longest that an answered call had to wait here, and onTheWay the least that one was held up after that.
-	inLine, onTheWay time.Duration
-}
-
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
 func (r *Router) unlock(now time.Duration) {
 	granted := r.granted
@@ -57,65 +41,37 @@ func (r *Router) unlock(now time.Duration) {
 	}
 }
 
-// admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
-func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refused bool) {
-	r, in := e.router, &e.entrance
-	if e.admitted && (e.passed || e.now < in.admittedAt+flow.Silence) {
-		return true, false
-	}
-	r.mu.Lock()
-	defer r.unlock(e.now)
-	// Those who hold places see to it that they lose them. The many who wait look seldom, in case nobody steps those.
-	if gate.Advance(e.now); e.admitted {
-		e.passed = in.gate == nil || e.now > in.admittedAt+2*flow.Memory
-		return true, false
-	}
-	if in.gate == nil {
-		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Wake: e.net.Wake}
-		refused = !gate.Enter(e.now, &in.ticket)
-	}
-	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
-		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
-	}
-	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
-}
-
-// leave follows the end of the operation.
-func (e *env) leave() {
-	e.router.mu.Lock()
-	defer e.router.unlock(e.now)
-	e.entrance.pass(e.now)
-}
-
 // enter reports whether a new call may leave at once. If not, it has failed or is in line.
 func (e *env) enter(call *Call) bool {
 	r := e.router
 	r.mu.Lock()
 	defer r.unlock(e.now)
 	call.node = r.health.node(call.Addr)
-	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.onTheWay > 0 || e.forCopy, Wake: func() { r.granted = append(r.granted, call) }}
+	call.ticket = flow.Ticket{
+		Lane: flow.Lane{Part: uint64(call.forRange)}, Stage: e.stage(), Began: e.began(), Deadline: cmp.Or(e.deadline, e.now+r.patience),
+		Wake: func() { r.granted = append(r.granted, call) },
+	}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
 		call.node.scans++
 	}
 	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
 		r.budget.Earn()
 	}
-	if !call.window().Enter(e.now, &call.ticket) {
+	if call.window().NarrowIfSilent(e.now); !call.window().Enter(e.now, &call.ticket) {
 		call.Fail(Busy, errInLine)
 		e.stepAgain()
 	} else if call.ticket.Granted() {
 		call.sentAt = e.now
 	}
 	switch in := &e.entrance; {
-	case in.gate == nil:
+	case in.gate == nil && in.outer == nil:
 	case call.window().Silent(e.now):
-		// While other nodes answer, this is an outage and no overload, and must hold up nothing else.
-		if e.now-r.heardAt < flow.Memory {
-			in.pass(e.now)
+		// While other nodes answer, this is an outage and no overload, and must hold up nothing else. A wide write still loads those others.
+		if e.now-r.heardAt < flow.Memory && (!e.isWrite() || in.unheard == 1 && in.onTheWay == 0) {
+			in.standAside(e.now)
 		}
 	case call.ticket.PassedOver() && !in.passedOver:
-		in.passedOver = true
-		in.gate.Late(e.now, in.admittedAt, false) // it may never be answered, and the gate must hear of that now
+		in.reportPassedOver(e.now)
 	}
 	return call.ticket.Granted()
 }
@@ -128,6 +84,24 @@ func (c *Call) window() *flow.Window {
 		return &c.node.offers
 	}
 	return &c.node.windows[c.Class]
+}
+
+// began makes a write that passes no gate an old one. Such is a gatherer's wave, whose members were let in long before.
+func (e *env) began() time.Duration {
+	if e.isWrite() {
+		return cmp.Or(e.entrance.admittedAt, e.now-flow.Memory)
+	}
+	return cmp.Or(e.entrance.admittedAt, e.now)
+}
+
+func (e *env) stage() flow.Stage {
+	switch {
+	case e.isWrite() || e.looksUp:
+		return flow.Owed
+	case e.entrance.onTheWay > 0 || e.forCopy:
+		return flow.Begun
+	}
+	return flow.New
 }
 
 // Heard says that the first frame has arrived. Any goroutine may call it; Deliver does if the network has not.
@@ -146,6 +120,9 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
 	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
+	if report.Congested || c.sentAt-c.started+wait > flow.Late || report.Explained > flow.MaxPause {
+		in.renew(now)
+	}
 	if c.Unhurried || c.Method == protocol.MethodGather {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
@@ -158,7 +135,9 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
 	r := c.env.router
 	r.mu.Lock()
-	c.window().Refused(now, c.sentAt, &c.ticket)
+	c.window().Renew(now, &c.ticket)
+	c.window().Answered(now, c.sentAt, 0, true)
+	c.env.entrance.renew(now)
 	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
 	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
 	again = !c.heard && c.sentAt < c.ticket.Deadline
@@ -185,16 +164,9 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
-	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && in.gate != nil && !in.passedOver {
-		in.gate.Answered(now, in.admittedAt, in.inLine+in.onTheWay, false)
+	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && !in.passedOver && !c.env.isWrite() {
+		in.report(now)
 		in.pass(now)
-	}
-}
-
-func (in *entrance) pass(now time.Duration) {
-	if in.gate != nil {
-		in.gate.Leave(now, &in.ticket)
-		in.gate = nil
 	}
 }
 

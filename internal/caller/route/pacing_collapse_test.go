@@ -1,14 +1,12 @@
 package route_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 )
 
 // In turn, each query would wait 2 s of its 3.
@@ -48,14 +46,12 @@ func TestAnOverloadedRangeFailsNoQueryOfASoundOne(t *testing.T) {
 			failed++
 		}
 	}
-	var symptom error
 	if failed > 0 {
-		symptom = fmt.Errorf("%d queries of an idle range failed", failed)
+		t.Errorf("%d queries of an idle range failed", failed)
 	}
-	knownbug.Shows(t, symptom)
 }
 
-// Each write needs every node, and each node refuses by itself, so work goes to writes that another node then fails.
+// Each write needs every node, and each node refuses by itself, so work could go to writes that another node then fails.
 func TestScatteredCollectorsAreServedPastCapacity(t *testing.T) {
 	const cost, duration, collectors = 20 * ms, 20 * time.Second, 20
 	w := wideWorld(t, cost)
@@ -94,11 +90,9 @@ func TestScatteredCollectorsAreServedPastCapacity(t *testing.T) {
 			saved++
 		}
 	}
-	var symptom error
-	if capacity := int(duration / cost); saved < capacity/2 {
-		symptom = fmt.Errorf("at twice capacity %d writes were saved, where the nodes have time for %d", saved, capacity)
+	if capacity := int(duration / cost); saved < capacity*9/10 {
+		t.Errorf("at twice capacity %d writes were saved, where the nodes have time for %d", saved, capacity)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // A node refuses at its door without reading the call, so it cannot say that the lead has moved.

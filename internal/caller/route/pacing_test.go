@@ -10,7 +10,6 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -102,11 +101,9 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 		}
 	}
 	slices.Sort(refusals)
-	var symptom error
 	if took := refusals[len(refusals)*9/10]; took > ms {
-		symptom = fmt.Errorf("a tenth of the refusals took over %v", took)
+		t.Errorf("a tenth of the refusals took over %v", took)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestWindowsEndWithTheOverload(t *testing.T) {

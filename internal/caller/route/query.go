@@ -246,7 +246,7 @@ func (q *Query) Step(now time.Duration) {
 		return
 	}
 	inLine := !q.admitted
-	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience); !admitted {
+	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience, q.lane); !admitted {
 		if refused {
 			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
 		}
@@ -278,6 +278,8 @@ func (q *Query) Step(now time.Duration) {
 		q.Close(q.err)
 	}
 }
+
+func (q *Query) lane() uint64 { return q.router.LaneOf(q.spans, q.meters) }
 
 // hasMeters reports whether any is still to be read by itself.
 func (q *Query) hasMeters() bool {

@@ -101,6 +101,7 @@ func New(config Config) *Router {
 	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {
 		r.timeOfDay = func() int64 { return keys.MaxTime }
 	}
+	r.queryGate, r.writeGate = flow.Entrance(flow.Small), flow.Entrance(flow.Write)
 	r.slowRead.init(flow.Percentile{OneIn: 20, Value: 5 * time.Millisecond, Least: time.Millisecond, Most: flow.MaxPause})
 	r.usualWrite.init(flow.Percentile{OneIn: 5, Value: flow.Late, Least: flow.Late, Most: time.Minute})
 	return r

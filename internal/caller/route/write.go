@@ -64,7 +64,7 @@ func (w *Write) Step(now time.Duration) {
 	if w.stopped != nil {
 		w.end = min(w.end, now+verdictTime)
 	}
-	admitted, refused := w.admit(&w.router.writeGate, w.deadline)
+	admitted, refused := w.admit(&w.router.writeGate, w.deadline, w.lane)
 	late := refused || w.due(w.deadline)
 	if admitted && w.rounds.writer == nil {
 		w.rounds.init(&w.env, w.points)
@@ -79,6 +79,13 @@ func (w *Write) Step(now time.Duration) {
 	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 && !w.scatter.awaitsOutcome() || w.due(w.end) {
 		w.Close(cmp.Or(w.stopped, ErrTimeout))
 	}
+}
+
+func (w *Write) lane() uint64 {
+	if w.points.Len() == 0 {
+		return 0
+	}
+	return w.router.laneAt(w.points.Key(0))
 }
 
 // Stop makes the write send no more, and end as soon as it has the outcome of what it sent.

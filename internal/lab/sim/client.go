@@ -152,7 +152,7 @@ func (s *stream) Send() {
 	if detains := s.client.detains; !s.withdrawn && detains != nil && detains(s.call) {
 		s.SendAfter(10 * time.Millisecond)
 	} else if !s.withdrawn {
-		s.sent = true
+		s.sent, s.age = true, s.call.Age(s.w.now)
 		s.client.send(s.call.Addr, s.exchange)
 	}
 }

@@ -20,9 +20,9 @@ type intake struct {
 func (m *machine) admit(x *exchange) {
 	now, prices := m.clock(), &m.w.shape.prices
 	m.spend(prices.packet)
-	retryAfter := m.queue.Load(now, x.class).RetryAfter
+	retryAfter := m.queue.Load(now, x.class).For(x.age)
 	if retryAfter == 0 && x.class == flow.Write {
-		retryAfter = m.writes.Load(now).RetryAfter
+		retryAfter = m.writes.Load(now).For(x.age)
 	}
 	if retryAfter > 0 && x.method != protocol.MethodGather {
 		m.refused++

@@ -93,6 +93,7 @@ type exchange struct {
 	copier *machine
 	// A call of the class Small asks for one frame.
 	class flow.Class
+	age   time.Duration
 	// deadline is when the caller gives up, on the world's clock.
 	deadline          time.Duration
 	deliver           func(frame []byte, report flow.Report)

@@ -91,7 +91,7 @@ func (g *Guard) admit(r *http.Request) (transport.Access, error) {
 // serveWhileValid cancels the request and its body when the grant is withdrawn. The handler still
 // writes an ending, so that a cut answer reads as one, and then the connection is broken.
 func (g *grant) serveWhileValid(next http.Handler, w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithCancelCause(r.Context())
+	ctx, cancel := context.WithCancelCause(WithName(r.Context(), g.name))
 	defer cancel(nil)
 	ended := make(chan struct{})
 	stop := context.AfterFunc(g.valid, func() {
@@ -106,6 +106,21 @@ func (g *grant) serveWhileValid(next http.Handler, w http.ResponseWriter, r *htt
 		}
 	}()
 	next.ServeHTTP(w, r.WithContext(ctx))
+}
+
+type nameKey struct{}
+
+// WithName marks work as that of the token with the given name.
+func WithName(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, nameKey{}, name)
+}
+
+// NameIn returns the name of the token that a request came with.
+func NameIn(ctx context.Context) string {
+	if name, ok := ctx.Value(nameKey{}).(string); ok {
+		return name
+	}
+	return plainGrant.name
 }
 
 func (g *Guard) plain() bool { return g == nil || g.current.Load() == nil }

@@ -20,6 +20,8 @@ type Call struct {
 	Request []byte
 	// Deadline, unless zero, is when the node should no longer begin on it.
 	Deadline time.Time
+	// Age is how long ago the request that it is part of was let in. A busy node prefers the older.
+	Age time.Duration
 	// Unhurried lets the request and its reply wait for others of their kind, so that they share packets.
 	Unhurried bool
 	Receiver  Receiver
@@ -63,10 +65,17 @@ func (c *Call) end(err error) {
 }
 
 // Withdraw takes back a request that has not been sent, and reports whether it did. Its Receiver
-// then hears nothing. One that has gone runs to its end, which a bounded reply makes cheap.
+// then hears nothing. One that has gone runs to its end.
 func (c *Call) Withdraw() (unsent bool) {
 	s := c.session.Load()
 	return s != nil && s.withdraw(c, false)
+}
+
+// Cancel is Withdraw, and also tells the node to spend no more on a request that has gone.
+func (c *Call) Cancel() {
+	if s := c.session.Load(); s != nil && !s.withdraw(c, true) {
+		s.Flush()
+	}
 }
 
 // repeatable says whether a call may run twice without its caller knowing.

@@ -53,7 +53,7 @@ type header struct {
 	unhurried, congested bool
 	// id tells apart the calls of a session.
 	id uint32
-	// wait is how long the node has had the call or, with kindBusy, when to try again.
+	// wait is the age of a call's request, how long the node has had the call or, with kindBusy, when to try again.
 	wait time.Duration
 	// clock is on the server's monotonic clock: a call's deadline, or when a reply was made.
 	clock time.Duration

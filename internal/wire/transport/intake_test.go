@@ -12,7 +12,7 @@ import (
 // echoing is an Intake that answers at once, and is too busy for writes.
 type echoing struct{ check func(request []byte) }
 
-func (echoing) Admit(method uint8, _ flow.Class) (bool, time.Duration) {
+func (echoing) Admit(method uint8, _ flow.Class, _ time.Duration) (bool, time.Duration) {
 	if method == write {
 		return true, time.Second
 	}

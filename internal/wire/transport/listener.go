@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,9 @@ func connectionLimit(wanted int) int {
 	return int(min(uint64(wanted), files.Cur/2))
 }
 
+// acceptsAtOnce new connections take about a millisecond to reach a door.
+const acceptsAtOnce = 8
+
 // countingListener keeps the server's count of connections, and makes room for new ones.
 type countingListener struct {
 	net.Listener
@@ -49,6 +53,11 @@ func (l countingListener) Accept() (net.Conn, error) {
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
+		}
+		// Each new connection makes a goroutine runnable, and thousands at once would stand in front of all other work.
+		if l.server.accepted.Add(1)%acceptsAtOnce == 0 || open.Load() > limit {
+			runtime.Gosched()
+			admission.GiveWay()
 		}
 		sock := &socket{Conn: conn}
 		sock.onClose = sync.OnceFunc(func() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -29,6 +30,9 @@ type Reply struct {
 	id        uint32
 	unhurried bool
 	reserved  int64
+	// writes means that its memory counts as the writes'.
+	writes    bool
+	cancelled atomic.Bool
 	// arrived is put off by any time that the call has waited for its client to read.
 	arrived, deadline time.Duration
 	ended             bool
@@ -87,9 +91,14 @@ func (r *Reply) Deny(reason error) {
 	_ = r.add(kindDenied, []byte(reason.Error())) // it fails only if the caller has gone
 }
 
+// GivenUp reports whether the caller has cancelled the call, hung up, or reached its deadline.
+func (r *Reply) GivenUp() bool {
+	return r.cancelled.Load() || r.session.gone.Load() || r.deadline != noDeadline && r.deadline <= now()
+}
+
 // DropIfExpired ends a call that nothing has been done for, if its caller has given up by now.
 func (r *Reply) DropIfExpired() bool {
-	expired := r.deadline != noDeadline && r.deadline <= now()
+	expired := r.GivenUp()
 	if expired {
 		_ = r.add(kindExpired)
 	}

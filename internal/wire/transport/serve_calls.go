@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -22,7 +23,7 @@ type Handler func(ctx context.Context, method uint8, request []byte, reply *Repl
 type Intake interface {
 	// Admit is asked about every call before its request is read. It says whether the call is for
 	// Take and not for the Handler, or else returns a time after which to try again.
-	Admit(method uint8, class flow.Class) (take bool, retryAfter time.Duration)
+	Admit(method uint8, class flow.Class, age time.Duration) (take bool, retryAfter time.Duration)
 	// Take is given the calls that arrived together, and must end each. It may not keep the slice.
 	Take(calls []*Reply)
 }
@@ -40,9 +41,12 @@ type callServer struct {
 	handlers sync.WaitGroup
 	mu       sync.Mutex
 	cancels  map[uint32]context.CancelFunc
+	// open has the Intake's calls that are worth cancelling.
+	open map[uint32]*Reply
+	gone atomic.Bool
 	// reserved is the memory of its calls, which is given back whole when it closes.
-	reserved int64
-	closed   bool
+	reserved, reservedByWrites int64
+	closed                     bool
 	// unhurried counts the unanswered calls of that kind. holding means that a timer will flush.
 	unhurried int
 	holding   bool
@@ -52,7 +56,7 @@ type callServer struct {
 func serveCalls(ctx context.Context, server *Server, conn *wire, access Access) {
 	c := &callServer{
 		server: server, access: access, frames: newFrameReader(conn),
-		out: outbox{wire: conn, total: &server.memory}, cancels: map[uint32]context.CancelFunc{},
+		out: outbox{wire: conn, total: &server.memory}, cancels: map[uint32]context.CancelFunc{}, open: map[uint32]*Reply{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	// A batch ends with what has arrived, or at a size that keeps a flood from holding the core.
@@ -63,11 +67,13 @@ func serveCalls(ctx context.Context, server *Server, conn *wire, access Access) 
 		}
 	}
 	cancel()
+	c.gone.Store(true)
 	c.out.close()
 	c.handlers.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	server.memory.Add(-c.reserved)
+	server.writeMemory.Add(-c.reservedByWrites)
 	c.closed = true
 }
 
@@ -97,6 +103,8 @@ func (c *callServer) serveFrame(ctx context.Context) error {
 	defer c.mu.Unlock()
 	if cancel := c.cancels[h.id]; cancel != nil {
 		cancel()
+	} else if r := c.open[h.id]; r != nil {
+		r.cancelled.Store(true)
 	}
 	return nil
 }
@@ -111,7 +119,7 @@ func (c *callServer) serveCall(ctx context.Context, h header) error {
 	var take bool
 	var retryAfter time.Duration
 	if intake := c.server.config.Intake; intake != nil {
-		take, retryAfter = intake.Admit(h.method, h.class)
+		take, retryAfter = intake.Admit(h.method, h.class, h.wait)
 	}
 	r := &Reply{Method: h.method, Class: h.class, session: c, id: h.id, deadline: h.clock, unhurried: h.unhurried}
 	if r.reserved = int64(h.length + callOverheadBytes); retryAfter == 0 && !c.reserve(r) {
@@ -159,7 +167,10 @@ func (c *callServer) reserve(r *Reply) bool {
 	if r.Class == flow.Small && r.reserved < 2*callOverheadBytes {
 		limit += limit / 4
 	}
-	if memory.Add(r.reserved) > limit {
+	// Replies that nobody reads may fill the memory, and writes still have a quarter.
+	r.writes = r.Class == flow.Write
+	inOwnShare := r.writes && c.server.writeMemory.Load()+r.reserved <= limit/4
+	if memory.Add(r.reserved) > limit && !inOwnShare {
 		memory.Add(-r.reserved)
 		return false
 	}
@@ -167,6 +178,13 @@ func (c *callServer) reserve(r *Reply) bool {
 	defer c.mu.Unlock()
 	if c.reserved += r.reserved; r.unhurried {
 		c.unhurried++
+	}
+	if r.Class != flow.Small {
+		c.open[r.id] = r
+	}
+	if r.writes {
+		c.reservedByWrites += r.reserved
+		c.server.writeMemory.Add(r.reserved)
 	}
 	return true
 }
@@ -177,6 +195,10 @@ func (c *callServer) release(r *Reply) {
 	if !c.closed {
 		c.reserved -= r.reserved
 		c.server.memory.Add(-r.reserved)
+	}
+	if delete(c.open, r.id); r.writes && !c.closed {
+		c.reservedByWrites -= r.reserved
+		c.server.writeMemory.Add(-r.reserved)
 	}
 	if r.unhurried {
 		c.unhurried--

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,11 +60,12 @@ type Server struct {
 	// interrupt ends the contexts of HTTP requests.
 	interrupt context.CancelCauseFunc
 
-	tickets     tickets
-	connections atomic.Int64
-	idle        idleSockets
-	holders     holders
-	memory      atomic.Int64
+	tickets               tickets
+	connections, accepted atomic.Int64
+	idle                  idleSockets
+	holders               holders
+	// writeMemory is the part of memory that writes hold.
+	memory, writeMemory atomic.Int64
 
 	mu       sync.Mutex // orders upgraded.Go before upgraded.Wait
 	upgraded sync.WaitGroup
@@ -144,7 +146,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	switch path := r.URL.Path; {
 	case path == messagesPath && s.config.Messages != nil:
 		s.upgrade(w, r)
-	case s.connections.Load() > int64(s.config.MaxConnections):
+	case s.connections.Load() > s.connectionsFor(r):
 		w.Header().Set("Connection", "close")
 		s.putOff(w, r, fmt.Errorf("the node is at its limit of %d connections", s.config.MaxConnections))
 	case path == callsPath && s.config.Calls != nil:
@@ -161,6 +163,15 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	default:
 		Refuse(w, http.StatusNotFound, "nothing is served at "+path)
 	}
+}
+
+// connectionsFor gives writes half of the room beyond the limit, so that a flood of reads cannot shut them out.
+func (s *Server) connectionsFor(r *http.Request) int64 {
+	limit := int64(s.config.MaxConnections)
+	if r.Method == http.MethodPost && strings.Contains(r.URL.Path, "write") {
+		return limit + limit/8
+	}
+	return limit
 }
 
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {

@@ -121,7 +121,7 @@ func (s *session) send(c *Call) {
 	if s.pending[s.lastID] = c; c.Unhurried {
 		s.unhurried, s.unhurriedAt = s.unhurried+1, c.sentAt
 	}
-	h := header{kind: kindCall, method: c.Method, class: c.Class, unhurried: c.Unhurried, id: s.lastID}
+	h := header{kind: kindCall, method: c.Method, class: c.Class, unhurried: c.Unhurried, id: s.lastID, wait: c.Age + c.sentAt - c.queuedAt}
 	if !c.Deadline.IsZero() {
 		h.clock = s.clock.translate(c.Deadline, c.sentAt)
 		s.out.wantUntil(c.Deadline)

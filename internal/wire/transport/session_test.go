@@ -60,7 +60,7 @@ type intake struct {
 	busy   atomic.Int64
 }
 
-func (i *intake) Admit(uint8, flow.Class) (bool, time.Duration) {
+func (i *intake) Admit(uint8, flow.Class, time.Duration) (bool, time.Duration) {
 	return true, time.Duration(i.busy.Load())
 }
 

@@ -1,0 +1,102 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/auth"
+)
+
+// ErrBusy marks a request that was turned away for lack of room, and may be sent again.
+var ErrBusy = errors.New("this node is busy")
+
+var errBusy = fmt.Errorf("%w; try again, or try another node", ErrBusy)
+
+// longestWait is a query's at the door. From there on it runs for as long as it makes progress.
+const longestWait = 3 * time.Second
+
+// A visit is what a request asks for at the door.
+type visit struct {
+	class flow.Class
+	// part is its flow.Lane's.
+	part uint64
+	// deadline is zero for a query.
+	deadline time.Time
+	memory   int
+}
+
+// admit gives the lease a place and memory, or else answers the request before anything is spent on it.
+func (a *API) admit(ctx context.Context, w http.ResponseWriter, l *lease, v visit) bool {
+	err := a.enter(ctx, l, v)
+	if err != nil {
+		unavailable(w, err)
+	}
+	return err == nil
+}
+
+func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
+	if v.deadline.IsZero() {
+		v.deadline = time.Now().Add(longestWait)
+	}
+	door := a.doors[v.class]
+	l.pass.StandAside() // a long request has had a place for its parsing
+	l.class = v.class
+	if l.pass, err = door.Enter(ctx, flow.Lane{Sender: auth.NameIn(ctx), Part: v.part}, v.deadline); err == nil {
+		if l.growSoon(v.memory) == nil {
+			return nil
+		}
+		l.pass.StandAside()
+		err = errors.New("its memory for requests is in use")
+	}
+	door.PaceRefusal(ctx, v.deadline)
+	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
+}
+
+// Query passes work that reads the cluster through the same door as the API's own queries, in the name that auth.WithName gave ctx.
+// memory is what it needs beyond any query's. The error of a refusal matches ErrBusy.
+// The work has a core, which it must set aside while it waits for anything but the client: see admission.TurnOf.
+func (a *API) Query(ctx context.Context, memory int, work func(context.Context) error) error {
+	lease := a.queries.lease()
+	defer lease.release()
+	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: smallMemory + memory})
+	if err == nil {
+		a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
+			err = work(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow))
+		})
+	}
+	return err
+}
+
+// inTurn runs work that needs a core. It must wait for nothing but the client, unless it sets the turn aside.
+func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *admission.Turn)) {
+	turn := a.config.Gate.EnterWith(l.class, l.pass)
+	defer turn.Leave()
+	work(admission.WithTurn(ctx, turn), turn)
+}
+
+// collectorOf stands in for a write's ranges, which are not known before its body is parsed.
+func collectorOf(r *http.Request) uint64 {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return xxhash.Sum64String(host)
+}
+
+// inLine keeps a crowd of requests parked where no door does. Each route has its own line, so a flood of one holds up no other.
+func inLine(hasDoor bool, handler http.Handler) func(*statusRecorder, *http.Request) {
+	line := admission.NewLine()
+	return func(w *statusRecorder, r *http.Request) {
+		if !hasDoor {
+			line.Pass()
+		}
+		if handler.ServeHTTP(w, r); hasDoor && w.status/100 == 4 {
+			line.Pass()
+		}
+	}
+}

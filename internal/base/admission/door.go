@@ -1,0 +1,216 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"meterline/internal/base/flow"
+)
+
+// ErrNoTurn means that a request's turn has not come in time, or would not.
+var ErrNoTurn = errors.New("it is behind with earlier requests")
+
+// RefusalGap spaces out refusals on each core. One costs a good part of what a small read does, and senders
+// who try again at once would spend the cores on nothing else. None is held back past its request's deadline.
+const RefusalGap = 4 * time.Millisecond
+
+// Door is the flow.Entrance for one class of other programs' requests. Those that wait are parked, and
+// have cost only their headers. It is safe for concurrent use, and needs no closing.
+type Door struct {
+	class flow.Class
+	epoch time.Time
+
+	mu       sync.Mutex
+	window   flow.Window
+	refusals flow.Pace
+	parked   int
+	// ticking means that a timer will advance the window.
+	ticking bool
+}
+
+// NewDoor returns the door for a class.
+func NewDoor(class flow.Class) *Door {
+	window := flow.Entrance(class)
+	if class != flow.Bulk {
+		window.First = flow.Few / 2
+	}
+	if class == flow.Write {
+		window.Least = window.First // so that a flood of reads, which makes writes late too, leaves them their share
+	}
+	return &Door{class: class, epoch: time.Now().Add(-time.Second), window: window}
+}
+
+func (d *Door) at(t time.Time) time.Duration { return t.Sub(d.epoch) }
+func (d *Door) now() time.Duration           { return time.Since(d.epoch) }
+
+// Pass is one request's place. It implements flow.Pass, and is safe for concurrent use.
+type Pass struct {
+	door *Door
+	// The door's lock guards the rest.
+	ticket flow.Ticket
+	// allowed is the time that the request had when it came.
+	allowed time.Duration
+	// It has waited for inLines in the cluster, and for atCores here.
+	inLines, atCores time.Duration
+	aside            bool
+}
+
+// Enter waits for a place until the deadline, or until ctx ends. The caller must End the pass.
+func (d *Door) Enter(ctx context.Context, lane flow.Lane, deadline time.Time) (*Pass, error) {
+	p := &Pass{door: d}
+	if err := p.await(ctx, flow.Ticket{Lane: lane}, deadline); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Resume ends the pass, and takes a new place ahead of all newcomers, for more of the same write.
+func (p *Pass) Resume(ctx context.Context, deadline time.Time) error {
+	p.End()
+	return p.await(ctx, flow.Ticket{Lane: p.ticket.Lane, Stage: flow.Owed, Began: p.ticket.Began}, deadline)
+}
+
+func (p *Pass) await(ctx context.Context, ticket flow.Ticket, deadline time.Time) error {
+	d := p.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := d.now()
+	ticket.Deadline = d.at(deadline)
+	p.ticket, p.allowed, p.inLines, p.atCores, p.aside = ticket, ticket.Deadline-at, 0, 0, false
+	if d.window.Enter(at, &p.ticket) && !p.ticket.Granted() {
+		granted := make(chan struct{})
+		p.ticket.Wake = func() { close(granted) }
+		d.keepTicking()
+		d.park(ctx, p.allowed, granted)
+		at = d.now()
+	}
+	if p.ticket.Began = at; p.ticket.Granted() {
+		return nil
+	}
+	if p.leave(at); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return ErrNoTurn
+}
+
+// park releases the lock for a wait.
+func (d *Door) park(ctx context.Context, longest time.Duration, until <-chan struct{}) {
+	d.parked++
+	d.mu.Unlock()
+	timer := time.NewTimer(longest)
+	select {
+	case <-until:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	timer.Stop()
+	d.mu.Lock()
+	d.parked--
+}
+
+// keepTicking lets places lapse while all who hold them are stuck.
+func (d *Door) keepTicking() {
+	if d.ticking || d.window.Waiting() == 0 {
+		return
+	}
+	d.ticking = true
+	time.AfterFunc(flow.Late, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.window.Advance(d.now())
+		d.ticking = false
+		d.keepTicking()
+	})
+}
+
+// PaceRefusal returns when a request may be told that it is refused.
+func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time) {
+	gap := RefusalGap / time.Duration(runtime.GOMAXPROCS(0))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := d.now()
+	left := d.at(deadline) - at
+	if d.refusals.Next()-at < left {
+		d.refusals.Spend(at, gap, left)
+	}
+	if wait := min(d.refusals.Next()-at, left); wait > 0 {
+		d.park(ctx, wait, nil)
+	}
+}
+
+// State returns how many places the door has, and how many requests it keeps waiting.
+func (d *Door) State() (places, parked int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.window.Width(), d.parked
+}
+
+// End gives up the place, and tells the door how the request fared. It may be repeated, and the pass may be nil.
+func (p *Pass) End() {
+	if p == nil {
+		return
+	}
+	d := p.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p.aside {
+		return
+	}
+	at := d.now()
+	waited := p.inLines + p.atCores
+	switch d.class {
+	case flow.Bulk:
+	case flow.Write:
+		d.window.Ended(at, at-p.ticket.Began, p.allowed)
+	default:
+		d.window.Ended(at, waited, p.allowed) // a long answer or a slow reader is no sign of load
+	}
+	d.window.Answered(at, p.ticket.Began, waited, p.atCores > flow.MaxPause)
+	p.leave(at)
+}
+
+func (p *Pass) leave(at time.Duration) {
+	p.aside = true
+	p.door.window.Leave(at, &p.ticket)
+}
+
+// StandAside implements flow.Pass. The pass may be nil.
+func (p *Pass) StandAside() {
+	if p != nil {
+		p.door.mu.Lock()
+		defer p.door.mu.Unlock()
+		p.leave(p.door.now())
+	}
+}
+
+// Age implements flow.Pass.
+func (p *Pass) Age() time.Duration {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	return p.door.now() - p.ticket.Began
+}
+
+// Delayed implements flow.Pass.
+func (p *Pass) Delayed(wait time.Duration) {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	p.inLines = max(p.inLines, wait)
+}
+
+// Renew implements flow.Pass.
+func (p *Pass) Renew() { p.waitedForCore(0) }
+
+// waitedForCore renews no place of a request that has proved vast, or a few such would keep all others out.
+func (p *Pass) waitedForCore(wait time.Duration) {
+	d := p.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.atCores += wait
+	if at := d.now(); !p.aside && d.class != flow.Bulk && at < p.ticket.Began+p.allowed {
+		d.window.Renew(at, &p.ticket)
+		d.window.NarrowIfSilent(at)
+	}
+}
