@@ -35,7 +35,7 @@ SIGHUP reloads the tokens and certificates.`,
 	parsed(cmd, &config.RepairZoneAfter, "repair-zone-after", "wait this `duration` instead, if the node's whole zone is silent (default 2h)", params.Duration)
 	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
-	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
+	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 64GiB)", params.Bytes)
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
 	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-zone-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists

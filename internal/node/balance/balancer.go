@@ -25,14 +25,14 @@ type Policy struct {
 	RepairAfter time.Duration
 	// RepairZoneAfter takes its place, if it is longer, while the node's whole zone is silent.
 	RepairZoneAfter time.Duration
-	// SplitBytes is the size at which a range always splits. Smaller ranges split
-	// too while machines hold few, but below MinSplitBytes only if they are hot.
+	// Ranges split by their share of a machine, so they grow with the data and their number stays level.
+	// They always split at SplitBytes, which bounds the time of one copy, and below MinSplitBytes only if they are hot.
 	SplitBytes, MinSplitBytes int64
 }
 
 // DefaultPolicy is what nodes run with.
 func DefaultPolicy() Policy {
-	return Policy{RepairAfter: 10 * time.Minute, RepairZoneAfter: 2 * time.Hour, SplitBytes: 2 << 30, MinSplitBytes: 512 << 10}
+	return Policy{RepairAfter: 10 * time.Minute, RepairZoneAfter: 2 * time.Hour, SplitBytes: 64 << 30, MinSplitBytes: 512 << 10}
 }
 
 // Actions are what a leader can ask of a range. Each change reports whether it was

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
 )
 
 // Bytes, load, seats, leads and partners are priced in one currency, and every
@@ -259,7 +260,14 @@ func (b *Balancer) huddles(r *Range, p place) bool {
 		return false
 	}
 	seat, _ := r.Next.SeatOn(p.machine.Node.Name)
-	return seat.Keeper
+	// Each call for a feeder waits for all of its pieces, so those are driven apart only by their load.
+	return seat.Keeper && !insideFeeder(r.Descriptor.Span.End)
+}
+
+// insideFeeder reports whether a cut parts the meters of a named feeder.
+func insideFeeder(at keys.Key) bool {
+	_, _, _, ofAMeter := keys.Cut(at.Series)
+	return ofAMeter && keys.NamedFeeders.Contains(at)
 }
 
 // crowding counts a machine's partners beyond the free ones, and thrice those beyond

@@ -14,9 +14,9 @@ const (
 	// Ranges never merge, so beyond manySeats the cut coarsens, down to coarseCut.
 	fineCut, coarseCut = 14, 4
 	manySeats          = 60
-	// spareSeats is how many seats a machine may have, beyond twice what SplitBytes
-	// calls for, before splits for load stop.
-	spareSeats = 300
+	// Splits for load stop at spareSeats a machine, beyond twice what ranges of
+	// smallRange would call for. Earlier releases cut all history that fine, for good.
+	spareSeats, smallRange = 300, 2 << 30
 
 	// hugeMeter is in units of MinSplitBytes.
 	hugeMeter = 8
@@ -50,7 +50,7 @@ type heat struct {
 
 // roomy reports whether the cluster can afford ranges that their size does not call for.
 func (b *Balancer) roomy() bool {
-	bySize := float64(b.around.MeanBytes) / float64(max(b.policy.SplitBytes/2, 1)) * cluster.Voters / cluster.Copies
+	bySize := float64(b.around.MeanBytes) / float64(max(min(b.policy.SplitBytes, smallRange)/2, 1)) * cluster.Voters / cluster.Copies
 	limit := spareSeats + 2*bySize
 	return b.around.MeanSeats < limit && float64(b.around.Self.Seats) < 2*limit
 }

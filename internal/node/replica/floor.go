@@ -38,6 +38,31 @@ const Filling = 0.5
 
 func (s *seat) logFill() float64 { return float64(s.log.Bytes()) / float64(s.host.Tuning.MaxLogBytes) }
 
+// The floor stands still while a third keeper copies the history, which takes longer the more there is.
+// So the log may grow to 1/historyPerLog of that, and writes go on if they come at under that share of the copy's rate.
+const historyPerLog = 4
+
+func (s *seat) logIsFull() bool {
+	logged := s.log.Bytes()
+	if logged <= s.host.Tuning.MaxLogBytes {
+		return false
+	}
+	var history int64
+	copying := false
+	for _, other := range s.state.Descriptor.Seats {
+		if report := s.reportOf(other); report != nil && other.Keeper {
+			history, copying = max(history, report.Bytes), copying || !report.Whole
+		}
+	}
+	if copying {
+		s.leader.copyEndsBy = s.host.now + flushesIn
+	}
+	return s.host.now >= s.leader.copyEndsBy || logged > history/historyPerLog
+}
+
+// flushesIn is time for a keeper that has become whole to report its flush, and for the log to be trimmed.
+const flushesIn = 10 * time.Second
+
 // holdsUpFloor reports whether the log is filling, and a whole keeper has yet to flush the
 // first checkpoint above the floor though another has. Why it is behind does not matter.
 func (s *seat) holdsUpFloor(keeper cluster.Seat) bool {

@@ -37,6 +37,8 @@ type leader struct {
 	// siblingSafe is the latest split whose right half is known to have its floor.
 	siblingSafe   uint64
 	findSiblingAt time.Duration
+	// copyEndsBy is when a log that has outgrown MaxLogBytes for a copy must be back within it.
+	copyEndsBy time.Duration
 
 	beatAt, checkAt time.Duration
 	// These are the last and the committed index at the previous check for lagging followers.

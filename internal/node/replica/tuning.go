@@ -7,7 +7,7 @@ type Tuning struct {
 	// CheckpointBytes of log, or CheckpointAge with any write, make the keepers flush.
 	CheckpointBytes int64
 	CheckpointAge   time.Duration
-	// MaxLogBytes bounds a range's log above the floor. Beyond it, point writes are refused.
+	// MaxLogBytes bounds a range's log above the floor. Beyond it, point writes are refused, but for the time of a long copy.
 	MaxLogBytes int64
 	// MaxHeadBytes bounds a machine's unflushed points. At half of it the largest heads are flushed.
 	MaxHeadBytes int64

@@ -144,7 +144,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return s.result(w, rangestate.Forgotten), true
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
-	case s.log.Bytes() > h.Tuning.MaxLogBytes:
+	case s.logIsFull():
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
 	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
 		h.counts.WritesRefused++
