@@ -34,7 +34,7 @@ func (e *Engine) Audit() (missing []string, err error) {
 			}
 			name := e.files.name(l.file.number)
 			if _, found := slices.BinarySearch(names, path.Base(name)); !found {
-				if s.tidy.Store(false); !l.file.frail.Swap(true) {
+				if s.markFrail(l.file) {
 					missing = append(missing, name)
 				}
 			}

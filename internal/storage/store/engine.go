@@ -63,6 +63,10 @@ type Engine struct {
 	// bereft are the keys of accepted losses whose loose files have yet to be kept.
 	bereft keys.Spans
 
+	usesMu sync.Mutex // taken after any other
+	// suspicions rises after a file has become unverified or frail.
+	suspicions atomic.Uint64
+
 	flushMu sync.Mutex
 
 	saveMu   sync.Mutex

@@ -31,6 +31,8 @@ type file struct {
 	suspect atomic.Bool
 	// repeatCheck is guarded by Engine.compactMu.
 	repeatCheck repeatCheck
+	// uses is guarded by Engine.usesMu.
+	uses []use
 
 	// holders counts the layers of live and saved views, scans and writers that
 	// need the file. Once it is zero it stays zero, and the file is deleted.

@@ -3,8 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-
-	"meterline/internal/points/keys"
 )
 
 const (
@@ -131,37 +129,6 @@ func (g group) busy(e *Engine, v *view) bool {
 	}
 	return true
 }
-
-// partlyDead reports whether l's file has keys that no store on this machine uses. A deletion would never reach those.
-func (e *Engine) partlyDead(l *layer) bool {
-	if !l.clipped() {
-		return false
-	}
-	var used []keys.Span
-	for _, s := range e.All() {
-		v := s.view.Load()
-		for _, other := range v.layers {
-			if other.file == l.file {
-				used = append(used, other.span)
-			}
-		}
-		for _, d := range v.doubted {
-			if d.file == l.file {
-				used = append(used, d.Span)
-			}
-		}
-	}
-	slices.SortFunc(used, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
-	rest := l.file.index.Span
-	for _, span := range used {
-		if span.Contains(rest.Start) {
-			rest.Start = span.End
-		}
-	}
-	return !rest.Empty()
-}
-
-func (l *layer) clipped() bool { return l.file != nil && l.span != l.file.index.Span }
 
 // chargeWaste notes what a scan spent on merging, so that compaction goes where it is needed.
 func (s *Store) chargeWaste(r *reader) {

@@ -88,7 +88,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, wanted func(since, throug
 	sc := &Scan{span: sel.Span, pieceBytes: s.engine.options.PieceBytes, scanMemory: m}
 	r := &m.reader
 	r.engine, r.sel, r.deletions, m.covered = s.engine, sel.Indexed(), v.deletions, sel.Span.Start
-	for _, l := range v.layers {
+	for _, l := range v.layersFrom(sel.From) {
 		if l.meets(&sel) && wanted(l.since, l.through) && !r.hold(l) {
 			sc.Close()
 			return nil

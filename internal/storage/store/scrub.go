@@ -86,8 +86,7 @@ func (e *Engine) scrub(s *Store, l *layer, from *keys.Key) (read effort, err err
 	}
 	if *from == keys.Everything.Start {
 		if index, err := e.files.readIndex(l.file.number); lost(err) || err == nil && index.Sum != l.file.index.Sum {
-			l.file.frail.Store(true)
-			s.tidy.Store(false)
+			s.markFrail(l.file)
 		}
 	}
 	r.sel = keys.All(keys.Span{Start: *from, End: keys.Everything.End})

@@ -65,11 +65,10 @@ func (s *Store) Status() Status {
 		Span: v.span, Through: max(through, v.checkpoint), Flushed: v.flushed, Holes: v.holes, Whole: v.whole, Purging: v.purging(),
 		Bytes: v.bytes, HeadBytes: v.head.Bytes(), Series: max(v.series, v.head.Series()),
 	}
-	for _, l := range v.layers {
+	status.Unverified = s.engine.hasUnverified(v)
+	for _, l := range v.layersFrom(keys.MaxTime) {
 		if l.head != nil {
 			status.HeadBytes += l.head.Bytes()
-		} else if l.file != nil && (l.file.unverified.Load() || l.file.frail.Load()) {
-			status.Unverified = true
 		}
 	}
 	return status
@@ -81,16 +80,10 @@ func (s *Store) publish(v *view) {
 	v.total()
 	v.joinHoles()
 	v.hold()
+	s.moveUses(s.view.Load(), v)
 	old := s.view.Swap(v)
-	if s.tidy.Store(false); old == nil {
-		return
-	}
-	releaseFiles(old.files())
-	// It may have let go of its part of a file that others share.
-	if len(old.doubted) > 0 || slices.ContainsFunc(old.layers, (*layer).clipped) {
-		for _, other := range s.engine.Stores() {
-			other.tidy.Store(false)
-		}
+	if s.tidy.Store(false); old != nil {
+		releaseFiles(old.files())
 	}
 }
 

@@ -9,6 +9,7 @@ import "meterline/internal/points/keys"
 func (e *Engine) queueForVerify(f *file) {
 	if f.verifiedTo = keys.Everything.Start; !f.unverified.Swap(true) {
 		e.unverified = append(e.unverified, f)
+		e.suspicions.Add(1)
 	}
 }
 
@@ -31,16 +32,25 @@ func (e *Engine) Verify() (bytes int, more bool, err error) {
 	return 0, false, nil
 }
 
-// firstUse returns the first layer over a file that has keys from a given one on.
-func (e *Engine) firstUse(f *file, from keys.Key) (store *Store, first *layer) {
-	e.mu.Lock() // or a split could take keys to a store that is not in the list
-	defer e.mu.Unlock()
-	for _, s := range e.Stores() {
-		for _, l := range s.view.Load().layers {
-			if l.file == f && from.Less(l.span.End) && (first == nil || l.span.Start.Less(first.span.Start)) {
-				store, first = s, l
-			}
+// markFrail reports whether f was not yet known to be.
+func (s *Store) markFrail(f *file) bool {
+	was := f.frail.Swap(true)
+	s.engine.suspicions.Add(1)
+	s.tidy.Store(false)
+	return !was
+}
+
+// hasUnverified reports whether some file of v is unverified or frail. It looks at them only if one may have become so.
+func (e *Engine) hasUnverified(v *view) bool {
+	edition := e.suspicions.Load() + 1
+	if v.soundAt.Load() == edition {
+		return false
+	}
+	for _, l := range v.layers {
+		if l.file != nil && (l.file.unverified.Load() || l.file.frail.Load()) {
+			return true
 		}
 	}
-	return store, first
+	v.soundAt.Store(edition)
+	return false
 }

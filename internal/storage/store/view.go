@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
@@ -53,6 +54,10 @@ type view struct {
 
 	bytes  int64 // of file layers
 	series int   // in the largest layer
+	// reached has, for each layer, the latest time in it or below it. A frozen head may have any.
+	reached []int64
+	// soundAt is one more than Engine.suspicions was when all of its files were last found verified.
+	soundAt *atomic.Uint64
 }
 
 // layer is the part of a file or a frozen head that lies in a span. It answers
@@ -177,14 +182,24 @@ func (v *view) inFiles() uint64 {
 	return v.checkpoint
 }
 
+// layersFrom returns the layers of a published view, but for the first ones that end before a time.
+// Old history lies lowest, so a read of the present does not pay for its length.
+func (v *view) layersFrom(time int64) []*layer {
+	first, _ := slices.BinarySearch(v.reached, time)
+	return v.layers[first:]
+}
+
 func (v *view) total() {
-	v.bytes, v.series = 0, 0
-	for _, l := range v.layers {
+	v.bytes, v.series, v.reached, v.soundAt = 0, 0, make([]int64, len(v.layers)), new(atomic.Uint64)
+	var reached int64 = keys.MinTime
+	for i, l := range v.layers {
 		v.bytes += l.bytes
 		if l.file == nil {
-			v.series = max(v.series, l.head.Series())
+			v.series, v.reached[i], reached = max(v.series, l.head.Series()), keys.MaxTime, keys.MaxTime
 			continue
 		}
+		reached = max(reached, l.times.last)
+		v.reached[i] = reached
 		share := float64(l.bytes) / float64(l.file.index.Size)
 		v.series = max(v.series, int(share*float64(l.file.index.Series)), 1)
 	}
