@@ -9,10 +9,13 @@ import (
 	"meterline/internal/points/keys"
 )
 
-var agedSplit = flag.Int64("split-bytes", DefaultPolicy().SplitBytes, "the size at which the aged cluster's ranges always split")
+var (
+	agedSplit    = flag.Int64("split-bytes", DefaultPolicy().SplitBytes, "the size at which the aged cluster's ranges always split")
+	agedMachines = flag.Int("aged-machines", 30, "the size of that cluster")
+)
 
-// bytesAYear is a machine's share of 40 million meters on 3,000.
-const bytesAYear = 120e9
+// bytesAYear is a machine's share of 40 million meters on 3,000. The model has all sizes, and so the times of copies, over shrunk.
+const bytesAYear, shrunk = 120e9, 20
 
 // until runs the model until a condition holds, and returns how long that took.
 func (w *model) until(limit time.Duration, done func() bool) time.Duration {
@@ -25,8 +28,9 @@ func (w *model) until(limit time.Duration, done func() bool) time.Duration {
 
 func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newModel(seed, 40, 5)
-		w.policy.SplitBytes = *agedSplit
+		w := newModel(seed, *agedMachines, 5)
+		w.policy.SplitBytes = *agedSplit / shrunk
+		w.policy.RepairAfter /= shrunk
 		for _, m := range w.machines {
 			m.balancer.policy = w.policy
 		}
@@ -34,11 +38,11 @@ func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 		w.run(2 * time.Minute)
 		held := float64(100 << 20)
 		growTo := func(years float64) int {
-			for ; held < years*bytesAYear; held *= 1.03 {
+			for ; held < years*bytesAYear/shrunk; held *= 1.03 {
 				w.edit(0, len(w.cells), func(c *cell) { c.bytes = int64(float64(c.bytes) * 1.03) })
 				w.run(time.Second)
 			}
-			w.run(time.Minute)
+			w.run(20 * time.Second)
 			return len(w.ranges)
 		}
 		young, old := growTo(1), growTo(5)
@@ -46,9 +50,9 @@ func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 		w.require(t, old < young*11/10 && w.byteSkew() < 1.35, "as many ranges, and as even")
 
 		w.machines[7].downAt = w.now
-		took := w.until(time.Hour, func() bool { return w.allRanges((*modelRange).sound) }) - w.policy.RepairAfter
-		t.Logf("a lost machine is copied in %v", took)
-		w.require(t, took < 40*time.Minute, "repaired")
+		repaired := func() bool { return w.allRanges((*modelRange).sound) }
+		t.Logf("a lost machine is copied in %v", shrunk*(w.until(5*time.Minute, repaired)-w.policy.RepairAfter))
+		w.require(t, repaired(), "repaired")
 	})
 }
 

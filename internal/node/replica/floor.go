@@ -186,7 +186,9 @@ func (s *seat) trim() {
 // When memory runs short it flushes the largest heads at once: that must not
 // wait for an entry, since a machine that is short of memory takes none.
 func (h *Host) relievePressure() {
-	h.expungeIfDue()
+	if h.expungeIfDue(); h.diskFull {
+		h.Stores.HurryPurges()
+	}
 	pinning := h.Log.Maintain(h.relog)
 	var fed []*seat
 	for _, s := range h.ordered {

@@ -51,10 +51,11 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 	}
 }
 
-// Purge hurries the log, and says what may still hold deleted points.
+// Purge hurries the log and the stores, and says what may still hold deleted points.
 func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	h.now, reply.Name = now, h.Self.Name
 	h.hurryExpunge()
+	h.Stores.HurryPurges()
 	if h.Log.Start() < h.expunging.through {
 		reply.Remnants = append(reply.Remnants, "old log files")
 	}

@@ -43,6 +43,13 @@ func (l *Leash) Lead(i int) *Lead {
 // End returns the least series before which a cursor was ended, or nil.
 func (l *Leash) End() []byte { return l.end }
 
+// EndBefore stands for a cursor that is not read, and has nothing before a series. That must be after the one in which they start.
+func (l *Leash) EndBefore(series string) {
+	if l.end == nil || series < string(l.end) {
+		l.end = []byte(series)
+	}
+}
+
 // Passes reports whether a run of the cursors' merge counts. If so, End will be after its series, whichever cursor gave it and whether or not that had asked its Lead.
 func (l *Leash) Passes(series []byte) bool {
 	if l.end != nil && bytes.Compare(series, l.end) >= 0 {

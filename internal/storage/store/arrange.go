@@ -130,6 +130,10 @@ func (s *Store) planRearranging(v *view) []*layer {
 	l, resting := s.layout(v.clock), s.arrangement.idleAges.Load() >= restAges
 	for _, g := range slices.Backward(v.groups(l)) {
 		if at := slices.IndexFunc(g.layers, l.misarranged); at >= 0 && (resting || !g.busy(s.engine, v)) {
+			// One at a time, each file of a row gets the shape that its own pace calls for, and then stays.
+			if rows := g.rows(s.engine.options.FileBytes); at >= rows[len(rows)-1].at {
+				return g.layers[at : at+1]
+			}
 			return g.layers[at:]
 		}
 	}

@@ -66,6 +66,10 @@ func (e *Engine) nextCompaction() *compaction {
 			continue
 		}
 		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(s.layout(v.clock), contentsOf(inputs...))}
+		// A file that is only made again stays one, or a few more bytes would leave a sliver in its row.
+		if len(inputs) > 1 || inputs[0].bytes > 2*e.options.FileBytes {
+			c.packer.fileBytes = e.options.FileBytes
+		}
 		c.reader.engine, c.reader.sel, c.reader.deletions = e, keys.All(keys.Everything), v.deletions
 		if slices.ContainsFunc(inputs, func(l *layer) bool { return !c.reader.hold(l) }) {
 			c.reader.close()
@@ -89,9 +93,10 @@ func (s *Store) fitIntoRoom(v *view, merge []*layer) []*layer {
 	if err != nil || spare > 0 {
 		return merge
 	}
+	due := s.deletionsDue(v)
 	for _, g := range v.groups(s.layout(v.clock)) {
 		for _, l := range g.layers {
-			if l.bytes < free && s.engine.mustRewrite(v, l) {
+			if l.bytes < free && s.engine.mustRewrite(v, l, due) {
 				return []*layer{l}
 			}
 		}
@@ -151,7 +156,13 @@ func (c *compaction) complete(e *Engine) error {
 		l.file.replaced.Store(true)
 	}
 	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes, c.asOf)...)
-	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool { return slices.Contains(inputs, l) })
+	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool {
+		merged := len(inputs) > 0 && l == inputs[0]
+		if merged {
+			inputs = inputs[1:]
+		}
+		return merged
+	})
 	c.store.change(v)
 	return nil
 }

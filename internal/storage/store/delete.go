@@ -114,10 +114,10 @@ func (v *view) settleDeletions() {
 	})
 }
 
-// needsPurge reports whether a file layer is to be rewritten for what has been deleted from it.
-func (v *view) needsPurge(l *layer) bool {
+// needsPurge reports whether a file layer is to be rewritten for what has been deleted from it, up to an index.
+func (v *view) needsPurge(l *layer, due uint64) bool {
 	return slices.ContainsFunc(v.deletions, func(d *Deletion) bool {
-		return d.hides(l) && (!d.Lazy || lazyShare*l.bytesBetween(d.Selection.From, d.Selection.To) >= float64(l.bytes))
+		return d.hides(l) && (!d.Lazy && d.Index <= due || d.Lazy && lazyShare*l.bytesBetween(d.Selection.From, d.Selection.To) >= float64(l.bytes))
 	})
 }
 

@@ -78,9 +78,9 @@ func utcSpec(kind digest.Kind, seconds int64) *digest.Spec {
 }
 
 func TestDigestsAgreeWithThePoints(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(36) {
 		rng := rand.New(rand.NewPCG(seed, 9))
-		r := newRig(t, Options{BlockPoints: 2 << rng.IntN(6), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(14), ReachBytes: 1 << (seed % 21), OpenFiles: 1 + rng.IntN(9), SlicePoints: 1, TiledSeries: 1, Tiers: [][]Tier{nil, {{Width: 2 * day}}}[seed%2]})
+		r := newRig(t, Options{FileBytes: int64(seed / 24 * 300), BlockPoints: 2 << rng.IntN(6), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(14), ReachBytes: 1 << (seed % 21), OpenFiles: 1 + rng.IntN(9), SlicePoints: 1, TiledSeries: 1, Tiers: [][]Tier{nil, {{Width: 2 * day}}}[seed%2]})
 		r.store.SetOrder(cluster.ByTime)
 		randomKey := func() keys.Key {
 			return keys.Key{Series: seriesKey(rng.IntN(4), rng.IntN(6), []string{"", "v", "va"}[rng.IntN(3)]), Time: epoch + rng.Int64N(4*hour)}

@@ -127,6 +127,7 @@ func (e *Engine) newHead() *head.Head { return e.heads.New() }
 func (e *Engine) add(id cluster.RangeID, v *view) *Store {
 	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}}
 	s.through.Store(v.checkpoint)
+	s.gathering.due.Store(v.lastDeletion)
 	s.publish(v)
 	at, _ := findStore(e.All(), id)
 	stores := slices.Insert(slices.Clone(e.All()), at, s)

@@ -220,6 +220,7 @@ func (e *Engine) Age() {
 	var bytes int64
 	for _, s := range e.Stores() {
 		s.ageArrangement()
+		s.ageDeletions()
 		s.ageFilter()
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}

@@ -46,9 +46,9 @@ func firstPiece(t tester, s *Store, sel keys.Selection) Piece {
 
 // The same few questions are asked again and again, so most answers start from a roll call.
 func TestLatestFollowsLateWritesAndCorrections(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(56) {
 		rng := rand.New(rand.NewPCG(seed, 12))
-		r := newRig(t, Options{BlockPoints: 2 << rng.IntN(6), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(14), ReachBytes: 1 << (seed % 21)})
+		r := newRig(t, Options{FileBytes: int64(seed / 40 * 100), BlockPoints: 2 << rng.IntN(6), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(14), ReachBytes: 1 << (seed % 21)})
 		name := func() string { return seriesKey(rng.IntN(2), rng.IntN(5), []string{"", "v"}[rng.IntN(2)]) }
 		spans := []keys.Span{keys.Everything, keys.Feeders("1", "1"), {Start: keys.Key{Series: seriesKey(0, 2, "v"), Time: epoch + 50*second}, End: keys.Key{Series: seriesKey(1, 2, ""), Time: epoch + 90*second}}}
 		for now := range int64(120) {

@@ -15,6 +15,10 @@ type Options struct {
 	BlockPoints int
 	// PageBytes is the unit in which a segment file is indexed and checked.
 	PageBytes int
+	// FileBytes is the size after which a merge goes on to a new file, at the next series.
+	FileBytes int64
+	// GatherAges is for how many calls of Age deletions gather, if they have more than FileBytes rewritten.
+	GatherAges int
 	// PieceBytes is the size at which a scan ends a piece.
 	PieceBytes int
 	// ReachBytes is how much it looks through before it ends one anyway, perhaps empty.
@@ -68,6 +72,8 @@ var defaultTiers = []Tier{
 func (o Options) withDefaults() (Options, error) {
 	o.BlockPoints = cmp.Or(o.BlockPoints, block.MaxPoints)
 	o.PageBytes = cmp.Or(o.PageBytes, 4<<10)
+	o.FileBytes = cmp.Or(o.FileBytes, groupBytes)
+	o.GatherAges = cmp.Or(o.GatherAges, int(gatherFor/AgeEvery))
 	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
 	o.ReachBytes = cmp.Or(o.ReachBytes, 8<<20)
 	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
@@ -83,7 +89,7 @@ func (o Options) withDefaults() (Options, error) {
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, o.ReachBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
+	if min(o.BlockPoints, o.PageBytes, int(o.FileBytes), o.GatherAges, o.PieceBytes, o.ReachBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

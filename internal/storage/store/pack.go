@@ -15,12 +15,14 @@ import (
 
 // packer writes runs, given in key order, to one new file for each window of a
 // layout that they touch. It joins small runs, and copies a block as it is if
-// it is large or has no neighbour.
+// it is large or has no neighbour. With fileBytes, a window gets a row of files.
 type packer struct {
-	engine   *Engine
-	layout   layout
-	contents contents
-	outputs  []*output // by time
+	engine    *Engine
+	layout    layout
+	contents  contents
+	fileBytes int64
+	outputs   []*output // by time
+	full      []*output // synced and closed
 
 	// What is waiting to be written belongs to one series and one slot: the window of an output, or a slice of it.
 	series  []byte
@@ -175,7 +177,12 @@ func (p *packer) moveTo(series []byte, time int64) error {
 	if err := p.drain(); err != nil {
 		return err
 	}
-	if p.series = series; inSlot {
+	if p.fileBytes > 0 && !bytes.Equal(series, p.series) {
+		if err := p.endOutputs(p.fileBytes); err != nil {
+			return err
+		}
+	}
+	if p.series = series; inSlot && p.current != nil {
 		return nil
 	}
 	at, _ := slices.BinarySearchFunc(p.outputs, time, func(o *output, t int64) int { return cmp.Compare(o.last, t) })
@@ -201,6 +208,7 @@ func (p *packer) create(w window) (_ *output, err error) {
 		return nil, err
 	}
 	if tiling := p.layout.tiling(p.contents, w, options.PageBytes); tiling.SliceWidth > 0 {
+		tiling.GroupBytes = min(tiling.GroupBytes, options.FileBytes)
 		o.sliceWidth, o.writer = time.Duration(tiling.SliceWidth), segment.NewTileWriter(o.handle, tiling)
 		return o, nil
 	}
@@ -210,42 +218,62 @@ func (p *packer) create(w window) (_ *output, err error) {
 	return o, nil
 }
 
-// finish makes the files and their names durable. The caller then holds them.
-func (p *packer) finish() ([]*file, error) {
+// endOutputs finishes, syncs and closes the files that have reached a size.
+func (p *packer) endOutputs(size int64) (err error) {
+	for i := 0; i < len(p.outputs); {
+		o := p.outputs[i]
+		if o.writer.Size() < size {
+			i++
+			continue
+		}
+		if o.index == nil {
+			if o.index, err = o.writer.Finish(); err != nil {
+				return err
+			}
+		}
+		err = errors.Join(o.handle.Sync(), o.handle.Close())
+		if o.handle = nil; err != nil {
+			return err
+		}
+		o.writer = nil
+		p.full, p.outputs, p.current = append(p.full, o), slices.Delete(p.outputs, i, i+1), nil
+	}
+	return nil
+}
+
+// finish makes the files and their names durable, and returns them by time and then by key. The caller then holds them.
+func (p *packer) finish() (_ []*file, err error) {
 	if err := p.drain(); err != nil || len(p.outputs) == 0 {
 		return nil, err
 	}
-	for _, o := range p.outputs {
-		var err error
+	for _, o := range p.outputs { // all before the first sync, which may then serve them all
 		if o.index, err = o.writer.Finish(); err != nil {
 			return nil, err
 		}
 	}
-	for _, o := range p.outputs {
-		err := errors.Join(o.handle.Sync(), o.handle.Close())
-		if o.handle = nil; err != nil {
-			return nil, err
-		}
+	if err := p.endOutputs(0); err != nil {
+		return nil, err
 	}
 	set := p.engine.files
 	if err := set.fs.SyncDir(set.dir); err != nil {
 		return nil, err
 	}
-	files := make([]*file, len(p.outputs))
-	for i, o := range p.outputs {
+	slices.SortStableFunc(p.full, func(a, b *output) int { return cmp.Compare(a.first, b.first) })
+	files := make([]*file, len(p.full))
+	for i, o := range p.full {
 		files[i] = set.adopt(o.number, o.index)
 	}
-	p.outputs = nil
+	p.full = nil
 	return files, nil
 }
 
 // abandon deletes unfinished files.
 func (p *packer) abandon() {
-	for _, o := range p.outputs {
+	for _, o := range slices.Concat(p.full, p.outputs) {
 		if o.handle != nil {
 			_ = o.handle.Close()
 		}
 		p.engine.files.abandon(o.number)
 	}
-	p.outputs = nil
+	p.full, p.outputs = nil, nil
 }

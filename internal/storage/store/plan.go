@@ -9,6 +9,7 @@ const (
 	// While a window is still being written, its layers merge once there are
 	// about busyFanIn of one size, so that a point is rewritten only a few times.
 	busyFanIn = 8
+	maxRows   = 4 * busyFanIn
 	// Afterwards, newer layers merge into an older one of up to settledRatio
 	// times their size. That bounds both the space that repeated points take
 	// and what a few corrections can cause to be rewritten.
@@ -36,16 +37,27 @@ func (s *Store) plan(v *view) []*layer {
 		return nil
 	}
 	var best []*layer
-	l := s.layout(v.clock)
+	l, due, fileBytes := s.layout(v.clock), s.deletionsDue(v), s.engine.options.FileBytes
 	for _, g := range v.groups(l) {
 		// A file that was written far from the present may be too wide now. Merging
 		// only what lies above it would give back as many files, without end.
 		inputs := g.layers
-		if len(inputs) == 1 || g.window == l.window(g.first) {
-			inputs = g.choose(s.engine, v)
+		if rows := g.rows(fileBytes); len(rows) == 1 || g.window == l.window(g.first) {
+			inputs = g.choose(s.engine, v, rows, due)
 		}
 		if len(inputs) > len(best) {
 			best = inputs
+		}
+	}
+	// A copy comes in pieces by key, each with a file for every window, and a large range has
+	// hundreds. Nothing can come between layers of one index, so those need not wait for its end.
+	for _, h := range v.missing {
+		for _, g := range v.groupsOf(l, func(piece *layer) bool { return piece.through == h.Through }) {
+			if rows := g.rows(fileBytes); len(rows) > maxRows && g.window == l.window(g.first) {
+				if inputs := g.outweighing(rows, true); len(inputs) > len(best) {
+					best = inputs
+				}
+			}
 		}
 	}
 	return best
@@ -53,13 +65,19 @@ func (s *Store) plan(v *view) []*layer {
 
 // groups leaves out the layers at or below a hole.
 func (v *view) groups(l layout) []group {
+	return v.groupsOf(l, func(candidate *layer) bool {
+		return !slices.ContainsFunc(v.holes, func(h Hole) bool { return h.Through >= candidate.through })
+	})
+}
+
+func (v *view) groupsOf(l layout, wanted func(*layer) bool) []group {
 	type placed struct {
 		window
 		rank int
 	}
 	var all []placed
 	for rank, candidate := range v.layers {
-		if candidate.file != nil && !slices.ContainsFunc(v.holes, func(h Hole) bool { return h.Through >= candidate.through }) {
+		if candidate.file != nil && wanted(candidate) {
 			x := candidate.file.index
 			all = append(all, placed{window{l.window(x.MinTime).first, l.window(x.MaxTime).last}, rank})
 		}
@@ -81,36 +99,48 @@ func (v *view) groups(l layout) []group {
 }
 
 // choose returns consecutive layers of g that are worth merging, or nil.
-func (g group) choose(e *Engine, v *view) []*layer {
+func (g group) choose(e *Engine, v *view, rows []row, due uint64) []*layer {
 	var bytes, waste int64
 	for _, l := range g.layers {
+		if len(rows) == 1 {
+			l.file.waste.Store(0) // no merge could have saved any of it
+		}
 		bytes, waste = bytes+l.bytes, waste+l.file.waste.Load()
 	}
-	if len(g.layers) == 1 {
-		g.layers[0].file.waste.Store(0) // no merge could have saved any of it
-	} else if waste > mergeCost+bytes/mergeBytesPerPoint {
+	if waste > mergeCost+bytes/mergeBytesPerPoint {
 		return g.layers
 	}
-	busy := g.busy(e, v)
-	for i, l := range g.layers[:len(g.layers)-1] {
-		bytes -= l.bytes
-		if busy && bytes >= (busyFanIn-1)*l.bytes && len(g.layers)-i >= busyFanIn/2 || !busy && settledRatio*bytes >= l.bytes {
-			return g.layers[i:]
-		}
+	if inputs := g.outweighing(rows, len(rows) > 1 && g.busy(e, v)); inputs != nil {
+		return inputs
 	}
-	if len(g.layers) > 4*busyFanIn {
-		return g.layers[len(g.layers)-busyFanIn:]
+	if len(rows) > maxRows {
+		return g.layers[rows[len(rows)-busyFanIn].at:]
 	}
 	for i, l := range g.layers {
-		if e.mustRewrite(v, l) {
+		if e.mustRewrite(v, l, due) {
 			return g.layers[i : i+1]
 		}
 	}
 	return nil
 }
 
-func (e *Engine) mustRewrite(v *view, l *layer) bool {
-	return l.file.frail.Load() || v.needsPurge(l) || e.partlyDead(l)
+// outweighing returns the layers from the first row on that is worth merging with all above it, or nil.
+func (g group) outweighing(rows []row, busy bool) []*layer {
+	var above int64
+	for _, r := range rows {
+		above += r.bytes
+	}
+	for i, r := range rows[:len(rows)-1] {
+		above -= r.bytes
+		if busy && above >= (busyFanIn-1)*r.bytes && len(rows)-i >= busyFanIn/2 || !busy && settledRatio*above >= r.bytes {
+			return g.layers[r.at:]
+		}
+	}
+	return nil
+}
+
+func (e *Engine) mustRewrite(v *view, l *layer, due uint64) bool {
+	return l.file.frail.Load() || v.needsPurge(l, due) || e.partlyDead(l)
 }
 
 // busy reports whether more points are likely to come to g's window soon, and

@@ -38,7 +38,7 @@ type reader struct {
 	// reach, unless zero, is how many bytes the cursors may look through for one piece.
 	reach    int
 	leash    run.Leash
-	borrowed []*file
+	borrowed []*file // by layer, and nil where none is
 	// files has the cursors in segments, tiles and names, which own their memory.
 	files    []fileCursor
 	segments []segment.Cursor
@@ -132,7 +132,17 @@ func (r *reader) start() error {
 	for _, l := range r.layers {
 		total += l.bytesBetween(r.sel.From, r.sel.To)
 	}
+	r.borrowed = append(r.borrowed, make([]*file, n-len(r.borrowed))...)
+	var inRow float64
 	for rank, l := range r.layers {
+		if rank > 0 && !l.follows(r.layers[rank-1]) {
+			inRow = 0
+		}
+		if l.passed(r.sel.Span.Start) || r.putOff(l, inRow) {
+			r.inputs = append(r.inputs, noRuns{})
+			continue
+		}
+		inRow += l.bytesBetween(r.sel.From, r.sel.To)
 		sel := r.sel
 		if sel.Span = l.restrict(sel.Span); l.calledTo != nil {
 			sel.From = *l.calledTo
@@ -175,13 +185,7 @@ func (r *reader) restartAt(series []byte) (*run.Run, error) {
 	if r.leash.Reset(0, ""); r.sel.Span.Empty() {
 		return nil, nil
 	}
-	// That borrows each file a second time.
-	borrowed := len(r.borrowed)
-	err := r.start()
-	for _, f := range r.borrowed[borrowed:] {
-		f.giveBack()
-	}
-	if r.borrowed = r.borrowed[:borrowed]; err != nil {
+	if err := r.start(); err != nil {
 		return nil, err
 	}
 	return r.next(), nil
@@ -218,7 +222,10 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 	if !r.skipping && !r.namesOnly {
 		mapping.Ahead = ahead
 	}
-	r.borrowed = append(r.borrowed, l.file)
+	if r.borrowed[rank] != nil {
+		l.file.giveBack() // it has had it since an earlier start
+	}
+	r.borrowed[rank] = l.file
 	if r.namesOnly && len(hidden(r.deletions, l, &sel)) == 0 {
 		if cursor := &r.names[rank]; cursor.Seek(sel) || !r.skipping && cursor.Open(l.file.index, mapping, sel) {
 			r.files = append(r.files, cursor)
@@ -272,7 +279,9 @@ func (r *reader) firstRunEnd(e *Engine, l *layer, sel keys.Selection) (key keys.
 
 func (r *reader) close() {
 	for _, f := range r.borrowed {
-		f.giveBack()
+		if f != nil {
+			f.giveBack()
+		}
 	}
 	releaseLayers(r.layers)
 	for _, cursor := range r.heads[:r.nHeads] {

@@ -22,6 +22,7 @@ type Store struct {
 	changes     changes
 	backlog     backlog
 	arrangement arrangement
+	gathering   gathering
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 
