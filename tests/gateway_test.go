@@ -1,10 +1,14 @@
 package tests
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -90,4 +94,36 @@ func TestAGatewayRefusesToListenBeyondLoopbackWithoutCredentials(t *testing.T) {
 	t.Parallel()
 	addr := freeAddr(t)
 	check(t, meterline(t, "gateway", "--addr", addr, "--listen", addr[strings.Index(addr, ":"):]).is(1, "credentials"))
+}
+
+func TestAnAdminListsAndCancelsQueries(t *testing.T) {
+	c, visitor := startSecured(t)
+	c.fill(4)
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"))
+	token := secret(t, c.secrets, "read", "token")
+	for _, at := range []*node{g, visitor} {
+		var answer *http.Response
+		eventually(t, "a long answer to begin", func() (err error) {
+			if answer, err = at.web.Get(at.url("/v1/points?all=true&p=" + token)); err == nil && answer.StatusCode != http.StatusOK { //nolint:bodyclose // it is read below
+				err = errors.Join(errors.New(answer.Status), answer.Body.Close())
+			}
+			return err
+		})
+		var listed []string
+		eventually(t, "the query to be listed", func() error {
+			list := c.command("queries")
+			check(t, expect(!strings.Contains(list.text, "mtl_"), "a token is shown"))
+			listed = regexp.MustCompile(`(?m)^(\w+) +read-\w+ .* ` + at.addr + ` +/v1/points\?all=true$`).FindStringSubmatch(list.text)
+			return expect(listed != nil, "%v", list)
+		})
+		check(t, at.get("/v1/queries?p="+token).is(http.StatusForbidden))
+		refused, _ := at.send(http.MethodDelete, "/v1/queries?id="+listed[1]+"&p="+token, "")
+		check(t, refused.is(http.StatusForbidden))
+
+		check(t, c.command("queries", "cancel", listed[1]).is(0, "cancelled"))
+		body, err := io.ReadAll(answer.Body)
+		answer.Body.Close()
+		check(t, expect(err != nil && bytes.Contains(body, []byte("an admin has cancelled")), "%v, ending %q", err, body[max(len(body)-100, 0):]))
+		check(t, c.command("queries", "cancel", listed[1]).is(1, "may have ended"))
+	}
 }

@@ -13,11 +13,15 @@ import (
 // contactMaxAge bounds both how stale a health check is, and the calls that a flood of them makes.
 const contactMaxAge = 250 * time.Millisecond
 
+const announceGap = 2 * time.Second
+
 // contact knows whether the gateway reaches its cluster, and logs each change.
 type contact struct{ state *setting.Cache[bool] }
 
-func newContact(db *client.Client, logger *slog.Logger) contact {
+// newContact has announce tell the node that answers of this gateway, so that `meterline queries` finds it.
+func newContact(db *client.Client, announce func(ctx context.Context, node string), logger *slog.Logger) contact {
 	var known, inContact bool // the cache reads once at a time
+	var announced time.Time
 	return contact{setting.NewCache(func(ctx context.Context) (bool, error) {
 		info, err := db.Info(ctx)
 		if err == nil && info.Cluster == "" {
@@ -30,7 +34,10 @@ func newContact(db *client.Client, logger *slog.Logger) contact {
 		default:
 			logger.Warn("no node of the cluster answers; check --addr and --credentials", "error", err)
 		}
-		known, inContact = true, err == nil
+		if known, inContact = true, err == nil; inContact && time.Since(announced) > announceGap {
+			announced = time.Now()
+			announce(ctx, info.Node.Addr)
+		}
 		return inContact, nil
 	})}
 }

@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/url"
 	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,7 +67,10 @@ func Run(ctx context.Context, config Config) error {
 
 	running, stopped := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopped()
-	contact, gate := newContact(db, config.Logger), admission.NewGate()
+	announce := func(ctx context.Context, node string) {
+		_ = security.Request(ctx, http.MethodPut, node, "/v1/gateways?listen="+url.QueryEscape(listener.Addr().String()), nil) // it is soon repeated
+	}
+	contact, gate := newContact(db, announce, config.Logger), admission.NewGate()
 	go contact.keep(running)
 	api := httpapi.New(httpapi.Config{
 		Client: db, Reach: contact.check, Metrics: prometheus.NewRegistry(), Guard: guard, Gate: gate,

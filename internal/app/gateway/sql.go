@@ -21,8 +21,8 @@ var errWithdrawn = errors.New("the token was withdrawn")
 // postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
 func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget) *pgwire.Server {
 	return &pgwire.Server{
-		Session: session.Config{Engine: render.Engine(db), Room: semaphore.NewWeighted(int64(memory) / 8), Admit: func(ctx context.Context, _ string, work func(context.Context) error) error {
-			return api.Query(ctx, 0, work)
+		Session: session.Config{Engine: render.Engine(db), Room: semaphore.NewWeighted(int64(memory) / 8), Admit: func(ctx context.Context, statement string, work func(context.Context) error) error {
+			return api.Query(ctx, statement, work)
 		}},
 		TLS: forPostgres(listen),
 		Login: func(ctx context.Context, token string) (context.Context, error) {

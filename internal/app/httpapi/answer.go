@@ -50,6 +50,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if !a.admit(ctx, w, lease, v) {
 		return
 	}
+	defer a.running.end(a.running.begin(ctx, subject{p.statement, r.URL}, interrupt))
 	// Cut JSON is never valid, but CSV and Arrow often are.
 	if !r.ProtoAtLeast(1, 1) && p.format != export.JSON {
 		out.measured = &measuredBody{lease: lease}
@@ -87,6 +88,8 @@ func (a *API) conclude(r *http.Request, out *answer, rows int64, err error) {
 		a.metrics.pointsRead.Add(float64(rows))
 	case errors.Is(err, errNeedsHTTP11):
 		refuse(out.w, http.StatusBadRequest, err.Error())
+	case !out.started && errors.Is(err, errCancelled):
+		refuse(out.w, http.StatusConflict, err.Error()) // after a 503 it would be sent again
 	case !out.started:
 		failRead(out.w, err)
 	default:

@@ -56,6 +56,7 @@ type API struct {
 	info     atomic.Pointer[client.Info]
 	buckets  *setting.Cache[client.Buckets]
 	refusals *refusals
+	running  *running
 	doors    [flow.Handshake]*admission.Door
 
 	// These are the client's, except in tests.
@@ -77,7 +78,7 @@ func newAPI(config Config, l limits) *API {
 		lane:    config.Client.Lane,
 		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:    config.Client.WriteBatch,
-		buckets: setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }), refusals: newRefusals(config),
+		buckets: setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }), refusals: newRefusals(config), running: newRunning(config.Logger),
 	}
 	for class := range flow.Handshake {
 		a.doors[class] = admission.NewDoor(class)
@@ -103,6 +104,9 @@ func newAPI(config Config, l limits) *API {
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
+	a.route("/v1/queries", "GET, DELETE", auth.Admin, a.running.list)
+	a.route("DELETE /v1/queries", "DELETE", auth.Admin, a.running.cancel)
+	a.route("/v1/gateways", "PUT", auth.Peer, a.running.noteGateway)
 	a.route("/v1/balance", "GET, PUT", auth.Read, a.getBalance)
 	a.route("PUT /v1/balance", "PUT", auth.Admin, a.whileSenderWaits(a.putBalance))
 	a.route("/v1/buckets", "GET, PUT", auth.Read, a.getBuckets)
@@ -181,5 +185,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/queries, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

@@ -61,16 +61,22 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 }
 
 // Query passes work that reads the cluster through the same door as the API's own queries, in the name that auth.WithName gave ctx.
-// memory is what it needs beyond any query's. The error of a refusal matches ErrBusy.
+// The error of a refusal matches ErrBusy.
 // The work has a core, which it must set aside while it waits for anything but the client: see admission.TurnOf.
-func (a *API) Query(ctx context.Context, memory int, work func(context.Context) error) error {
+func (a *API) Query(ctx context.Context, statement string, work func(context.Context) error) error {
 	lease := a.queries.lease()
 	defer lease.release()
-	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: smallMemory + memory})
+	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: smallMemory})
 	if err == nil {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer a.running.end(a.running.begin(ctx, subject{statement: statement}, cancel))
 		a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
 			err = work(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow))
 		})
+		if err != nil && errors.Is(context.Cause(ctx), errCancelled) {
+			err = errCancelled
+		}
 	}
 	return err
 }

@@ -26,6 +26,8 @@ const (
 type plan struct {
 	format export.Format
 	class  flow.Class
+	// statement is empty unless it is SQL.
+	statement string
 	// query is nil for a listing.
 	query *client.Query
 	// memory is what it needs beyond that of any query.

@@ -35,7 +35,7 @@ func (a *API) sql(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	p := plan{format: format, class: flow.Scan, write: func(ctx context.Context, out *answer) (int64, error) {
+	p := plan{format: format, class: flow.Scan, statement: string(body), write: func(ctx context.Context, out *answer) (int64, error) {
 		return render.Write(ctx, render.Engine(a.config.Client), string(body), out, out.format)
 	}}
 	if format == export.Parquet {

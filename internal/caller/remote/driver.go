@@ -149,7 +149,7 @@ func (d *Driver) deliverEvents() {
 // Advance takes one step of an operation that can be dropped the moment its context ends.
 func (d *Driver) Advance(op route.Operation) {
 	if d.ctx.Err() != nil {
-		op.Close(d.ctx.Err())
+		op.Close(d.ended())
 		return
 	}
 	d.Step(op, d.ctx.Done())
@@ -167,7 +167,16 @@ func (d *Driver) Stopped() error {
 	if d.ctx.Err() == nil && d.client.Closed.Err() != nil {
 		return ErrClosed
 	}
-	return d.ctx.Err()
+	return d.ended()
+}
+
+// ended is the context's error, with its cause if that only says more.
+func (d *Driver) ended() error {
+	err := d.ctx.Err()
+	if err != nil && errors.Is(context.Cause(d.ctx), err) {
+		return context.Cause(d.ctx)
+	}
+	return err
 }
 
 // Yield implements query.Driver.

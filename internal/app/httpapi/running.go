@@ -1,0 +1,160 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meterline/internal/wire/auth"
+)
+
+const (
+	// slowQuery is the time from which a query is logged, and maxQueryText how much of it is shown.
+	slowQuery, maxQueryText = 5 * time.Second, 1000
+	// gatewayLife is how long a node names a gateway that has announced itself.
+	gatewayLife = 10 * time.Second
+	maxGateways = 4096
+)
+
+var errCancelled = fmt.Errorf("an admin has cancelled the query: %w", context.Canceled)
+
+// Queries is the answer to GET /v1/queries.
+type Queries struct {
+	Queries []RunningQuery `json:"queries"`
+	// Gateways have lately been in touch with this node, and run queries of their own.
+	Gateways []string `json:"gateways"`
+}
+
+// RunningQuery is one that has been let in, and has yet to end.
+type RunningQuery struct {
+	ID      string  `json:"id"`
+	Token   string  `json:"token"`
+	Seconds float64 `json:"seconds"`
+	Text    string  `json:"text"`
+}
+
+// subject is what a query asks: a statement, or else an address.
+type subject struct {
+	statement string
+	address   *url.URL
+}
+
+func (s subject) String() string {
+	if s.statement != "" || s.address == nil {
+		return fmt.Sprintf("%.*s", maxQueryText, s.statement)
+	}
+	values := s.address.Query()
+	for _, name := range loginParameters {
+		values.Del(name)
+	}
+	text, _ := url.QueryUnescape(values.Encode()) // it has just been escaped
+	return fmt.Sprintf("%s?%.*s", s.address.Path, maxQueryText, text)
+}
+
+// running lists this process's queries.
+type running struct {
+	logger  *slog.Logger
+	slowLog *rate.Limiter
+
+	mu       sync.Mutex
+	queries  map[uint64]runningQuery
+	gateways map[string]time.Time
+}
+
+type runningQuery struct {
+	subject
+	token  string
+	began  time.Time
+	cancel context.CancelCauseFunc
+}
+
+func newRunning(logger *slog.Logger) *running {
+	return &running{logger: logger, slowLog: rate.NewLimiter(1, 10), queries: map[uint64]runningQuery{}, gateways: map[string]time.Time{}}
+}
+
+// begin returns an id that no other process is likely to use, for end.
+func (r *running) begin(ctx context.Context, s subject, cancel context.CancelCauseFunc) (id uint64) {
+	q := runningQuery{s, auth.NameIn(ctx), time.Now(), cancel}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for taken := true; taken; _, taken = r.queries[id] {
+		id = rand.Uint64N(1 << 48)
+	}
+	r.queries[id] = q
+	return id
+}
+
+func (r *running) end(id uint64) {
+	r.mu.Lock()
+	q := r.queries[id]
+	delete(r.queries, id)
+	r.mu.Unlock()
+	if took := time.Since(q.began); took >= slowQuery && r.slowLog.Allow() {
+		r.logger.Info("slow query", "token", q.token, "took", took.Round(time.Millisecond), "query", q.String())
+	}
+}
+
+func (r *running) list(w http.ResponseWriter, _ *http.Request) {
+	r.mu.Lock()
+	r.forgetGateways()
+	queries, reply := maps.Clone(r.queries), Queries{[]RunningQuery{}, slices.AppendSeq([]string{}, maps.Keys(r.gateways))}
+	r.mu.Unlock()
+	for id, q := range queries {
+		reply.Queries = append(reply.Queries, RunningQuery{fmt.Sprintf("%012x", id), q.token, time.Since(q.began).Round(time.Millisecond).Seconds(), q.String()})
+	}
+	slices.SortFunc(reply.Queries, func(a, b RunningQuery) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	sendJSON(w, http.StatusOK, reply)
+}
+
+func (r *running) cancel(w http.ResponseWriter, request *http.Request) {
+	f, err := parseForm(request.URL.RawQuery, nil, "id")
+	id, wrong := strconv.ParseUint(f.Get("id"), 16, 64)
+	if err != nil || wrong != nil {
+		refuse(w, http.StatusBadRequest, "give id, as GET /v1/queries shows it, and nothing else")
+		return
+	}
+	r.mu.Lock()
+	q, found := r.queries[id]
+	r.mu.Unlock()
+	if !found {
+		refuse(w, http.StatusNotFound, "no such query is running here")
+		return
+	}
+	q.cancel(errCancelled)
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// noteGateway takes a gateway's word for its port. Its host is the one it calls from, unless it listens on one that others can reach.
+func (r *running) noteGateway(w http.ResponseWriter, request *http.Request) {
+	listen, err := netip.ParseAddrPort(request.URL.Query().Get("listen"))
+	from, fromErr := netip.ParseAddrPort(request.RemoteAddr)
+	if err = cmp.Or(err, fromErr); err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	if host := listen.Addr(); host.IsUnspecified() || host.IsLoopback() && !from.Addr().IsLoopback() {
+		listen = netip.AddrPortFrom(from.Addr(), listen.Port())
+	}
+	r.mu.Lock()
+	if r.forgetGateways(); len(r.gateways) < maxGateways {
+		r.gateways[listen.String()] = time.Now()
+	}
+	r.mu.Unlock()
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func (r *running) forgetGateways() {
+	maps.DeleteFunc(r.gateways, func(_ string, heard time.Time) bool { return time.Since(heard) > gatewayLife })
+}
