@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"meterline/client"
 	"meterline/internal/base/admission"
@@ -69,7 +70,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 		err = out.measured.sendTo(ctx, out)
 	}
 	if _, failure := export.Gaps(err); failure == nil && out.zip != nil && !out.whole {
-		_, err = out.send(out.zip.piece(nil, true))
+		err = out.sendZipped(nil, true)
 	}
 	if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(ctx), err)
@@ -124,14 +125,31 @@ type answer struct {
 // maxMissingHeaders keeps the headers within what proxies accept. The body lists every gap.
 const maxMissingHeaders = 8
 
-// WriteWhole implements export.WholeWriter. An answer with a length needs no last chunk, which would be a packet more.
-func (a *answer) WriteWhole(p []byte) error {
-	a.whole = a.measured == nil
-	_, err := a.Write(p)
-	return err
+// Borrow implements export.Borrower. An answer with a length needs no last chunk, which would be a packet more.
+func (a *answer) Borrow(p []byte, whole bool) (kept bool, err error) {
+	a.whole = whole && a.measured == nil
+	flowing := a.stalled == nil
+	_, err = a.write(p)
+	return flowing && a.stalled != nil && a.zip == nil, err
 }
 
+var sparePieces = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write is for a piece that the caller will use again.
 func (a *answer) Write(p []byte) (int, error) {
+	piece := sparePieces.Get().(*[]byte)
+	*piece = append((*piece)[:0], p...)
+	kept, err := a.Borrow(*piece, false)
+	if !kept {
+		sparePieces.Put(piece)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (a *answer) write(p []byte) (int, error) {
 	if a.measured != nil {
 		return a.measured.Write(p)
 	}
@@ -147,10 +165,15 @@ func (a *answer) Write(p []byte) (int, error) {
 	if a.zip == nil {
 		return a.send(p)
 	}
-	if _, err := a.send(a.zip.piece(p, a.whole)); err != nil {
-		return 0, err
+	return len(p), a.sendZipped(p, a.whole)
+}
+
+func (a *answer) sendZipped(p []byte, last bool) error {
+	_, err := a.send(a.zip.piece(p, last))
+	if a.stalled != nil {
+		a.zip.memory = nil // the outlet may have it
 	}
-	return len(p), nil
+	return err
 }
 
 func (a *answer) send(p []byte) (n int, err error) {

@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"bufio"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -73,5 +76,62 @@ func TestAWriteWithNoLengthIsRefused(t *testing.T) {
 	}
 	if g.saved.Load() != 1 {
 		t.Errorf("%d points were saved", g.saved.Load())
+	}
+}
+
+// countingRows numbers its points, and ends only with its context.
+type countingRows struct {
+	endlessRows
+	run client.Columns
+}
+
+func (c *countingRows) Columns() *client.Columns {
+	first := len(c.run.Values) * c.runs
+	c.runs, c.run = c.runs+1, oneRun
+	c.run.Values = make([]float64, len(oneRun.Values))
+	for i := range c.run.Values {
+		c.run.Values[i] = float64(first + i)
+	}
+	return &c.run
+}
+
+func TestAStalledPieceIsNotWrittenOverByOtherAnswers(t *testing.T) {
+	l := defaultLimits
+	l.slowPeer = 200 * time.Millisecond
+	for _, encoding := range []string{"identity", "gzip"} {
+		g := newGateway(t, l, func(a *API) {
+			a.query = func(ctx context.Context, q client.Query) export.Rows {
+				if q.Meters[0] == "1" {
+					return &countingRows{endlessRows: endlessRows{ctx: ctx}}
+				}
+				return &scriptedRows{runs: 50}
+			}
+		})
+		response, err := http.ReadResponse(bufio.NewReader(g.stall("GET /v1/points?meter=1 HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: "+encoding+"\r\n\r\n")), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.awaitRequests(g.queries, 0)
+		for range 20 {
+			other := httptest.NewRequest(http.MethodGet, "http://localhost/v1/points?meter=2", nil)
+			other.Header.Set("Accept-Encoding", encoding)
+			g.ServeHTTP(httptest.NewRecorder(), other)
+		}
+		var body io.Reader = response.Body
+		if encoding == "gzip" {
+			if body, err = gzip.NewReader(body); err != nil {
+				t.Fatal(err)
+			}
+		}
+		lines := bufio.NewScanner(body)
+		lines.Buffer(nil, 8<<20)
+		lines.Scan()
+		for n := 0; lines.Scan() && lines.Text() == "14,1,p.w,1970-01-01T00:00:00Z,"+strconv.Itoa(n); {
+			n++
+		}
+		if rest := lines.Text(); !strings.Contains(rest, "cut short") {
+			t.Errorf("%s: the rows end with %.100q: %v", encoding, rest, lines.Err())
+		}
+		response.Body.Close()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 )
 
@@ -15,14 +14,10 @@ const (
 	// maxRestBytes is far more than a query writes once it is interrupted.
 	maxRestBytes = 8 << 20
 	// directBytes of a whole answer fit in a socket's buffer, unless its reader has left earlier ones there.
-	directBytes = 32 << 10
+	directBytes = 64 << 10
 )
 
-var (
-	errStalled = errors.New("its reader paused for too long")
-
-	sparePieces = sync.Pool{New: func() any { return new([]byte) }}
-)
+var errStalled = errors.New("its reader paused for too long")
 
 // outlet sends an answer's pieces. A write that is cut at its deadline leaves a body that may read as whole, so
 // a stalled one goes on. Only the query is ended, and the ending that it writes waits behind that piece.
@@ -42,6 +37,7 @@ func (o *outlet) sendDirectly(p []byte, timeout time.Duration) error {
 	return err
 }
 
+// send keeps the piece whose write stalls, and no other.
 func (o *outlet) send(p []byte, timeout time.Duration) error {
 	if o.stalled != nil {
 		if len(o.rest)+len(p) > maxRestBytes {
@@ -51,12 +47,8 @@ func (o *outlet) send(p []byte, timeout time.Duration) error {
 		return nil
 	}
 	_ = http.NewResponseController(o.w).SetWriteDeadline(time.Now().Add(unreadTime))
-	piece, done := sparePieces.Get().(*[]byte), make(chan error, 1)
-	*piece = append((*piece)[:0], p...)
-	go func() {
-		defer sparePieces.Put(piece)
-		done <- o.writeAndFlush(*piece)
-	}()
+	done := make(chan error, 1)
+	go func() { done <- o.writeAndFlush(p) }()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {

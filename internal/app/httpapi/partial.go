@@ -120,7 +120,8 @@ func probeText(allowed bool, write textWriter) producer {
 				return 0, err
 			}
 			if !held.dropped {
-				return rows, out.WriteWhole(held.text)
+				_, err = out.Borrow(held.text, true)
+				return rows, err
 			}
 		}
 		return write(ctx, out, out.format, len(out.missing) > 0, out.missing)

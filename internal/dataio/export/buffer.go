@@ -34,11 +34,7 @@ func newBuffer(out io.Writer) *buffer {
 
 func (b *buffer) full() bool { return len(b.data) >= bufferBytes }
 
-func (b *buffer) flush() error {
-	b.send(b.data)
-	b.data = b.data[:0]
-	return b.err
-}
+func (b *buffer) flush() error { return b.flushTo(len(b.data), false) }
 
 // flushRows keeps back the end of the last row, so that what a killed process has left does not read as whole.
 func (b *buffer) flushRows() error {
@@ -47,8 +43,28 @@ func (b *buffer) flushRows() error {
 	if comma := bytes.LastIndexByte(b.data[rowStart:], ','); comma > 0 {
 		cut = rowStart + comma
 	}
-	b.send(b.data[:cut])
-	b.data = b.data[:copy(b.data, b.data[cut:])]
+	return b.flushTo(cut, false)
+}
+
+// Borrower is an output that would otherwise have to copy each piece, since it may need one for longer than the call.
+type Borrower interface {
+	// Borrow is Write. whole says that the piece is all of the answer. One that is kept must never be changed.
+	Borrow(piece []byte, whole bool) (kept bool, err error)
+}
+
+// flushTo sends the first bytes, and moves the rest to the front.
+func (b *buffer) flushTo(cut int, whole bool) error {
+	piece, rest, kept := b.data[:cut], b.data[cut:], false
+	if borrower, ok := b.out.(Borrower); !ok {
+		b.send(piece)
+	} else if cut > 0 && b.err == nil {
+		b.started = true
+		kept, b.err = borrower.Borrow(piece, whole)
+	}
+	if kept {
+		b.memory = spareBuffers.Get().(*[bufferBytes + rowRoom]byte)
+	}
+	b.data = append(b.memory[:0], rest...)
 	return b.err
 }
 
@@ -73,15 +89,9 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), b.err
 }
 
-// WholeWriter is an output that gains by knowing that one piece is all of an answer.
-type WholeWriter interface{ WriteWhole([]byte) error }
-
 // close flushes, and ends the use of b.
 func (b *buffer) close() error {
-	if whole, ok := b.out.(WholeWriter); ok && !b.started && len(b.data) > 0 {
-		b.err, b.data = whole.WriteWhole(b.data), nil
-	}
-	err := b.flush()
+	err := b.flushTo(len(b.data), !b.started)
 	spareBuffers.Put(b.memory)
 	b.data, b.memory = nil, nil
 	return err
