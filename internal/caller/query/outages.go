@@ -213,8 +213,11 @@ func (s *outageSearch) addIfRoom(set *digest.SeriesSet, series keys.Series) (add
 // lanesOf returns each series' id on the feeders that bear on it, its own among them. It has none if the directory cannot tell.
 func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err error) {
 	var meters []string
+	// One feeder has no other to merge with. A partial answer still goes by what the directory has lost.
+	r := s.increase
+	several := merges(r) && (len(r.Meters) > 0 || r.ManyFeeders || r.Partial)
 	wanders := func(open openSeries) bool {
-		return merges(s.increase) || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
+		return several || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
 	}
 	for _, open := range batch {
 		if wanders(open) {

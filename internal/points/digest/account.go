@@ -178,7 +178,13 @@ func (a *accounts) findStops() (jumps []int) {
 		enough, worst = heavyPace, costHeavyUse
 	}
 	first, last := a.of(a.settled), a.count()-1
-	for k := max(first, 0); k < last; k++ {
+	for k, tried := max(first, 0), 0; k < last; k++ {
+		if end := k; k >= tried {
+			if end, tried = a.plainUntil(end, last, enough); end > k {
+				k = end - 1
+				continue
+			}
+		}
 		if !a.falls(k) {
 			if a.likeTheLast(k, enough) && a.value(k) != 0 {
 				continue

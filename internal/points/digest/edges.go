@@ -54,7 +54,7 @@ func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
 	}
 	for i := max(first-1, 0); i < end; i++ {
 		if i >= first+reach && i < end-lead {
-			continue // all its neighbours are in the window
+			i = end - lead // the neighbours of those between are all in the window
 		}
 		unseen := 0
 		if from > before(e[i], horizon) {
@@ -73,7 +73,7 @@ func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
 // fitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
 // It leaves aside what the further gaps show of pauses, as the margins have all of those.
 func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
-	if unseen == 0 && max(i-reach, 0) >= first && min(i+lead+1, len(e)) <= end {
+	if max(i-reach, 0) >= first && min(i+lead+1, len(e)) <= end && (unseen == 0 || isSurelyFollowed(e, i, unseen)) {
 		return true
 	}
 	var room [context]uint64
@@ -180,21 +180,49 @@ func (g *edger) gather(side edgeSide) error {
 		if r.Last < side.from || r.First >= side.to {
 			continue
 		}
-		if g.held != r {
-			g.decoded.Reset()
-			if err := g.decoded.Append(r); err != nil {
-				return err
-			}
-			g.held = r
+		if err := g.hold(r); err != nil {
+			return err
 		}
-		p := g.decoded.Between(side.from, side.to)
-		for k := 0; k < len(p.Times) && side.count > 0; k++ {
-			if at := nth(k, len(p.Times)); finite(p.Values[at]) {
-				g.edges, side.count = append(g.edges, p.Times[at]), side.count-1
-			}
+		first, end := Edges(g.decoded.Times).inside(Window{From: side.from, To: side.to})
+		n := min(max(end-first, 0), side.count)
+		if side.last {
+			first = end - n
 		}
+		g.edges, side.count = append(g.edges, g.decoded.Times[first:first+n]...), side.count-n
 	}
 	return nil
+}
+
+// hold puts the times of a run's finite readings in decoded.
+func (g *edger) hold(r *run.Run) error {
+	p, ok := &g.decoded, false
+	if g.held == r {
+		return nil
+	}
+	if p.Reset(); r.Block != nil {
+		p.Times, ok = r.Block.AppendTimes(p.Times)
+	}
+	if g.held = r; ok {
+		return nil
+	}
+	err := p.Append(r)
+	all := p.Times
+	p.Times = all[:0]
+	for part := range finiteRuns(all, p.Values) {
+		p.Times = append(p.Times, part.Times...)
+	}
+	return err
+}
+
+// surrounds reports whether the series surely has lead finite readings between from and the window, and as many between the window and to.
+// Its edges then fit, whatever they are.
+func (g *edger) surrounds(w Window, from, to int64) bool {
+	has := func(from, to int64) bool {
+		return slices.ContainsFunc(g.runs, func(r run.Run) bool {
+			return from <= r.First && r.Last < to && r.Block != nil && r.Block.Count() >= lead && r.Block.HasOnlyDecimals()
+		})
+	}
+	return has(w.To, to) && has(from, w.From)
 }
 
 // Reading some points costs less than a scan that goes round them: one for each lightGap of the times, and at most maxLight.
@@ -204,6 +232,9 @@ const lightGap, maxLight = uint64(2 * time.Minute), 1 << 14
 func (b *Builder) sendEdges(whole bool) error {
 	g, sel := &b.edger, &b.selection
 	points := g.points
+	if from, to := b.spec.Margins(); whole && b.spec.Group == AllTogether && !onEmptyFeeder(b.series) && g.surrounds(b.spec.Window, max(from, b.from), min(to, b.to)) {
+		g.reset()
+	}
 	edges, err := g.take(b.spec.Window, b.from, b.to)
 	fits := func() bool {
 		if b.spec.Increase {

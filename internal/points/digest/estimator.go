@@ -1,7 +1,6 @@
 package digest
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -16,6 +15,9 @@ import (
 // accountOf is the way into the estimator. It judges the steps after reading settled, and marks each that is not plain subtraction.
 // inOneBucket says whether it would matter how growth is spread between two times.
 func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
+	if onlyRises(p) {
+		return account{Points: p}
+	}
 	if slices.IsSorted(p.Values) {
 		return likeliestAccount(p, settled, inOneBucket)
 	}
@@ -23,11 +25,20 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	a := likeliestAccount(level, settled, inOneBucket)
 	a.verdicts = a.everyVerdict()
 	// Either reading of a fall may be false, so the step on each side is a guess too.
+	estimate := func(first, last int) {
+		if len(a.Times) < len(p.Times) {
+			a.estimate(p.Times[first], p.Times[last])
+			return
+		}
+		for i := first; i < last; i++ {
+			a.verdicts[i].estimated = true
+		}
+	}
 	for i := 1; i < len(p.Times); i++ {
-		if next := p.Times[min(i+1, len(p.Times)-1)]; p.Values[i] < p.Values[i-1] {
-			a.estimate(p.Times[max(i-2, 0)], next)
+		if next := min(i+1, len(p.Times)-1); p.Values[i] < p.Values[i-1] {
+			estimate(max(i-2, 0), next)
 		} else if p.Values[i] != level.Values[i] {
-			a.estimate(p.Times[i-1], next)
+			estimate(i-1, next)
 		}
 	}
 	return a
@@ -43,17 +54,26 @@ const (
 // withoutDips raises each reading that is below an earlier one by no more than rounding: one of its last digit, or of a float32's.
 func withoutDips(p run.Points) run.Points {
 	values := slices.Clone(p.Values)
+	// The readings around a dip have a unit no greater than the last digit of any one of them, which settles most falls.
+	sampled, digit := -lead, 0.0
 	for i := 1; i < len(values); i++ {
 		high := values[i-1]
 		dip := high - values[i]
 		if dip <= 0 || dip*dipShare > high || uint64(p.Times[i]-p.Times[i-1]) > longestDipStep {
 			continue
 		}
-		unit := 1.0
-		for _, value := range p.Values[max(i-lead, 0):min(i+lead, len(values))] {
-			unit = lastDigit(value, unit)
+		if sampled < i-lead {
+			sampled = min(i+lead, len(values)) - 1
+			digit = lastDigit(p.Values[sampled], 1)
 		}
-		if dip < 1.5*max(unit, math.Ldexp(high, -23)) {
+		unit, single := 1.0, high*0x1p-23
+		if dip >= 1.5*max(digit, single) {
+			continue
+		}
+		for k := max(i-lead, 0); k < min(i+lead, len(values)) && 1.5*single <= dip && dip < 1.5*unit; k++ {
+			unit = lastDigit(p.Values[k], unit)
+		}
+		if dip < 1.5*max(unit, single) {
 			values[i] = high
 		}
 	}

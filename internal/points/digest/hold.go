@@ -90,6 +90,9 @@ func spacingOf(times []int64, i int) spacing {
 
 // holdOf returns the hold of reading i.
 func holdOf(times []int64, i int) hold {
+	if isSurelyFollowed(times, i, 0) {
+		return hold{end: times[i+1], followed: true}
+	}
 	s := spacingOf(times, i)
 	h := holdAtMost(times, i, s.usual)
 	if h.followed || s.assumed {
@@ -112,6 +115,19 @@ func holdOf(times []int64, i int) hold {
 		h.estimated, h.measured = !s.even, min(measured, s.longest-1)
 	}
 	return h
+}
+
+// isSurelyFollowed reports whether reading i holds until the next, whatever its unseen gaps are. Most have been seen, so their median is no less than the least of those.
+func isSurelyFollowed(times []int64, i, unseen int) bool {
+	near := times[max(i-reach, 0):min(i+lead+1, len(times))]
+	if i+1 == len(times) || unseen >= len(near)-1 || uint64(near[len(near)-1]-near[0]) > longestInterval {
+		return false
+	}
+	least := longestInterval
+	for k, t := range near[1:] {
+		least = min(least, uint64(t-near[k]))
+	}
+	return uint64(times[i+1]-times[i]) <= holdFor(least)
 }
 
 // appendNearGaps appends those that give the usual interval of reading i, and sorts the result.

@@ -38,6 +38,10 @@ func (r *register) add(time int64, value float64) {
 }
 
 func (r *register) addAll(p run.Points) {
+	if own := &r.readings; len(p.Times) > 0 && (len(own.Times) == 0 || own.Times[len(own.Times)-1] < p.Times[0]) && finite(block.SumOf(p.Values)) {
+		own.Times, own.Values = append(own.Times, p.Times...), append(own.Values, p.Values...)
+		return
+	}
 	for i, t := range p.Times {
 		r.add(t, p.Values[i])
 	}
@@ -97,7 +101,12 @@ func (r *register) book(s *shares, until int64) {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && end != guessed && !contested(end) && !r.isForeign(times[end+1]); {
+			to := s.bucketOf(times[i]).to
+			if a.verdicts == nil && guessed < i && r.elsewhere == nil && len(r.foreign) == 0 {
+				inside, _ := slices.BinarySearch(times[i+1:limit+1], to)
+				end += inside
+			}
+			for end < limit && times[end+1] <= to && a.surelyUse(end) && end != guessed && !contested(end) && !r.isForeign(times[end+1]) {
 				end++
 			}
 		}
@@ -153,9 +162,17 @@ type clippedBlock struct {
 // storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
 type storedRegister struct {
 	register
-	blocks  []clippedBlock
-	bytes   int
-	decoded run.Points
+	blocks []clippedBlock
+	bytes  int
+	// decoded has the blocks that were last asked for. The oldest is replaced next.
+	decoded [4]decodedBlock
+	oldest  int
+}
+
+type decodedBlock struct {
+	// start is the block's first byte.
+	start *byte
+	run.Points
 }
 
 func (r *storedRegister) reset(spec *Spec) {
@@ -167,6 +184,9 @@ func (r *storedRegister) reset(spec *Spec) {
 }
 
 func (r *storedRegister) dropBlocks() {
+	for i := range r.decoded {
+		r.decoded[i].start = nil
+	}
 	clear(r.blocks)
 	r.blocks, r.bytes = r.blocks[:0], 0
 }
@@ -189,9 +209,18 @@ func (r *storedRegister) decode(s *shares) error {
 }
 
 func (r *storedRegister) points(b clippedBlock) (run.Points, error) {
-	r.decoded.Reset()
-	err := r.decoded.Append(&run.Run{Block: b.Block})
-	return r.decoded.Between(b.from, b.to), err
+	for i := range r.decoded {
+		if d := &r.decoded[i]; len(b.Block) > 0 && d.start == &b.Block[0] {
+			return d.Between(b.from, b.to), nil
+		}
+	}
+	d := &r.decoded[r.oldest]
+	d.Reset()
+	err := d.Append(&run.Run{Block: b.Block})
+	if d.start, r.oldest = nil, (r.oldest+1)%len(r.decoded); err == nil && len(b.Block) > 0 {
+		d.start = &b.Block[0]
+	}
+	return d.Between(b.from, b.to), err
 }
 
 // finish keeps the blocks that it needed.
@@ -236,7 +265,13 @@ func (r *storedRegister) needed(w *Window) []clippedBlock {
 
 func (r *storedRegister) showsPace(b clippedBlock) bool {
 	p, err := r.points(b)
-	return err == nil && levelsOf(p).count() > lead
+	changes := 0
+	for i := 1; i < len(p.Values) && changes < lead; i++ {
+		if p.Values[i] != p.Values[i-1] {
+			changes++
+		}
+	}
+	return err == nil && changes == lead
 }
 
 // onlyUse reports whether every step in some blocks is surely use, as it then is with more in sight too.
@@ -248,6 +283,12 @@ func (r *storedRegister) onlyUse(blocks []clippedBlock) bool {
 			return false
 		}
 		r.addAll(p)
+	}
+	if onlyRises(r.readings) {
+		return true
+	}
+	if !slices.IsSorted(r.readings.Values) {
+		return false
 	}
 	a := accounts{levels: levelsOf(r.readings)}
 	a.findStops()

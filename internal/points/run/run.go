@@ -120,6 +120,9 @@ func (p *Points) Append(r *Run) (err error) {
 
 // Between returns the points with from <= time < to. The times must ascend.
 func (p *Points) Between(from, to int64) Points {
+	if n := len(p.Times); n == 0 || from <= p.Times[0] && p.Times[n-1] < to {
+		return *p
+	}
 	lo, _ := slices.BinarySearch(p.Times, from)
 	n, _ := slices.BinarySearch(p.Times[lo:], to)
 	return Points{p.Times[lo : lo+n], p.Values[lo : lo+n]}
