@@ -45,8 +45,9 @@ type leg struct {
 	brief bool
 	// long says that a reply of the usual size has not been enough.
 	long bool
-	// slight says that it took one small frame, for which the node's window had room at once.
+	// slight says that it took one small frame, or a digest's frames that are small together, for which the node's window had room at once.
 	slight bool
+	bytes  int
 	// follows is set for the directory.
 	follows bool
 	// word, if set, takes what the range can say of the meter's other feeders.
@@ -469,7 +470,11 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		l.env.trace.Bytes += int64(len(f.raw))
 		l.win(i)
 		i = 0
-		l.slight = span.Start == l.start && len(f.raw) <= protocol.SmallReplyBytes && !l.env.router.heldBack(l.calls[0].Call)
+		first := span.Start == l.start
+		if l.bytes += len(f.raw); first {
+			l.bytes = len(f.raw)
+		}
+		l.slight = (first || l.digest != nil) && l.bytes <= protocol.SmallReplyBytes && !l.env.router.heldBack(l.calls[0].Call)
 	}
 	if head.Route != nil {
 		l.env.router.learn(l.calls[i].Addr, *head.Route)

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -31,6 +32,23 @@ func TestManySmallRangesTakeFewRoundTrips(t *testing.T) {
 	if k := w.expect(feeders(0, manyRanges)); k.took > 12*slowTrip {
 		t.Errorf("took %d round trips", k.took/slowTrip)
 	}
+}
+
+func TestADigestKeepsEveryMachineAtWork(t *testing.T) {
+	const nodes, ranges = 150, 3000
+	w := newWorld(t, 1, nodes)
+	w.cluster.BlockPoints, w.cluster.FrameBytes = 20, 150
+	w.load(ranges)
+	w.expect(feeders(0, ranges))
+	w.delay = func(string) time.Duration { return slowTrip / 2 }
+	request := feeders(0, ranges)
+	request.Digest = spec(digest.Summaries, 3600)
+	var got []routetest.Summary
+	k := w.startDigest(request, &got)
+	if w.run(); len(got) != 3*ranges || k.took > ranges/nodes*slowTrip {
+		t.Errorf("%d rows took %d round trips: %v", len(got), k.took/slowTrip, k.op.Err())
+	}
+	t.Logf("%d round trips", k.took/slowTrip)
 }
 
 func TestALargeRangeAmongSmallOnesGetsLargeReplies(t *testing.T) {

@@ -15,6 +15,8 @@ const (
 	legsAhead, mostAhead = 8, queryBytes / protocol.SmallReplyBytes
 	// widenBy for each such range is fourfold in a round trip.
 	widenBy = 3
+	// A digest that gives little may take on legsPerNode for each node that the client knows of, so that it keeps them all at work. They hold up to widestLegs small replies.
+	legsPerNode, widestLegs = 2, 1024
 )
 
 var directory = keys.Space(keys.SpaceDirectory)
@@ -63,7 +65,7 @@ func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, bri
 }
 
 func (s *scan) addLegs() {
-	for ; len(s.later) > 0 && len(s.legs) <= mostAhead; s.later = s.later[1:] {
+	for ; len(s.later) > 0 && len(s.legs) <= max(mostAhead, legsAhead+s.wider); s.later = s.later[1:] {
 		s.legs = append(s.legs, s.newLeg(s.selection, s.later[0]))
 	}
 }
@@ -77,7 +79,7 @@ func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 }
 
 func (s *scan) step() {
-	if s.wider > 0 && len(s.legs) > 0 && s.legs[0].long {
+	if s.wider > 0 && len(s.legs) > 0 && s.legs[0].long && (s.digest == nil || !s.legs[0].slight) {
 		s.narrow() // or the long one would have only a small share of queryBytes
 	}
 	for i := 0; i < len(s.begun()); i++ {
@@ -105,6 +107,16 @@ func (s *scan) begun() []*leg {
 		}
 	}
 	return legs
+}
+
+func (s *scan) widest() int {
+	if s.digest == nil || legsAhead+s.wider+widenBy <= mostAhead {
+		return mostAhead
+	}
+	r := s.query.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(min(legsPerNode*len(r.health.nodes), widestLegs), mostAhead)
 }
 
 func (s *scan) narrow() {
@@ -140,7 +152,7 @@ func (s *scan) next() progress {
 			return waiting
 		}
 		if s.legs[0], s.legs = nil, s.legs[1:]; l.slight {
-			s.wider = min(s.wider+widenBy, mostAhead-legsAhead)
+			s.wider = min(s.wider+widenBy, s.widest()-legsAhead)
 		} else if s.wider > 0 {
 			s.wider--
 		}
