@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/admission"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -189,7 +191,10 @@ func TestAPlanHoldsNoMoreThanItsLimit(t *testing.T) {
 	p := &plan.Plan{Select: everything(), MaxBytes: 8 << 20, Groups: []plan.Group{{By: plan.Meter, Bucket: plan.Bucket{Every: time.Minute}, Measures: []plan.Measure{{Op: plan.Sum}}}}}
 	_, _, err := runPlan(t, c, p)
 	wantError(t, err, client.ErrInvalid, plan.ErrTooLarge)
-	p.Groups[0].By = plan.Series
+	errNoMemory := errors.New("no memory")
+	p.MaxBytes = 0
+	wantError(t, c.Run(admission.WithCharge(t.Context(), func(int) error { return errNoMemory }), p).Drain(), errNoMemory)
+	p.MaxBytes, p.Groups[0].By = 8<<20, plan.Series
 	if rows, _, err := runPlan(t, c, p); err != nil || len(rows) != 300*1440 {
 		t.Errorf("groups that can be given as they come gave %d rows and %v", len(rows), err)
 	}

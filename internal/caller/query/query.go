@@ -21,6 +21,8 @@ type Host interface {
 	TimeOfDay() int64
 	// Present is the time of day that most nodes agree on.
 	Present(context.Context) (int64, error)
+	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.
+	Charge(ctx context.Context, bytes int) error
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.
 	Declarations(context.Context) (declared.Facts, Explanation)
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,8 @@ type steps struct {
 	relied *digest.SeriesSet
 	// untrusted says that the directory could not confirm an earlier read.
 	untrusted bool
+	// charged is the memory that it has taken beyond heldBytes.
+	charged int
 }
 
 // begin readies the steps for a read, and has its request carry them.
@@ -105,7 +108,7 @@ func (s *steps) next() bool {
 		} else if s.merger.Ready() > heldBytes {
 			src.streaming = true
 		}
-		if err := src.stopped(); err != nil {
+		if err := cmp.Or(src.stopped(), s.charge()); err != nil {
 			src.stop(err)
 			return false
 		}
@@ -118,6 +121,15 @@ func (s *steps) next() bool {
 		}
 	}
 	return false
+}
+
+func (s *steps) charge() error {
+	more := s.merger.Bytes() - s.charged
+	if more <= heldBytes {
+		return nil
+	}
+	s.charged += more
+	return s.source.run.host.Charge(s.source.run.ctx, more)
 }
 
 // fetch gives the merger more of the source, or ends the read.

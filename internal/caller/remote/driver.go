@@ -187,3 +187,6 @@ func (d *Driver) Vast() bool { return d.turn.IsBulk() }
 
 // Now is the Cluster's.
 func (d *Driver) Now() time.Duration { return d.client.Now() }
+
+// Charge implements query.Host.
+func (*Cluster) Charge(ctx context.Context, bytes int) error { return admission.Charge(ctx, bytes) }

@@ -79,6 +79,7 @@ func (a *analyst) Drive(context.Context) query.Driver     { return a }
 func (a *analyst) Now() time.Duration                     { return a.w.now }
 func (*analyst) TimeOfDay() int64                         { return int64(1000 * 24 * time.Hour) }
 func (a *analyst) Present(context.Context) (int64, error) { return a.TimeOfDay(), nil }
+func (*analyst) Charge(context.Context, int) error        { return nil }
 func (*analyst) Yield()                                   {}
 func (*analyst) Vast() bool                               { return false }
 func (*analyst) End()                                     {}

@@ -68,7 +68,7 @@ func (k *keeper) Begin(start keys.Key) {
 }
 
 // Size implements digest.Stepper.
-func (k *keeper) Size() int { return max(k.work, len(k.out), k.size()/heldPerByte) }
+func (k *keeper) Size() int { return max(k.work, len(k.out), k.Bytes()/heldPerByte) }
 
 // AddRun implements digest.Stepper. It decodes a block only if its summaries do not say enough.
 func (k *keeper) AddRun(r *run.Run, from, to int64) error {

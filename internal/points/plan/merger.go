@@ -159,7 +159,7 @@ func (m *Merger) addTally(e *entries, t *tally) {
 }
 
 func (m *Merger) checkSize() error {
-	if m.size() > m.maxBytes {
+	if m.Bytes() > m.maxBytes {
 		return fmt.Errorf("%w: over %d MiB; group by feeder too, round the values of a percentile, or use longer buckets or a shorter window", ErrTooLarge, m.maxBytes>>20)
 	}
 	return nil

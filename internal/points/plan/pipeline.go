@@ -199,8 +199,8 @@ func (p *pipeline) finish(i int, t *table) {
 	t.reset()
 }
 
-// size is about the memory that it holds.
-func (p *pipeline) size() int {
+// Bytes is about the memory that it holds.
+func (p *pipeline) Bytes() int {
 	size := len(p.out) + p.top.bytes
 	for i := range p.stages {
 		size += p.stages[i].near.bytes + p.stages[i].far.bytes
