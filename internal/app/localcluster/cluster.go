@@ -39,8 +39,8 @@ type Config struct {
 	Init client.InitOptions
 	// TuneFor, if above Nodes, gives each node only the Share that it would have among so many.
 	TuneFor int
-	// Cores, if set, confines node i to the core Cores[i], by way of taskset.
-	Cores []int
+	// Cores, if set, confines node i to the core Cores[i], by way of taskset. GatewayCores does that for gateways.
+	Cores, GatewayCores []int
 }
 
 // Cluster is a running cluster. Nodes count from zero. It is safe for concurrent use.
@@ -146,17 +146,22 @@ func (c *Cluster) launch(i int) (*node, error) {
 	}
 	env := os.Environ()
 	if i < len(c.config.Cores) {
-		taskset, err := exec.LookPath("taskset")
-		if err != nil {
+		var err error
+		if argv, env, err = pinned(argv, c.config.Cores[i]); err != nil {
 			return nil, err
 		}
-		argv = append([]string{taskset, "--cpu-list", strconv.Itoa(c.config.Cores[i])}, argv...)
-		env = append(slices.DeleteFunc(env, func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") }), "GOMAXPROCS=1")
 	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(share.Cores))
 	}
 	p, err := c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))
 	return &node{process: p}, err
+}
+
+// pinned returns the command and the environment that confine a program to one core.
+func pinned(argv []string, core int) (command, env []string, err error) {
+	taskset, err := exec.LookPath("taskset")
+	env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") }), "GOMAXPROCS=1")
+	return append([]string{taskset, "--cpu-list", strconv.Itoa(core)}, argv...), env, err
 }
 
 // Addrs returns every node's address, whether it runs or not.

@@ -28,7 +28,15 @@ func (c *Cluster) StartGateway(ctx context.Context, port int) (Gateway, error) {
 	}
 	g := Gateway{Addr: c.layout.host() + ":" + strconv.Itoa(port), Log: filepath.Join(c.config.Dir, "gateway.log")}
 	argv := []string{c.config.Binary, "gateway", "--addr", strings.Join(c.addrs(cluster.Voters), ","), "--listen", g.Addr}
-	p, err := c.supervisor.start(argv, os.Environ(), g.Log)
+	c.mu.Lock()
+	env, i := os.Environ(), len(c.gateways)
+	c.mu.Unlock()
+	if i < len(c.config.GatewayCores) {
+		if argv, env, err = pinned(argv, c.config.GatewayCores[i]); err != nil {
+			return Gateway{}, err
+		}
+	}
+	p, err := c.supervisor.start(argv, env, g.Log)
 	if err != nil {
 		return Gateway{}, err
 	}

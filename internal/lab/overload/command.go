@@ -22,12 +22,14 @@ const (
 
 // config is explained by the flags.
 type config struct {
-	Binary, Dir            string
-	Nodes, NodeCores, Port int
-	NodeArgs               []string
+	Binary, Dir                      string
+	Nodes, NodeCores, Gateways, Port int
+	NodeArgs                         []string
 
 	Feeders, OldMeters, Days int
 	Via, Load                string
+	Scattered                bool
+	Beside                   float64
 	Retries                  int
 	Times                    []float64
 	Phase                    time.Duration
@@ -41,6 +43,8 @@ func (c *config) check() error {
 		return errors.New("--load is reads, writes or both")
 	case c.Nodes < cluster.Voters || c.Feeders < 1 || c.Feeders >= oldFeeder || c.OldMeters < 1 || c.OldMeters > feederSize:
 		return errors.New("--nodes is at least 5, --feeders 1 to 899, and --old-meters 1 to 1,000")
+	case c.Gateways < 0 || c.Gateways > 0 && c.Via != viaHTTP || !(c.Beside >= 0 && c.Beside <= 1e5):
+		return errors.New("--gateways needs --via http, and --beside is 0 to 100,000")
 	case c.Phase < time.Second || c.Retries < 0 || slices.ContainsFunc(c.Times, func(times float64) bool { return !(times > 0 && times <= 100) }):
 		return errors.New("--phase is at least 1s, --retries not negative, and --times above 0 and at most 100")
 	}
@@ -86,6 +90,9 @@ everything back. It fails if an answer is wrong or a target is missed. See docs/
 	f.IntVar(&c.Days, "days", 320, "days of that history")
 	f.StringVar(&c.Via, "via", viaClient, "client or http, for flood, burst and hot-range")
 	f.StringVar(&c.Load, "load", "both", "a flood's requests: reads, writes or both")
+	f.IntVar(&c.Gateways, "gateways", 0, "send a flood or a burst to this many gateways, each on a core of its own unless nothing is pinned")
+	f.BoolVar(&c.Scattered, "scattered", false, "give each write meters of every feeder")
+	f.Float64Var(&c.Beside, "beside", 0, "writes a second beside a flood, none of which may fail")
 	f.IntVar(&c.Retries, "retries", 2, "times that HTTP users repeat a failed request, at once")
 	f.Float64SliceVar(&c.Times, "times", []float64{2, 5, 10}, "a flood's multiples of capacity")
 	f.DurationVar(&c.Phase, "phase", time.Minute, "length of each overload")

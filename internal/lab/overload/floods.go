@@ -15,7 +15,7 @@ import (
 
 // flood offers multiples of capacity, with half of capacity before and after each.
 func (s *site) flood(ctx context.Context) error {
-	u, err := s.newUsers(s.Via, s.cluster.Addrs())
+	u, err := s.newUsers(s.Via, s.entrances)
 	if err != nil {
 		return err
 	}
@@ -44,6 +44,15 @@ func (s *site) flood(ctx context.Context) error {
 		return during
 	}
 	judgeLeaders, stopProbes := s.watchLeaders(ctx), s.probeDoors(ctx)
+	collectors, err := s.newUsers(s.Via, s.entrances)
+	if err != nil {
+		return err
+	}
+	collectors.retries = 0 // so that every failure shows
+	steady, whole := s.stream("other writes", collectors.write), s.soon().next(s.Phase/2*time.Duration(1+3*len(s.Times)))
+	if s.Beside > 0 {
+		s.requests.Go(func() { steady.offer(ctx, s.Beside, whole) })
+	}
 	phases := []span{offer(0.5, s.soon().next(s.Phase/2))}
 	var refusals [][]time.Duration
 	for _, times := range s.Times {
@@ -76,7 +85,11 @@ func (s *site) flood(ctx context.Context) error {
 		s.atMost(fmt.Sprintf("%s: p99 of %d refusals", name, len(refusals[i])), percentile(refusals[i], 99), 100*time.Millisecond)
 		s.atMost(name+": back at half, normal after", recovery, 2*time.Second)
 	}
-	s.showErrors(streams...)
+	if s.Beside > 0 {
+		f := s.show("all along", steady, whole)
+		s.judge("other writes failed", fmt.Sprint(f.failed+f.unsent), "none", f.failed+f.unsent == 0)
+	}
+	s.showErrors(append(streams, steady)...)
 	return judgeLeaders()
 }
 
@@ -113,11 +126,11 @@ func (p probe) End(err error) {
 
 // burst has queries jump tenfold, from a third of capacity, beside steady writes.
 func (s *site) burst(ctx context.Context) error {
-	analysts, err := s.newUsers(s.Via, s.cluster.Addrs())
+	analysts, err := s.newUsers(s.Via, s.entrances)
 	if err != nil {
 		return err
 	}
-	collectors, err := s.newUsers(s.Via, s.cluster.Addrs())
+	collectors, err := s.newUsers(s.Via, s.entrances)
 	if err != nil {
 		return err
 	}

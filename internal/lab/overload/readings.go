@@ -46,8 +46,9 @@ var errWrong = errors.New("wrong answer")
 
 // tally checks an answer's order and values as it arrives, and counts its points in each slot.
 type tally struct {
-	query   workload.Query
-	counts  []int32
+	query workload.Query
+	// counts has each slot's, for each group of meters.
+	counts  [][]int32
 	meter   uint32
 	newest  int64
 	mistake error
@@ -76,27 +77,39 @@ func (t *tally) Add(series workload.Series, times []int64, values []float64) {
 			t.mistake = fmt.Errorf("meter %d has %v at %d, after a point at %d", series.Meter, values[i], at, t.newest)
 			return
 		}
-		t.counts[slot-q.From]++
+		t.counts[groupOf(series.Meter, len(t.counts))][slot-q.From]++
 		t.newest = at
 	}
 }
 
 // ask runs a query and checks its answer. Each slot must have all its readings, or none, as owed says.
 func ask(ctx context.Context, reader target.Reader, q workload.Query, owed func(meters.Slot) workload.Duty) error {
-	t := &tally{query: q, counts: make([]int32, q.To-q.From)}
+	return askInGroups(ctx, reader, q, 1, func(slot meters.Slot, _ int) workload.Duty { return owed(slot) })
+}
+
+func groupOf(meter uint32, groups int) int { return int(meter%feederSize) % groups }
+
+// askInGroups is ask for a feeder whose meters have been written in so many groups.
+func askInGroups(ctx context.Context, reader target.Reader, q workload.Query, groups int, owed func(slot meters.Slot, group int) workload.Duty) error {
+	t := &tally{query: q}
+	for range groups {
+		t.counts = append(t.counts, make([]int32, q.To-q.From))
+	}
 	if err := reader.Query(ctx, q, t); errors.Is(err, target.ErrGarbled) {
 		t.mistake = err
 	} else if err != nil && t.mistake == nil {
 		return err
 	}
-	all := int32(1)
-	if q.ByFeeder {
-		all = feederSize
-	}
-	for i := 0; i < len(t.counts) && t.mistake == nil; i++ {
-		slot := q.From + meters.Slot(i)
-		if duty := owed(slot); duty == workload.Required && t.counts[i] != all || duty == workload.Forbidden && t.counts[i] != 0 {
-			t.mistake = fmt.Errorf("slot %d has %d readings", slot, t.counts[i])
+	for group, counts := range t.counts {
+		all := int32(1)
+		if q.ByFeeder {
+			all = int32((feederSize - group + groups - 1) / groups)
+		}
+		for i := 0; i < len(counts) && t.mistake == nil; i++ {
+			slot := q.From + meters.Slot(i)
+			if duty := owed(slot, group); duty == workload.Required && counts[i] != all || duty == workload.Forbidden && counts[i] != 0 {
+				t.mistake = fmt.Errorf("slot %d has %d readings", slot, counts[i])
+			}
 		}
 	}
 	if t.mistake != nil {

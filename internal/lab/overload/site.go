@@ -29,6 +29,8 @@ type site struct {
 	config
 	*verdicts
 	cluster *localcluster.Cluster
+	// entrances are the gateways, or else the nodes.
+	entrances []string
 	// admin asks about the cluster and reads back, apart from the users' windows.
 	admin *client.Client
 	pages *target.HTTP
@@ -81,20 +83,32 @@ func (s *site) open(ctx context.Context) (err error) {
 			return fmt.Errorf("give --binary, or run inside the module: %w", err)
 		}
 	}
-	var cores []int
+	var cores, gatewayCores []int
 	if s.NodeCores > 0 {
-		if cores, err = usage.VacateCores(s.NodeCores); err != nil {
+		if cores, err = usage.VacateCores(s.NodeCores + s.Gateways); err != nil {
 			return err
 		}
+		cores, gatewayCores = cores[:s.NodeCores], cores[s.NodeCores:]
 	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: s.Binary, Dir: filepath.Join(s.Dir, "cluster"), Nodes: s.Nodes, Port: s.Port, Args: s.NodeArgs, Cores: slices.Repeat(cores, s.Nodes),
+		GatewayCores: gatewayCores,
 	})
 	if err != nil {
 		return err
 	}
 	s.pages = target.NewHTTP(s.cluster.Addrs(), "", nil)
 	s.closers = append(s.closers, s.cluster.Stop, s.pages.Close)
+	for range s.Gateways {
+		gateway, err := s.cluster.StartGateway(ctx, 0)
+		if err != nil {
+			return err
+		}
+		s.entrances = append(s.entrances, gateway.Addr)
+	}
+	if s.Gateways == 0 {
+		s.entrances = s.cluster.Addrs()
+	}
 	if s.admin, err = s.newClient(); err != nil {
 		return err
 	}
@@ -144,10 +158,17 @@ func (s *site) readBack(ctx context.Context) error {
 	duties := s.ledger.duties
 	for feeder := range s.Feeders {
 		q := workload.Query{ByFeeder: true, ID: uint32(1 + feeder), From: epoch - meters.SlotsPerHour, To: epoch + meters.Slot(len(duties)/s.Feeders+2)}
-		err := ask(ctx, target.Client{Client: s.admin}, q, func(slot meters.Slot) workload.Duty {
+		groups := 1
+		if s.Scattered {
+			groups = s.Feeders
+		}
+		err := askInGroups(ctx, target.Client{Client: s.admin}, q, groups, func(slot meters.Slot, batch int) workload.Duty {
+			if !s.Scattered {
+				batch = feeder
+			}
 			if slot < epoch {
 				return workload.Required
-			} else if number := int(slot-epoch)*s.Feeders + feeder; number < len(duties) {
+			} else if number := int(slot-epoch)*s.Feeders + batch; number < len(duties) {
 				return duties[number]
 			}
 			return workload.Forbidden

@@ -59,7 +59,7 @@ func (u *users) read(ctx context.Context) error {
 	return u.readFeeder(ctx, 1+rand.Uint32N(uint32(u.Feeders)))
 }
 
-// write sends the next reading of all meters of the next feeder.
+// write sends the next reading of all meters of the next feeder, or of the next group in every feeder.
 func (u *users) write(ctx context.Context) error {
 	batch, ok := u.batches.Get().(target.Batch)
 	if !ok {
@@ -69,7 +69,14 @@ func (u *users) write(ctx context.Context) error {
 	batch.Reset()
 	number := u.ledger.open()
 	slot := epoch + meters.Slot(number/u.Feeders)
-	fill(batch, uint32(1+number%u.Feeders)*feederSize, feederSize, slot, slot+1)
+	if !u.Scattered {
+		fill(batch, uint32(1+number%u.Feeders)*feederSize, feederSize, slot, slot+1)
+	}
+	for meter := number % u.Feeders; u.Scattered && meter < feederSize; meter += u.Feeders {
+		for feeder := 1; feeder <= u.Feeders; feeder++ {
+			fill(batch, uint32(feeder*feederSize+meter), 1, slot, slot+1)
+		}
+	}
 	err := u.try(ctx, batch.Send)
 	if err == nil {
 		u.ledger.settle(number, workload.Required)

@@ -38,8 +38,8 @@ func connectionLimit(wanted int) int {
 	return int(min(uint64(wanted), files.Cur/2))
 }
 
-// acceptsAtOnce new connections take about a millisecond to reach a door.
-const acceptsAtOnce = 8
+// acceptsAtOnce new connections take a few milliseconds to reach a door. With fewer, a collector's waits too long behind them in the kernel.
+const acceptsAtOnce = 32
 
 // countingListener keeps the server's count of connections, and makes room for new ones.
 type countingListener struct {
