@@ -73,6 +73,10 @@ var otherBugs = []plantedBug{
 		new: "q := &s.backlog\nif BUG && through == allListed {\nreturn\n}\nfor", seeds: plainSeeds,
 	},
 	{
+		name: "take every meter for one in the roster", file: "storage/store/roster.go", old: "return listed",
+		new: "return listed || BUG", seeds: plainSeeds,
+	},
+	{
 		name: "store points that have expired", file: "node/replica/erase.go", old: "points = points.From(retention.Horizon)",
 		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestAnExpiredWriteIsNamedAndNeverSeen",
 	},

@@ -222,6 +222,7 @@ func (e *Engine) Age() {
 		s.ageArrangement()
 		s.ageDeletions()
 		s.ageFilter()
+		s.ageRoster()
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}
 	e.excerptBytes.Store(bytes)

@@ -17,6 +17,8 @@ type Store struct {
 	through     atomic.Uint64
 	edition     atomic.Uint64
 	filter      atomic.Pointer[meterFilter]
+	roster      atomic.Pointer[roster]
+	lookUps     atomic.Int64
 	load        loadSampler
 	excerpts    excerpts
 	changes     changes
@@ -146,6 +148,7 @@ func (s *Store) Checkpoint(index uint64) {
 // Only then does it advance, so that no reader has the new index with the old view.
 func (s *Store) restructure(index uint64, edit func(*view) *view) {
 	s.catchUp(allListed)
+	s.roster.Store(nil)
 	defer s.Advance(index)
 	e := s.engine
 	e.mu.Lock()

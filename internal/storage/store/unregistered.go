@@ -29,7 +29,7 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 		return nil
 	}
 	s.caughtUp()
-	unknown.dropHeld(s.engine, v)
+	unknown.dropHeld(s.engine, v, s.rosterFor(v, len(unknown.list)))
 	var positions []uint32
 	for _, stranger := range unknown.list {
 		positions = append(positions, stranger.position)
@@ -41,7 +41,7 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 func (s *Store) Holds(pair []byte) bool {
 	unknown := strangers{list: []stranger{{pair: pair}}}
 	s.caughtUp()
-	unknown.dropHeld(s.engine, s.view.Load())
+	unknown.dropHeld(s.engine, s.view.Load(), nil)
 	return len(unknown.list) == 0
 }
 
@@ -53,7 +53,11 @@ func (s *Store) ForgetNames() {
 	})
 }
 
-func (s *strangers) dropHeld(e *Engine, v *view) {
+// dropHeld takes a roster, or nil.
+func (s *strangers) dropHeld(e *Engine, v *view, listed *roster) {
+	if listed != nil {
+		listed.drop(s)
+	}
 	if s.dropKnown(v.head); len(s.list) == 0 {
 		return
 	}
@@ -67,7 +71,7 @@ func (s *strangers) dropHeld(e *Engine, v *view) {
 				s.dropKnown(l.head)
 			}
 		case straysShare*l.file.index.Series >= int64(v.series):
-			s.dropStored(e, l, v.deletions, &m.reader)
+			s.dropStored(e, l, v.deletions, &m.reader, listed)
 		}
 	}
 }
@@ -99,11 +103,18 @@ func (s *strangers) dropKnown(h *head.Head) {
 }
 
 // dropStored makes one pass over a file, so neighbouring pairs share the cost of a page.
-func (s *strangers) dropStored(e *Engine, l *layer, deletions []*Deletion, r *reader) {
+func (s *strangers) dropStored(e *Engine, l *layer, deletions []*Deletion, r *reader, listed *roster) {
 	first := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair)+"\xff" > l.span.Start.Series })
 	end := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair) > l.span.End.Series })
 	inside := s.list[first:max(first, end)]
 	if !slices.ContainsFunc(inside, func(x stranger) bool { return x.lookups < maxPairLookups }) {
+		return
+	}
+	if listed != nil && listed.readOn(e, l, deletions, r, len(inside)) {
+		for i := range inside {
+			inside[i].lookups = min(inside[i].lookups+1, maxPairLookups)
+		}
+		listed.drop(s)
 		return
 	}
 	r.engine, r.deletions = e, deletions

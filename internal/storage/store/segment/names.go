@@ -21,9 +21,14 @@ type nameWriter struct {
 // maxUnprovenBytes bounds the memory that is spent on a file of short series.
 const maxUnprovenBytes = 5 << 20
 
+// So many series of under 1/16 of that size are taken for a file of live readings, whose table would cost a tenth of the flush.
+const hopelessSeries = 4096
+
 func (w *nameWriter) endSeries(series []byte, last, fileBytes int64) {
 	w.open.maxTime = last
-	if count := int64(w.table.len()); w.dropped || len(w.table.entries)+len(w.table.names) > maxUnprovenBytes && fileBytes < count*minNamedBytes {
+	count := int64(w.table.len())
+	if w.dropped || count >= hopelessSeries && fileBytes < count*minNamedBytes/16 ||
+		len(w.table.entries)+len(w.table.names) > maxUnprovenBytes && fileBytes < count*minNamedBytes {
 		w.table, w.dropped = table{}, true
 		return
 	}
