@@ -22,6 +22,7 @@ const (
 	maxGuesses = 3
 	patience   = 4
 	retryEvery = 16
+	maxStrides = 5
 	// A walk asks for the memory of fetchSeries at a time, lookAhead ids before it needs it.
 	fetchSeries = 8
 	lookAhead   = 8 * fetchSeries
@@ -119,6 +120,8 @@ type walk struct {
 	touched  uint64
 	// near is the furthest step between ids at which rows are likely to be in the cache already.
 	near id
+	// strides counts the steps in a row that went forward over rows. Such a walk comes back to none.
+	strides int
 }
 
 func walkOf(b batch.Batch) walk { return walk{previous: none, near: 8*id(b.Len()) + pageSeries} }
@@ -134,7 +137,12 @@ func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
 	for i, previous := w.previous, t.row(w.previous); n < len(readings) && previous.next != none && !previous.missed; n++ {
 		if i++; previous.next != i || len(rows) == 0 {
 			// Far steps wait for memory one after another. Hashing lets the waits overlap.
-			if previous.next-i+w.near > 2*w.near {
+			if step := previous.next - i; step-1 < w.near {
+				w.strides++
+			} else {
+				w.strides = 0
+			}
+			if previous.next-i+w.near > 2*w.near || w.strides > maxStrides && previous.next-i > fetchSeries {
 				if farAt == n-1 {
 					w.misses = patience + 1
 					break
