@@ -14,16 +14,22 @@ import (
 type Reading = settle.Reading
 
 // AmbiguousError refuses a write whose points have no feeder, and could be correcting
-// the readings of several. It matches ErrRefused and ErrInvalid.
+// the readings of several. It matches ErrInvalid, and ErrRefused unless some of the write's other points have been saved, and then ErrUnknown.
 type AmbiguousError struct {
 	// Feeders has each such reading, with the feeders that hold it.
-	Feeders map[Reading][]string
+	Feeders   map[Reading][]string
+	savedSome bool
 }
 
 func (e *AmbiguousError) Error() string { return settle.Ambiguous(e.Feeders).Error() }
 
 // Unwrap returns the errors that it matches.
-func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvalid} }
+func (e *AmbiguousError) Unwrap() []error {
+	if e.savedSome {
+		return []error{ErrUnknown, ErrInvalid}
+	}
+	return []error{ErrRefused, ErrInvalid}
+}
 
 // ErrManyLookUps refuses a batch for its MaxLookUps.
 var ErrManyLookUps = settle.ErrManyLookUps
@@ -33,7 +39,7 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 		p, err = settle.Place(&b.points, finder{c, admission.WithTurn(ctx, nil), b.MaxLookUps}, &c.loners)
 	})
 	if ambiguous, ok := errors.AsType[settle.Ambiguous](err); ok {
-		return nil, &AmbiguousError{ambiguous}
+		return nil, &AmbiguousError{Feeders: ambiguous}
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
 	}

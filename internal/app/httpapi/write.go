@@ -158,7 +158,7 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			continue
 		}
 		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
-			// Nothing was saved, so the same text goes again, and this time those lines are named.
+			// The same text goes again, and this time those lines are named.
 			rewind()
 			sink = unambiguous{sink, ambiguous}
 			continue

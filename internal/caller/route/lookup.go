@@ -60,6 +60,11 @@ func newEntriesScan(q *Query, meters []string) *scan {
 	return newScan(q, keys.All(keys.Span{}), &digest.Spec{Kind: digest.Entries, Meters: meters}, spansOfFew(meters)...)
 }
 
+// EntriesOf asks for the directory's entries of some meters, given as for newEntriesScan.
+func EntriesOf(meters []string) Request {
+	return Request{Spans: spansOfFew(meters), From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Entries, Meters: meters}}
+}
+
 // spansOfFew covers the ascending starts of some meters' keys, with as many in each span as one call may name.
 func spansOfFew(meters []string) (spans []keys.Span) {
 	for some := range slices.Chunk(meters, metersPerLookUp) {

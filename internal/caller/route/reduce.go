@@ -56,7 +56,7 @@ type reduction struct {
 // reduce prepares a query for its digest.
 func (q *Query) reduce(request *Request) {
 	q.byMeter = len(request.Meters) > 0
-	if q.digest.Kind.Lists() || q.digest.Kind == digest.Fringes || q.digest.Kind == digest.ExchangePoints {
+	if q.digest.Kind.Lists() || q.digest.Kind == digest.Entries || q.digest.Kind == digest.Fringes || q.digest.Kind == digest.ExchangePoints {
 		q.copies = everyName
 	} else if !request.EveryValue {
 		q.copies = firstFeeder
@@ -88,7 +88,7 @@ func (q *Query) followsMeters() bool { return q.byMeter && q.idRule.joins() }
 // next moves the next run of the answer into out.
 func (r *reduction) next() progress {
 	switch kind := r.query.digest.Kind; {
-	case kind.Lists():
+	case kind.Lists(), kind == digest.Entries:
 		return r.nextName(kind)
 	case kind == digest.Totals:
 		return r.totals.next(&r.out)

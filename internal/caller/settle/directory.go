@@ -46,9 +46,9 @@ func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
 			}
 		}
 	}
-	gaps, err := l.readMany(allTimes(spans...), func(entry *route.Columns) (keys.Span, bool) {
-		add(entry.Meter, entry.Feeder) // an entry has its two ids the other way round
-		return keys.Directory(entry.Feeder), left >= 0
+	gaps, err := l.readEntries(spans, func(feeder, meter string) bool {
+		add(feeder, meter)
+		return left >= 0
 	})
 	switch {
 	case left < 0:
@@ -59,6 +59,22 @@ func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
 		err = l.EachMeter(add)
 	}
 	return feeders, err
+}
+
+// readEntries may find an entry twice. A query gives its two ids the other way round.
+func (l *LookUp) readEntries(meters keys.Spans, found func(feeder, meter string) (goOn bool)) ([]route.Gap, error) {
+	if len(meters) >= manyScans {
+		starts := make([]string, len(meters))
+		for i, span := range meters {
+			starts[i] = span.Start.Series
+		}
+		slices.Sort(starts)
+		gaps, err := l.read(route.EntriesOf(starts), func(q *route.Query) bool { return found(q.Digested().Meter, q.Digested().Feeder) })
+		if !errors.Is(err, route.ErrUnavailable) { // that range may lie between the meters, and not be needed
+			return gaps, err
+		}
+	}
+	return l.read(allTimes(meters...), func(q *route.Query) bool { return found(q.Columns().Meter, q.Columns().Feeder) })
 }
 
 func mayYetBring(gap route.Gap, readings []Reading) bool {

@@ -55,8 +55,9 @@ type Placement struct {
 // Place takes points in the order of their adding. It may fail with Ambiguous.
 func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, error) {
 	p := &Placement{Points: points, finder: finder, loners: loners, corrections: map[Reading]bool{}}
-	if p.blind = loners.cover(points); p.blind {
-		return p, nil
+	var err error
+	if p.blind, err = loners.cover(points, finder); p.blind || err != nil {
+		return p, err
 	}
 	var readings []Reading
 	for feeder, r := range readingsIn(points, 0, points.Len()) {
@@ -184,6 +185,7 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	for _, check := range checks {
 		if p.blind && err == nil && !others.Alone {
 			p.loners.note(check.Points, check.From, check.To, false)
+			p.loners.wary.Store(waryBatches)
 		}
 	}
 	if others.IDs != declared.IDsPerFeeder {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -63,6 +64,20 @@ func TestAMeterThatHasHadNoFeederIsWrittenWithNoLookUp(t *testing.T) {
 		j.mustWrite(j.point("20", 0, 2))
 		j.mustWrite(j.point("", 0, 2), j.point("", 0, 3))
 		j.requireOnly(j.point("", 0, 0), j.point("", 0, 1), j.point("", 0, 3), j.point("20", 0, 2))
+	})
+}
+
+func TestACorrectionThatASampleMissesStillReachesItsFeeder(t *testing.T) {
+	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
+		var loners []point
+		for i := range 130 {
+			p := j.point("", 0, 0)
+			p.Meter = fmt.Sprint("loner", 100+i)
+			loners = append(loners, p)
+		}
+		j.mustWrite(j.point("20", 0, 0))
+		j.mustWrite(slices.Concat(loners, []point{j.point("", 0, 0)})...)
+		j.requireOnly(append(loners, j.point("20", 0, 0))...)
 	})
 }
 
