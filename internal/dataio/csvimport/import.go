@@ -152,7 +152,9 @@ type reader struct {
 	origin
 	options *Options
 	clock   localClock
-	guard   *clashGuard
+	// guard is at the far end of conveyor, which must be drained before any other use of it.
+	conveyor *conveyor
+	guard    *clashGuard
 	// source is the names that the last row gave, readings its values, and moments their times.
 	source    keys.Series
 	readings  []reading
@@ -179,12 +181,15 @@ func newReader(f *file, l layout, o Options, order func() (*order, error)) *read
 func (r *reader) run(rows *rows, sink Sink) (Report, error) {
 	r.guard = newClashGuard(sink, defaultClashLimits)
 	defer r.guard.close()
-	r.clock.sink, r.guard.leadingCopies = r.guard.add, r.isExport
+	receive := r.guard.add
 	if r.options.LastWins {
-		r.clock.sink = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+		receive = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
 	}
+	r.conveyor = newConveyor(receive)
+	r.clock.sink, r.guard.leadingCopies = r.conveyor.add, r.isExport
 	err := r.readAll(rows)
-	if err == nil {
+	// An error of the receiver's is of an earlier line.
+	if err = cmp.Or(r.conveyor.end(), err); err == nil {
 		err = r.guard.release()
 	}
 	if err == nil && r.report.Points == 0 {
@@ -245,7 +250,7 @@ func (r *reader) deliver(line int) error {
 	if r.newHeader != 0 {
 		return fmt.Errorf("line %d: another table seems to begin, with other columns; import each by itself, or delete the line if it is no header", r.newHeader)
 	}
-	if r.guard.leadingCopies && r.source.Feeder != "" {
+	if r.isExport && r.guard.leadingCopies && r.source.Feeder != "" {
 		if err := r.endLeadingCopies(); err != nil {
 			return err
 		}
@@ -264,6 +269,9 @@ func (r *reader) deliver(line int) error {
 // endLeadingCopies follows the rows of the empty feeder, with which an export begins. Some may be
 // replaced copies of later rows, and one write of both would make a single reading of the two.
 func (r *reader) endLeadingCopies() error {
+	if err := r.conveyor.drain(); err != nil {
+		return err
+	}
 	r.guard.leadingCopies = false
 	if err := r.guard.release(); err != nil || r.report.Points == 0 || r.options.Flush == nil {
 		return err
