@@ -50,6 +50,8 @@ type leg struct {
 	bytes  int
 	// follows is set for the directory.
 	follows bool
+	// unchecked is set for a peek.
+	unchecked bool
 	// word, if set, takes what the range can say of the meter's other feeders.
 	word *word
 	// start is where the leg began.
@@ -283,7 +285,7 @@ func (l *leg) call(at place) {
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
-		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere,
+		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere, Unchecked: l.unchecked,
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())

@@ -20,7 +20,8 @@ type meterRead struct {
 	meter string
 	guess guess
 	word  word
-	// directory is set while it is being read.
+	// peek and directory are set while they are being read.
+	peek      *leg
 	directory *scan
 	listed    []string
 	// settled means that cursors is complete, and told that it was given its feeders, which may not be all.
@@ -61,6 +62,7 @@ func newMeterRead(query *Query, meter string) *meterRead {
 	for _, feeder := range m.guess.feeders {
 		m.fetch(feeder)
 	}
+	m.beginPeek()
 	return m
 }
 
@@ -157,6 +159,7 @@ func (m *meterRead) step() {
 }
 
 func (m *meterRead) fetchMore() {
+	m.stepPeek()
 	m.stepCursors()
 	if m.settled {
 		return
@@ -191,9 +194,7 @@ func (m *meterRead) readDirectory() {
 	m.directory.step()
 	state := m.directory.next()
 	for ; state == ready; state = m.directory.next() {
-		_, id, _, _ := keys.Cut(m.directory.blocks.series) // checked with its frame
-		var text [keys.MaxIDLength]byte
-		feeder := string(keys.AppendIDText(text[:0], id))
+		feeder := listedFeeder(m.directory.blocks.series)
 		m.fetch(feeder)
 		if len(m.listed) <= maxGuess {
 			m.listed = append(m.listed, feeder)
@@ -204,7 +205,15 @@ func (m *meterRead) readDirectory() {
 	}
 }
 
+// listedFeeder takes an entry of the directory that has been checked with its frame.
+func listedFeeder(entry []byte) string {
+	_, id, _, _ := keys.Cut(entry)
+	var text [keys.MaxIDLength]byte
+	return string(keys.AppendIDText(text[:0], id))
+}
+
 func (m *meterRead) settle(feeders []string) {
+	m.endPeek()
 	for _, feeder := range feeders {
 		m.fetch(feeder)
 	}
@@ -291,7 +300,7 @@ func (m *meterRead) nextPart(out *part) progress {
 }
 
 func (m *meterRead) close() {
-	if m.directory != nil {
+	if m.endPeek(); m.directory != nil {
 		m.directory.close()
 	}
 	for _, c := range m.cursors {

@@ -18,17 +18,34 @@ import (
 type readers struct {
 	*flood
 	waits map[string][]time.Duration
+	// unasked are meters that no client has a guess for.
+	unasked []string
 }
 
-var readerKinds = []string{"meter", "feeder", "past"}
+var readerKinds = []string{"meter", "unasked", "feeder", "past"}
 
 // foundCalm founds machines that are far from full, with round trips of about 3 ms, and begins live writes.
 func (w *world) foundCalm(machines int) *readers {
 	f := w.foundStrained(machines)
 	w.shape.prices, w.weather.distance = usualPrices, 900*time.Microsecond
+	f.clients = nil // they have seen shorter trips
 	f.setRate(200)
 	r := &readers{flood: f}
-	r.ask(500, 2*time.Second) // so that most meters have a guess
+	for range 60 {
+		points := make([]point, 50)
+		for i := range points {
+			meter := strconv.Itoa(10_000 + len(r.unasked))
+			points[i], r.unasked = point{keys.Series{Feeder: "flood" + strconv.Itoa(10+i%floodGroups), Meter: meter, Channel: "kw"}, 0}, append(r.unasked, meter)
+		}
+		w.complain(w.write(w.clients[0], points))
+	}
+	for _, c := range r.clients {
+		for group := range floodGroups {
+			request := route.Request{To: 1, Meters: []string{strconv.Itoa(1000 + group*floodGroupMeters)}}
+			w.complain(w.await(func(then func(error)) { c.query(request, then) }))
+		}
+	}
+	r.ask(500, time.Second)
 	return r
 }
 
@@ -61,6 +78,8 @@ func (r *readers) askOne(then func()) {
 	}
 	if feeder := "flood" + strconv.Itoa(10+group); kind == "meter" {
 		request.Meters = []string{strconv.Itoa(1000 + group*floodGroupMeters)}
+	} else if kind == "unasked" {
+		request.Meters, r.unasked = []string{r.unasked[0]}, append(r.unasked[1:], r.unasked[0])
 	} else {
 		request.Spans = []keys.Span{keys.Feeders(feeder, feeder)}
 	}
@@ -217,5 +236,23 @@ func TestAnUndecidedEntryHoldsUpOnlyTheReadsOfItsPoints(t *testing.T) {
 			}
 		}
 		u.requireNoElection(w)
+	})
+}
+
+// Each round trip takes 2 to 4 ms.
+func TestACalmQueryTakesTwoRoundTripsOrThreeWithNoGuess(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, func(w *world) {
+		r := w.foundCalm(cluster.Voters)
+		r.ask(2000, time.Second)
+		for _, kind := range readerKinds {
+			limit := 8500 * time.Microsecond
+			if kind == "unasked" {
+				limit += 3500 * time.Microsecond
+			}
+			if median := r.percentile(kind, 50); median > limit {
+				w.failf("the median of %q is %v", kind, median)
+			}
+		}
 	})
 }

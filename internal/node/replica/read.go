@@ -49,7 +49,11 @@ func (h *Host) ReadWithin(now time.Duration, id cluster.RangeID, selection *keys
 // ReadFor is Read for all that a scan's answer depends on. The request must not change meanwhile.
 func (h *Host) ReadFor(now time.Duration, request *protocol.ScanRequest, done func(ReadGrant)) {
 	read, span := readcheck.Read{Arrived: now, Elsewhere: request.Elsewhere}, request.Selection.Span
-	switch {
+	switch s := h.seats[request.Range]; {
+	case request.Unchecked && keys.Space(keys.SpaceDirectory).Covers(span) && s != nil && s.isKeeper() && !s.behindOnFeed():
+		h.now = now
+		done(s.grant(span.Start))
+		return
 	case request.View == protocol.AsStored: // its frames list the whole range's debts
 	case request.Digest != nil: // it may look at a series' other times
 		read.Selection = new(keys.All(keys.Span{Start: keys.Key{Series: span.Start.Series, Time: keys.MinTime}, End: keys.Key{Series: span.End.Series, Time: keys.MaxTime}}))

@@ -41,6 +41,8 @@ type ScanRequest struct {
 	View    View
 	// Elsewhere lets a keeper answer Behind, since the sender has others to ask.
 	Elsewhere bool
+	// Unchecked lets a scan of the directory skip its read check. Its answer is then good only as a guess.
+	Unchecked bool
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.

@@ -451,8 +451,8 @@ func (z *ScanFrame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -478,6 +478,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Popular)
 	o = msgp.AppendUint8(o, uint8(z.View))
 	o = msgp.AppendBool(o, z.Elsewhere)
+	o = msgp.AppendBool(o, z.Unchecked)
 	return
 }
 
@@ -489,8 +490,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -553,6 +554,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Elsewhere")
 		return
 	}
+	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unchecked")
+		return
+	}
 	o = bts
 	return
 }
@@ -565,7 +571,7 @@ func (z *ScanRequest) Msgsize() (s int) {
 	} else {
 		s += z.Digest.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
