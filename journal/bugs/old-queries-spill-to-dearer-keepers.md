@@ -26,4 +26,4 @@ Before, 53 to 343 queries also failed between 2 and 6 s after the flood. Now non
 **Tests.** `TestQueriesOfOldDataAreServedAtTheDisksCapacity` and `TestOldDataIsReadBesideAHungDisk`.
 
 **What is left.** The run on real capped disks was not repeated, and the model has no writes. A page that is evicted between its fetch and its use still holds a core while it is read again.
-Only locking or copying every page would rule that out, and neither was built. `TestPagesEvictedWhileAScanAwaitsACoreHoldNoCore` is expected to fail.
+Only locking or copying every page would rule that out, and neither was built. Later, a scan came to look again at what it had fetched once it has its core back: `TestPagesEvictedWhileAScanAwaitsACoreAreFetchedAgain`.

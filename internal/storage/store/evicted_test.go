@@ -1,11 +1,8 @@
 package store
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
 )
@@ -23,7 +20,7 @@ func (d *evictingDisk) Open(name string) (vfs.File, error) {
 }
 
 // On a real disk the damage is a page fault, which holds a core for as long as the disk's queue is.
-func TestPagesEvictedWhileAScanAwaitsACoreHoldNoCore(t *testing.T) {
+func TestPagesEvictedWhileAScanAwaitsACoreAreFetchedAgain(t *testing.T) {
 	r := newRig(t, Options{})
 	r.write(feederReadings(1, 24, epoch-hour, epoch, 10*second)...)
 	r.flush()
@@ -40,11 +37,6 @@ func TestPagesEvictedWhileAScanAwaitsACoreHoldNoCore(t *testing.T) {
 			clear(f.cached)
 		}
 	})
-	var symptom error
-	if _, err := read(sc, sel); errors.Is(err, ErrHole) {
-		symptom = fmt.Errorf("the scan touched pages that were not in memory: %w", err)
-	} else {
-		must(t, err)
-	}
-	knownbug.Shows(t, symptom)
+	_, err = read(sc, sel)
+	must(t, err)
 }

@@ -1,6 +1,10 @@
 package store
 
-import "meterline/internal/storage/vfs"
+import (
+	"slices"
+
+	"meterline/internal/storage/vfs"
+)
 
 // Waiter runs wait, which blocks on the disk. It lets a caller give up what others need meanwhile.
 type Waiter func(wait func())
@@ -30,22 +34,30 @@ func (f *fetcher) aside(wait func()) {
 	}
 }
 
+// maxWaits bounds the times that a reader steps aside for the same bytes.
+const maxWaits = 2
+
+// fetch allows for memory so short that pages go again while the reader waits to get its core back. To fault them in would
+// take one read for each page, and stop a thread that Go takes to be running. In the end it keeps the core while it reads.
 func (f *fetcher) fetch() {
-	if len(f.missing) == 0 {
-		return
+	for waits := 0; len(f.missing) > 0 && waits < maxWaits; waits++ {
+		f.aside(f.read)
+		f.missing = slices.DeleteFunc(f.missing, func(s stretch) bool { return f.waiter == nil || s.file.Cached(s.from, s.to) })
 	}
-	f.aside(func() {
-		for i, s := range f.missing {
-			s.file.Request(s.from, s.to)
-			if i >= maxRequests {
-				f.missing[i-maxRequests].await()
-			}
-		}
-		for _, s := range f.missing[max(len(f.missing)-maxRequests, 0):] {
-			s.await()
-		}
-	})
+	f.read()
 	f.missing = emptied(f.missing)
+}
+
+func (f *fetcher) read() {
+	for i, s := range f.missing {
+		s.file.Request(s.from, s.to)
+		if i >= maxRequests {
+			f.missing[i-maxRequests].await()
+		}
+	}
+	for _, s := range f.missing[max(len(f.missing)-maxRequests, 0):] {
+		s.await()
+	}
 }
 
 // pager is the segment.Pager of one file.
