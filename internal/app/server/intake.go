@@ -95,9 +95,14 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 
 // followUps is what a turn of the loop leaves to be done once the next may begin.
 type followUps struct {
-	jobs    []checkedJob
+	jobs []checkedJob
+	// slight jobs are not worth another thread.
+	slight  []admission.Job
 	flushes []transport.Flusher
 }
+
+// maxSlight bounds the scans that keep a goroutine from its own work, which may be to read peers' messages.
+const maxSlight = 4
 
 // checkedJob is one whose read checks have ended.
 type checkedJob struct {
@@ -123,6 +128,13 @@ func (f followUps) do(gate *admission.Gate) {
 	}
 	for _, job := range f.jobs {
 		gate.Go(job.class, job.Job)
+	}
+	if len(f.slight) > maxSlight {
+		for _, job := range f.slight {
+			gate.Go(flow.Small, job)
+		}
+	} else if len(f.slight) > 0 {
+		gate.Here(f.slight)
 	}
 }
 

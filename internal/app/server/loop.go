@@ -96,7 +96,7 @@ func (r *runner) takeTurn() {
 	wakeAt := r.node.WakeAt()
 	r.turns++
 	followUps, turns := r.followUps, r.turns
-	r.followUps.jobs, r.followUps.flushes = nil, nil
+	r.followUps.jobs, r.followUps.slight, r.followUps.flushes = nil, nil, nil
 
 	r.lock.Lock()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -34,9 +35,16 @@ func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 func (s *scan) begin(now time.Duration) {
 	r := s.runner
 	r.node.Seats.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
-		s.grant = grant
-		r.followUps.run(s.reply.Class, s)
+		if s.grant = grant; s.isSlight() {
+			r.followUps.slight = append(r.followUps.slight, s)
+		} else {
+			r.followUps.run(s.reply.Class, s)
+		}
 	})
+}
+
+func (s *scan) isSlight() bool {
+	return s.reply.Class == flow.Small && keys.OneMeter(s.request.Selection.Span) && s.grant.Store != nil && !s.grant.Store.HasBacklog()
 }
 
 // Run implements admission.Job.

@@ -121,6 +121,8 @@ type Turn struct {
 	entered bool
 	used    time.Duration
 	pass    *Pass
+	// leaveCaller is set while the turn runs on the thread that called Here.
+	leaveCaller func(struct{}) bool
 }
 
 // slice is about the longest that a turn keeps output back, or peers' messages unread.
@@ -155,6 +157,7 @@ func (t *Turn) Leave() {
 // Aside gives up the core while wait runs, which may block, and then waits for a core again. The turn may be nil.
 func (t *Turn) Aside(wait func()) {
 	if t != nil {
+		t.detach()
 		// Time spent away does not count, or work that often waits a moment would never let the network in.
 		defer t.take(t.pollAt - t.gate.now())
 		t.Leave()
@@ -226,6 +229,7 @@ func (t *Turn) work() {
 }
 
 func (t *Turn) workFrom(job Job, class flow.Class) {
+	growStack(0)
 	t.pollAt = t.gate.now() + slice
 	for ok := true; ok; job, class, ok = t.next() {
 		if class != flow.Small {
@@ -242,6 +246,7 @@ func (t *Turn) workFrom(job Job, class flow.Class) {
 // poll sends what is queued and, if all cores are taken, lets in what has arrived.
 func (t *Turn) poll() {
 	g := t.gate
+	t.detach()
 	t.flush()
 	g.mu.Lock()
 	full := g.running == g.cores

@@ -63,3 +63,24 @@ func TestTheDoorShutsOnlyForTheClassThatWaits(t *testing.T) {
 		t.Error("the door stayed shut")
 	}
 }
+
+func TestHereNeverKeepsItsCallerWaiting(t *testing.T) {
+	g := NewGate()
+	g.cores = 1
+	ran := false
+	if g.Here([]Job{JobFunc(func(*Turn) { ran = true })}); !ran {
+		t.Error("a job was put off though the core was free")
+	}
+
+	disk, done := make(chan struct{}), make(chan string)
+	report := func(name string) Job { return JobFunc(func(*Turn) { done <- name }) }
+	g.Here([]Job{JobFunc(func(turn *Turn) { turn.Aside(func() { <-disk }) }), report("after the disk")})
+	held := g.Enter(flow.Scan)
+	g.Here([]Job{report("with no core")})
+	held.Leave()
+	if got := <-done; got != "with no core" {
+		t.Errorf("the job %s ran first", got)
+	}
+	close(disk)
+	<-done
+}

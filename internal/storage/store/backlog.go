@@ -69,6 +69,9 @@ func (s *Store) caughtUp() uint64 {
 	return through
 }
 
+// HasBacklog reports whether a scan would first have batches to apply.
+func (s *Store) HasBacklog() bool { return s.backlog.oldest.Load() != 0 }
+
 func (q *backlog) first() change {
 	q.mu.Lock()
 	defer q.mu.Unlock()
