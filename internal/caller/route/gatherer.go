@@ -172,14 +172,14 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 
 // weighOffer returns the memory that an offer will take. It refuses all but readings, since the gatherer writes with a node's rights.
 func weighOffer(points batch.Batch) (bytes int, err error) {
-	exchanges, err := points.Inspect()
+	found, err := points.Inspect()
 	if err != nil {
 		return 0, err
 	}
-	if exchanges || !points.Within(pointSpace) {
+	if found.Exchanges || !points.Within(pointSpace) {
 		return 0, errors.New("only readings are gathered")
 	}
-	if bytes = 8*points.Weight() + gatheredPointBytes*points.Len(); bytes > maxWaveBytes {
+	if bytes = 8*found.Weight + gatheredPointBytes*points.Len(); bytes > maxWaveBytes {
 		return 0, errors.New("so many points are not gathered")
 	}
 	return bytes, nil

@@ -18,16 +18,27 @@ func (b Batch) Validate() error {
 	return err
 }
 
-// Inspect is Validate, and also reports whether any of the points store exchanges.
-func (b Batch) Inspect() (exchanges bool, err error) {
+// Findings are what validating a batch shows.
+type Findings struct {
+	// Exchanges says that some of the points store them.
+	Exchanges bool
+	Weight    int
+}
+
+// Inspect is Validate, and returns what it has found.
+func (b Batch) Inspect() (_ Findings, err error) {
 	var names nameChecker
 	if err = b.CheckVersion(); err == nil {
 		err = b.validate(&names)
 	}
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", ErrMalformed, err)
+		return Findings{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return names.exchanges, nil
+	// With usual names, that needs no second pass.
+	if names.series*(names.longestPair+names.longestChannel)/keyBytesPerByte <= len(b) {
+		return Findings{names.exchanges, len(b)}, nil
+	}
+	return Findings{names.exchanges, b.Weight()}, nil
 }
 
 // CheckVersion is all that a batch needs if a node has validated it, which may have been a newer one.
@@ -45,15 +56,16 @@ func (b Batch) validate(names *nameChecker) error {
 	}
 	r := b.parser()
 	defer r.release()
-	for position := 1; r.next(); position++ {
+	for r.next() {
+		names.series++
 		err := names.check(r)
 		if err == nil {
 			err = checkPoints(r)
 		}
 		if err != nil {
-			return fmt.Errorf("series %d: %w", position, err)
+			return fmt.Errorf("series %d: %w", names.series, err)
 		}
-		position += names.skim(r)
+		names.series += names.skim(r)
 	}
 	switch {
 	case r.bad:
@@ -75,6 +87,8 @@ type nameChecker struct {
 	ascending uint
 	tail      uint64
 	exchanges bool
+
+	series, longestPair, longestChannel int
 }
 
 type numberField struct{ mask, greatest uint64 }
@@ -117,6 +131,7 @@ func (c *nameChecker) check(r *parser) error {
 	if len(channel) != r.keyEnd-r.pairEnd {
 		return keys.ErrMalformed
 	}
+	c.longestPair, c.longestChannel = max(c.longestPair, len(series)-len(channel)), max(c.longestChannel, len(channel))
 	c.exchanges = c.exchanges || keys.IsExchangeChannel(channel)
 	c.first, c.second, c.tail = numberIn(first, len(second)), numberIn(second, 0), r.tail
 	return nil

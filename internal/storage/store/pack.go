@@ -59,14 +59,15 @@ func (e *Engine) newPacker(l layout, c contents) *packer {
 }
 
 func (p *packer) add(r *run.Run) error {
-	if p.work += 64 + r.Count(); p.work > 16<<10 && p.engine.options.GiveWay != nil {
+	count := r.Count()
+	if p.work += 64 + count; p.work > 16<<10 && p.engine.options.GiveWay != nil {
 		p.work = 0
 		p.engine.options.GiveWay()
 	}
 	if err := p.moveTo(r.Series, r.First); err != nil {
 		return err
 	}
-	if count := r.Count(); r.Block != nil && r.Last <= p.slot.last && count <= p.current.blockPoints {
+	if r.Block != nil && r.Last <= p.slot.last && count <= p.current.blockPoints {
 		large := 2*count > p.current.blockPoints
 		if large || p.lone == nil && len(p.points.Times) == 0 {
 			if err := p.drain(); err != nil {

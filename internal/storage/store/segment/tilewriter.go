@@ -64,7 +64,7 @@ func (w *TileWriter) Add(series []byte, b block.Block) error {
 	if slice != sliceOf(last, w.SliceWidth) {
 		panic(fmt.Sprintf("segment: a block from %d to %d is not in one slice", first, last))
 	}
-	fresh := w.take(series, b)
+	fresh := w.take(series, b, first, last)
 	if w.bandBytes > 0 && w.bandIsFull(fresh) {
 		if w.closeBand(); w.groupBytes >= w.GroupBytes {
 			if err := w.writeGroup(); err != nil {

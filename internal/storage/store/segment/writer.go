@@ -49,8 +49,7 @@ type sequence struct {
 }
 
 // take counts the next block, and reports whether it begins a series.
-func (s *sequence) take(series []byte, b block.Block) (fresh bool) {
-	first, last := b.Times()
+func (s *sequence) take(series []byte, b block.Block, first, last int64) (fresh bool) {
 	place := bytes.Compare(series, s.series)
 	if place < 0 || place == 0 && first <= s.last {
 		panic(fmt.Sprintf("segment: block at %s is out of order", keys.Key{Series: string(series), Time: first}))
@@ -78,7 +77,7 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 // Add appends a verified block, which must follow all earlier ones.
 func (w *Writer) Add(series []byte, b block.Block) error {
 	first, last := b.Times()
-	named, fresh := series, w.take(series, b)
+	named, fresh := series, w.take(series, b, first, last)
 	// A page with the end of one long series and the start of the next
 	// would span all of the file's time, and be read for every window.
 	if w.pageRecords > 0 && fresh && w.pageContinues {
