@@ -46,6 +46,8 @@ type Engine struct {
 	strays []uint64
 	// headBytes sums the stores' heads and the frozen ones.
 	headBytes atomic.Int64
+	// inherited sums what the stores' heads began with.
+	inherited atomic.Int64
 	// excerptBytes may be out by what was being made at the last Age.
 	excerptBytes atomic.Int64
 	rollCalls    rollCalls
@@ -168,8 +170,10 @@ func (e *Engine) signal() {
 	}
 }
 
-// HeadBytes returns the memory that checkpointing and flushing every store would free.
-func (e *Engine) HeadBytes() int64 { return e.headBytes.Load() }
+// HeadBytes returns the memory that checkpointing and flushing every store would free, and any Options.BorrowedBytes in use.
+func (e *Engine) HeadBytes() int64 {
+	return e.headBytes.Load() + min(max(e.inherited.Load()-e.options.InheritedBytes, 0), e.options.BorrowedBytes)
+}
 
 // DiskBytes returns the size of all segment files.
 func (e *Engine) DiskBytes() int64 { return e.files.bytes.Load() }

@@ -131,13 +131,8 @@ func releaseFiles(files []*file) {
 // affordable returns next, which is to follow s's head, or else a head that knows no series.
 // No flush frees what heads have inherited, so it has a bound of its own. The engine's lock must be held.
 func (s *Store) affordable(next *head.Head) *head.Head {
-	e, inherited := s.engine, next.Inherited()
-	for _, other := range e.Stores() {
-		if other != s {
-			inherited += other.view.Load().head.Inherited()
-		}
-	}
-	if inherited > e.options.InheritedBytes {
+	e := s.engine
+	if e.inherited.Load()-s.view.Load().head.Inherited()+next.Inherited() > e.options.InheritedBytes+e.options.BorrowedBytes {
 		return e.newHead()
 	}
 	return next

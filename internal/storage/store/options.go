@@ -36,6 +36,8 @@ type Options struct {
 	ExcerptBytes int64
 	// InheritedBytes bounds the memory of the series that all heads know from their predecessors.
 	InheritedBytes int64
+	// BorrowedBytes is how much more they may know, which then counts in HeadBytes, as it would once they had met those series again.
+	BorrowedBytes int64
 	// ChangeBytes bounds the latest batches that are kept for clients who follow. The stores that are most written keep as much again.
 	ChangeBytes int64
 	// DeferredPoints bounds those that wait for a Feed. With zero, none do.

@@ -37,6 +37,19 @@ func TestAFlushFreesTheNamesOfManySeries(t *testing.T) {
 	runtime.KeepAlive(r)
 }
 
+func TestNamesBeyondTheirBoundCountAsHeads(t *testing.T) {
+	const bound = 1000
+	r := newRig(t, Options{InheritedBytes: bound, BorrowedBytes: 1 << 20})
+	r.write(sweep(1000, "kw")...)
+	r.flush()
+	if names := r.store.view.Load().head.Inherited(); names <= bound || r.engine.HeadBytes() != names-bound {
+		t.Errorf("%d bytes of names were passed on, and %d are counted", names, r.engine.HeadBytes())
+	}
+	if r.engine.Drop(r.store.ID()); r.engine.HeadBytes() != 0 {
+		t.Errorf("%d bytes are counted with no store", r.engine.HeadBytes())
+	}
+}
+
 //stage:deadlines
 func TestALongListOfChannelsCostsAScanNoMoreThanAShortOne(t *testing.T) {
 	r := newRig(t, Options{ShareAfter: 1000})

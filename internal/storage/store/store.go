@@ -85,7 +85,9 @@ func (s *Store) publish(v *view) {
 	v.hold()
 	s.moveUses(s.view.Load(), v)
 	old := s.view.Swap(v)
+	s.engine.inherited.Add(v.head.Inherited())
 	if s.tidy.Store(false); old != nil {
+		s.engine.inherited.Add(-old.head.Inherited())
 		releaseFiles(old.files())
 	}
 }
