@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A latest block begins with latestPoints, which is over five minutes of most meters. It grows by leastGrowth
+	// A latest block begins with latestPoints, which is six minutes of most meters. It grows by leastGrowth
 	// and up to growthSpread more, so that neighbours do not all hand on their oldest points in the same round.
-	latestPoints, leastGrowth, growthSpread = 33, 8, 8
+	latestPoints, leastGrowth, growthSpread = 36, 6, 7
 	// Those join the last older block if it is shorter than shortBlock, since a block has a fixed cost to hold and to read.
 	shortBlock, longBlock = 192, 512
 )

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -17,6 +18,9 @@ import (
 
 // ErrTooFarBehind means that the writes since an index are no longer known, or are too many.
 var ErrTooFarBehind = errors.New("the changes since that index are not kept")
+
+// ErrAhead means that the store has yet to reach an index, and has had the same deletions.
+var ErrAhead = fmt.Errorf("%w: it is yet to come", ErrTooFarBehind)
 
 const (
 	// A store keeps its share of Options.ChangeBytes, and at most 1/leastChangeShares of it.
@@ -158,6 +162,9 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 	}
 	if slices.ContainsFunc(v.holes, func(h Hole) bool { return h.meets(&sel) }) {
 		return nil, 0, ErrHole
+	}
+	if since.Index > through && since.Deletion == v.lastDeletion {
+		return nil, through, ErrAhead
 	}
 	list, known := s.changes.between(since.Index, through)
 	if !known || since.Deletion != v.lastDeletion {

@@ -52,6 +52,14 @@ type FollowAsk struct {
 	LookUp bool
 }
 
+// Selection returns the points or entries that it is for.
+func (a *FollowAsk) Selection() keys.Selection {
+	if a.LookUp {
+		return keys.All(a.Span)
+	}
+	return keys.Selection{Span: a.Span, From: a.From, To: keys.MaxTime}
+}
+
 // FollowReply has a result for each ask.
 type FollowReply struct {
 	Results []FollowResult `msg:",limit=1024"`
