@@ -2,6 +2,8 @@ package block
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -63,6 +65,25 @@ func BenchmarkDecode(b *testing.B) {
 		for b.Loop() {
 			eachBlock(b, encoded, func(blk Block) (err error) {
 				times, values, err = blk.Decode(times[:0], values[:0])
+				return err
+			})
+		}
+	})
+}
+
+// BenchmarkWindow cuts the first few points off each block, as a query for the last minutes does.
+func BenchmarkWindow(b *testing.B) {
+	eachShape(b, func(b *testing.B, s samples.Set, encoded []byte) {
+		froms := make([]int64, len(s))
+		for i, run := range s {
+			froms[i] = run.Times[rand.IntN(min(len(run.Times), 4))]
+		}
+		w := Window{To: math.MaxInt64}
+		for b.Loop() {
+			next := froms
+			eachBlock(b, encoded, func(blk Block) (err error) {
+				w.From, next = next[0], next[1:]
+				_, _, err = w.Decode(blk)
 				return err
 			})
 		}

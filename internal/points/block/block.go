@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/bits"
 	"slices"
 
 	"meterline/internal/points/block/kernel"
@@ -134,52 +135,61 @@ var errUnreadable = fmt.Errorf("%w: its parts do not fit together", ErrCorrupt)
 // Decode appends the points of a verified block. Bad bytes never make it panic,
 // but only Verify is sure to notice them. On an error nothing is appended.
 func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, error) {
-	w := Window{Times: times, Values: values, From: math.MinInt64, To: math.MaxInt64}
-	_, _, err := w.append(b)
-	return w.Times, w.Values, err
+	var r reader
+	if !r.readHeader(b) {
+		return times, values, errUnreadable
+	}
+	t, v, n := len(times), len(values), r.header.count
+	times, values = slices.Grow(times, n), slices.Grow(values, n)
+	if _, ok := r.decode(times[t:t+n], values[v:v+n], math.MinInt64); !ok {
+		return times, values, errUnreadable
+	}
+	return times[:t+n], values[:v+n], nil
 }
 
 // Window decodes blocks, and finds their points at the times From <= t < To as it does so.
 type Window struct {
-	Times    []int64
-	Values   []float64
 	From, To int64
+	// These have one length.
+	times  []int64
+	values []float64
 }
 
 // Decode returns the points of a verified block that are in the window. They are valid until the next call.
 func (w *Window) Decode(b Block) ([]int64, []float64, error) {
-	w.Times, w.Values = w.Times[:0], w.Values[:0]
-	first, end, err := w.append(b)
-	end = max(first, end)
-	return w.Times[first:end:end], w.Values[first:end:end], err
-}
-
-// append is Block.Decode. It also counts the block's points before From, and before To.
-func (w *Window) append(b Block) (first, end int, err error) {
 	var r reader
 	if !r.readHeader(b) {
-		return 0, 0, errUnreadable
+		return nil, nil, errUnreadable
 	}
-	t, v, n := len(w.Times), len(w.Values), r.header.count
-	if t+n > cap(w.Times) || v+n > cap(w.Values) {
-		w.Times, w.Values = slices.Grow(w.Times, n), slices.Grow(w.Values, n)
+	n := r.header.count
+	if n > len(w.times) {
+		// A power of two lies on a cache line, as the vectors then do.
+		room := max(1<<bits.Len(uint(n-1)), QuickPoints)
+		w.times, w.values = make([]int64, room), make([]float64, room)
 	}
-	times, values := w.Times[t:t+n], w.Values[v:v+n]
-	var short kernel.Short
-	if n < kernel.FewDeltas() && readQuick(&short, b, &r.header, r.at) {
-		if first, end = short.Decode(times, values, w.From, w.To); times[n-1] != r.header.last {
-			return 0, 0, errUnreadable
-		}
-	} else if r.decodePlanned(times, values) {
-		first, end = kernel.Between(times, w.From, w.To)
-	} else {
-		return 0, 0, errUnreadable
+	times, values, end := w.times[:n], w.values[:n], n
+	first, ok := r.decode(times, values, w.From)
+	if !ok {
+		return nil, nil, errUnreadable
 	}
-	w.Times, w.Values = w.Times[:t+n], w.Values[:v+n]
-	return first, end, nil
+	if r.header.last >= w.To {
+		end = max(first, kernel.Before(times, w.To))
+	}
+	return times[first:end:end], values[first:end:end], nil
 }
 
-// decodePlanned decodes any block whose header has been read.
+// decode reads the rest of the block, and counts its points before from.
+func (r *reader) decode(times []int64, values []float64, from int64) (before int, ok bool) {
+	var short kernel.Short
+	if len(times) < kernel.FewDeltas() && readQuick(&short, r.data[:len(r.data)+checksumSize], &r.header, r.at) {
+		before = short.Decode(times, values, from)
+		return before, times[len(times)-1] == r.header.last
+	}
+	ok = r.decodePlanned(times, values)
+	return kernel.Before(times, from), ok
+}
+
+// decodePlanned can read any block.
 func (r *reader) decodePlanned(times []int64, values []float64) bool {
 	if r.header.clock == originClock && r.finished() {
 		times[0], values[0] = 0, 0

@@ -189,7 +189,7 @@ func readQuick(s *kernel.Short, b Block, h *header, at int) bool {
 	if h.clock == columnClock && at > 0 {
 		s.Unit, at = scales[h.scale&3], quickColumn(&s.Moves, b, at, h.count-1)
 	} else {
-		s.Unit, s.Moves = int64(h.span()/uint64(max(1, h.count-1))), kernel.Deltas{Packed: b, Center: 1}
+		s.Unit, s.Even = int64(h.span()/uint64(max(1, h.count-1))), true
 	}
 	return at == end
 }

@@ -75,26 +75,10 @@ func accumulateVector(sums []int32, codes []uint32, n int, f Fold) {
 	}
 }
 
-func shortVector(times []int64, values []float64, s *Short, from, to int64) (first, end int) {
-	form := &shortForms[s.Decimal.Rounding&3][s.Decimal.Exponent&MaxExponent]
-	return shortAVX512(&times[0], &values[:len(times)][0], len(times), (*byte)(unsafe.Pointer(s)), form.high, form.low, form.singles, from, to)
+func shortVector(times []int64, values []float64, s *Short, from int64) (before int) {
+	r := s.Decimal.reciprocal()
+	return shortAVX512(&times[0], &values[:len(times)][0], len(times), (*byte)(unsafe.Pointer(s)), r.high, r.low, from, s.Even, s.Decimal.Rounding == Single)
 }
-
-// shortForms spares a branch on the rounding. singles masks the lanes that pass through a float32.
-var shortForms = func() (table [4][MaxExponent + 1]struct {
-	high, low float64
-	singles   uint16
-}) {
-	for rounding := range table {
-		for exponent := range table[rounding] {
-			form, r := &table[rounding][exponent], Decimal{uint8(exponent), Rounding(rounding)}.reciprocal()
-			if form.high, form.low = r.high, r.low; Rounding(rounding) == Single {
-				form.singles = math.MaxUint16
-			}
-		}
-	}
-	return table
-}()
 
 // factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.
 func factor(unit int64) (odd, shift uint64, ok bool) {

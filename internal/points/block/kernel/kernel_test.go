@@ -73,10 +73,9 @@ func TestFloatsMatchDivision(t *testing.T) {
 func TestShortFindsItsWindow(t *testing.T) {
 	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
 		ones := Deltas{Packed: make([]byte, 4), Center: 1}
-		short, from, to := Short{Moves: ones, Digits: ones, FirstTime: -7, Unit: 1}, r.IntN(n+4)-2, r.IntN(n+4)-2
-		first, end := short.Decode(make([]int64, n), make([]float64, n), int64(from-7), int64(to-7))
-		if first != min(max(from, 0), n) || end != min(max(to, 0), n) {
-			t.Fatalf("of %d points, those from %d to %d were found from %d to %d", n, from, to, first, end)
+		short, from := Short{Moves: ones, Digits: ones, FirstTime: -7, Unit: 1, Even: r.IntN(2) == 0}, r.IntN(n+4)-2
+		if before := short.Decode(make([]int64, n), make([]float64, n), int64(from-7)); before != min(max(from, 0), n) {
+			t.Fatalf("of %d points, %d were found before number %d", n, before, from)
 		}
 	})
 }
@@ -90,8 +89,8 @@ func TestDeltasAddUpAndStayInBounds(t *testing.T) {
 			}
 			first, unit, d := r.Int64N(MaxDigits)>>r.IntN(50)-1000, int64(r.Uint64()), Decimal{uint8(r.IntN(MaxExponent + 1)), Rounding(r.IntN(3))}
 			integers, values := make([]int64, n+17), make([]float64, n+17)
-			short, from, to := Short{q, q, first, unit, first, d}, int64(r.Uint64()), int64(r.Uint64())
-			short.Decode(integers[:n], values[:n], from, to)
+			short := Short{q, q, first, unit, first, d, false}
+			short.Decode(integers[:n], values[:n], 0)
 			var sum int32
 			for i := range integers {
 				wantInteger, wantValue := first+unit*int64(sum), d.Float(first+int64(sum))

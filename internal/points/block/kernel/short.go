@@ -42,31 +42,38 @@ type Short struct {
 	// A time is FirstTime plus Unit times the sum of the moves before it.
 	FirstTime, Unit, FirstDigits int64
 	Decimal                      Decimal
+	// Even stands for Moves that are all one.
+	Even bool
 }
 
-// Decode fills the columns, which have one length above zero. If the times ascend, those at first <= i < end are the ones with from <= t < to.
-func (s *Short) Decode(times []int64, values []float64, from, to int64) (first, end int) {
-	if level == AVX512 && -MaxDigits <= s.FirstDigits && s.FirstDigits <= MaxDigits {
-		return shortVector(times, values, s, from, to)
+// Decode fills the columns, which have one length above zero. It counts the times before from, if they ascend.
+func (s *Short) Decode(times []int64, values []float64, from int64) (before int) {
+	const counted = 16
+	if level == AVX512 && uint64(s.FirstDigits+MaxDigits) <= 2*MaxDigits {
+		if before = shortVector(times, values, s, from); before < counted {
+			return before
+		}
+	} else {
+		s.decode(times, values)
 	}
+	return Before(times, from)
+}
+
+func (s *Short) decode(times []int64, values []float64) {
 	digits := unsafe.Slice((*int64)(unsafe.Pointer(&values[0])), len(values))
 	s.Digits.integers(digits, s.FirstDigits, 1)
 	s.Decimal.Floats(values, digits)
-	if s.Moves.Width == 0 && s.Moves.Center == 1 {
+	if s.Even {
 		Ramp(times, s.FirstTime, s.Unit)
 	} else {
 		s.Moves.integers(times, s.FirstTime, s.Unit)
 	}
-	return Between(times, from, to)
 }
 
-// Between counts the times before from, and before to. There is at least one, and they ascend.
-func Between(times []int64, from, to int64) (first, end int) {
-	if times[0] < from {
-		first, _ = slices.BinarySearch(times, from)
+// Before counts the times before a limit. There is at least one, and they ascend.
+func Before(times []int64, limit int64) (count int) {
+	if times[0] < limit {
+		count, _ = slices.BinarySearch(times, limit)
 	}
-	if end = len(times); times[end-1] >= to {
-		end, _ = slices.BinarySearch(times, to)
-	}
-	return first, end
+	return count
 }

@@ -936,106 +936,245 @@ group:
 	VZEROUPPER
 	RET
 
-// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, singles uint16, from int64, to int64) (first int, end int)
+// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) int
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VL, BMI2, CMOV, POPCNT
-TEXT ·shortAVX512(SB), NOSPLIT, $0-88
+TEXT ·shortAVX512(SB), NOSPLIT, $0-72
 	MOVQ           s+24(FP), AX
 	VXORPS         Z0, Z0, Z0
 	MOVL           $0x0000000f, CX
 	VMOVD          CX, X1
 	VPBROADCASTD   X1, Z1
-	MOVQ           (AX), CX
-	MOVL           24(AX), BX
+	MOVQ           32(AX), CX
+	MOVL           56(AX), BX
 	MOVQ           BX, DX
 	SHLQ           $0x07, DX
 	LEAQ           ·spreads+0(SB), SI
 	VXORPS         Z6, Z6, Z6
 	VMOVUPS        (SI)(DX*1), Z2
 	VMOVUPS        64(SI)(DX*1), Z3
-	MOVQ           8(AX), DX
-	VPBROADCASTD   24(AX), Z4
-	VPBROADCASTD   28(AX), Z5
+	MOVQ           40(AX), DX
+	VPBROADCASTD   56(AX), Z4
+	VPBROADCASTD   60(AX), Z5
 	ADDQ           BX, BX
 	MOVL           $0x00000001, SI
 	VMOVD          SI, X7
 	VPBROADCASTD   X7, Z7
 	VPSLLVD        Z4, Z7, Z4
 	VPSUBD         Z7, Z4, Z4
-	MOVQ           32(AX), SI
-	MOVL           56(AX), R8
-	MOVQ           R8, DI
-	SHLQ           $0x07, DI
-	LEAQ           ·spreads+0(SB), R9
-	VXORPS         Z13, Z13, Z13
-	VMOVUPS        (R9)(DI*1), Z7
-	VMOVUPS        64(R9)(DI*1), Z10
-	MOVQ           40(AX), DI
-	VPBROADCASTD   56(AX), Z11
-	VPBROADCASTD   60(AX), Z12
-	ADDQ           R8, R8
-	MOVL           $0x00000001, R9
-	VMOVD          R9, X14
-	VPBROADCASTD   X14, Z14
-	VPSLLVD        Z11, Z14, Z11
-	VPSUBD         Z14, Z11, Z11
-	VPBROADCASTQ   64(AX), Z14
-	VPBROADCASTQ   72(AX), Z15
-	VCVTQQ2PD.BCST 80(AX), Z16
-	KMOVW          singles+48(FP), K1
-	VBROADCASTSD   high+32(FP), Z17
-	VBROADCASTSD   low+40(FP), Z18
-	VBROADCASTSD   from+56(FP), Z19
-	VBROADCASTSD   to+64(FP), Z20
-	MOVQ           times+0(FP), AX
-	MOVQ           values+8(FP), R9
-	MOVQ           n+16(FP), R10
-	XORQ           R11, R11
-	XORQ           R12, R12
+	VPBROADCASTQ   64(AX), Z7
+	VPBROADCASTQ   72(AX), Z12
+	VCVTQQ2PD.BCST 80(AX), Z13
+	VBROADCASTSD   high+32(FP), Z14
+	VBROADCASTSD   low+40(FP), Z15
+	MOVQ           times+0(FP), SI
+	MOVQ           values+8(FP), DI
+	MOVQ           n+16(FP), R8
+	XORQ           R9, R9
+	CMPB           even+56(FP), $0x00
+	JNE            even_set
+	MOVQ           (AX), R10
+	MOVL           24(AX), R12
+	MOVQ           R12, R11
+	SHLQ           $0x07, R11
+	LEAQ           ·spreads+0(SB), R13
+	VXORPS         Z20, Z20, Z20
+	VMOVUPS        (R13)(R11*1), Z16
+	VMOVUPS        64(R13)(R11*1), Z17
+	MOVQ           8(AX), R11
+	VPBROADCASTD   24(AX), Z18
+	VPBROADCASTD   28(AX), Z19
+	ADDQ           R12, R12
+	MOVL           $0x00000001, AX
+	VMOVD          AX, X21
+	VPBROADCASTD   X21, Z21
+	VPSLLVD        Z18, Z21, Z18
+	VPSUBD         Z21, Z18, Z18
+	MOVQ           $0x00000020, AX
+	CMPQ           R11, AX
+	CMOVQLT        R11, AX
+	MOVQ           $-1, R13
+	BZHIQ          AX, R13, R13
+	KMOVQ          R13, K1
+	VMOVDQU8.Z     (R10), K1, Y8
+	ADDQ           R12, R10
+	SUBQ           R12, R11
+	VPERMB         Z8, Z16, Z8
+	VPSRLVD        Z17, Z8, Z8
+	VPANDD         Z18, Z8, Z8
+	VPADDD         Z19, Z8, Z8
+	VALIGND        $0x0f, Z0, Z8, Z22
+	VPADDD         Z22, Z8, Z21
+	VALIGND        $0x0e, Z0, Z21, Z22
+	VPADDD         Z22, Z21, Z21
+	VALIGND        $0x0c, Z0, Z21, Z22
+	VPADDD         Z22, Z21, Z21
+	VALIGND        $0x08, Z0, Z21, Z22
+	VPADDD         Z22, Z21, Z21
+	VPADDD         Z20, Z21, Z21
+	VPERMD         Z21, Z1, Z20
+	VPSUBD         Z8, Z21, Z21
+	VPMOVSXDQ      Y21, Z8
+	VPMULLQ        Z12, Z8, Z8
+	VPADDQ         Z7, Z8, Z8
+	VEXTRACTI64X4  $0x01, Z21, Y21
+	VPMOVSXDQ      Y21, Z21
+	VPMULLQ        Z12, Z21, Z21
+	VPADDQ         Z7, Z21, Z21
+	CMPB           single+57(FP), $0x00
+	JNE            without_even_true
+	MOVQ           $0x00000020, AX
+	CMPQ           DX, AX
+	CMOVQLT        DX, AX
+	MOVQ           $-1, R13
+	BZHIQ          AX, R13, R13
+	KMOVQ          R13, K1
+	VMOVDQU8.Z     (CX), K1, Y9
+	ADDQ           BX, CX
+	SUBQ           BX, DX
+	VPERMB         Z9, Z2, Z9
+	VPSRLVD        Z3, Z9, Z9
+	VPANDD         Z4, Z9, Z9
+	VPADDD         Z5, Z9, Z9
+	VALIGND        $0x0f, Z0, Z9, Z23
+	VPADDD         Z23, Z9, Z22
+	VALIGND        $0x0e, Z0, Z22, Z23
+	VPADDD         Z23, Z22, Z22
+	VALIGND        $0x0c, Z0, Z22, Z23
+	VPADDD         Z23, Z22, Z22
+	VALIGND        $0x08, Z0, Z22, Z23
+	VPADDD         Z23, Z22, Z22
+	VPADDD         Z6, Z22, Z22
+	VPERMD         Z22, Z1, Z6
+	VPSUBD         Z9, Z22, Z22
+	MOVQ           $0x00000010, AX
+	CMPQ           R8, AX
+	CMOVQLT        R8, AX
+	MOVQ           $-1, R13
+	BZHIQ          AX, R13, R13
+	KMOVQ          R13, K1
+	VMOVUPD        Z8, K1, (SI)
+	VPCMPQ.BCST    $0x01, from+48(FP), Z8, K1, K2
+	KMOVW          K2, AX
+	POPCNTQ        AX, AX
+	ADDQ           AX, R9
+	VCVTDQ2PD      Y22, Z8
+	VADDPD         Z13, Z8, Z8
+	VMULPD         Z15, Z8, Z9
+	VFMADD231PD    Z14, Z8, Z9
+	VMOVUPD        Z9, K1, (DI)
+	VEXTRACTI64X4  $0x01, Z22, Y22
+	KSHIFTRW       $0x08, K1, K1
+	VMOVUPD        Z21, K1, 64(SI)
+	VPCMPQ.BCST    $0x01, from+48(FP), Z21, K1, K2
+	KMOVW          K2, AX
+	POPCNTQ        AX, AX
+	ADDQ           AX, R9
+	VCVTDQ2PD      Y22, Z8
+	VADDPD         Z13, Z8, Z8
+	VMULPD         Z15, Z8, Z9
+	VFMADD231PD    Z14, Z8, Z9
+	VMOVUPD        Z9, K1, 64(DI)
+	ADDQ           $0x00000080, SI
+	ADDQ           $0x00000080, DI
+	SUBQ           $0x10, R8
+	JLE            done
 
-group:
-	MOVQ          $0x00000020, R13
-	CMPQ          DX, R13
-	CMOVQLT       DX, R13
-	MOVQ          $-1, R14
-	BZHIQ         R13, R14, R14
-	KMOVQ         R14, K2
-	VMOVDQU8.Z    (CX), K2, Y8
-	MOVQ          BX, R13
-	CMPQ          DX, R13
-	CMOVQLT       DX, R13
-	ADDQ          R13, CX
-	SUBQ          R13, DX
-	VPERMB        Z8, Z2, Z8
-	VPSRLVD       Z3, Z8, Z8
-	VPANDD        Z4, Z8, Z8
-	VPADDD        Z5, Z8, Z8
-	VALIGND       $0x0f, Z0, Z8, Z22
-	VPADDD        Z22, Z8, Z21
-	VALIGND       $0x0e, Z0, Z21, Z22
-	VPADDD        Z22, Z21, Z21
-	VALIGND       $0x0c, Z0, Z21, Z22
-	VPADDD        Z22, Z21, Z21
-	VALIGND       $0x08, Z0, Z21, Z22
-	VPADDD        Z22, Z21, Z21
-	VPADDD        Z6, Z21, Z21
-	VPERMD        Z21, Z1, Z6
-	VPSUBD        Z8, Z21, Z21
-	MOVQ          $0x00000020, R13
-	CMPQ          DI, R13
-	CMOVQLT       DI, R13
-	MOVQ          $-1, R14
-	BZHIQ         R13, R14, R14
-	KMOVQ         R14, K2
-	VMOVDQU8.Z    (SI), K2, Y9
-	MOVQ          R8, R13
-	CMPQ          DI, R13
-	CMOVQLT       DI, R13
-	ADDQ          R13, SI
-	SUBQ          R13, DI
-	VPERMB        Z9, Z7, Z9
-	VPSRLVD       Z10, Z9, Z9
-	VPANDD        Z11, Z9, Z9
-	VPADDD        Z12, Z9, Z9
+without_even_false_next:
+	MOVQ          $0x00000020, AX
+	CMPQ          R11, AX
+	CMOVQLT       R11, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVDQU8.Z    (R10), K1, Y10
+	ADDQ          R12, R10
+	SUBQ          R12, R11
+	VPERMB        Z10, Z16, Z10
+	VPSRLVD       Z17, Z10, Z10
+	VPANDD        Z18, Z10, Z10
+	VPADDD        Z19, Z10, Z10
+	VALIGND       $0x0f, Z0, Z10, Z8
+	VPADDD        Z8, Z10, Z9
+	VALIGND       $0x0e, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VPADDD        Z20, Z9, Z9
+	VPERMD        Z9, Z1, Z20
+	VPSUBD        Z10, Z9, Z9
+	VPMOVSXDQ     Y9, Z8
+	VPMULLQ       Z12, Z8, Z8
+	VPADDQ        Z7, Z8, Z8
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	VPMOVSXDQ     Y9, Z21
+	VPMULLQ       Z12, Z21, Z21
+	VPADDQ        Z7, Z21, Z21
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVDQU8.Z    (CX), K1, Y11
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z11, Z2, Z11
+	VPSRLVD       Z3, Z11, Z11
+	VPANDD        Z4, Z11, Z11
+	VPADDD        Z5, Z11, Z11
+	VALIGND       $0x0f, Z0, Z11, Z22
+	VPADDD        Z22, Z11, Z9
+	VALIGND       $0x0e, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPERMD        Z9, Z1, Z6
+	VPSUBD        Z11, Z9, Z9
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVUPD       Z8, K1, (SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z22
+	VFMADD231PD   Z14, Z8, Z22
+	VMOVUPD       Z22, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JG            without_even_false_next
+	JMP           done
+
+without_even_true:
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVDQU8.Z    (CX), K1, Y9
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z9, Z2, Z9
+	VPSRLVD       Z3, Z9, Z9
+	VPANDD        Z4, Z9, Z9
+	VPADDD        Z5, Z9, Z9
 	VALIGND       $0x0f, Z0, Z9, Z23
 	VPADDD        Z23, Z9, Z22
 	VALIGND       $0x0e, Z0, Z22, Z23
@@ -1044,62 +1183,370 @@ group:
 	VPADDD        Z23, Z22, Z22
 	VALIGND       $0x08, Z0, Z22, Z23
 	VPADDD        Z23, Z22, Z22
-	VPADDD        Z13, Z22, Z22
-	VPERMD        Z22, Z1, Z13
+	VPADDD        Z6, Z22, Z22
+	VPERMD        Z22, Z1, Z6
 	VPSUBD        Z9, Z22, Z22
-	MOVQ          $0x00000010, R13
-	CMPQ          R10, R13
-	CMOVQLT       R10, R13
-	MOVQ          $-1, R14
-	BZHIQ         R13, R14, R14
-	KMOVQ         R14, K2
-	VPMOVSXDQ     Y21, Z23
-	VPMULLQ       Z15, Z23, Z23
-	VPADDQ        Z14, Z23, Z23
-	VMOVUPD       Z23, K2, (AX)
-	VPCMPGTQ      Z23, Z19, K2, K3
-	KMOVW         K3, R13
-	POPCNTQ       R13, R13
-	ADDQ          R13, R11
-	VPCMPGTQ      Z23, Z20, K2, K3
-	KMOVW         K3, R13
-	POPCNTQ       R13, R13
-	ADDQ          R13, R12
-	VCVTDQ2PD     Y22, Z23
-	VADDPD        Z16, Z23, Z23
-	VMULPD        Z18, Z23, Z24
-	VFMADD231PD   Z17, Z23, Z24
-	VCVTPD2PS     Z24, Y8
-	VCVTPS2PD     Y8, K1, Z24
-	VMOVUPD       Z24, K2, (R9)
-	VEXTRACTI64X4 $0x01, Z21, Y21
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVUPD       Z8, K1, (SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z8, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y22, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, (DI)
 	VEXTRACTI64X4 $0x01, Z22, Y22
-	KSHIFTRW      $0x08, K2, K2
-	VPMOVSXDQ     Y21, Z21
-	VPMULLQ       Z15, Z21, Z21
-	VPADDQ        Z14, Z21, Z21
-	VMOVUPD       Z21, K2, 64(AX)
-	VPCMPGTQ      Z21, Z19, K2, K3
-	KMOVW         K3, R13
-	POPCNTQ       R13, R13
-	ADDQ          R13, R11
-	VPCMPGTQ      Z21, Z20, K2, K3
-	KMOVW         K3, R13
-	POPCNTQ       R13, R13
-	ADDQ          R13, R12
-	VCVTDQ2PD     Y22, Z21
-	VADDPD        Z16, Z21, Z21
-	VMULPD        Z18, Z21, Z22
-	VFMADD231PD   Z17, Z21, Z22
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z21, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y22, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JLE           done
+
+without_even_true_next:
+	MOVQ          $0x00000020, AX
+	CMPQ          R11, AX
+	CMOVQLT       R11, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVDQU8.Z    (R10), K1, Y10
+	ADDQ          R12, R10
+	SUBQ          R12, R11
+	VPERMB        Z10, Z16, Z10
+	VPSRLVD       Z17, Z10, Z10
+	VPANDD        Z18, Z10, Z10
+	VPADDD        Z19, Z10, Z10
+	VALIGND       $0x0f, Z0, Z10, Z8
+	VPADDD        Z8, Z10, Z9
+	VALIGND       $0x0e, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z8
+	VPADDD        Z8, Z9, Z9
+	VPADDD        Z20, Z9, Z9
+	VPERMD        Z9, Z1, Z20
+	VPSUBD        Z10, Z9, Z9
+	VPMOVSXDQ     Y9, Z8
+	VPMULLQ       Z12, Z8, Z8
+	VPADDQ        Z7, Z8, Z8
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	VPMOVSXDQ     Y9, Z21
+	VPMULLQ       Z12, Z21, Z21
+	VPADDQ        Z7, Z21, Z21
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVDQU8.Z    (CX), K1, Y11
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z11, Z2, Z11
+	VPSRLVD       Z3, Z11, Z11
+	VPANDD        Z4, Z11, Z11
+	VPADDD        Z5, Z11, Z11
+	VALIGND       $0x0f, Z0, Z11, Z22
+	VPADDD        Z22, Z11, Z9
+	VALIGND       $0x0e, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z22
+	VPADDD        Z22, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPERMD        Z9, Z1, Z6
+	VPSUBD        Z11, Z9, Z9
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R13
+	BZHIQ         AX, R13, R13
+	KMOVQ         R13, K1
+	VMOVUPD       Z8, K1, (SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z22
+	VFMADD231PD   Z14, Z8, Z22
 	VCVTPD2PS     Z22, Y8
-	VCVTPS2PD     Y8, K1, Z22
-	VMOVUPD       Z22, K2, 64(R9)
-	ADDQ          $0x00000080, AX
-	ADDQ          $0x00000080, R9
-	SUBQ          $0x10, R10
-	JG            group
-	MOVQ          R11, first+72(FP)
-	MOVQ          R12, end+80(FP)
+	VCVTPS2PD     Y8, Z22
+	VMOVUPD       Z22, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JG            without_even_true_next
+	JMP           done
+
+even_set:
+	VPMOVSXDQ     ·laneNumbers+0(SB), Z8
+	VPMULLQ       Z12, Z8, Z8
+	VPADDQ        Z7, Z8, Z8
+	VPSLLQ        $0x03, Z12, Z7
+	VPADDQ        Z7, Z8, Z21
+	CMPB          single+57(FP), $0x00
+	JNE           with_even_true
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVDQU8.Z    (CX), K1, Y9
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z9, Z2, Z9
+	VPSRLVD       Z3, Z9, Z9
+	VPANDD        Z4, Z9, Z9
+	VPADDD        Z5, Z9, Z9
+	VALIGND       $0x0f, Z0, Z9, Z12
+	VPADDD        Z12, Z9, Z11
+	VALIGND       $0x0e, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VALIGND       $0x0c, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VALIGND       $0x08, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VPADDD        Z6, Z11, Z11
+	VPERMD        Z11, Z1, Z6
+	VPSUBD        Z9, Z11, Z11
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVUPD       Z8, K1, (SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z8, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y11, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VMOVUPD       Z9, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z11, Y11
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z21, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y11, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JLE           done
+
+with_even_false_next:
+	VPADDQ        Z7, Z21, Z8
+	VPADDQ        Z7, Z8, Z21
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVDQU8.Z    (CX), K1, Y10
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z10, Z2, Z10
+	VPSRLVD       Z3, Z10, Z10
+	VPANDD        Z4, Z10, Z10
+	VPADDD        Z5, Z10, Z10
+	VALIGND       $0x0f, Z0, Z10, Z11
+	VPADDD        Z11, Z10, Z9
+	VALIGND       $0x0e, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPERMD        Z9, Z1, Z6
+	VPSUBD        Z10, Z9, Z9
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVUPD       Z8, K1, (SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z11
+	VFMADD231PD   Z14, Z8, Z11
+	VMOVUPD       Z11, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JG            with_even_false_next
+	JMP           done
+
+with_even_true:
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVDQU8.Z    (CX), K1, Y9
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z9, Z2, Z9
+	VPSRLVD       Z3, Z9, Z9
+	VPANDD        Z4, Z9, Z9
+	VPADDD        Z5, Z9, Z9
+	VALIGND       $0x0f, Z0, Z9, Z12
+	VPADDD        Z12, Z9, Z11
+	VALIGND       $0x0e, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VALIGND       $0x0c, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VALIGND       $0x08, Z0, Z11, Z12
+	VPADDD        Z12, Z11, Z11
+	VPADDD        Z6, Z11, Z11
+	VPERMD        Z11, Z1, Z6
+	VPSUBD        Z9, Z11, Z11
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVUPD       Z8, K1, (SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z8, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y11, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z11, Y11
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VPCMPQ.BCST   $0x01, from+48(FP), Z21, K1, K2
+	KMOVW         K2, AX
+	POPCNTQ       AX, AX
+	ADDQ          AX, R9
+	VCVTDQ2PD     Y11, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JLE           done
+
+with_even_true_next:
+	VPADDQ        Z7, Z21, Z8
+	VPADDQ        Z7, Z8, Z21
+	MOVQ          $0x00000020, AX
+	CMPQ          DX, AX
+	CMOVQLT       DX, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVDQU8.Z    (CX), K1, Y10
+	ADDQ          BX, CX
+	SUBQ          BX, DX
+	VPERMB        Z10, Z2, Z10
+	VPSRLVD       Z3, Z10, Z10
+	VPANDD        Z4, Z10, Z10
+	VPADDD        Z5, Z10, Z10
+	VALIGND       $0x0f, Z0, Z10, Z11
+	VPADDD        Z11, Z10, Z9
+	VALIGND       $0x0e, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VALIGND       $0x0c, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VALIGND       $0x08, Z0, Z9, Z11
+	VPADDD        Z11, Z9, Z9
+	VPADDD        Z6, Z9, Z9
+	VPERMD        Z9, Z1, Z6
+	VPSUBD        Z10, Z9, Z9
+	MOVQ          $0x00000010, AX
+	CMPQ          R8, AX
+	CMOVQLT       R8, AX
+	MOVQ          $-1, R10
+	BZHIQ         AX, R10, R10
+	KMOVQ         R10, K1
+	VMOVUPD       Z8, K1, (SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z11
+	VFMADD231PD   Z14, Z8, Z11
+	VCVTPD2PS     Z11, Y8
+	VCVTPS2PD     Y8, Z11
+	VMOVUPD       Z11, K1, (DI)
+	VEXTRACTI64X4 $0x01, Z9, Y9
+	KSHIFTRW      $0x08, K1, K1
+	VMOVUPD       Z21, K1, 64(SI)
+	VCVTDQ2PD     Y9, Z8
+	VADDPD        Z13, Z8, Z8
+	VMULPD        Z15, Z8, Z9
+	VFMADD231PD   Z14, Z8, Z9
+	VCVTPD2PS     Z9, Y8
+	VCVTPS2PD     Y8, Z9
+	VMOVUPD       Z9, K1, 64(DI)
+	ADDQ          $0x00000080, SI
+	ADDQ          $0x00000080, DI
+	SUBQ          $0x10, R8
+	JG            with_even_true_next
+
+done:
+	MOVQ R9, ret+64(FP)
 	VZEROUPPER
 	RET
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -46,13 +48,10 @@ func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func()
 	ADDQ(width, width)
 	low := v.lowBits(widths)
 	return func() VecVirtual {
-		x, sums, moved, taken := v.full(), v.full(), v.full(), GP64()
+		x, sums, moved := v.full(), v.full(), v.full()
 		VMOVDQU8_Z(Mem{Base: packed}, firstBits(size, 32), x.AsY())
-		MOVQ(width, taken)
-		CMPQ(size, taken)
-		CMOVQLT(size, taken)
-		ADDQ(taken, packed)
-		SUBQ(taken, size)
+		ADDQ(width, packed)
+		SUBQ(width, size)
 		VPERMB(x, bytes, x)
 		VPSRLVD(shifts, x, x)
 		VPANDD(low, x, x)
@@ -68,52 +67,90 @@ func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func()
 	}
 }
 
-// short has no branch but its loop's, since neighbouring series differ in their clocks and roundings.
-// Its loads and stores are masked, so it needs no slack and no loop for a remainder.
+// short has a loop for each clock and rounding. Its loads and stores are masked, so it needs no slack and no loop for a remainder.
+// It counts the times before from among the first vector's worth.
 func (v isa) short() {
-	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, singles uint16, from, to int64) (first, end int)")
+	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, from int64, even, single bool) int")
 	short := argument("s")
 	zero, top := v.constant(0), v.constant(uint32(v.lanes-1))
-	moves, digits := v.sums(short, movesAt, zero, top), v.sums(short, digitsAt, zero, top)
-	firstTime, unit, firstDigits, singles := v.full(), v.full(), v.full(), K()
+	digits := v.sums(short, digitsAt, zero, top)
+	firstTime, unit, firstDigits := v.full(), v.full(), v.full()
 	VPBROADCASTQ(member(short, firstTimeAt), firstTime)
 	VPBROADCASTQ(member(short, unitAt), unit)
 	VCVTQQ2PD_BCST(member(short, firstDigitsAt), firstDigits)
-	KMOVW(address("singles"), singles)
-	high, low, from, to := v.splat64("high"), v.splat64("low"), v.splat64("from"), v.splat64("to")
-	times, values, n, first, end := argument("times"), argument("values"), argument("n"), counter(), counter()
-	Label("group")
-	steps, sums, wanted := moves(), digits(), firstBits(n, v.lanes)
-	for half := range 2 {
-		if half == 1 {
-			VEXTRACTI64X4(U8(1), steps, steps.AsY())
-			VEXTRACTI64X4(U8(1), sums, sums.AsY())
-			KSHIFTRW(U8(v.lanes/2), wanted, wanted)
-		}
-		time, x, narrow := v.full(), v.full(), v.half()
-		VPMOVSXDQ(steps.AsY(), time)
+	high, low := v.splat64("high"), v.splat64("low")
+	times, values, n := argument("times"), argument("values"), argument("n")
+	halves := [2]VecVirtual{v.full(), v.full()}
+	widen := func(steps Op, time VecVirtual) {
+		VPMOVSXDQ(steps, time)
 		VPMULLQ(unit, time, time)
 		VPADDQ(firstTime, time, time)
-		VMOVUPD(time, wanted, Mem{Base: times, Disp: 64 * half})
-		for i, count := range []GPVirtual{first, end} {
-			before, lanes := K(), GP64()
-			VPCMPGTQ(time, []VecVirtual{from, to}[i], wanted, before)
-			KMOVW(before, lanes.As32())
-			POPCNTQ(lanes, lanes)
-			ADDQ(lanes, count)
-		}
-		VCVTDQ2PD(sums.AsY(), x)
-		VADDPD(firstDigits, x, x)
-		value := v.scale(x, high, low, false)
-		VCVTPD2PS(value, narrow)
-		VCVTPS2PD(narrow, singles, value)
-		VMOVUPD(value, wanted, Mem{Base: values, Disp: 64 * half})
 	}
-	ADDQ(U32(8*v.lanes), times)
-	ADDQ(U32(8*v.lanes), values)
-	SUBQ(U8(v.lanes), n)
-	JG(LabelRef("group"))
-	Store(first, Return("first"))
-	Store(end, Return("end"))
+	// group stores the times in halves, and as many values.
+	group := func(single bool, before Register) {
+		sums, wanted := digits(), firstBits(n, v.lanes)
+		for half, time := range halves {
+			if half == 1 {
+				VEXTRACTI64X4(U8(1), sums, sums.AsY())
+				KSHIFTRW(U8(v.lanes/2), wanted, wanted)
+			}
+			VMOVUPD(time, wanted, Mem{Base: times, Disp: 64 * half})
+			if before != nil {
+				earlier, lanes := K(), GP64()
+				VPCMPQ_BCST(U8(lessThan), address("from"), time, wanted, earlier)
+				KMOVW(earlier, lanes.As32())
+				POPCNTQ(lanes, lanes)
+				ADDQ(lanes, before)
+			}
+			x := v.full()
+			VCVTDQ2PD(sums.AsY(), x)
+			VADDPD(firstDigits, x, x)
+			VMOVUPD(v.scale(x, high, low, single), wanted, Mem{Base: values, Disp: 64 * half})
+		}
+		ADDQ(U32(8*v.lanes), times)
+		ADDQ(U32(8*v.lanes), values)
+		SUBQ(U8(v.lanes), n)
+	}
+	before := counter()
+	branch("even", func(clock string, even bool) {
+		var advance func()
+		if even {
+			stride := v.full()
+			widen(NewDataAddr(Symbol{Name: "·laneNumbers"}, 0), halves[0])
+			VPSLLQ(U8(3), unit, stride)
+			VPADDQ(stride, halves[0], halves[1])
+			advance = func() {
+				VPADDQ(stride, halves[1], halves[0])
+				VPADDQ(stride, halves[0], halves[1])
+			}
+		} else {
+			moves := v.sums(short, movesAt, zero, top)
+			advance = func() {
+				steps := moves()
+				widen(steps.AsY(), halves[0])
+				VEXTRACTI64X4(U8(1), steps, steps.AsY())
+				widen(steps.AsY(), halves[1])
+			}
+			advance()
+		}
+		CMPB(address("single"), U8(0))
+		JNE(LabelRef(clock + "_true"))
+		for _, single := range []bool{false, true} {
+			label := fmt.Sprint(clock, "_", single)
+			Label(label)
+			group(single, before)
+			JLE(LabelRef("done"))
+			Label(label + "_next")
+			advance()
+			group(single, nil)
+			JG(LabelRef(label + "_next"))
+			JMP(LabelRef("done"))
+		}
+	})
+	Label("done")
+	Store(before, ReturnIndex(0))
 	finish()
 }
+
+// lessThan is a predicate of VPCMPQ.
+const lessThan = 1
