@@ -9,6 +9,7 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/node"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -225,6 +226,30 @@ func TestACallerWhoWaitsForEachAnswerIsNotHeldBack(t *testing.T) {
 		plain := timed(func() error { return w.await(func(then func(error)) { c.query(feederRequest(0), then) }) })
 		if followed := timed(func() error { return v.read(feederRequest(0)) }); followed > plain+plain/20 {
 			w.failf("200 queries took %v from a copy, and %v without", followed, plain)
+		}
+	})
+}
+
+func TestACopysCheckPassesABacklogThatItsLastKeeperHadApplied(t *testing.T) {
+	script(t, func(w *world) {
+		u := w.pauseInWrite(func(r *target) []*machine { return []*machine{r.keepers[0], r.witnesses[0]} })
+		at, m := w.clients[0].latest*int64(10*time.Minute), u.keepers[0]
+		results := map[int64]protocol.FollowResult{}
+		check := func(from int64, since protocol.Bookmark) {
+			request := &protocol.FollowRequest{Asks: []protocol.FollowAsk{{Range: u.ID, Span: u.Span, From: from, Since: since}}}
+			m.node.CheckFollow(m.clock(), request, func(c *node.FollowCall) { results[from] = c.Reply(nil).Results[0] })
+		}
+		later, ahead := at+int64(time.Minute), protocol.Bookmark{}
+		m.now(func() {
+			m.node.Seats.ReadWithin(m.clock(), u.ID, &keys.Selection{Span: u.Span, From: later, To: keys.MaxTime}, func(g replica.ReadGrant) {
+				ahead = protocol.Bookmark{Era: protocol.Era{Epoch: g.Route.Epoch, Branch: g.Branch}, Index: g.Store.Through() + 1}
+			})
+		})
+		w.runFor(beforeElection / 2)
+		m.now(func() { check(at, ahead); check(later, ahead) })
+		w.runFor(beforeElection / 2)
+		if result, passed := results[later]; len(results) != 1 || !passed || result.Stale || result.Fault.Code != protocol.OK {
+			w.failf("only the copy that begins after the undecided write should be confirmed: %+v", results)
 		}
 	})
 }
