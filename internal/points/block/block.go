@@ -141,7 +141,7 @@ func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, erro
 	}
 	t, v, n := len(times), len(values), r.header.count
 	times, values = slices.Grow(times, n), slices.Grow(values, n)
-	if _, ok := r.decode(times[t:t+n], values[v:v+n], math.MinInt64); !ok {
+	if _, ok := r.decode(times[t:t+n:t+n], values[v:v+n:v+n], math.MinInt64); !ok {
 		return times, values, errUnreadable
 	}
 	return times[:t+n], values[:v+n], nil

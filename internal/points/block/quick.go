@@ -183,8 +183,6 @@ func readQuick(s *kernel.Short, b Block, h *header, at int) bool {
 	s.FirstDigits, s.FirstTime = unzigzag(code), h.first
 	if at += 1 + int(size); h.count > 1 {
 		at = quickColumn(&s.Digits, b, at, h.count-1)
-	} else {
-		s.Digits.Packed = b
 	}
 	if h.clock == columnClock && at > 0 {
 		s.Unit, at = scales[h.scale&3], quickColumn(&s.Moves, b, at, h.count-1)

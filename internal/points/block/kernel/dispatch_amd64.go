@@ -75,9 +75,33 @@ func accumulateVector(sums []int32, codes []uint32, n int, f Fold) {
 	}
 }
 
-func shortVector(times []int64, values []float64, s *Short, from int64) (before int) {
-	r := s.Decimal.reciprocal()
-	return shortAVX512(&times[0], &values[:len(times)][0], len(times), (*byte)(unsafe.Pointer(s)), r.high, r.low, from, s.Even, s.Decimal.Rounding == Single)
+// shortVector counts the times before from, among the first so many. It has done nothing unless ok.
+func shortVector(times []int64, values []float64, s *Short, from int64) (before uint32, among int, ok bool) {
+	n, r, short, single := len(times), s.Decimal.reciprocal(), (*byte)(unsafe.Pointer(s)), s.Decimal.Rounding == Single
+	if level == AVX512 {
+		return shortAVX512(&times[0], &values[:n][0], n, short, r.high, r.low, from, s.Even, single), 16, true
+	}
+	if !s.Digits.hasSlack(n) || !s.Even && (!s.Moves.hasSlack(n) || s.Unit != int64(int32(s.Unit))) {
+		return 0, 0, false
+	}
+	if room := (n + 7) &^ 7; room <= min(cap(times), cap(values)) {
+		return shortAVX2(&times[0], &values[0], n, short, r.high, r.low, from, s.Even, single), room - 8, true
+	}
+	return shortAside(times, values, s, from)
+}
+
+func (q *Deltas) hasSlack(n int) bool { return n*int(q.Width)>>3+16 <= cap(q.Packed) }
+
+// shortAside is for columns that have no room for a whole last vector.
+func shortAside(times []int64, values []float64, s *Short, from int64) (before uint32, among int, ok bool) {
+	var timeRoom [fewForAVX2]int64
+	var valueRoom [fewForAVX2]float64
+	if n := len(times); n <= fewForAVX2 {
+		before, among, ok = shortVector(timeRoom[:n], valueRoom[:n], s, from)
+		copy(times, timeRoom[:])
+		copy(values, valueRoom[:])
+	}
+	return before, among, ok
 }
 
 // factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.

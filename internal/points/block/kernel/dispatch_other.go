@@ -6,11 +6,11 @@ func detect() Level { return Plain }
 
 // These are called only above Plain.
 
-func unpackVector(_, _ []uint32, _ []byte, _ Tier) int  { panic("unreachable") }
-func accumulateVector([]int32, []uint32, int, Fold)     { panic("unreachable") }
-func shortVector([]int64, []float64, *Short, int64) int { panic("unreachable") }
-func rampVector([]int64, int64, int64)                  { panic("unreachable") }
-func reduceVector([]int32) (_, _ int32, _ int64)        { panic("unreachable") }
+func unpackVector(_, _ []uint32, _ []byte, _ Tier) int                  { panic("unreachable") }
+func accumulateVector([]int32, []uint32, int, Fold)                     { panic("unreachable") }
+func shortVector([]int64, []float64, *Short, int64) (uint32, int, bool) { panic("unreachable") }
+func rampVector([]int64, int64, int64)                                  { panic("unreachable") }
+func reduceVector([]int32) (_, _ int32, _ int64)                        { panic("unreachable") }
 
 // These leave every element to plain Go.
 

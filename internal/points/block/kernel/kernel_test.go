@@ -70,12 +70,30 @@ func TestFloatsMatchDivision(t *testing.T) {
 	})
 }
 
-func TestShortFindsItsWindow(t *testing.T) {
+func TestShortAgreesWithItsPlainForm(t *testing.T) {
 	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
-		ones := Deltas{Packed: make([]byte, 4), Center: 1}
-		short, from := Short{Moves: ones, Digits: ones, FirstTime: -7, Unit: 1, Even: r.IntN(2) == 0}, r.IntN(n+4)-2
-		if before := short.Decode(make([]int64, n), make([]float64, n), int64(from-7)); before != min(max(from, 0), n) {
-			t.Fatalf("of %d points, %d were found before number %d", n, before, from)
+		column := func(center int32) Deltas {
+			q := Deltas{Width: r.Uint32N(MaxWidth + 1), Center: center}
+			q.Packed = make([]byte, (n*int(q.Width)+7)/8+4+r.IntN(40))
+			for i := range q.Packed {
+				q.Packed[i] = byte(r.Uint32())
+			}
+			return q
+		}
+		for range 20 {
+			s := Short{
+				Moves: column(1 + r.Int32N(99)), Digits: column(r.Int32N(999) - 900), Even: r.IntN(2) == 0,
+				FirstTime: r.Int64()>>1 - 1<<61, Unit: 1 + r.Int64N(1<<32), FirstDigits: r.Int64N(MaxDigits)>>r.IntN(50) - 1000,
+				Decimal: Decimal{uint8(r.IntN(MaxExponent + 1)), Rounding(r.IntN(3))},
+			}
+			wantTimes, wantValues := make([]int64, n), make([]float64, n)
+			s.decode(wantTimes, wantValues)
+			from, room := wantTimes[r.IntN(n)]+r.Int64N(2), n+r.IntN(9)
+			times, values := make([]int64, n+17), make([]float64, n+17)
+			before := s.Decode(times[:n:room], values[:n:room], from)
+			if before != Before(wantTimes, from) || !slices.Equal(times[:n], wantTimes) || !slices.Equal(values[:n], wantValues) || times[room] != 0 || values[room] != 0 {
+				t.Fatalf("%d points of %+v gave %v and %v, with %d before %d", n, s, times, values, before, from)
+			}
 		}
 	})
 }
@@ -90,7 +108,7 @@ func TestDeltasAddUpAndStayInBounds(t *testing.T) {
 			first, unit, d := r.Int64N(MaxDigits)>>r.IntN(50)-1000, int64(r.Uint64()), Decimal{uint8(r.IntN(MaxExponent + 1)), Rounding(r.IntN(3))}
 			integers, values := make([]int64, n+17), make([]float64, n+17)
 			short := Short{q, q, first, unit, first, d, false}
-			short.Decode(integers[:n], values[:n], 0)
+			short.Decode(integers[:n:n], values[:n:n], 0)
 			var sum int32
 			for i := range integers {
 				wantInteger, wantValue := first+unit*int64(sum), d.Float(first+int64(sum))

@@ -15,12 +15,11 @@ type Deltas struct {
 }
 
 // FewDeltas is the count from which Unpack and the rest are faster on this machine.
-func FewDeltas() int {
-	if level == AVX512 {
-		return 320
-	}
-	return 24
-}
+func FewDeltas() int { return fewDeltas[level] }
+
+const fewForAVX2 = 64
+
+var fewDeltas = [...]int{Plain: 24, AVX2: fewForAVX2, AVX512: 320}
 
 // integers sets dst[i] to first + unit times the sum of i differences.
 func (q *Deltas) integers(dst []int64, first, unit int64) {
@@ -46,14 +45,18 @@ type Short struct {
 	Even bool
 }
 
-// Decode fills the columns, which have one length above zero. It counts the times before from, if they ascend.
+// Decode fills the columns, which have one length above zero, and may write to their spare capacity.
+// It counts the times before from, if they ascend.
 func (s *Short) Decode(times []int64, values []float64, from int64) (before int) {
-	const counted = 16
-	if level == AVX512 && uint64(s.FirstDigits+MaxDigits) <= 2*MaxDigits {
-		if before = shortVector(times, values, s, from); before < counted {
-			return before
+	var counted uint32
+	var among int
+	var done bool
+	if level > Plain && len(times) > 1 && uint64(s.FirstDigits+MaxDigits) <= 2*MaxDigits {
+		if counted, among, done = shortVector(times, values, s, from); int(counted) < among {
+			return int(counted)
 		}
-	} else {
+	}
+	if !done {
 		s.decode(times, values)
 	}
 	return Before(times, from)

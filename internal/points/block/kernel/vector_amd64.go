@@ -47,7 +47,10 @@ func floatsAVX512(dst *float64, steps *int32, n int, first float64, unit float64
 func reduceAVX512(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
 
 //go:noescape
-func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) int
+func shortAVX2(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32
+
+//go:noescape
+func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32
 
 //go:noescape
 func quantizeAVX512(digits *int64, misses *uint32, values *float64, n int, power float64, limit float64, high float64, low float64, single bool) int

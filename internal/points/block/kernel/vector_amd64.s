@@ -936,9 +936,212 @@ group:
 	VZEROUPPER
 	RET
 
-// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) int
+// func shortAVX2(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32
+// Requires: AVX, AVX2, FMA3
+TEXT ·shortAVX2(SB), NOSPLIT, $0-68
+	MOVQ         s+24(FP), AX
+	MOVQ         n+16(FP), CX
+	MOVL         $0x00000007, DX
+	VMOVD        DX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         32(AX), DX
+	MOVL         56(AX), SI
+	MOVQ         SI, BX
+	SHLQ         $0x07, BX
+	LEAQ         ·spreads+0(SB), DI
+	VXORPS       Y5, Y5, Y5
+	VMOVUPS      (DI)(BX*1), Y1
+	VMOVUPS      64(DI)(BX*1), Y2
+	MOVQ         40(AX), BX
+	VPBROADCASTD 56(AX), Y3
+	VPBROADCASTD 60(AX), Y4
+	MOVL         $0x00000001, BX
+	VMOVD        BX, X6
+	VPBROADCASTD X6, Y6
+	VPSLLVD      Y3, Y6, Y3
+	VPSUBD       Y6, Y3, Y3
+	MOVQ         values+8(FP), BX
+	VXORPS       Y6, Y6, Y6
+	VCVTSI2SDQ   80(AX), X6, X6
+	VBROADCASTSD X6, Y6
+	VBROADCASTSD high+32(FP), Y7
+	VBROADCASTSD low+40(FP), Y8
+	CMPB         single+57(FP), $0x00
+	JNE          single_set
+	XORQ         DI, DI
+
+without_single:
+	VBROADCASTI128 (DX), Y9
+	VPSHUFB        Y1, Y9, Y9
+	ADDQ           SI, DX
+	VPSRLVD        Y2, Y9, Y9
+	VANDPS         Y3, Y9, Y9
+	VPADDD         Y4, Y9, Y9
+	VPSLLDQ        $0x04, Y9, Y11
+	VPADDD         Y11, Y9, Y10
+	VPSLLDQ        $0x08, Y10, Y11
+	VPADDD         Y11, Y10, Y10
+	VPSHUFD        $0xff, Y10, Y11
+	VPERM2I128     $0x08, Y11, Y11, Y11
+	VPADDD         Y11, Y10, Y10
+	VPADDD         Y5, Y10, Y10
+	VPERMD         Y10, Y0, Y5
+	VPSUBD         Y9, Y10, Y10
+	VCVTDQ2PD      X10, Y9
+	VADDPD         Y6, Y9, Y9
+	VMULPD         Y8, Y9, Y11
+	VFMADD231PD    Y7, Y9, Y11
+	VMOVUPD        Y11, (BX)(DI*8)
+	VEXTRACTI128   $0x01, Y10, X10
+	VCVTDQ2PD      X10, Y9
+	VADDPD         Y6, Y9, Y9
+	VMULPD         Y8, Y9, Y10
+	VFMADD231PD    Y7, Y9, Y10
+	VMOVUPD        Y10, 32(BX)(DI*8)
+	ADDQ           $0x08, DI
+	CMPQ           DI, CX
+	JL             without_single
+	JMP            times
+
+single_set:
+	XORQ DI, DI
+
+with_single:
+	VBROADCASTI128 (DX), Y9
+	VPSHUFB        Y1, Y9, Y9
+	ADDQ           SI, DX
+	VPSRLVD        Y2, Y9, Y9
+	VANDPS         Y3, Y9, Y9
+	VPADDD         Y4, Y9, Y9
+	VPSLLDQ        $0x04, Y9, Y11
+	VPADDD         Y11, Y9, Y10
+	VPSLLDQ        $0x08, Y10, Y11
+	VPADDD         Y11, Y10, Y10
+	VPSHUFD        $0xff, Y10, Y11
+	VPERM2I128     $0x08, Y11, Y11, Y11
+	VPADDD         Y11, Y10, Y10
+	VPADDD         Y5, Y10, Y10
+	VPERMD         Y10, Y0, Y5
+	VPSUBD         Y9, Y10, Y10
+	VCVTDQ2PD      X10, Y9
+	VADDPD         Y6, Y9, Y9
+	VMULPD         Y8, Y9, Y11
+	VFMADD231PD    Y7, Y9, Y11
+	VCVTPD2PSY     Y11, X9
+	VCVTPS2PD      X9, Y11
+	VMOVUPD        Y11, (BX)(DI*8)
+	VEXTRACTI128   $0x01, Y10, X10
+	VCVTDQ2PD      X10, Y9
+	VADDPD         Y6, Y9, Y9
+	VMULPD         Y8, Y9, Y10
+	VFMADD231PD    Y7, Y9, Y10
+	VCVTPD2PSY     Y10, X9
+	VCVTPS2PD      X9, Y10
+	VMOVUPD        Y10, 32(BX)(DI*8)
+	ADDQ           $0x08, DI
+	CMPQ           DI, CX
+	JL             with_single
+
+times:
+	MOVQ         times+0(FP), DX
+	VBROADCASTSD from+48(FP), Y3
+	VXORPS       Y4, Y4, Y4
+	VPBROADCASTQ 64(AX), Y1
+	VPBROADCASTQ 72(AX), Y2
+	CMPB         even+56(FP), $0x00
+	JNE          even_set
+	MOVQ         (AX), BX
+	MOVL         24(AX), DI
+	MOVQ         DI, SI
+	SHLQ         $0x07, SI
+	LEAQ         ·spreads+0(SB), R8
+	VXORPS       Y10, Y10, Y10
+	VMOVUPS      (R8)(SI*1), Y7
+	VMOVUPS      64(R8)(SI*1), Y8
+	MOVQ         8(AX), SI
+	VPBROADCASTD 24(AX), Y6
+	VPBROADCASTD 28(AX), Y9
+	MOVL         $0x00000001, AX
+	VMOVD        AX, X5
+	VPBROADCASTD X5, Y5
+	VPSLLVD      Y6, Y5, Y11
+	VPSUBD       Y5, Y11, Y11
+
+without_even:
+	VBROADCASTI128 (BX), Y5
+	VPSHUFB        Y7, Y5, Y5
+	ADDQ           DI, BX
+	VPSRLVD        Y8, Y5, Y5
+	VANDPS         Y11, Y5, Y5
+	VPADDD         Y9, Y5, Y5
+	VPSLLDQ        $0x04, Y5, Y12
+	VPADDD         Y12, Y5, Y6
+	VPSLLDQ        $0x08, Y6, Y12
+	VPADDD         Y12, Y6, Y6
+	VPSHUFD        $0xff, Y6, Y12
+	VPERM2I128     $0x08, Y12, Y12, Y12
+	VPADDD         Y12, Y6, Y6
+	VPADDD         Y10, Y6, Y6
+	VPERMD         Y6, Y0, Y10
+	VPSUBD         Y5, Y6, Y6
+	VPMOVZXDQ      X6, Y5
+	VPMULDQ        Y2, Y5, Y5
+	VPADDQ         Y1, Y5, Y5
+	VEXTRACTI128   $0x01, Y6, X6
+	VPMOVZXDQ      X6, Y6
+	VPMULDQ        Y2, Y6, Y6
+	VPADDQ         Y1, Y6, Y6
+	VMOVUPD        Y5, (DX)
+	VMOVUPD        Y6, 32(DX)
+	ADDQ           $0x40, DX
+	SUBQ           $0x08, CX
+	JLE            done
+	VPCMPGTQ       Y5, Y3, Y5
+	VPSUBQ         Y5, Y4, Y4
+	VPCMPGTQ       Y6, Y3, Y5
+	VPSUBQ         Y5, Y4, Y4
+	JMP            without_even
+
+even_set:
+	// Begin a stride early, with lanes of 0 to 3 units.
+	VXORPS   Y0, Y0, Y0
+	VPADDQ   Y2, Y2, Y5
+	VPADDQ   Y5, Y5, Y6
+	VPBLENDD $0xcc, Y2, Y0, Y2
+	VPBLENDD $0xf0, Y5, Y0, Y5
+	VPADDQ   Y2, Y1, Y0
+	VPADDQ   Y5, Y0, Y0
+	VPSUBQ   Y6, Y0, Y0
+
+with_even:
+	VPADDQ   Y6, Y0, Y1
+	VPADDQ   Y6, Y1, Y0
+	VMOVUPD  Y1, (DX)
+	VMOVUPD  Y0, 32(DX)
+	ADDQ     $0x40, DX
+	SUBQ     $0x08, CX
+	JLE      done
+	VPCMPGTQ Y1, Y3, Y1
+	VPSUBQ   Y1, Y4, Y4
+	VPCMPGTQ Y0, Y3, Y1
+	VPSUBQ   Y1, Y4, Y4
+	JMP      with_even
+
+done:
+	VEXTRACTI128 $0x01, Y4, X0
+	VPADDD       X0, X4, X4
+	VPSHUFD      $0x4e, X4, X0
+	VPADDD       X0, X4, X4
+	VPSHUFD      $0xb1, X4, X0
+	VPADDD       X0, X4, X4
+	VMOVD        X4, AX
+	MOVL         AX, ret+64(FP)
+	VZEROUPPER
+	RET
+
+// func shortAVX512(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, AVX512VL, BMI2, CMOV, POPCNT
-TEXT ·shortAVX512(SB), NOSPLIT, $0-72
+TEXT ·shortAVX512(SB), NOSPLIT, $0-68
 	MOVQ           s+24(FP), AX
 	VXORPS         Z0, Z0, Z0
 	MOVL           $0x0000000f, CX
@@ -996,11 +1199,11 @@ TEXT ·shortAVX512(SB), NOSPLIT, $0-72
 	BZHIQ          AX, R13, R13
 	KMOVQ          R13, K1
 	VMOVDQU8.Z     (R10), K1, Y8
-	ADDQ           R12, R10
-	SUBQ           R12, R11
 	VPERMB         Z8, Z16, Z8
+	SUBQ           R12, R11
+	ADDQ           R12, R10
 	VPSRLVD        Z17, Z8, Z8
-	VPANDD         Z18, Z8, Z8
+	VANDPS         Z18, Z8, Z8
 	VPADDD         Z19, Z8, Z8
 	VALIGND        $0x0f, Z0, Z8, Z22
 	VPADDD         Z22, Z8, Z21
@@ -1029,11 +1232,11 @@ TEXT ·shortAVX512(SB), NOSPLIT, $0-72
 	BZHIQ          AX, R13, R13
 	KMOVQ          R13, K1
 	VMOVDQU8.Z     (CX), K1, Y9
-	ADDQ           BX, CX
-	SUBQ           BX, DX
 	VPERMB         Z9, Z2, Z9
+	SUBQ           BX, DX
+	ADDQ           BX, CX
 	VPSRLVD        Z3, Z9, Z9
-	VPANDD         Z4, Z9, Z9
+	VANDPS         Z4, Z9, Z9
 	VPADDD         Z5, Z9, Z9
 	VALIGND        $0x0f, Z0, Z9, Z23
 	VPADDD         Z23, Z9, Z22
@@ -1087,11 +1290,11 @@ without_even_false_next:
 	BZHIQ         AX, R13, R13
 	KMOVQ         R13, K1
 	VMOVDQU8.Z    (R10), K1, Y10
-	ADDQ          R12, R10
-	SUBQ          R12, R11
 	VPERMB        Z10, Z16, Z10
+	SUBQ          R12, R11
+	ADDQ          R12, R10
 	VPSRLVD       Z17, Z10, Z10
-	VPANDD        Z18, Z10, Z10
+	VANDPS        Z18, Z10, Z10
 	VPADDD        Z19, Z10, Z10
 	VALIGND       $0x0f, Z0, Z10, Z8
 	VPADDD        Z8, Z10, Z9
@@ -1118,11 +1321,11 @@ without_even_false_next:
 	BZHIQ         AX, R13, R13
 	KMOVQ         R13, K1
 	VMOVDQU8.Z    (CX), K1, Y11
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z11, Z2, Z11
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z11, Z11
-	VPANDD        Z4, Z11, Z11
+	VANDPS        Z4, Z11, Z11
 	VPADDD        Z5, Z11, Z11
 	VALIGND       $0x0f, Z0, Z11, Z22
 	VPADDD        Z22, Z11, Z9
@@ -1169,11 +1372,11 @@ without_even_true:
 	BZHIQ         AX, R13, R13
 	KMOVQ         R13, K1
 	VMOVDQU8.Z    (CX), K1, Y9
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z9, Z2, Z9
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z9, Z9
-	VPANDD        Z4, Z9, Z9
+	VANDPS        Z4, Z9, Z9
 	VPADDD        Z5, Z9, Z9
 	VALIGND       $0x0f, Z0, Z9, Z23
 	VPADDD        Z23, Z9, Z22
@@ -1231,11 +1434,11 @@ without_even_true_next:
 	BZHIQ         AX, R13, R13
 	KMOVQ         R13, K1
 	VMOVDQU8.Z    (R10), K1, Y10
-	ADDQ          R12, R10
-	SUBQ          R12, R11
 	VPERMB        Z10, Z16, Z10
+	SUBQ          R12, R11
+	ADDQ          R12, R10
 	VPSRLVD       Z17, Z10, Z10
-	VPANDD        Z18, Z10, Z10
+	VANDPS        Z18, Z10, Z10
 	VPADDD        Z19, Z10, Z10
 	VALIGND       $0x0f, Z0, Z10, Z8
 	VPADDD        Z8, Z10, Z9
@@ -1262,11 +1465,11 @@ without_even_true_next:
 	BZHIQ         AX, R13, R13
 	KMOVQ         R13, K1
 	VMOVDQU8.Z    (CX), K1, Y11
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z11, Z2, Z11
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z11, Z11
-	VPANDD        Z4, Z11, Z11
+	VANDPS        Z4, Z11, Z11
 	VPADDD        Z5, Z11, Z11
 	VALIGND       $0x0f, Z0, Z11, Z22
 	VPADDD        Z22, Z11, Z9
@@ -1324,11 +1527,11 @@ even_set:
 	BZHIQ         AX, R10, R10
 	KMOVQ         R10, K1
 	VMOVDQU8.Z    (CX), K1, Y9
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z9, Z2, Z9
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z9, Z9
-	VPANDD        Z4, Z9, Z9
+	VANDPS        Z4, Z9, Z9
 	VPADDD        Z5, Z9, Z9
 	VALIGND       $0x0f, Z0, Z9, Z12
 	VPADDD        Z12, Z9, Z11
@@ -1384,11 +1587,11 @@ with_even_false_next:
 	BZHIQ         AX, R10, R10
 	KMOVQ         R10, K1
 	VMOVDQU8.Z    (CX), K1, Y10
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z10, Z2, Z10
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z10, Z10
-	VPANDD        Z4, Z10, Z10
+	VANDPS        Z4, Z10, Z10
 	VPADDD        Z5, Z10, Z10
 	VALIGND       $0x0f, Z0, Z10, Z11
 	VPADDD        Z11, Z10, Z9
@@ -1435,11 +1638,11 @@ with_even_true:
 	BZHIQ         AX, R10, R10
 	KMOVQ         R10, K1
 	VMOVDQU8.Z    (CX), K1, Y9
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z9, Z2, Z9
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z9, Z9
-	VPANDD        Z4, Z9, Z9
+	VANDPS        Z4, Z9, Z9
 	VPADDD        Z5, Z9, Z9
 	VALIGND       $0x0f, Z0, Z9, Z12
 	VPADDD        Z12, Z9, Z11
@@ -1499,11 +1702,11 @@ with_even_true_next:
 	BZHIQ         AX, R10, R10
 	KMOVQ         R10, K1
 	VMOVDQU8.Z    (CX), K1, Y10
-	ADDQ          BX, CX
-	SUBQ          BX, DX
 	VPERMB        Z10, Z2, Z10
+	SUBQ          BX, DX
+	ADDQ          BX, CX
 	VPSRLVD       Z3, Z10, Z10
-	VPANDD        Z4, Z10, Z10
+	VANDPS        Z4, Z10, Z10
 	VPADDD        Z5, Z10, Z10
 	VALIGND       $0x0f, Z0, Z10, Z11
 	VPADDD        Z11, Z10, Z9
@@ -1546,7 +1749,7 @@ with_even_true_next:
 	JG            with_even_true_next
 
 done:
-	MOVQ R9, ret+64(FP)
+	MOVL R9, ret+64(FP)
 	VZEROUPPER
 	RET
 

@@ -97,6 +97,19 @@ func (v isa) unfolding(name, signature string) (load func(i GPVirtual, vectors i
 	}
 }
 
+// slide sets moved to what one step of a running total adds to x.
+func (v isa) slide(x, moved, zero VecVirtual, distance int) {
+	switch {
+	case v.wide():
+		VALIGND(U8(v.lanes-distance), zero, x, moved)
+	case distance < 4:
+		VPSLLDQ(U8(4*distance), x, moved)
+	default:
+		VPSHUFD(U8(0xff), x, moved)
+		VPERM2I128(U8(0x08), moved, moved, moved)
+	}
+}
+
 func (v isa) accumulate() {
 	load := v.unfolding("accumulate", "func(sums *int32, codes *uint32, n int, center int32, zigzag uint32)")
 	sums, zero, carry, top := argument("sums"), v.constant(0), v.constant(0), v.constant(uint32(v.lanes-1))
@@ -104,17 +117,7 @@ func (v isa) accumulate() {
 		x, moved := load(i, vectors), v.registers(vectors)
 		for distance := 1; distance < v.lanes; distance *= 2 {
 			inTurn(vectors,
-				func(k int) {
-					switch {
-					case v.wide():
-						VALIGND(U8(v.lanes-distance), zero, x[k], moved[k])
-					case distance < 4:
-						VPSLLDQ(U8(4*distance), x[k], moved[k])
-					default:
-						VPSHUFD(U8(0xff), x[k], moved[k])
-						VPERM2I128(U8(0x08), moved[k], moved[k], moved[k])
-					}
-				},
+				func(k int) { v.slide(x[k], moved[k], zero, distance) },
 				func(k int) { VPADDD(moved[k], x[k], x[k]) },
 			)
 		}

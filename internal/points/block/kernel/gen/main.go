@@ -32,6 +32,7 @@ func main() {
 		v.floats()
 		v.reduce()
 	}
+	avx2.shortInTurn()
 	avx512.short()
 	avx512.quantize()
 	avx512.narrow()

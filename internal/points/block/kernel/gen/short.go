@@ -45,19 +45,26 @@ func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func()
 	MOVQ(member(short, column+sizeAt), size)
 	VPBROADCASTD(member(short, column+widthAt), widths)
 	VPBROADCASTD(member(short, column+centerAt), center)
-	ADDQ(width, width)
+	if v.wide() {
+		ADDQ(width, width)
+	}
 	low := v.lowBits(widths)
 	return func() VecVirtual {
 		x, sums, moved := v.full(), v.full(), v.full()
-		VMOVDQU8_Z(Mem{Base: packed}, firstBits(size, 32), x.AsY())
+		if v.wide() {
+			VMOVDQU8_Z(Mem{Base: packed}, firstBits(size, 32), x.AsY())
+			VPERMB(x, bytes, x)
+			SUBQ(width, size)
+		} else {
+			VBROADCASTI128(Mem{Base: packed}, x)
+			VPSHUFB(bytes, x, x)
+		}
 		ADDQ(width, packed)
-		SUBQ(width, size)
-		VPERMB(x, bytes, x)
 		VPSRLVD(shifts, x, x)
-		VPANDD(low, x, x)
+		VANDPS(low, x, x)
 		VPADDD(center, x, x)
 		for distance, from := 1, x; distance < v.lanes; distance, from = 2*distance, sums {
-			VALIGND(U8(v.lanes-distance), zero, from, moved)
+			v.slide(from, moved, zero, distance)
 			VPADDD(moved, from, sums)
 		}
 		VPADDD(carry, sums, sums)
@@ -70,7 +77,7 @@ func (v isa) sums(short Register, column int, zero, top VecVirtual) (next func()
 // short has a loop for each clock and rounding. Its loads and stores are masked, so it needs no slack and no loop for a remainder.
 // It counts the times before from among the first vector's worth.
 func (v isa) short() {
-	v.function("short", "func(times *int64, values *float64, n int, s *byte, high, low float64, from int64, even, single bool) int")
+	v.function("short", shortSignature)
 	short := argument("s")
 	zero, top := v.constant(0), v.constant(uint32(v.lanes-1))
 	digits := v.sums(short, digitsAt, zero, top)
@@ -148,9 +155,88 @@ func (v isa) short() {
 		}
 	})
 	Label("done")
-	Store(before, ReturnIndex(0))
+	Store(before.As32(), ReturnIndex(0))
 	finish()
 }
+
+// shortInTurn is short with too few registers for both columns at once, and no masks. It reads and writes
+// whole vectors, and counts the times before from among all but the last vector's worth.
+func (v isa) shortInTurn() {
+	v.function("short", shortSignature)
+	short, n, top := argument("s"), argument("n"), v.constant(uint32(v.lanes-1))
+	eachHalf := func(sums VecVirtual, do func(half int, sums Op)) {
+		do(0, sums.AsX())
+		VEXTRACTI128(U8(1), sums, sums.AsX())
+		do(1, sums.AsX())
+	}
+	digits, values, firstDigits := v.sums(short, digitsAt, nil, top), argument("values"), v.constant(0)
+	VCVTSI2SDQ(member(short, firstDigitsAt), firstDigits.AsX(), firstDigits.AsX())
+	VBROADCASTSD(firstDigits.AsX(), firstDigits)
+	high, low := v.splat64("high"), v.splat64("low")
+	branch("single", func(label string, single bool) {
+		loop(label, n, v.lanes, func(i GPVirtual) {
+			eachHalf(digits(), func(half int, sums Op) {
+				x := v.full()
+				VCVTDQ2PD(sums, x)
+				VADDPD(firstDigits, x, x)
+				VMOVUPD(v.scale(x, high, low, single), at(values, i, 8).Offset(32*half))
+			})
+		})
+		JMP(LabelRef("times"))
+	})
+
+	Label("times")
+	times, firstTime, unit, from, before := argument("times"), v.full(), v.full(), v.splat64("from"), v.constant(0)
+	VPBROADCASTQ(member(short, firstTimeAt), firstTime)
+	VPBROADCASTQ(member(short, unitAt), unit)
+	branch("even", func(label string, even bool) {
+		halves := [2]VecVirtual{v.full(), v.full()}
+		var advance func()
+		if even {
+			Comment("Begin a stride early, with lanes of 0 to 3 units.")
+			zero, ones, twos, stride := v.constant(0), v.full(), v.full(), v.full()
+			VPADDQ(unit, unit, twos)
+			VPADDQ(twos, twos, stride)
+			VPBLENDD(U8(0xcc), unit, zero, ones)
+			VPBLENDD(U8(0xf0), twos, zero, twos)
+			VPADDQ(ones, firstTime, halves[1])
+			VPADDQ(twos, halves[1], halves[1])
+			VPSUBQ(stride, halves[1], halves[1])
+			advance = func() {
+				VPADDQ(stride, halves[1], halves[0])
+				VPADDQ(stride, halves[0], halves[1])
+			}
+		} else {
+			moves := v.sums(short, movesAt, nil, top)
+			advance = func() {
+				eachHalf(moves(), func(half int, steps Op) {
+					VPMOVZXDQ(steps, halves[half])
+					VPMULDQ(unit, halves[half], halves[half])
+					VPADDQ(firstTime, halves[half], halves[half])
+				})
+			}
+		}
+		Label(label)
+		advance()
+		for half, time := range halves {
+			VMOVUPD(time, Mem{Base: times, Disp: 32 * half})
+		}
+		ADDQ(U8(8*v.lanes), times)
+		SUBQ(U8(v.lanes), n)
+		JLE(LabelRef("done"))
+		for _, time := range halves {
+			earlier := v.full()
+			VPCMPGTQ(time, from, earlier)
+			VPSUBQ(earlier, before, before)
+		}
+		JMP(LabelRef(label))
+	})
+	Label("done")
+	Store(v.foldLanes(before, VPADDD), ReturnIndex(0))
+	finish()
+}
+
+const shortSignature = "func(times *int64, values *float64, n int, s *byte, high, low float64, from int64, even, single bool) uint32"
 
 // lessThan is a predicate of VPCMPQ.
 const lessThan = 1
