@@ -34,6 +34,16 @@ func (t *Table) NoteWork(now time.Duration) {
 // Resting reports whether ticks may be far apart.
 func (t *Table) Resting() bool { return !t.brisk() && t.now >= t.askedUntil }
 
+// AllWell reports whether this node and all that it watches answer and keep up, and none has just started.
+func (t *Table) AllWell() bool {
+	for _, p := range t.sorted {
+		if p.watched && (!p.answers || p.stalled || p.lag != KeepsUp || t.now-p.adoptedAt < time.Second) {
+			return false
+		}
+	}
+	return !t.Stalled(t.self.Name) && !t.Slow(t.self.Name)
+}
+
 func (t *Table) brisk() bool { return t.now < t.briskUntil }
 
 func (t *Table) rouse(length time.Duration) {

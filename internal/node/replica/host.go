@@ -100,6 +100,10 @@ type Host struct {
 	cleaning  cleaning
 	counter   counter
 
+	ticking []*seat // for its memory
+	// No seat sleeps before awakeUntil.
+	awakeUntil time.Duration
+
 	maintainAt time.Duration
 	counts     Counts
 	diskFull   bool
@@ -235,11 +239,7 @@ func (h *Host) Tick(now time.Duration) {
 	}
 	h.expireEarly()
 	h.expireOrders()
-	for _, s := range slices.Clone(h.ordered) {
-		if !s.retired {
-			s.tick()
-		}
-	}
+	h.tickSeats()
 	if now >= h.maintainAt {
 		h.maintainAt = now + time.Second
 		h.raftBytes = nil // so that one burst does not keep its memory

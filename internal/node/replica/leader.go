@@ -201,6 +201,9 @@ func (s *seat) beatIfDue() {
 		s.raft.ReportUnreachable(id) // stops the stream of appends
 	}
 	l.lastAtCheck, l.commitAtCheck, l.woken = s.log.Last().Index, s.raft.BasicStatus().GetCommit(), false
+	if lagging {
+		s.stir()
+	}
 	if lagging || now >= l.beatAt {
 		// Idle beats fall on one grid, so that a machine sends them all together.
 		l.beatAt = (now/idleBeat + 1) * idleBeat
@@ -243,6 +246,9 @@ func (s *seat) takeReport(sender cluster.Seat, report *Report) {
 	p := s.leader.progressOf(sender.ID)
 	if p.report == nil || p.report.Hears != report.Hears {
 		s.leader.linksChangedAt = s.host.now
+	}
+	if p.report == nil || p.report.Condition != report.Condition {
+		s.stir()
 	}
 	p.report, p.reportedAt, p.activeAt = report, s.host.now, s.host.now
 	p.start = s.host.Peers.Incarnation(sender.Node.Name)

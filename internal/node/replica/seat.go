@@ -65,6 +65,7 @@ type seat struct {
 	echoes
 	leader *leader // nil unless leading
 	keeper
+	sleep
 	reads      *readcheck.Checks
 	census     census
 	expiryWait expiryWait
@@ -197,7 +198,9 @@ func (s *seat) step(from cluster.Node, m *Message) {
 		return
 	}
 	s.shareConsent(m)
-	s.touch()
+	if s.touch(); !m.routine() {
+		s.stir()
+	}
 	switch m.Kind {
 	case KindRaft, KindAppend:
 		s.stepRaft(sender, m)

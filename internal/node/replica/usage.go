@@ -164,7 +164,7 @@ func (u *usage) shareWith(right *usage) {
 func (s *seat) sampleUsage() {
 	u := &s.usage
 	elapsed := s.host.now - u.sampledAt
-	if elapsed < time.Second/2 {
+	if elapsed < sleepTick-TickInterval/2 { // ticks are never quite on time
 		return
 	}
 	if s.recovery != nil {
