@@ -8,10 +8,13 @@ import (
 	"meterline/internal/storage/wal"
 )
 
-// AuditFiles looks for files that have been deleted or replaced from outside, and saves those that are still open. Any goroutine may call it.
-func (n *Node) AuditFiles() error {
+// AuditFiles looks for files of the log, or of points too, that have been deleted or replaced from outside, and saves those that are still open. Any goroutine may call it.
+func (n *Node) AuditFiles(pointsToo bool) (err error) {
 	logs, logErr := n.Log.Audit()
-	points, err := n.Stores.Audit()
+	var points []string
+	if pointsToo {
+		points, err = n.Stores.Audit()
+	}
 	if missing := slices.Concat(logs, points); len(missing) > 0 {
 		n.logger.Error("files were deleted while in use, or replaced, and are being written or copied again; find what deletes them", "files", missing)
 	}
@@ -26,7 +29,7 @@ func (n *Node) SyncLog() (ticket uint64, err error) {
 		}
 		// An emptied folder is not to be filled again.
 		if err = n.CheckFolder(); err == nil {
-			err = n.AuditFiles()
+			err = n.AuditFiles(true)
 		}
 		if err != nil {
 			return ticket, err

@@ -11,20 +11,33 @@ import (
 
 const (
 	auditEvery = 2 * time.Second
+	// listingRest is the wait between listings of the points' folder, for each file in it. They then cost the same however old the node is.
+	listingRest = 4 * time.Millisecond
 	// reportsLagBy outlasts the time that a keeper takes to notice an error, and its leader to hear of it.
 	reportsLagBy = 15 * time.Second
 	// sweepWidth is how many ranges are asked at once.
 	sweepWidth = 32
 )
 
+// listingDue reports whether the time has come for the next listing, and if so sets the one after.
+func (r *runner) listingDue(at *time.Duration) bool {
+	if r.clock() < *at {
+		return false
+	}
+	*at = r.clock() + time.Duration(r.node.Stores.Files())*listingRest
+	return true
+}
+
 // guardFiles mends deletions from outside.
 func (r *runner) guardFiles(ctx context.Context) error {
+	var listAt time.Duration
 	return r.every(ctx, auditEvery, func() error {
+		pointsToo := r.listingDue(&listAt)
 		return r.persist(ctx, "checking the files", func() error {
 			if r.node.CheckFolder() != nil {
 				return nil // an emptied folder is not to be filled again
 			}
-			return r.node.AuditFiles()
+			return r.node.AuditFiles(pointsToo)
 		})
 	})
 }
@@ -40,9 +53,15 @@ func (r *runner) hasLooseFiles() bool {
 // clearAside deletes the files that were set aside, once every range that could need them has since been seen to have three sound copies.
 // They need not all have them at once, which a large cluster never does.
 func (r *runner) clearAside(ctx context.Context) error {
+	var listAt time.Duration
 	return r.every(ctx, auditEvery, func() error {
+		if !r.listingDue(&listAt) {
+			return nil
+		}
 		loose := r.hasLooseFiles()
-		r.post(func(time.Duration) { r.node.Seats.SetLooseFiles(loose) })
+		if r.post(func(time.Duration) { r.node.Seats.SetLooseFiles(loose) }); !loose {
+			return nil
+		}
 		aside, err := r.node.FilesAside()
 		if err != nil || len(aside) == 0 {
 			return nil // purge reports a folder that cannot be listed

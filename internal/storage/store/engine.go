@@ -178,6 +178,13 @@ func (e *Engine) HeadBytes() int64 {
 // DiskBytes returns the size of all segment files.
 func (e *Engine) DiskBytes() int64 { return e.files.bytes.Load() }
 
+// Files counts the segment files.
+func (e *Engine) Files() int {
+	e.files.mu.Lock()
+	defer e.files.mu.Unlock()
+	return len(e.files.all)
+}
+
 // Damaged reports whether Read found the manifest corrupt, so that
 // stores may be absent or older than they were.
 func (e *Engine) Damaged() bool { return e.damaged }
