@@ -12,10 +12,11 @@ import (
 var (
 	agedSplit    = flag.Int64("split-bytes", DefaultPolicy().SplitBytes, "the size at which the aged cluster's ranges always split")
 	agedMachines = flag.Int("aged-machines", 30, "the size of that cluster")
+	shrunk       = flag.Int64("shrunk", 20, "by how much its bytes, and so the times of its copies, are divided")
 )
 
-// bytesAYear is a machine's share of 40 million meters on 3,000. The model has all sizes, and so the times of copies, over shrunk.
-const bytesAYear, shrunk = 120e9, 20
+// bytesAYear is a machine's share of 40 million meters on 3,000.
+const bytesAYear = 120e9
 
 // until runs the model until a condition holds, and returns how long that took.
 func (w *model) until(limit time.Duration, done func() bool) time.Duration {
@@ -29,8 +30,8 @@ func (w *model) until(limit time.Duration, done func() bool) time.Duration {
 func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newModel(seed, *agedMachines, 5)
-		w.policy.SplitBytes = *agedSplit / shrunk
-		w.policy.RepairAfter /= shrunk
+		w.policy.SplitBytes = *agedSplit / *shrunk
+		w.policy.RepairAfter = 30 * time.Second
 		for _, m := range w.machines {
 			m.balancer.policy = w.policy
 		}
@@ -38,7 +39,7 @@ func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 		w.run(2 * time.Minute)
 		held := float64(100 << 20)
 		growTo := func(years float64) int {
-			for ; held < years*bytesAYear/shrunk; held *= 1.03 {
+			for ; held < years*bytesAYear/float64(*shrunk); held *= 1.03 {
 				w.edit(0, len(w.cells), func(c *cell) { c.bytes = int64(float64(c.bytes) * 1.03) })
 				w.run(time.Second)
 			}
@@ -51,7 +52,8 @@ func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 
 		w.machines[7].downAt = w.now
 		repaired := func() bool { return w.allRanges((*modelRange).sound) }
-		t.Logf("a lost machine is copied in %v", shrunk*(w.until(5*time.Minute, repaired)-w.policy.RepairAfter))
+		faster := time.Duration(*shrunk)
+		t.Logf("a lost machine is copied in %v", faster*(w.until(100*time.Minute/faster, repaired)-w.policy.RepairAfter))
 		w.require(t, repaired(), "repaired")
 	})
 }

@@ -99,17 +99,25 @@ func (b *Balancer) placementCost(r *Range, goal *layout) float64 {
 func (b *Balancer) eachOutsider(r *Range, keeper bool, visit func(to *cluster.Machine, handicap float64)) {
 	machines, partners := b.outsiders(r)
 	for i, to := range machines {
-		handicap := b.rand.Float64()
+		strangeness := 0.0
 		if i >= partners {
-			handicap += 0.5
+			strangeness = 0.5
 		}
-		if _, copying := b.holdings(to); keeper {
-			handicap = weights[bytesHeld] * (handicap + float64(copying)/4)
-		} else {
-			handicap *= weights[seatsHeld]
-		}
-		visit(to, handicap/b.scale.means[seatsHeld])
+		visit(to, b.handicap(r, to, keeper, strangeness))
 	}
+}
+
+func (b *Balancer) handicap(r *Range, to *cluster.Machine, keeper bool, strangeness float64) float64 {
+	handicap := b.rand.Float64() + strangeness
+	switch _, copying := b.holdings(to); {
+	case !keeper:
+		handicap *= weights[seatsHeld]
+	case r.copyTime() > longCopy:
+		handicap = weights[bytesHeld] * (handicap + 2*float64(copying))
+	default:
+		handicap = weights[bytesHeld] * (handicap + float64(copying)/4)
+	}
+	return handicap / b.scale.means[seatsHeld]
 }
 
 // eachSuccessor visits the best way for each machine to take over seat i's role.
@@ -147,7 +155,34 @@ func (b *Balancer) replaceLost(r *Range) bool {
 			}
 		})
 	}
+	if best.found && keeper && r.copyTime() > longCopy {
+		return b.dueForLongCopy(r) && (b.promoteInstead(r, &best) || b.begin(r, &best, "a seat is lost"))
+	}
 	return b.begin(r, &best, "a seat is lost")
+}
+
+// A lost machine has few ranges, and its repair lasts as long as the most that any one machine is given of them.
+// So long copies begin at random, on average after 1/staggerShare of their length, and each sees where the others went.
+const staggerShare = 16
+
+func (b *Balancer) dueForLongCopy(r *Range) bool {
+	return r.urgent || b.rand.Int64N(int64(r.copyTime()/staggerShare)) < int64(PlanEvery)
+}
+
+// promoteInstead gives a witness the copy, if it is better placed than the new seat, which zones may confine to a few machines.
+func (b *Balancer) promoteInstead(r *Range, replacement *choice) bool {
+	cost := func(goal *layout, keeper int) float64 {
+		return b.placementCost(r, goal) + b.handicap(r, goal[keeper].machine, true, 0)
+	}
+	var best choice
+	least := cost(&replacement.goal, replacement.seat)
+	for i := range r.Members {
+		if m := &r.Members[i]; !m.Keeper && m.Running && !m.Stalled {
+			goal := replacement.goal.withKeeper(replacement.seat, false).withKeeper(i, true)
+			best.consider(i, b.surviving(r).withKeeper(i, true), cost(&goal, i))
+		}
+	}
+	return best.cost < least && b.begin(r, &best, "a keeper is lost")
 }
 
 // promote makes a witness a keeper, when no machine could take a lost keeper's seat.
