@@ -24,7 +24,7 @@ func TestMistakesInTheCommandLine(t *testing.T) {
 		"import x --tz Mars/Olympus":     "Europe/Berlin",
 		"node":                           `"dir"`,
 		"node --dir x --split-bytes big": "64MiB",
-		"node leave":                     "1 arg",
+		"node leave":                     "name some nodes",
 		"up --nodes 3":                   "at least 5",
 	} {
 		_, stderr := u.run(exitUsage, "", strings.Fields(line)...)

@@ -475,6 +475,17 @@ func TestASalvagedRangeIsNotHealthyUntilItHasThreeCopies(t *testing.T) {
 				w.failf("the range counts as healthy, though nothing has been copied")
 			}
 		}
+		// The one file that the leader has lost may have had part of the directory too, which then needs its own consent.
+		w.weather.intercept = nil
+		w.until("the directory has a whole keeper", func() bool {
+			if w.runUntil(15*time.Second, func() bool { return len(w.wholeKeepers(cluster.RootRange)) > 0 }) {
+				return true
+			}
+			if len(salvaged.node.Stores.Store(cluster.RootRange).Status().Holes) > 0 {
+				w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: cluster.RootRange}}})
+			}
+			return false
+		})
 		w.heal()
 		w.settled(pointsRange)
 	})

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/vfs"
@@ -356,6 +358,7 @@ func TestAFormerHolderIsListedUntilItIsCleanOrScrapped(t *testing.T) {
 		w.complain(w.await(w.hireAdmin().confide))
 		former, heir := w.settled(pointsRange).keepers[0], w.spare()
 		w.holdDice(true)
+		w.runFor(time.Second) // for the secret to reach its disk, if it was not among the first three
 		former.stop(true)
 		for _, id := range []cluster.RangeID{cluster.RootRange, pointsRange} {
 			w.replace(id, former, heir, true)
@@ -370,8 +373,17 @@ func TestAFormerHolderIsListedUntilItIsCleanOrScrapped(t *testing.T) {
 				m.now(func() { m.node.Seats.Scrap(m.clock(), &protocol.ScrapRequest{Nodes: []string{former.self.Name}}) })
 			}
 		} else {
+			// Until it hears that its seats are gone, it cannot be clean.
+			w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+				e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return to == former && m.Kind != replica.KindCleanAsk })
+				return false
+			}
 			former.start()
 			former.unlucky = true
+			if w.runUntil(12*time.Second, func() bool { return !listed() }) && len(w.secretsLeft()) > 0 {
+				w.failf("%s is no longer listed, but a deleted value is in %v", former, w.secretsLeft())
+			}
+			w.weather.withhold = nil
 		}
 		if !w.runUntil(time.Minute, func() bool { return !listed() }) {
 			w.failf("%s is still listed", former)

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/storage/wal"
@@ -319,14 +320,15 @@ func (w *world) gapInBytes() float64 {
 	return float64(slices.Max(held)-slices.Min(held)) / float64(max(sum/int64(len(held)), 4*w.shape.policy.MinSplitBytes))
 }
 
-// pulses counts the empty entries in the root range's log, which its leader adds by the clock alone.
+// pulses counts the entries that come by the clock alone: the root range's empty ones, and those that note that a former holder has cleaned its log.
 func pulses(log *wal.Group) (count uint64) {
-	if log.ID() != cluster.RootRange || log.Last() == log.Base() {
+	if log.Last() == log.Base() {
 		return 0
 	}
 	entries, _ := log.Entries(log.Base().Index+1, log.Last().Index+1, math.MaxInt32)
 	for _, e := range entries {
-		if len(e.Data) == 0 {
+		command, _ := rangestate.DecodeCommand(e.Data) // which an empty entry fails
+		if len(e.Data) == 0 && log.ID() == cluster.RootRange || command.Change != nil && command.Change.Action == rangestate.Release {
 			count++
 		}
 	}
