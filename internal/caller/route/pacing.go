@@ -23,9 +23,9 @@ type paced struct {
 	node   *node
 	ticket flow.Ticket
 	// sentAt is when it last left, or is due to. It is zero while the call is in line.
-	sentAt   time.Duration
-	refusals int
-	heard    bool
+	sentAt         time.Duration
+	refusals       int
+	heard, ofWrite bool
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
@@ -46,7 +46,7 @@ func (e *env) enter(call *Call) bool {
 	r := e.router
 	r.mu.Lock()
 	defer r.unlock(e.now)
-	call.node = r.health.node(call.Addr)
+	call.node, call.ofWrite = r.health.node(call.Addr), e.isWrite()
 	call.ticket = flow.Ticket{
 		Lane: flow.Lane{Part: uint64(call.forRange)}, Stage: e.stage(), Began: e.began(), Deadline: cmp.Or(e.deadline, e.now+r.patience),
 		Wake: func() { r.granted = append(r.granted, call) },
@@ -164,7 +164,7 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
-	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && !in.passedOver && !c.env.isWrite() {
+	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && !in.passedOver && !c.ofWrite {
 		in.report(now)
 		in.pass(now)
 	}
