@@ -41,6 +41,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
 | | [One flow control](flow-control.md), [sessions](sessions.md) | Where does the excess wait, and in what order? |
 | | [HTTP under load](http-under-load.md) | What does a refusal cost, and can one user shut out the rest? |
+| | [One admission](one-admission.md) | Where is a request let in, and what is its priority? |
 | | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |

@@ -1,0 +1,53 @@
+# One admission
+
+## The problem
+
+After [one flow control](flow-control.md) and [HTTP under load](http-under-load.md), each layer still shed load by itself. Six nodes on one core, offered twice what they could save over HTTP, saved 47% of it, and 32% at five times.
+At three times their reads they served 36%. None of these was normal 4 s later (one run each, at 69229ee). The causes:
+
+- **HTTP's door was a switch.** It stayed open until a crowd had stood for half a second. So hundreds of bodies were parsed, and then timed out in the client's line behind it.
+- **A write gave up its place** after its first answers, or after a second. Its later stages, such as registering new meters, then competed with newcomers.
+- **Nodes refused different writes,** so scattered batches were each saved in part.
+- **Nobody told a node** that a caller had gone.
+
+## The design
+
+[The architecture](../docs/internals/architecture.md#overload) has the rules. The door is now the same window that the client uses, and its pass takes the place of the client's gate.
+That deleted the crowd's timer, `QueriesBusy`, `WritesBusy`, and the yield before each read and write. The code still grew, mostly for the shares of tokens and ranges.
+
+| choice | not taken | why |
+|---|---|---|
+| Priority is age | Earliest deadline | A Go client has 30 s and HTTP 3.5, so one would starve the other. Not built. |
+| Ranges share places only in a flood | Always | On paper, a closed loop's workers then pile up in the busiest lane and time out, where one line serves them all. |
+| A window for each node, with lanes for ranges | A window for each range | What runs out is a node's cores, and a call may carry many ranges. Not built. |
+| Refuse in the handler | Refuse from the socket's first bytes | A refusal cost about 77 µs on a starved core, of which system calls are perhaps 25. It needs a second parser of HTTP, above TLS. Not built, and the next thing to try. |
+
+## What each part gained
+
+*Modelled,* unless a row says processes. Rows were measured in order, each on top of those before.
+
+| change | load | before | after |
+|---|---|---|---|
+| A write holds its place to its end, and its calls are never refused in the client | 20 scattered collectors at twice capacity, of 1,000 | under 500 | 853 to 877 |
+| Rare answers weigh more | the same | 853 | 884 |
+| A gate may narrow to two writes | the same | 884 | over 900 |
+| Narrow at once to what has lately ended | Writes of 100 ms at ten times, of 200 | 80 | over 180 |
+| The same for reads; then 32 first places and not 128 | Reads of 100 ms | 0 in some runs | 141; over 180 |
+| Refuse a hopeless newcomer before the line is old | Refusals that come at once | under 90% | over 90% |
+| Always hold refusals back, and accept connections in turns | Processes: a gateway's reads at twice capacity, with two retries at once | 21%, then 1% | 150% of a closed loop that was not warm |
+
+The collector's pace now counts goroutines' stacks, which took 8% of a flood's profile. That was not measured apart.
+
+## Wrong guesses
+
+- **That held refusals must leave room for connections.** Beyond 1,250 they went out at once. Senders who retried then made about 20,000 requests a second, and the gateway served 28. The only brake on such senders is their wait.
+- **That prompt refusals are cheaper,** as they keep no goroutine. At ten times capacity they served 36% of reads where held ones served 53%, and 39% of writes against 37% (one run each).
+- **That late writes should narrow their door freely.** A flood of reads made them late, the door narrowed to two, and writes failed. It now stays 32 wide unless writes nearly time out.
+- **That a door should not widen while writes are slow.** After an outage all are slow, and its backlog then failed in the model.
+- **That a cold start fails for lack of control alone.** On five nodes that share a core, 16 closed loops saved 80 batches of 1,000 new meters a second at first, and 9 after some 400,000 meters, with failures.
+  Flushes, compaction and splits had over a third of a profile just before. They take no turns, so no door can help.
+
+## What is left
+
+- A Go client's tokens do not share a node fairly. Only HTTP's and SQL's do. No token can be given a limit.
+- A cancelled write that is already queued at its leader is still saved.
