@@ -197,6 +197,9 @@ func (r *rounds) send() {
 		if a.redirects && r.env.router.usualWrite.get() == flow.Late {
 			nodes = len(due) // a few pieces that have waited for one wave should not wait for another
 		}
+		if r.wave != nil {
+			nodes = 0 // its points have had their wait
+		}
 		a.request.Nodes = uint32(nodes)
 		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
 		a.call = r.env.send(call, &a.request)
