@@ -150,7 +150,7 @@ func (r *rounds) send() {
 		r.reviewAt = r.env.now + reviewEvery
 	}
 	for i := 0; i < len(r.pieces); i++ {
-		if p := r.pieces[i]; !review && len(p.open) > 0 && p.search == nil && !r.env.due(p.nextAt) {
+		if p := r.pieces[i]; !review && p.route != nil && p.search == nil && !r.env.due(p.nextAt) {
 			continue
 		}
 		at, ok := r.place(i)
@@ -258,8 +258,10 @@ func (r *rounds) cut(i int, at place) {
 	right.from, right.to, right.first, right.floor = bound, p.to, r.points.Key(bound), at.span.End
 	left.ceiling, right.ceiling = at.span.End, p.ceiling
 	left.search, p.search, p.settled = p.search, nil, true
-	r.pieces[i] = &left
-	r.pieces = append(r.pieces, &right)
+	if r.pieces = append(r.pieces, &right); p.sized {
+		p = new(piece) // an attempt or a check may still refer to the whole
+	}
+	*p, r.pieces[i] = left, p
 }
 
 // encode gives a piece its batch, and leaves what does not fit for the next round.
@@ -339,14 +341,17 @@ func savedNothing(code protocol.Code) bool {
 // takeIndex takes the answer to an attempt that only asked.
 func (r *rounds) takeIndex(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
 	r.env.router.learn(addr, result.Fault.Routes...)
-	r.env.router.heardFromLeader(route, leaderBehind(addr, result), result.Index)
-	if r.env.router.renewIndex(r.env.now, route); !p.maybeSaved() {
+	if r.env.router.renewIndex(r.env.now, route, leaderBehind(addr, result), result.Index); !p.maybeSaved() {
 		p.told, p.nextAt, p.relayed = true, 0, false
 	}
 }
 
-func (r *Router) renewIndex(now time.Duration, route *cluster.Route) {
-	r.update(route, func(e *entry) { e.staleAt = now + r.indexLife })
+// renewIndex is heardFromLeader, for an index that is current.
+func (r *Router) renewIndex(now time.Duration, route *cluster.Route, addr string, index whereabouts.Stamp) {
+	r.update(route, func(e *entry) {
+		e.heardFromLeader(addr, index)
+		e.staleAt = now + r.indexLife
+	})
 }
 
 // settle acts on what the node at addr said of a piece.
@@ -360,8 +365,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	}
 	switch fault.Code {
 	case protocol.OK:
-		r.env.router.heardFromLeader(route, leader, result.Index)
-		r.env.router.renewIndex(r.env.now, route)
+		r.env.router.renewIndex(r.env.now, route, leader, result.Index)
 		for _, call := range p.open {
 			if call.started+r.env.router.leaderPatience() <= r.env.now {
 				r.env.router.overtaken(r.env.now, call)
@@ -435,14 +439,16 @@ func leaderBehind(addr string, result *protocol.WriteResult) string {
 }
 
 func (r *Router) heardFromLeader(route *cluster.Route, addr string, index whereabouts.Stamp) {
-	r.update(route, func(e *entry) {
-		e.index = max(e.index, index)
-		if seat, ok := seatAt(e.route, addr); ok && e.route.Leader != seat.ID {
-			led := *e.route
-			led.Leader = seat.ID
-			e.route = &led
-		}
-	})
+	r.update(route, func(e *entry) { e.heardFromLeader(addr, index) })
+}
+
+func (e *entry) heardFromLeader(addr string, index whereabouts.Stamp) {
+	e.index = max(e.index, index)
+	if seat, ok := seatAt(e.route, addr); ok && e.route.Leader != seat.ID {
+		led := *e.route
+		led.Leader = seat.ID
+		e.route = &led
+	}
 }
 
 // explain says why the write is not complete, given what stopped it.
