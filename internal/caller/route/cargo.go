@@ -120,16 +120,16 @@ func (c *cargo) bar(from, to int) {
 	}
 }
 
-// markSeries gives a fate to the points from one index up to another: to those whose series are at some positions, or else to the rest.
-func (c *cargo) markSeries(from, to int, positions []uint32, those bool, fate protocol.Fate) {
+// returnAllBut has the points from one index up to another come again, but for those of the series at some positions.
+func (c *cargo) returnAllBut(from, to int, positions []uint32) {
 	slices.Sort(positions)
 	var last []byte
 	for i, position := from, -1; i < to; i++ {
 		if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {
 			last, position = series, position+1
 		}
-		if _, named := slices.BinarySearch(positions, uint32(position)); named == those && c.fates[i] == pending {
-			c.fates[i], c.news = fate, true
+		if _, named := slices.BinarySearch(positions, uint32(position)); !named && c.fates[i] == pending {
+			c.fates[i], c.news = protocol.Again, true
 		}
 	}
 }

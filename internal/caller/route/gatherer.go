@@ -68,7 +68,7 @@ type boarding struct {
 	absent        map[uint64]time.Duration
 	members       []*member
 	points, bytes int
-	blind, left   bool
+	left          bool
 	wakeUp        func()
 }
 
@@ -161,7 +161,7 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 	if w.awaited--; g.bytes+bytes > maxGatheredBytes {
 		refusal = refuseToGather(protocol.Overloaded, gathererBehind)
 	} else {
-		w.members, w.blind = append(w.members, &member{points: points, answer: answer}), w.blind || request.Blind
+		w.members = append(w.members, &member{points: points, answer: answer})
 		w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
 	}
 	if w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(w.known), defaultScattered) || w.awaited <= 0 && now >= w.sealAt {

@@ -189,6 +189,9 @@ func (g *registration) stepLookUp() (done bool) {
 	if len(l.query.losses) > 0 && g.notify {
 		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.query.losses)), progress: &g.env.router.alarmed}
 	}
+	if wave := g.rounds.wave; wave != nil && len(l.query.gaps) > 0 {
+		wave.bar(0, g.rounds.points.Search(keys.EmptyFeeder.End)) // only their senders know whether they were looked up
+	}
 	for _, gap := range l.query.gaps {
 		for _, entry := range g.entries {
 			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(keys.FirstID(entry))) {

@@ -186,7 +186,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Wave: sh.ticket, Blind: r.blind, Batch: encoded})
+	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Wave: sh.ticket, Batch: encoded})
 }
 
 var errSilent = errors.New("no answer")

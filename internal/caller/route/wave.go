@@ -6,7 +6,6 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
-	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -121,7 +120,7 @@ func (w *Wave) sweep() (unsettled int) {
 		default:
 			// Known meters do not need the directory, and must not wait long for it.
 			if p.unregistered != nil && !p.sifted && !p.maybeSaved() && w.due(w.leftAt+flow.Silence) {
-				w.markSeries(p.from, p.to, p.unregistered, false, protocol.Again)
+				w.returnAllBut(p.from, p.to, p.unregistered)
 				p.sifted = true
 			}
 			unsettled += p.to - p.from
@@ -166,12 +165,6 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
 	case protocol.Invalid, protocol.Restoring, protocol.Fenced:
 		w.bar(p.from, p.to)
-	case protocol.Unregistered:
-		// A registration would vouch for points with no feeder that nobody has looked up.
-		if !w.blind || !turns.Unnamed(p.first.Series) {
-			return false
-		}
-		w.markSeries(p.from, p.to, result.Unregistered, true, barred)
 	default:
 		return false
 	}

@@ -56,6 +56,9 @@ func (s *seat) outOfTurn(w *Write) protocol.WriteResult {
 	if t.endClaim(w.Writer); len(t.claims) < maxTurnCalls {
 		t.claims = append(t.claims, claim{protocol.Claimant{Tries: w.Tries + 1, Writer: w.Writer}, pairs, s.host.now + protocol.MaxHold})
 	}
+	if s.state.Turns.MayLackRows(w.Batch) {
+		return s.unregistered(PointSeries(w.Batch)) // a gatherer looks up only those that it is asked for
+	}
 	return s.unregistered(append(positions, w.Unregistered...))
 }
 

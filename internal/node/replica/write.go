@@ -149,10 +149,10 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
 		h.counts.WritesRefused++
 		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
-	case len(w.Unregistered) > 0:
-		return s.unregistered(w.Unregistered), true
 	case w.Stored != 0 && w.Restore == 0 && s.state.Turns.MayLackRows(w.Batch):
 		return s.unregistered(PointSeries(w.Batch)), true // which has its sender look the readings up
+	case len(w.Unregistered) > 0:
+		return s.unregistered(w.Unregistered), true
 	}
 	return protocol.WriteResult{}, false
 }

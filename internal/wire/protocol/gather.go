@@ -46,9 +46,7 @@ type GatherRequest struct {
 	Lead time.Duration
 
 	// Wave is the ticket. The sender still wanted the points saved after it got that, and they go in no other wave.
-	Wave WaveID
-	// Blind says that its points with no feeder have not been looked up.
-	Blind bool
+	Wave  WaveID
 	Batch []byte
 }
 

@@ -263,8 +263,8 @@ func (z *GatherReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -277,7 +277,6 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Wave.Writer)
 	o = msgp.AppendUint64(o, z.Wave.Sequence)
-	o = msgp.AppendBool(o, z.Blind)
 	o = msgp.AppendBytes(o, z.Batch)
 	return
 }
@@ -290,8 +289,8 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -334,11 +333,6 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wave", "Sequence")
 		return
 	}
-	z.Blind, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blind")
-		return
-	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
@@ -366,7 +360,7 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 
