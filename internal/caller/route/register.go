@@ -33,11 +33,12 @@ type registration struct {
 	// entries are those to look up.
 	entries []string
 	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
-	listing  *rounds
-	lookUp   *lookUp
-	yielding *Erase
-	alarm    *alarm
-	telling  *rounds
+	listing   *rounds
+	lookUp    *lookUp
+	yielding  *Erase
+	alarm     *alarm
+	telling   *rounds
+	tookTurns bool
 	// rows are what is to be told. trouble is why the last look-up failed.
 	rows    *batch.Builder
 	trouble string
@@ -50,6 +51,12 @@ func (r *rounds) register() {
 		done := g.step()
 		if r.fail(g.failure); !done {
 			return
+		}
+		// Another piece that was asked before these yields would register in vain, and take the turns back. Two would do so for ever.
+		for _, p := range r.pieces {
+			if g.tookTurns && p.unregistered != nil {
+				p.unregistered, p.tried, p.nextAt, p.relayed = nil, nil, 0, false
+			}
 		}
 		for _, p := range g.pieces {
 			p.unregistered, p.registered, p.returning = nil, p.askedAt, r.wave != nil
@@ -144,7 +151,7 @@ func (g *registration) step() (done bool) {
 		if g.env.wake, g.failure = min(g.env.wake, y.wake), y.Err(); !y.Done() || g.failure != nil {
 			return false
 		}
-		g.yielding = nil
+		g.yielding, g.tookTurns = nil, true
 	}
 	if g.alarm != nil {
 		if done, g.failure = g.alarm.step(g.env); !done {

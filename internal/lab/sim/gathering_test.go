@@ -62,6 +62,10 @@ var gatheringBugs = []plantedBug{
 		new: "if !BUG && w.news &&", story: "TestAStuckMemberOfAWaveHoldsUpNoOther",
 	},
 	{
+		name: "register a piece that was asked before its write's last yields", file: "caller/route/register.go", old: "if g.tookTurns &&",
+		new: "if !BUG && g.tookTurns &&", story: "TestAWriteOfOneMeterUnderTwoFeedersTakesNoTurnFromItself",
+	},
+	{
 		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/route/turns.go", old: "r.wave.bar(r.indexesOf(pair))",
 		new: "if !BUG {\nr.wave.bar(r.indexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
 	},
