@@ -49,6 +49,7 @@ func TestSQLNeedsTLSAndATokenAndGivesNoPartialAnswer(t *testing.T) {
 	other, err := logIn(reader, "verify-full")
 	check(t, err)
 	eventually(t, "an answer", func() error { return counts(hers) })
+	check(t, meterline(t, "sql", "--addr", g.addr, "--credentials", filepath.Join(c.secrets, "read"), "select 42 * count(*) from readings").is(0, "42"))
 	c.setNodeFile("tokens.sha256", tokens)
 	hangUp([]*node{g}, reloaded)
 	_, err = hers.WaitForNotification(t.Context())

@@ -36,7 +36,7 @@ func TestTextFormats(t *testing.T) {
 	} {
 		equal(t, post(t, http.StatusOK, format, everyKind), want)
 	}
-	equal(t, run(t, "", binary, "sql", "--addr", node, everyKind), post(t, http.StatusOK, "table", everyKind))
+	equal(t, run(t, "", binary, "sql", "--addr", node, everyKind), run(t, "\ufeff"+everyKind+";\r\n", binary, "sql", "--addr", gateway, "-"))
 	for _, text := range []string{"", "selec", "select 1; select 2", "set time zone 'UTC'", "select value / 0 from readings", "select $1", "select '\xff'"} {
 		post(t, http.StatusBadRequest, "csv", text)
 	}

@@ -89,6 +89,9 @@ func sampleRows() (rows [][]any) {
 			}
 		}
 	}
+	for step := range 24 { // a register whose meter moves
+		rows = append(rows, []any{[]string{"10", "9"}[step/12], "moved", "kw", starts[0].Add(time.Duration(step) * time.Hour), float64(step)})
+	}
 	return append(rows, []any{"9", "100", "kw", time.Date(1969, 12, 31, 23, 59, 59, 250e6, time.UTC), 1.5})
 }
 

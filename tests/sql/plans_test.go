@@ -20,9 +20,11 @@ func TestKeepersDoTheWork(t *testing.T) {
 		"select meter, max(value) - min(value) from readings group by 1 order by 2 desc limit 100":                                                  `readings, every feeder; group by (meter) for (max, min); top 100; sort; limit`,
 		"select extract(hour from time), avg(value) from readings where meter like '8%' group by 1":                                                 `readings, every feeder; group by (feeder, meter) every 1h0m0s for (sum, count); filter; group`,
 		"select feeder, count(distinct meter) from readings where value > 253 group by 1":                                                           `readings, every feeder; filter by value; group by (feeder, meter) for (count); group by (feeder) for (count)`,
-		"select distinct channel from readings":                                   `latest, every feeder; group by (channel) for (count)`,
-		"select * from readings where meter = '7' order by time desc limit 1":     `latest, meter "7"; filter; sort; limit`,
-		"select feeder, max(sum) from totals('1h') where feeder = '9' group by 1": `totals, feeder "9" every 1h0m0s in UTC; group by (feeder) for (max)`,
+		"select meter, min(time), max(time) from readings group by 1":                                                                               `readings, every feeder; group by (meter) for (earliest, newest)`,
+		"select * from increases('1 day') where meter = '8812'":                                                                                     `increases, feeder "14" every 24h0m0s in UTC; filter`,
+		"select distinct channel from readings":                                                                                                     `latest, every feeder; group by (channel) for (count)`,
+		"select * from readings where meter = '7' order by time desc limit 1":                                                                       `latest, meter "7"; filter; sort; limit`,
+		"select feeder, max(sum) from totals('1h') where feeder = '9' group by 1":                                                                   `totals, feeder "9" every 1h0m0s in UTC; group by (feeder) for (max)`,
 
 		"select meter, count(*) from (select meter, date_bin('10 min', time, 'epoch'), avg(value) v from readings group by 1, 2) s where v not between 207 and 253 group by 1": `readings, every feeder; group by (meter) every 10m0s for (avg); filter the groups; group by (meter) for (count)`,
 	} {
@@ -72,7 +74,7 @@ func TestPushingDownChangesNoTotalOrIncrease(t *testing.T) {
 	for _, source := range []string{"totals('3h', '2025-10-25', '2025-11-03')", "increases('3h', '2025-10-25', '2025-11-03')", "increases('1 day', '2025-10-26', per => 'feeder')", "totals('1 mon', per => 'all')"} {
 		for _, text := range []string{
 			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where feeder in ('10', '') order by 1, 2, 3, 4",
-			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where meter in ('7', '') and channel = 'kw' order by 1, 2, 3, 4",
+			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where meter in ('moved', '7', '') and channel = 'kw' order by 1, 2, 3, 4",
 			"select feeder, count(*), sum(estimated), max(count), avg(count), round(sum(sum)::numeric, 6), round(max(mean)::numeric, 6) from # where time >= '2025-10-01' group by 1 order by 1",
 			"select meter, time::date, sum(estimated), max(count), avg(count), round(sum(sum)::numeric, 6) from # group by 1, 2 having sum(count) >= 1 or sum(estimated) > 2 order by sum(estimated) desc, 1, 2 limit 7",
 		} {

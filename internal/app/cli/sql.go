@@ -1,13 +1,24 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
+	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"meterline/client"
+	"meterline/internal/dataio/export"
 	"meterline/internal/sql/render"
 	"meterline/internal/sql/syntax"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
 )
 
 func sqlCommand() *cobra.Command {
@@ -36,8 +47,56 @@ A statement of - is read from standard input. The exit code is 0 only for a comp
 		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
 		return to.write(func(out io.Writer) error {
+			if gateway, is := gatewayOf(ctx, cmd.Flags()); is {
+				return gateway.post(ctx, text, out, to.format)
+			}
 			_, err := render.Write(ctx, render.Engine(c), text, out, to.format)
 			return err
 		})
 	})
+}
+
+type sqlGateway struct {
+	addr string
+	transport.Security
+}
+
+// gatewayOf reports whether the one address that is given is a gateway's. The client has checked the flags.
+func gatewayOf(ctx context.Context, flags *pflag.FlagSet) (_ sqlGateway, is bool) {
+	flag := func(name string) string { return flags.Lookup(name).Value.String() }
+	addrs, _ := flags.GetStringSlice("addr")
+	security, err := auth.ForClient(flag("credentials"), flag("token"), nil)
+	if err != nil || len(addrs) != 1 || !errors.Is(security.Probe(ctx, addrs[0]), transport.ErrGateway) {
+		return sqlGateway{}, false
+	}
+	if secret, _ := auth.SplitToken(security.Token); flag("cluster") != "" {
+		security.Token = auth.Named(secret, flag("cluster"))
+	}
+	return sqlGateway{addrs[0], security}, true
+}
+
+func (g sqlGateway) post(ctx context.Context, text string, out io.Writer, format export.Format) error {
+	scheme := "http://"
+	if g.DialTLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+g.addr+"/v1/sql?format="+string(format), strings.NewReader(text))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+g.Token)
+	response, err := (&http.Transport{TLSClientConfig: g.DialTLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		var refusal struct{ Message string }
+		_ = json.NewDecoder(response.Body).Decode(&refusal) // without it there is the status
+		return errors.New(cmp.Or(refusal.Message, response.Status))
+	}
+	if _, err := io.Copy(out, response.Body); err != nil {
+		return fmt.Errorf("the gateway broke off the answer, and its log says why: %w", err)
+	}
+	return nil
 }

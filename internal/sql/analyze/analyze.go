@@ -51,11 +51,11 @@ func Arguments(args []syntax.Node, types []value.Type, env *value.Env) *algebra.
 	return &algebra.Query{Source: algebra.Values{row}}
 }
 
-// Literal returns a value of SET.
+// Literal returns a value of SET, or of a type's modifier.
 func Literal(n syntax.Node, t value.Type, env *value.Env) value.Value {
 	e := (&scope{analyzer: &analyzer{env: env}}).expr(n)
 	if !e.Known() {
-		panic(sqlerr.New(sqlerr.Syntax, "SET takes only literals"))
+		panic(sqlerr.New(sqlerr.Syntax, "a literal is expected"))
 	}
 	return value.Cast(e.Type, t)(e.Value, env)
 }
@@ -109,7 +109,7 @@ func (s *scope) matches(names []string) (found []*expr) {
 
 func (s *scope) column(names []string) *expr {
 	switch found := s.matches(names); {
-	case names[len(names)-1] == "":
+	case names[len(names)-1] == "" || len(found) == 0 && len(names) == 1 && s.outer == nil && len(s.matches([]string{names[0], ""})) > 0:
 		panic(sqlerr.Unsupported("a whole row as a value"))
 	case len(found) == 1:
 		return found[0]

@@ -24,7 +24,7 @@ func (a *analyzer) call(name string, args ...*expr) *expr {
 	for i, arg := range args {
 		switch {
 		case f.Args[i] == value.AnyArray && arg.Type == value.Unknown:
-			panic(sqlerr.New(sqlerr.TypeMismatch, "could not determine polymorphic type because input has type unknown"))
+			panic(undetermined())
 		case f.Args[i] == value.AnyArray || f.Args[i] == value.Any:
 			cast[i] = a.settle(arg)
 		default:
@@ -39,6 +39,10 @@ func (a *analyzer) call(name string, args ...*expr) *expr {
 		e.Type = arrayOf(cast[0].Type)
 	}
 	return e
+}
+
+func undetermined() *sqlerr.Error {
+	return sqlerr.New(sqlerr.TypeMismatch, "could not determine polymorphic type because input has type unknown")
 }
 
 func (s *scope) function(n node) *expr {
@@ -66,7 +70,7 @@ func (s *scope) function(n node) *expr {
 
 func (s *scope) aggregate(name string, n node, args []*expr) *expr {
 	over, order := &algebra.Over{Distinct: n.Has("agg_distinct")}, n.List("agg_order")
-	sorted := algebra.Map(order, func(by node) *expr { return s.settle(s.expr(by.Get("node"))) })
+	sorted := algebra.Map(order, func(by node) *expr { return s.expr(by.Get("node")) })
 	switch percentile := builtin.IsPercentile(name); {
 	case percentile != n.Has("agg_within_group") || percentile && (len(args) != 1 || len(order) != 1):
 		panic(sqlerr.New(sqlerr.WrongObject, "a percentile, and no other aggregate, takes a fraction and WITHIN GROUP (ORDER BY value)"))
@@ -77,6 +81,9 @@ func (s *scope) aggregate(name string, n node, args []*expr) *expr {
 	case percentile:
 		args = append(args, sorted...)
 	}
+	if (name == "array_agg" || name == "percentile_disc") && len(args) > 0 && args[len(args)-1].Type == value.Unknown {
+		panic(undetermined())
+	}
 	e, filter := *s.call(name, args...), algebra.Truth(true)
 	if n.Has("agg_filter") {
 		filter = s.expect(s.expr(n.Get("agg_filter")), value.Bool, "FILTER")
@@ -85,7 +92,7 @@ func (s *scope) aggregate(name string, n node, args []*expr) *expr {
 	if n.Has("agg_within_group") {
 		sorted = e.Args[1:]
 	}
-	for i, by := range sorted {
+	for i, by := range algebra.Map(sorted, s.settle) {
 		over.Keys = append(over.Keys, sortKey(order[i], place(&all, by), by.Type))
 	}
 	if over.Distinct && len(all) > 1+len(args) {

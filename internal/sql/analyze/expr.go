@@ -237,7 +237,7 @@ func (a *analyzer) quantified(kind algebra.Kind, operator string, left, array *e
 	if f.Result != value.Bool {
 		panic(sqlerr.New(sqlerr.WrongObject, "op ANY/ALL (array) requires operator to yield boolean"))
 	}
-	return expr{Kind: kind, Type: value.Bool, Func: f}.With(a.cast(left, f.Args[0], 0), a.cast(array, f.Args[1].Array(), 0))
+	return expr{Kind: kind, Type: value.Bool, Func: f}.With(a.cast(left, f.Args[0], 0), a.cast(array, arrayOf(f.Args[1]), 0))
 }
 
 func (s *scope) subquery(n node) *expr {

@@ -56,7 +56,7 @@ func Type(name syntax.Node) value.Type {
 
 func (s *scope) typeCast(n node) *expr {
 	e, to := s.expr(n.Get("arg")), Type(n.Get("typeName"))
-	numbers := algebra.Map(n.Get("typeName").List("typmods"), func(n node) int { return int(s.cast(constant(n), value.Int4, 0).Value.Int) })
+	numbers := algebra.Map(n.Get("typeName").List("typmods"), func(n node) int { return int(value.Int4.Parse(Literal(n, value.Text, s.env).Text, nil).Int) })
 	if len(numbers) == 0 {
 		plain := *s.cast(e, to, 0)
 		if plain.Modifier != 0 {

@@ -143,7 +143,7 @@ func Resolve(name string, args ...value.Type) *Func {
 		fit = best(fit, args, func(_, taken value.Type) bool { return value.Implicit(known[0], taken) })
 	}
 	if len(fit) > 1 {
-		panic(sqlerr.New(sqlerr.AmbiguousFunction, "%s is not unique; add a cast", signature(name, args)))
+		panic(sqlerr.New(sqlerr.AmbiguousFunction, "%s is not unique, or not supported; add a cast", signature(name, args)))
 	}
 	return fit[0]
 }

@@ -3,12 +3,10 @@ package execute
 
 import (
 	"context"
-	"errors"
 	"iter"
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
@@ -132,46 +130,3 @@ func (a *account) keep(lent row) row {
 }
 
 func (a *account) close() { a.run.held -= a.bytes }
-
-// An answer of more than fewRows may have readAheadBytes of frames on their way. A total holds up to totalBytes.
-const fewRows, readAheadBytes, totalBytes = 32 << 10, 8 << 20, 64 << 20
-
-func (r *Run) remote(p *plan.Plan) rows {
-	return func(yield func(row) bool) {
-		if p.Source.Figures() > 1 && !r.totalled {
-			r.totalled = true
-			r.charge(totalBytes)
-		}
-		answer := r.Engine(r.Context, p)
-		defer func() {
-			r.read.Add(answer.Explain())
-			answer.Close()
-		}()
-		var out row
-		for grouped := len(p.Groups) > 0; answer.Next(); {
-			batch := answer.Rows()
-			out = append(out[:0], value.OfText(batch.Feeder), value.OfText(batch.Meter), value.OfText(batch.Channel))
-			out = append(out, make(row, 1+len(batch.Figures))...)
-			for i, nanoseconds := range batch.Times {
-				out[algebra.TimeColumn].Int = value.FloorDiv(nanoseconds, 1000)
-				for f, column := range batch.Figures {
-					if out[algebra.FirstFigure+f] = value.OfFloat(column[i]); grouped && plan.IsNull(column[i]) {
-						out[algebra.FirstFigure+f] = value.Null
-					}
-				}
-				if r.received++; r.received == fewRows {
-					r.charge(readAheadBytes)
-				}
-				if r.tick(); !yield(out) {
-					return
-				}
-			}
-		}
-		if err := answer.Err(); errors.Is(err, route.ErrInvalid) {
-			panic(sqlerr.From(sqlerr.PastLimit, err))
-		} else if err != nil {
-			r.pause()
-			panic(sqlerr.From(sqlerr.Unavailable, err))
-		}
-	}
-}

@@ -17,10 +17,13 @@ func (r *Run) filter(in rows, condition *expr) rows {
 
 func (r *Run) project(in rows, list []*expr) rows {
 	out := make(row, len(list))
-	if len(list) > algebra.FirstFigure+1 || slices.ContainsFunc(list, func(e *expr) bool { return e.Kind != algebra.Column || e.Up > 0 }) {
-		return each(in, func(lent row) row { return r.evalAll(out[:0], list, lent) })
+	repeats := func(i int) bool { return slices.ContainsFunc(list[:i], list[i].Equal) }
+	for i, e := range list {
+		if e.Kind != algebra.Column || e.Up > 0 || repeats(i) {
+			return each(in, func(lent row) row { return r.evalAll(out[:0], list, lent) })
+		}
 	}
-	return each(in, func(lent row) row { // the way of raw readings
+	return each(in, func(lent row) row { // a choice of columns, which makes no row larger
 		for i, e := range list {
 			out[i] = lent[e.Index]
 		}

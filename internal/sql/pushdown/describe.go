@@ -12,7 +12,7 @@ import (
 
 var opNames = [...]string{
 	plan.Count: "count", plan.Min: "min", plan.Max: "max", plan.Sum: "sum", plan.Mean: "avg",
-	plan.PercentileDisc: "percentile_disc", plan.PercentileCont: "percentile_cont",
+	plan.PercentileDisc: "percentile_disc", plan.PercentileCont: "percentile_cont", plan.Earliest: "earliest", plan.Newest: "newest",
 }
 
 // Describe gives a line for each step of a plan, for EXPLAIN.

@@ -1,12 +1,14 @@
 package pushdown
 
 import (
+	"math"
 	"reflect"
 	"slices"
 
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/builtin"
+	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
 
@@ -115,7 +117,25 @@ func takeApart(e *expr) aggregate {
 
 // ofSet reports whether it depends only on which names and buckets occur, and not on how often.
 func (a aggregate) ofSet() bool {
-	return (a.Over.Distinct || slices.Contains([]string{"min", "max", "bool_and", "bool_or"}, a.Func.Name)) && !slices.ContainsFunc(a.args, hasFigure)
+	return (a.Over.Distinct || slices.Contains([]string{"min", "max", "bool_and", "bool_or"}, a.Func.Name)) && !slices.ContainsFunc(a.args, hasFigure) && a.timeOp() == 0
+}
+
+// timeOp returns the measure for min(time) or max(time).
+func (a aggregate) timeOp() plan.Op {
+	if len(a.args) != 1 || !isTime(a.args[0]) {
+		return 0
+	}
+	return map[string]plan.Op{"min": plan.Earliest, "max": plan.Newest}[a.Func.Name]
+}
+
+// timeOf turns such a measure into a time.
+func timeOf(micros *expr) *expr {
+	return algebra.Apply(&builtin.Func{Name: "time_of", Result: value.TimestampTZ, Eval: func(_ *value.Env, v []value.Value) value.Value {
+		if math.Abs(v[0].Float()) >= 1<<53 {
+			panic(sqlerr.Unsupported("min or max of a time outside the years 1685 to 2254"))
+		}
+		return value.OfInt(int64(v[0].Float()))
+	}}, micros)
 }
 
 func (a aggregate) besideFigures() []*expr {
@@ -152,6 +172,9 @@ func (s *split) result(a aggregate, countGroups bool) *expr {
 		}
 		return s.gather(a.With(append([]*expr{allOf(conditions)}, a.args...)...))
 	}
+	if m.Op = a.timeOp(); m.Op != 0 {
+		return timeOf(s.merged(a, a.Func.Name, s.measure(m, false)))
+	}
 	whole := false
 	if len(a.args) > 0 {
 		arg := a.args[len(a.args)-1]
@@ -165,13 +188,9 @@ func (s *split) result(a aggregate, countGroups bool) *expr {
 }
 
 func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
-	// part returns a measure over all of a query's group.
 	part := func(op plan.Op, merge string) *expr {
 		m.Op = op
-		e := s.measure(m, op == plan.Count || whole && op != plan.Mean && op != plan.PercentileCont)
-		if s.merge != nil {
-			e = s.gather(newAggregate(merge, a.onOthers, e))
-		}
+		e := s.merged(a, merge, s.measure(m, op == plan.Count || whole && op != plan.Mean && op != plan.PercentileCont))
 		if s.merge != nil && op == plan.Count && (len(a.onOthers) > 0 || len(s.merge.Keys) == 0) {
 			e = algebra.New(algebra.Coalesce, value.Float8, e, algebra.NewConstant(value.Float8, value.OfFloat(0)))
 		}
@@ -221,6 +240,14 @@ func (s *split) measure(m plan.Measure, whole bool) *expr {
 	}
 	s.counts[i] = whole
 	return algebra.Figure(i, opNames[m.Op])
+}
+
+// merged returns a measure over all of a query's group.
+func (s *split) merged(a aggregate, by string, measure *expr) *expr {
+	if s.merge == nil {
+		return measure
+	}
+	return s.gather(newAggregate(by, a.onOthers, measure))
 }
 
 // gather adds an aggregate to the gateway's grouping.

@@ -37,16 +37,23 @@ type pusher struct {
 }
 
 // Plan returns the source that stands for a scan, and the steps that are left. Constants must have been folded.
-func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location) (algebra.Source, []algebra.Step) {
-	p := &pusher{zone: zone, columns: scan.Columns(), selectable: plan.Series}
+// feedersOf looks up where some meters have points.
+func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, feedersOf func(meters []string) []string) (algebra.Source, []algebra.Step) {
+	all := scan.Columns()
+	p := &pusher{zone: zone, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
 	if len(scan.Args) > 0 {
 		p.takeArguments(scan.Args)
 	}
-	steps = p.take(steps)
-	left := []algebra.Step{algebra.Project(p.columns)}
+	if steps = p.take(steps); p.Source == plan.Increases && p.Per == plan.PerMeter && p.selectable&plan.Feeder != 0 {
+		p.narrowToFeeders(feedersOf)
+	}
+	var left []algebra.Step
 	if len(p.unchecked) > 0 {
-		left = slices.Insert(left, 0, algebra.Step(algebra.Filter{Condition: allOf(p.unchecked)}))
+		left = append(left, algebra.Filter{Condition: allOf(p.unchecked)})
+	}
+	if len(p.Groups) > 0 || len(scan.Args) > 0 || !slices.Equal(p.columns, all) { // SELECT * of points needs no copy
+		left = append(left, algebra.Project(p.columns))
 	}
 	if left = append(left, steps...); !p.selectNames() {
 		return algebra.Table(nil), left

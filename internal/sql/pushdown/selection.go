@@ -162,15 +162,27 @@ func (p *pusher) distance(e *expr) (before, after int64, near bool) {
 	return before, after + length, near
 }
 
+// storable lists the names that a column can have.
+func (s nameSet) storable(column int) []string {
+	longest := [...]int{keys.MaxIDLength, keys.MaxIDLength, keys.MaxChannelLength}[column]
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool {
+		return len(name) > longest || name == "" && column == algebra.MeterColumn
+	})
+}
+
+// narrowToFeeders is for a condition on meters that cannot be a selection.
+func (p *pusher) narrowToFeeders(feedersOf func(meters []string) []string) {
+	meters, _ := namesIn(allOf(p.unchecked), plan.Meter)
+	if list := meters.storable(algebra.MeterColumn); len(list) > 0 {
+		p.only[algebra.FeederColumn] = p.only[algebra.FeederColumn].and(setOf(algebra.Map(feedersOf(list), value.OfText)...))
+	}
+}
+
 // selectNames completes the selection, and reports whether it can have any points.
 func (p *pusher) selectNames() bool {
 	var lists [3][]string
 	for column, set := range p.only {
-		longest := [...]int{keys.MaxIDLength, keys.MaxIDLength, keys.MaxChannelLength}[column]
-		lists[column] = slices.DeleteFunc(slices.Sorted(maps.Keys(set)), func(name string) bool {
-			return len(name) > longest || name == "" && column == algebra.MeterColumn
-		})
-		if set != nil && len(lists[column]) == 0 {
+		if lists[column] = set.storable(column); set != nil && len(lists[column]) == 0 {
 			return false
 		}
 	}

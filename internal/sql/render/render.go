@@ -4,6 +4,7 @@ package render
 import (
 	"context"
 	"io"
+	"strings"
 
 	"meterline/client"
 	"meterline/internal/base/admission"
@@ -31,7 +32,7 @@ func Write(ctx context.Context, engine execute.Engine, text string, out io.Write
 	w := &writer{env: &s.Env}
 	failure := sqlerr.Try(func() {
 		admission.TurnOf(ctx).Aside(syntax.Load)
-		statements := syntax.Parse(text)
+		statements := syntax.Parse(strings.TrimPrefix(text, "\ufeff")) // editors begin files so
 		if len(statements) == 0 {
 			panic(sqlerr.New(sqlerr.Syntax, "there is no statement"))
 		}

@@ -27,7 +27,7 @@ func Implicit(from, to Type) bool {
 	case to == OID || to.isReference():
 		return from.IsInteger() || from == OID || to == OID && from.isReference()
 	}
-	return widens(Int2, Int4, Int8, Numeric, Float4, Float8) || widens(Date, Timestamp, TimestampTZ)
+	return widens(Int2, Int4, Int8, Numeric, Float4, Float8) || widens(Date, Timestamp, TimestampTZ) || widens(Time, Interval)
 }
 
 // Cast returns the conversion from one type to another.

@@ -35,6 +35,9 @@ var errIncompatible = errors.New("incompatible server")
 // ErrOtherRelease marks a node that speaks another version of the protocol.
 var ErrOtherRelease = fmt.Errorf("%w", errIncompatible)
 
+// ErrGateway marks an address that is a gateway's, where a node's is needed.
+var ErrGateway = fmt.Errorf("%w", errIncompatible)
+
 func upgradeHeader(self identity) http.Header {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
 	self.addTo(header)
@@ -192,6 +195,8 @@ func readRefusal(response *http.Response) error {
 		return fmt.Errorf("%w: %s", ErrDenied, refused.Message)
 	case http.StatusMisdirectedRequest:
 		return fmt.Errorf("%w: %s", ErrForeign, refused.Message)
+	case http.StatusNotFound:
+		return fmt.Errorf("%w: %s", ErrGateway, refused.Message)
 	case http.StatusUpgradeRequired:
 		return fmt.Errorf("%w: %s", ErrOtherRelease, refused.Message)
 	case http.StatusServiceUnavailable:

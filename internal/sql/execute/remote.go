@@ -1,0 +1,69 @@
+package execute
+
+import (
+	"errors"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
+
+// An answer of more than fewRows may have readAheadBytes of frames on their way. A total holds up to totalBytes.
+const fewRows, readAheadBytes, totalBytes = 32 << 10, 8 << 20, 64 << 20
+
+func (r *Run) remote(p *plan.Plan) rows {
+	return func(yield func(row) bool) {
+		if p.Source.Figures() > 1 && !r.totalled {
+			r.totalled = true
+			r.charge(totalBytes)
+		}
+		answer := r.Engine(r.Context, p)
+		defer func() {
+			r.read.Add(answer.Explain())
+			answer.Close()
+		}()
+		var out row
+		for grouped := len(p.Groups) > 0; answer.Next(); {
+			batch := answer.Rows()
+			out = append(out[:0], value.OfText(batch.Feeder), value.OfText(batch.Meter), value.OfText(batch.Channel))
+			out = append(out, make(row, 1+len(batch.Figures))...)
+			for i, nanoseconds := range batch.Times {
+				out[algebra.TimeColumn].Int = value.FloorDiv(nanoseconds, 1000)
+				for f, column := range batch.Figures {
+					if out[algebra.FirstFigure+f] = value.OfFloat(column[i]); grouped && plan.IsNull(column[i]) {
+						out[algebra.FirstFigure+f] = value.Null
+					}
+				}
+				if r.received++; r.received == fewRows {
+					r.charge(readAheadBytes)
+				}
+				if r.tick(); !yield(out) {
+					return
+				}
+			}
+		}
+		r.checkWhole(answer)
+	}
+}
+
+func (r *Run) feedersOf(meters []string) (feeders []string) {
+	answer := r.Engine(r.Context, &plan.Plan{Source: plan.MeterNames, Select: plan.Select{Meters: meters, From: keys.MinTime, To: keys.MaxTime}})
+	defer answer.Close()
+	for answer.Next() {
+		feeders = append(feeders, answer.Rows().Feeder)
+	}
+	r.checkWhole(answer)
+	return feeders
+}
+
+func (r *Run) checkWhole(answer Answer) {
+	if err := answer.Err(); errors.Is(err, route.ErrInvalid) {
+		panic(sqlerr.From(sqlerr.PastLimit, err))
+	} else if err != nil {
+		r.pause()
+		panic(sqlerr.From(sqlerr.Unavailable, err))
+	}
+}
