@@ -66,6 +66,6 @@ That change is within the noise. In a profile, printing the rows is 23% and maki
 - `count(*)` of a subquery's groups left out those whose first figure was NULL, as a plan's count does. One of the first 2,500 random queries showed it.
 - `x ^ 2` differed in its last digit in 4 of 15,000 queries. We had rounded correctly, on the wrong guess that the C library's `pow` does. Powers that need rounding are now refused.
 - `increases(...) WHERE meter = '7'` became a selection of that meter, which joins its feeders, and so gave other rows than filtering would. It now selects the meter's feeders.
-- 50,000 ill-typed and mutated statements gave no wrong value. They showed a missing cast from `time` to `interval`, and a few that only PostgreSQL refused. `trunc('1')` still is one.
+- 100,000 ill-typed and mutated statements showed an `avg` of -0 where PostgreSQL has 0, a missing cast from `time` to `interval`, and a few statements that only PostgreSQL refused. `trunc('1')` still is one.
 
 Sums of eighths are exact, so the sample's floats can be compared as text. With the error of a failed read swallowed (`sql-hides-failure`), the fault run broke three rules within one fault.

@@ -199,7 +199,7 @@ func (s *scope) operation(n node) *expr {
 	case "NULLIF":
 		equal := s.call("=", left, s.expr(n.Get("rexpr")))
 		// PostgreSQL compares integers of any two sizes without a cast, and so dates and timestamps.
-		if left.Type.Category() != value.Times && (!left.Type.IsInteger() || !equal.Args[0].Type.IsInteger()) {
+		if left.Type == value.Unknown || equal.Args[0].Type.Category() != value.Times && (!left.Type.IsInteger() || !equal.Args[0].Type.IsInteger()) {
 			left = equal.Args[0]
 		}
 		return algebra.New(algebra.Case, left.Type, equal, s.cast(null(), left.Type, 0), left)

@@ -67,6 +67,9 @@ func (l library) addSums() {
 		l.aggregate("sum", types{t.of}, t.sum, sum.start)
 		over, asDivisor := l.operator("/", t.mean, t.count), value.Cast(value.Int8, t.count)
 		mean := &folding{convert: value.Cast(t.of, t.mean), step: l.operator("+", t.mean, t.mean), finish: func(sum, count value.Value) value.Value {
+			if t.mean == value.Float8 && sum.Float() == 0 { // PostgreSQL begins this sum at zero, so it is never -0
+				sum = value.OfFloat(0)
+			}
 			return over(nil, []value.Value{sum, asDivisor(count, nil)})
 		}}
 		l.aggregate("avg", types{t.of}, t.mean, mean.start)

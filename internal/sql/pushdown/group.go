@@ -205,9 +205,9 @@ func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
 	case op == plan.Min || op == plan.Max:
 		return part(op, a.Func.Name)
 	case op == plan.Mean && s.single && a.Type == value.Float8:
-		return part(op, "max")
+		return unsignedZero(part(op, "max"))
 	case op == plan.Mean:
-		return call("/", part(plan.Sum, "sum"), part(plan.Count, "sum"))
+		return call("/", unsignedZero(part(plan.Sum, "sum")), part(plan.Count, "sum"))
 	case builtin.IsPercentile(a.Func.Name) && s.single && !a.Over.Keys[0].Descending && a.args[0].Known():
 		return percentiles(a, func(fraction value.Value) *expr {
 			m.Fraction = builtin.Fraction(fraction)
@@ -215,6 +215,14 @@ func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
 		})
 	}
 	return nil
+}
+
+// unsignedZero turns -0 into 0, as the sum of PostgreSQL's avg begins there.
+func unsignedZero(e *expr) *expr {
+	if e.Type != value.Float8 {
+		return e
+	}
+	return call("+", e, algebra.NewConstant(value.Float8, value.OfFloat(0)))
 }
 
 func percentiles(a aggregate, at func(fraction value.Value) *expr) *expr {

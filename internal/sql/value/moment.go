@@ -130,7 +130,7 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 		text = text[:4] + "-" + text[4:6] + "-" + text[6:]
 	}
 	parts := momentForm().FindStringSubmatch(text)
-	if parts == nil || t == Time && parts[4] == "" || t != Time && parts[1] == "" {
+	if parts == nil || t == Time && (parts[4] == "" || parts[1] != "") || t != Time && parts[1] == "" {
 		panic(unreadable(t, text, "2026-01-31 12:00:00+01"))
 	}
 	year, month, day := int(number(parts[1])), time.Month(number(parts[2])), int(number(parts[3]))
