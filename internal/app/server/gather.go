@@ -22,8 +22,12 @@ func (c gatherCall) Run(turn *admission.Turn) {
 		turn.FlushSoon(reply.Flusher())
 		return
 	}
+	answer := func(outcome *protocol.GatherReply) { reply.End(finish(reply, outcome)) }
 	if len(request.Batch) > 0 {
 		s.metrics.offers.Inc()
+	} else if !s.ready() {
+		answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Unavailable, Message: "it does not reach its peers"}})
+		return
 	}
-	s.gatherer.Take(&request, reply.Method == protocol.MethodGather, func(answer *protocol.GatherReply) { reply.End(finish(reply, answer)) })
+	s.gatherer.Take(&request, reply.Method == protocol.MethodGather, answer)
 }

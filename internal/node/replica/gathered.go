@@ -5,6 +5,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+// maxWaves is far more than a write offers any point to.
+const maxWaves = 64
+
 // limitByWaves is for a piece whose sender has offered it to a gatherer, and not heard the outcome.
 //
 // The retry table says at which entry, if any, the range saved a piece of that wave, but not whether these points were in it.
@@ -13,6 +16,9 @@ import (
 func (s *seat) limitByWaves(w *Write) protocol.Fault {
 	if len(w.Waves) == 0 {
 		return protocol.Fault{}
+	}
+	if len(w.Waves) > maxWaves {
+		return s.fault(protocol.Invalid, "a piece names too many waves")
 	}
 	seen := s.indexOf(w.Seen)
 	if max(seen, w.Since) > s.state.Applied.Index {

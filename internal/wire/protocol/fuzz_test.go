@@ -26,6 +26,7 @@ func samples() []message {
 		&InitRequest{}, &StatusReply{Status: Status{Problems: []string{"a"}}}, &LeaveReply{},
 		&ForgetRequest{Seats: make([]ForgottenSeat, 1)}, &InspectRequest{}, &InspectReply{Near: routes},
 		&FollowRequest{Asks: make([]FollowAsk, 1)}, &FollowReply{Results: []FollowResult{{Fault: fault, Points: make([]byte, 2000)}}},
+		&GatherPlan{Spans: []GatherSpan{{Gatherers: []string{"a"}}}}, &GatherRequest{Batch: []byte{1}}, &GatherReply{Unsaved: make([]Stretch, 1)},
 	}
 }
 
