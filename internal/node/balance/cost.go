@@ -60,8 +60,10 @@ const (
 	filledLevel = 0.85
 
 	// The halves of a split begin on the same machines, and an outage strikes neighbours together. So a keeper
-	// that keeps the next range too costs huddlePrice mean seats. Below scatterFrom nodes there is little room to do better.
+	// that keeps the next range too costs huddlePrice mean seats. Below scatterFrom nodes each move is likely to make another
+	// huddle, so the price only tips the choice. Below leanFrom a district lies on half of the nodes anyway.
 	huddlePrice, scatterFrom = 1.5, 30
+	leanPrice, leanFrom      = 0.5, 15
 
 	// reportLag is how long a finished move takes to show in the machines' reports.
 	reportLag = 3 * time.Second
@@ -250,13 +252,17 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 			huddled++
 		}
 	}
-	q.add(huddled * huddlePrice / b.scale.means[seatsHeld])
+	price := huddlePrice
+	if b.around.Nodes < scatterFrom {
+		price = leanPrice
+	}
+	q.add(huddled * price / b.scale.means[seatsHeld])
 	return q
 }
 
 // huddles reports whether a place is a keeper's, on a machine that keeps the next range too.
 func (b *Balancer) huddles(r *Range, p place) bool {
-	if b.around.Nodes < scatterFrom || r.Next == nil || !p.keeper {
+	if b.around.Nodes < leanFrom || r.Next == nil || !p.keeper {
 		return false
 	}
 	seat, _ := r.Next.SeatOn(p.machine.Node.Name)

@@ -50,3 +50,16 @@ func TestNeighbouringRangesLieOnManyMachines(t *testing.T) {
 		w.require(t, w.changes["copy"] < len(w.ranges)/20, "no steady copying")
 	})
 }
+
+func TestADistrictLiesOnMostOfSixteenMachines(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newModel(seed, 16, 5)
+		w.fill(100<<20, 0.2)
+		w.run(2 * time.Minute)
+		district := feeder{w, len(w.cells) / 3, len(w.cells)/3 + len(w.cells)/50}
+		w.edit(district.first, district.end, func(c *cell) { c.bytes *= 6 })
+		w.run(time.Minute)
+		t.Logf("it lies on %d", district.hotKeepers())
+		w.require(t, district.hotKeepers() >= 12, "the district is spread")
+	})
+}
