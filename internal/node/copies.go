@@ -76,13 +76,14 @@ func (n *Node) RenewStamps() error {
 	}
 	n.stamping.Lock()
 	defer n.stamping.Unlock()
-	foreign, err := copyID(n.disk, identity{})
+	disk := listingOnce{n.disk, map[string][]string{}}
+	foreign, err := copyID(disk, identity{})
 	if err = errors.Join(err, n.CheckFolder()); err != nil {
 		return err
 	} else if foreign != 0 && !n.inherited {
 		return errRestoredInUse // the next start must find those stamps
 	}
-	err = renewStamps(n.disk)
+	err = renewStamps(disk)
 	n.inherited = n.inherited && err != nil
 	return err
 }

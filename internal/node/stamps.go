@@ -40,6 +40,21 @@ func listDir(disk vfs.FS, dir string, wanted func(name string) bool) ([]string, 
 	return slices.DeleteFunc(names, func(name string) bool { return !wanted(name) }), err
 }
 
+// listingOnce lists each folder only once, since that of points comes to hold tens of thousands of files.
+type listingOnce struct {
+	vfs.FS
+	listed map[string][]string
+}
+
+func (l listingOnce) List(dir string) (_ []string, err error) {
+	if l.listed[dir] == nil {
+		if l.listed[dir], err = l.FS.List(dir); err != nil {
+			delete(l.listed, dir)
+		}
+	}
+	return slices.Clone(l.listed[dir]), err
+}
+
 func isStamp(name string) bool { return strings.HasPrefix(name, stampPrefix) }
 
 // isAppendedTo picks the log's files and the manifest. All others are written once, and nothing is read without these.

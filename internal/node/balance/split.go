@@ -80,7 +80,7 @@ func (b *Balancer) splitLarge(r *Range) bool {
 		at = meterEnd
 	}
 	if !ok {
-		r.cutAt = b.now + lookEvery
+		r.cutAt = b.now + max(lookEvery, r.copyTime()) // a look costs more, the larger it is
 	}
 	return ok && b.splitAt(r, at, "size")
 }

@@ -66,7 +66,11 @@ func (s *Store) SplitKey(byLoad bool) (keys.Key, bool) {
 	return keys.Key{}, false
 }
 
+// maxByteSamples bounds what the loop has to sort, however large the store.
+const maxByteSamples = 8192
+
 func (v *view) byteSamples() []weightedKey {
+	var passed int64
 	samples := appendHeadSamples(nil, v.head, v.span)
 	for _, l := range v.layers {
 		if l.head != nil {
@@ -74,8 +78,11 @@ func (v *view) byteSamples() []weightedKey {
 			continue
 		}
 		for key, weight := range l.file.index.Samples() {
-			if l.span.Contains(key) {
-				samples = append(samples, weightedKey{key, max(weight, 1)})
+			if !l.span.Contains(key) {
+				continue
+			}
+			if passed += max(weight, 1); passed*maxByteSamples >= v.bytes {
+				samples, passed = append(samples, weightedKey{key, passed}), 0
 			}
 		}
 	}
