@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 )
@@ -15,8 +17,8 @@ var rowBugs = []plantedBug{
 		new: "if !BUG {\nr.leash.EndBefore(start)\n}", story: "TestStormsOverRowsOfFiles",
 	},
 	{
-		name: "let deletes gather for ever", file: "storage/store/gathering.go", old: "return due\n",
-		new: "if BUG {\nreturn 0\n}\nreturn due\n", story: "TestStormsOverRowsOfFiles",
+		name: "let deletes gather for ever", file: "storage/store/gathering.go", old: "g.ages >= s.engine.options.GatherAges",
+		new: "!BUG && g.ages >= s.engine.options.GatherAges", story: "TestDeletesThatGatherAreErasedInTimeUnasked",
 	},
 }
 
@@ -40,6 +42,23 @@ func TestStormsOverRowsOfFiles(t *testing.T) {
 		}
 		w.requirePurge(purgeLimit, true)
 		w.requireService("after healing")
+	})
+}
+
+func TestDeletesThatGatherAreErasedInTimeUnasked(t *testing.T) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.store.FileBytes = 100
+	}, func(w *world) {
+		w.holdDice(true)
+		a := w.hireAdmin()
+		w.complain(w.await(a.confide))
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(20 * time.Second)
+		w.complain(w.await(func(then func(error)) {
+			a.delete(route.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
+		}))
+		w.requirePurge(10*time.Minute, false)
 	})
 }
 
