@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"flag"
 	"log"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -19,10 +20,12 @@ import (
 // The day that is asked about is 1 June 2026. There is an hour more on each side.
 var day = time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC)
 
+var every = flag.Duration("every", time.Minute, "time between readings, in multiples of 10 s")
+
 func main() {
 	addr := flag.String("addr", client.DefaultAddr, "a node")
 	peer := flag.String("peer", "http://127.0.0.1:8428", "VictoriaMetrics")
-	count := flag.Int("meters", 10_000, "meters, each with three channels that are read once a minute")
+	count := flag.Int("meters", 10_000, "meters, each with three channels that are read alike")
 	seed := flag.Uint64("seed", 1, "decides the fleet and its readings")
 	flag.Parse()
 	fleet, err := meters.New(meters.Config{Seed: *seed, Meters: *count, Now: day.Add(25 * time.Hour)})
@@ -59,8 +62,12 @@ func add(batch *client.Batch, lines *bytes.Buffer, fleet *meters.Fleet, m *meter
 	var stamps []int64
 	var kept []float64
 	for i, t := range times {
-		if meters.SlotOf(t)%6 == 0 {
+		if meters.SlotOf(t)%meters.Slot(*every/meters.Interval) == 0 {
 			p.Time, p.Value = t, values[i]
+			// One meter in a hundred has a sag of half an hour.
+			if channel == meters.Voltage && m.Number%100 == 0 && (meters.SlotOf(t)-first)/180 == meters.Slot(m.Number/100%50) {
+				p.Value = math.Round(p.Value*8.5) / 10
+			}
 			check(batch.Add(p))
 			stamps, kept = append(stamps, t/1e6), append(kept, values[i])
 		}

@@ -29,8 +29,8 @@ type Builder struct {
 	// passHours says that a block's stored hours are the very rows that are asked for.
 	passHours bool
 
-	body []byte
-	work int
+	body              []byte
+	work, workPerByte int
 	// series is being read, and rows is what it has given in this frame.
 	series   []byte
 	from, to int64
@@ -58,7 +58,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
 	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
-	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
+	b.workPerByte, b.passHours = 1, spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
 }
 
@@ -197,13 +197,16 @@ func (b *Builder) sendRows() {
 	}
 }
 
+// SetWorkPerByte keeps a frame that has little room from being shorter in time too. It would repeat its totals more often.
+func (b *Builder) SetWorkPerByte(work int) { b.workPerByte = work }
+
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
 	series, stepped := &b.totaler.series, 0
 	if b.stepper != nil {
 		stepped = b.stepper.Size()
 	}
-	return max(stepped, b.work, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
+	return max(stepped, b.work/b.workPerByte, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.

@@ -86,12 +86,24 @@ func (f *Folder) hours(rows []Row, r *run.Run, from, to int64) ([]Row, bool) {
 	return rows, len(f.summaries) > 0
 }
 
-// edgesAround returns the edges of the buckets from first's to last's. A feeder's meters mostly need the same ones.
+// keptEdges bounds those that a Folder adds to.
+const keptEdges = 1 << 12
+
+// edgesAround returns the edges of the buckets from first's to last's. A feeder's meters mostly need the same ones, a block's worth at a time.
 func (f *Folder) edgesAround(first, last int64) []int64 {
-	if e, n := f.edges, len(f.edges)-1; n < 1 || first < e[0] || first >= e[1] || last < e[n-1] || last >= e[n] {
+	switch e, n := f.edges, len(f.edges)-1; {
+	case n > 0 && e[0] <= first && last < e[n]:
+	case n > 0 && e[0] <= first && n < keptEdges && (first < e[n] || f.Buckets.Count(e[n], first) <= 1):
+		f.edges = f.Buckets.appendEdges(e[:n], e[n], last)
+	default:
 		f.edges = f.Buckets.appendEdges(e[:0], first, last)
 	}
-	return f.edges
+	from, _ := slices.BinarySearch(f.edges, first+1)
+	to := from
+	for f.edges[to] <= last {
+		to++
+	}
+	return f.edges[from-1 : to+1]
 }
 
 // Points extends a series' rows by its next points.

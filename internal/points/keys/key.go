@@ -162,6 +162,9 @@ func (s *Selection) hasChannel(series []byte) bool {
 	if len(s.Channels) == 0 {
 		return true
 	}
+	if only := s.Channels[0]; len(s.Channels) == 1 && string(series[max(len(series)-len(only), 0):]) != only {
+		return false
+	}
 	_, _, channel, _ := Cut(series)
 	if s.listed != nil {
 		return s.listed[string(channel)]

@@ -66,6 +66,9 @@ func (e Expr) Eval(figures []float64) float64 {
 	if len(e) == 0 {
 		return figures[0]
 	}
+	if len(e) == 1 && e[0].Kind == TermFigure {
+		return figures[e[0].Figure]
+	}
 	stack := make([]float64, 0, 8)
 	for _, term := range e {
 		switch top := len(stack) - 1; term.Kind {

@@ -13,7 +13,7 @@ import (
 
 // A frame ends once it has taken about as long to make as its bytes would to send and use, which is a few milliseconds.
 // Its groups take far more bytes in memory than in the frame.
-const pointsPerByte, bytesPerRun, heldPerByte = 16, 8, 16
+const pointsPerByte, bytesPerRun, heldPerByte = 16, 32, 16
 
 // keeper is the keeper's half of a plan's steps. The store has merged its runs, so no reading
 // that it is given has been corrected, and a filter cannot uncover one that was.
@@ -79,7 +79,7 @@ func (k *keeper) AddRun(r *run.Run, from, to int64) error {
 		return err
 	}
 	if k.folder.Buckets != nil {
-		if k.summaries, err = k.folder.Run(k.summaries[:0], r, from, to); err != nil || k.addSummaries(r.Series) {
+		if k.summaries, err = k.folder.Run(k.summaries[:0], r, from, to); err != nil || k.addSummaries() {
 			return err
 		}
 	}
@@ -126,7 +126,7 @@ func (k *keeper) summaryOf(r *run.Run) (s block.Summary, err error) {
 }
 
 // addSummaries gives a run's to the first step. It reports false, and gives none, if some filter cuts through one.
-func (k *keeper) addSummaries(series []byte) bool {
+func (k *keeper) addSummaries() bool {
 	s := &k.stages[0]
 	cuts := func(set *Values) bool {
 		for i := 0; set.Only && i < len(k.summaries); i++ {
@@ -144,13 +144,9 @@ func (k *keeper) addSummaries(series []byte) bool {
 			return false
 		}
 	}
-	var l *lane
 	for at := range k.summaries {
 		if row := &k.summaries[at]; k.Filter.shareOf(&row.Summary) == allValues {
-			if l == nil {
-				l = s.laneOf(series, false)
-			}
-			g := l.group(s.rowTime(row.Start))
+			g := k.firstLane().group(s.rowTime(row.Start))
 			for i := range s.Measures {
 				s.Measures[i].addSummary(&g.cells[i], &row.Summary)
 			}

@@ -104,7 +104,7 @@ func (s *stage) takesSummaries() bool {
 
 // addSummary takes that of some readings, which must be all in Where or all outside.
 func (m *Measure) addSummary(c *cell, s *block.Summary) {
-	if m.Where.shareOf(s) == noValues {
+	if m.Where.Only && m.Where.shareOf(s) == noValues {
 		return
 	}
 	value := s.Sum

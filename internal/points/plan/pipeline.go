@@ -23,7 +23,9 @@ type pipeline struct {
 	out []byte
 	// series is the last that was entered, if that was at its full depth.
 	series []byte
-	kept   run.Points
+	// lane, if set, is that of the series in the first stage.
+	lane *lane
+	kept run.Points
 }
 
 // half is what a keeper does differently from the caller.
@@ -75,7 +77,7 @@ func (p *pipeline) enter(series []byte, depth int) {
 	if bytes.Equal(series, p.series) {
 		return
 	}
-	if p.series = p.series[:0]; depth == seriesDepth {
+	if p.series, p.lane = p.series[:0], nil; depth == seriesDepth {
 		p.series = append(p.series, series...)
 	}
 	for i := range p.stages {
@@ -102,7 +104,15 @@ func (p *pipeline) leave() {
 			s.open = s.open[:0]
 		}
 	}
-	p.series = p.series[:0]
+	p.series, p.lane = p.series[:0], nil
+}
+
+// firstLane returns that of the series that was entered.
+func (p *pipeline) firstLane() *lane {
+	if p.lane == nil {
+		p.lane = p.stages[0].laneOf(p.series, false)
+	}
+	return p.lane
 }
 
 // laneOf returns the groups that the rows of a series belong to. late says that those have waited for the end.
@@ -144,7 +154,7 @@ func (p *pipeline) addPoints(series []byte, points run.Points) {
 	case len(times) == 0:
 	case len(p.stages) > 0:
 		s := &p.stages[0]
-		for l := s.laneOf(series, false); len(times) > 0; {
+		for l := p.firstLane(); len(times) > 0; {
 			g := l.group(s.bucketOf(times[0]))
 			n, _ := slices.BinarySearch(times, s.end)
 			n = max(n, 1) // no sound time is as late as the last bucket's end

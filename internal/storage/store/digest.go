@@ -20,8 +20,9 @@ type Digester interface {
 	End(end keys.Key) ([]byte, error)
 }
 
-// runsPerSeek is about how many runs can be passed over in the time of one seek.
-const runsPerSeek = 8
+// runsPerSeek is about how many runs can be passed over in the time of a seek in one layer. A seek is made in all of them,
+// and the last day has one for each hour. A run of over shortRun points counts for all layers, as it may have to come from the disk.
+const runsPerSeek, shortRun = 8, 512
 
 // NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
 func (sc *Scan) NextDigest(d Digester) (Piece, error) {
@@ -51,13 +52,17 @@ func (sc *Scan) digest(d Digester) (size int, err error) {
 
 // nextFrom returns the next run whose series is not before the given one.
 func (r *reader) nextFrom(series []byte) (*run.Run, error) {
-	for range runsPerSeek {
+	layers := max(len(r.layers), 1)
+	for left := runsPerSeek * layers; left > 0; left-- {
 		next := r.next()
 		if end := r.leash.End(); next == nil && end != nil && bytes.Compare(end, series) < 0 {
 			break
 		}
 		if next == nil || bytes.Compare(next.Series, series) >= 0 {
 			return next, nil
+		}
+		if next.Count() > shortRun {
+			left -= layers - 1
 		}
 	}
 	if err := r.runs.Err(); err != nil {

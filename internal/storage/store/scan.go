@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"sync"
@@ -169,7 +170,9 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	}
 	var returned tally
 	i := 0
-	for size := 0; sc.next != nil && size < sc.pieceBytes; i++ {
+	// A series that a digest cuts costs more to send, so that goes on to its end if that is near.
+	var digested []byte
+	for size := 0; sc.next != nil && (size < sc.pieceBytes || size < sc.pieceBytes+sc.pieceBytes/8 && bytes.Equal(sc.next.Series, digested)); i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
@@ -181,7 +184,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 			size, sc.next = b.bytes, r.next()
 			continue
 		}
-		b.points += sc.next.Count()
+		b.points, digested = b.points+sc.next.Count(), append(digested[:0], sc.next.Series...)
 		if size, err = sc.digest(d); err != nil {
 			return err
 		}
@@ -194,7 +197,9 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	}
 	end := sc.span.End
 	if sc.next != nil {
-		end = sc.next.Key()
+		if end = sc.next.Key(); digested != nil && !bytes.Equal(sc.next.Series, digested) {
+			end.Time = keys.MinTime
+		}
 	} else if series := r.leash.End(); series != nil && keys.First(string(series)).Less(end) {
 		end = keys.First(string(series))
 	}
