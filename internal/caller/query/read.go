@@ -24,6 +24,8 @@ type run struct {
 type Reader struct {
 	*route.Query
 	run *run
+	// buckets is set for summaries and totals.
+	buckets *Buckets
 	// driver is nil once the read has ended.
 	driver Driver
 	runs   uint8
@@ -48,6 +50,9 @@ func (r *run) readWhatIsLeft(request route.Request) *Reader {
 func (r *run) read(request route.Request) *Reader {
 	rows := &Reader{run: r, driver: r.host.Drive(r.ctx)}
 	rows.Query, r.open = r.host.Router().Query(rows.driver, r.complete(request, rows.driver)), append(r.open, rows)
+	if request.Digest != nil && request.Digest.Kind.Buckets() {
+		rows.buckets = NewBuckets(rows.Query, &request)
+	}
 	// A query that has its place must use it, though its caller may be slow to read.
 	for rows.driver.Advance(rows.Query); !rows.Begun(); {
 		rows.driver.Advance(rows.Query)
@@ -105,14 +110,14 @@ func (r *Reader) await() news {
 		return theEnd
 	}
 	// Much of the answer may have arrived already, and must not delay an interruption.
-	if r.driver.Stopped() != nil {
-		r.driver.Advance(r.Query)
+	if err := r.driver.Stopped(); err != nil {
+		r.Fail(err)
 	}
 	// A run is too little work to be worth a look at the clock.
 	if r.runs++; r.runs%16 == 0 {
 		r.driver.Yield()
 	}
-	for !r.Query.Next() {
+	for !r.poll() {
 		if r.Done() {
 			r.Close()
 			return theEnd
@@ -123,6 +128,21 @@ func (r *Reader) await() news {
 		r.driver.Advance(r.Query)
 	}
 	return nextRun
+}
+
+func (r *Reader) poll() bool {
+	if r.buckets != nil {
+		return r.buckets.Next()
+	}
+	return r.Query.Next()
+}
+
+// Digested returns the current run of a digest, whose rows are valid until Next.
+func (r *Reader) Digested() *route.Digested {
+	if r.buckets != nil {
+		return r.buckets.Digested()
+	}
+	return r.Query.Digested()
 }
 
 // Each calls each for every run until that returns false, and returns the closed query.

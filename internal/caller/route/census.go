@@ -57,7 +57,7 @@ func (c *census) counting() bool { return c != nil && c.scan != nil }
 
 func (c *census) step() {
 	c.scan.step()
-	for p := new(part); c.counting() && c.query.err == nil; {
+	for p := new(Part); c.counting() && c.query.err == nil; {
 		switch state := c.nextPart(p); {
 		case state == waiting:
 			return

@@ -115,26 +115,26 @@ func (c *cursor) endLesson() {
 }
 
 // nextPart moves the next record of a digest into out.
-func (c *cursor) nextPart(out *part) progress {
+func (c *cursor) nextPart(out *Part) progress {
 	state := c.scan.next()
 	if state != ready {
 		return state
 	}
 	record := &c.scan.records
-	out.elsewhere, out.crowded = false, c.scan.digest.Absences
+	out.Elsewhere, out.Crowded = false, c.scan.digest.Absences
 	if name, total := record.Total(); total {
-		out.form, out.Series, out.Loads = loadsForm, name, record.AppendLoads(out.Loads[:0])
+		out.Form, out.Series, out.Loads = LoadsForm, name, record.AppendLoads(out.Loads[:0])
 		if record.Overflowed() {
-			c.scan.query.fail(errTotalTooLarge)
+			c.scan.query.fail(ErrTotalTooLarge)
 			return waiting
 		}
 		return ready
 	}
 	c.name(record.Series())
-	out.form, out.Series = keptForm, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
+	out.Form, out.Series = KeptForm, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
 	switch c.scan.digest.Kind {
 	case digest.Totals:
-		record.ReadPart(&out.stretch) // checked with its frame
+		record.ReadPart(&out.Stretch) // checked with its frame
 	case digest.Fringes:
 		out.Edges, out.Adjoins = record.AppendEdges(out.Edges[:0]), record.Adjoins()
 	default:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	engine "meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -43,9 +44,10 @@ func (s stated) days(t *testing.T, every int64, readings []float64, first, end i
 	request.Digest.Exchanges.Set(s.exchanges)
 	k := &task{world: w}
 	query := w.router.Query(k, request)
+	buckets := engine.NewBuckets(query, &request)
 	k.read = func() bool {
-		for query.Next() {
-			days = append(days, query.Digested().Loads...)
+		for buckets.Next() {
+			days = append(days, buckets.Digested().Loads...)
 		}
 		return true
 	}

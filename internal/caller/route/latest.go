@@ -23,7 +23,7 @@ func (l *lastOfSeries) next(q *Query) progress {
 		l.room ^= 1
 		l.times[l.room][0], l.values[l.room][0] = c.Times[len(c.Times)-1], c.Values[len(c.Times)-1]
 		l.held = Columns{c.Feeder, c.Meter, c.Channel, l.times[l.room][:], l.values[l.room][:]}
-		if before.Times != nil && (before.Meter != c.Meter || before.Channel != c.Channel || !q.followsMeters() && before.Feeder != c.Feeder) {
+		if before.Times != nil && (before.Meter != c.Meter || before.Channel != c.Channel || !q.FollowsMeters() && before.Feeder != c.Feeder) {
 			*c = before
 			return ready
 		}

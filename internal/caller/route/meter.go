@@ -276,15 +276,15 @@ func (m *meterRead) next(out *Columns) progress {
 }
 
 // nextPart is next for a digest.
-func (m *meterRead) nextPart(out *part) progress {
+func (m *meterRead) nextPart(out *Part) progress {
 	if !m.settled {
 		return waiting
 	}
 	if len(m.cursors) > 0 && m.cursors[0].scan.digest == nil {
-		state := m.next(&out.points)
-		out.form, out.Series = pointsForm, keys.Series{Feeder: out.points.Feeder, Meter: out.points.Meter, Channel: out.points.Channel}
-		out.billed = slices.Contains(m.billed, out.Feeder)
-		if out.elsewhere, out.crowded = slices.Contains(m.others, out.Feeder), m.crowded(); m.only != nil {
+		state := m.next(&out.Points)
+		out.Form, out.Series = PointsForm, keys.Series{Feeder: out.Points.Feeder, Meter: out.Points.Meter, Channel: out.Points.Channel}
+		out.Billed = slices.Contains(m.billed, out.Feeder)
+		if out.Elsewhere, out.Crowded = slices.Contains(m.others, out.Feeder), m.crowded(); m.only != nil {
 			out.Feeder = *m.only
 		}
 		return state

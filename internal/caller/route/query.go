@@ -45,7 +45,7 @@ type Request struct {
 	Partial bool
 	// Outages, if set, is shared by partial queries that run one after another.
 	Outages Outages
-	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
+	// Digest, if set, makes the answer come through Query.NextPart or Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
 	// Stepped takes what the Steps of Digest make of each frame, in order, during Next. Its error fails the query.
 	Stepped func(entries []byte) error
@@ -84,8 +84,11 @@ type Query struct {
 	hasStepped bool
 	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
 	unsurveyed *digest.Spec
-	// One of reduction and last is set along with digest.
-	reduction *reduction
+	// record is the current one of a digest that Next reads. lastName is that of the one before, once one has been listed.
+	record    *Part
+	lastName  keys.Series
+	listed    bool
+	noteGiven func(first, last int64) bool
 	last      *lastOfSeries
 	copies    copyRule
 	byMeter   bool
@@ -142,7 +145,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		q.digest, q.unsurveyed = &surveyed, q.digest
 	}
 	if q.digest != nil {
-		q.reduce(&request)
+		q.prepareDigest(&request)
 	}
 	if request.Apart {
 		q.idRule.hear(declared.IDsPerFeeder)
@@ -300,16 +303,19 @@ func (q *Query) Next() bool {
 	if !q.done && q.followed.active() {
 		return q.followed.next(q)
 	}
-	if q.done || !q.admitted || q.watch.looking() {
+	if !q.readable() || !q.settle(q.read()) {
 		return false
 	}
-	state := q.read()
+	q.trace.Points += int64(len(q.columns.Times))
+	return true
+}
+
+func (q *Query) readable() bool { return !q.done && q.admitted && !q.watch.looking() }
+
+// settle takes the outcome of a read, and reports whether that has something to give.
+func (q *Query) settle(state progress) bool {
 	if state == ready && (q.err == nil || q.stepped == nil) {
 		q.waiting = false
-		q.trace.Points += int64(len(q.columns.Times))
-		if q.reduction != nil {
-			q.trace.Points += int64(len(q.reduction.out.Rows) + len(q.reduction.out.Loads))
-		}
 		return true
 	}
 	if watched, _ := q.Watched(); watched && state == finished && q.err == nil {
@@ -321,8 +327,8 @@ func (q *Query) Next() bool {
 }
 
 func (q *Query) read() progress {
-	if q.reduction != nil {
-		return q.reduction.next()
+	if q.record != nil {
+		return q.nextRecord()
 	}
 	if q.last != nil {
 		return q.last.next(q)
@@ -342,7 +348,7 @@ func (q *Query) readPoints() progress {
 }
 
 // nextPart is read for a digest, before its parts are put together.
-func (q *Query) nextPart(out *part) progress {
+func (q *Query) nextPart(out *Part) progress {
 	if q.census.counting() {
 		return waiting
 	}
@@ -391,6 +397,12 @@ func (q *Query) HasStepped() (has bool) {
 	return has
 }
 
+// Fail is Close for an error in putting the parts together, which counts even if the last has been given.
+func (q *Query) Fail(err error) {
+	q.Close(err)
+	q.fail(err)
+}
+
 // fail dooms the query. It is closed once the caller's stack has unwound.
 func (q *Query) fail(err error) {
 	if q.err == nil {
@@ -404,14 +416,6 @@ func (q *Query) Drain() { q.draining = q.all != nil && q.digest == nil }
 
 // Columns returns the current run, whose slices are valid until Next or Close.
 func (q *Query) Columns() *Columns { return &q.columns }
-
-// Digested returns the current run of a digest, whose rows are valid until Next.
-func (q *Query) Digested() *Digested {
-	if q.reduction == nil {
-		return new(Digested)
-	}
-	return &q.reduction.out
-}
 
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	engine "meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
@@ -25,9 +26,14 @@ func spec(kind digest.Kind, seconds int64) *digest.Spec {
 func (w *world) startDigest(request route.Request, got *[]routetest.Summary) *task {
 	k := &task{world: w}
 	query := w.router.Query(k, request)
+	next, digested := query.Next, query.Digested
+	if request.Digest.Kind.Buckets() {
+		buckets := engine.NewBuckets(query, &request)
+		next, digested = buckets.Next, buckets.Digested
+	}
 	k.read = func() bool {
-		for query.Next() {
-			d := query.Digested()
+		for next() {
+			d := digested()
 			if request.Digest.Kind.Lists() {
 				*got = append(*got, routetest.Summary{Series: d.Series})
 			}

@@ -206,7 +206,7 @@ func (q *Query) skip(gap Gap) bool {
 		q.losses[gap.loss] = true
 	}
 	// A census meets the same gaps as the read after it, and so does a meter that is read again.
-	q.gaps = AddGap(q.gaps, gap, q.reduction != nil || q.rereads)
+	q.gaps = AddGap(q.gaps, gap, q.digest != nil && q.last == nil || q.rereads)
 	return true
 }
 

@@ -49,8 +49,8 @@ func newSightedRead(m *meterRead, s *sighting) *sightedRead {
 	return &sightedRead{meterRead: m, sighting: s, known: s.seen, found: map[track]extent{}, own: map[string][2]int64{}}
 }
 
-func (r *sightedRead) nextPart(out *part) progress {
-	for s, p := r.sighting, &out.points; ; {
+func (r *sightedRead) nextPart(out *Part) progress {
+	for s, p := r.sighting, &out.Points; ; {
 		state := r.meterRead.nextPart(out)
 		if state == finished || state == ready && p.Channel != r.channel {
 			r.endChannel()
@@ -116,7 +116,7 @@ func (r *sightedRead) endChannel() {
 			continue
 		}
 		for _, lost := range seen.lostWithin(r.foundOf(name), q.digest, own[0], own[1]) {
-			if !q.reduction.totals.lanes.NoteGiven(lost.first, lost.last) {
+			if !q.noteGiven(lost.first, lost.last) {
 				q.fail(fmt.Errorf("%w: readings of meter %q expired or were deleted during the query, so it cannot be sure of giving each step to one feeder; ask again", ErrUnavailable, r.meter))
 			}
 		}

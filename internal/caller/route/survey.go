@@ -59,7 +59,7 @@ type surveyRead struct {
 
 type partReader interface {
 	step()
-	nextPart(*part) progress
+	nextPart(*Part) progress
 	close()
 }
 
@@ -116,7 +116,7 @@ func (s *survey) list() {
 	if s.listing != nil {
 		s.listing.step()
 	}
-	for p := new(part); len(s.batch) < metersPerLookUp && !s.listed; {
+	for p := new(Part); len(s.batch) < metersPerLookUp && !s.listed; {
 		switch s.nextName(p) {
 		case waiting:
 			return
@@ -140,7 +140,7 @@ func (s *survey) list() {
 	s.entries, s.feeders, s.unnamed = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}, map[string]bool{}
 }
 
-func (s *survey) nextName(out *part) progress {
+func (s *survey) nextName(out *Part) progress {
 	switch {
 	case s.listing != nil:
 		return s.listing.nextPart(out)
@@ -153,7 +153,7 @@ func (s *survey) nextName(out *part) progress {
 
 func (s *survey) lookUp() {
 	s.entries.step()
-	var p part
+	var p Part
 	state := s.entries.nextPart(&p)
 	for ; state == ready; state = s.entries.nextPart(&p) {
 		// An entry has its two ids the other way round.
@@ -283,11 +283,11 @@ func (s *survey) take(end keys.Key) (spans []keys.Span) {
 	return spans
 }
 
-func (s *survey) nextPart(out *part) progress {
+func (s *survey) nextPart(out *Part) progress {
 	for len(s.reads) > 0 && s.reads[0].reader != nil {
 		r := s.reads[0]
 		if state := r.reader.nextPart(out); state != finished {
-			out.forgotten = state == ready && (r.forgotten || r.spec != nil && out.form == keptForm && r.spec.HasForgotten(out.Key()))
+			out.Forgotten = state == ready && (r.forgotten || r.spec != nil && out.Form == KeptForm && r.spec.HasForgotten(out.Key()))
 			return state
 		}
 		r.reader.close()
@@ -297,7 +297,7 @@ func (s *survey) nextPart(out *part) progress {
 	if len(s.reads)+len(s.rest) > 0 {
 		return waiting
 	}
-	out.forgotten = false
+	out.Forgotten = false
 	return finished
 }
 

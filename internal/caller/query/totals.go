@@ -1,20 +1,20 @@
-package route
+package query
 
 import (
 	"fmt"
 	"sort"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
-var errTotalTooLarge = fmt.Errorf("%w: the total has more than %d rows; use longer buckets, a shorter window or fewer channels", ErrInvalid, digest.MaxRows)
-
 // totals adds the keepers' loads together, and finishes the series that no one frame held whole.
 type totals struct {
-	query *Query
+	query *route.Query
+	spec  *digest.Spec
 	// part is the next to be added, if state is ready.
-	part  part
+	part  route.Part
 	state progress
 	// series is being read, into one of integrator and lanes.
 	series     keys.Series
@@ -30,20 +30,22 @@ type totals struct {
 	ended              bool
 }
 
-func newTotals(q *Query) *totals {
-	t := &totals{query: q, state: waiting, integrator: digest.NewIntegrator(q.digest)}
-	t.lanes = digest.NewLanes(q.digest, &t.total, q.followsMeters())
+func newTotals(q *route.Query, interrupted func() error) *totals {
+	t := &totals{query: q, spec: q.Spec(), state: waiting}
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), digest.NewLanes(t.spec, &t.total, q.FollowsMeters())
+	t.lanes.Interrupted = interrupted
+	q.OnGiven(t.lanes.NoteGiven)
 	return t
 }
 
-func (t *totals) next(out *Digested) progress {
+func (t *totals) next(out *route.Digested) progress {
 	for !t.ended && len(t.summed) == 0 {
 		if t.state == waiting {
-			if t.state = t.query.nextPart(&t.part); t.state == waiting {
+			if t.state = nextPart(t.query, &t.part); t.state == waiting {
 				return waiting
 			}
 		}
-		group := t.query.digest.Group.Of(t.part.Series)
+		group := t.spec.Group.Of(t.part.Series)
 		if t.state == finished || t.leaves(group) {
 			t.endSeries()
 			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
@@ -52,7 +54,7 @@ func (t *totals) next(out *Digested) progress {
 			t.group, t.state = group, waiting
 			t.add(&t.part)
 		}
-		if t.query.err != nil {
+		if t.query.Err() != nil {
 			return waiting
 		}
 	}
@@ -64,9 +66,9 @@ func (t *totals) next(out *Digested) progress {
 }
 
 // giveOut takes the next channel's loads, as far as they are under one feeder.
-func (t *totals) giveOut(out *Digested) {
+func (t *totals) giveOut(out *route.Digested) {
 	next := &t.summed[0]
-	*out = Digested{Series: t.summedGroup, Loads: next.Loads}
+	*out = route.Digested{Series: t.summedGroup, Loads: next.Loads}
 	out.Channel = next.Channel
 	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
 		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {
@@ -83,57 +85,57 @@ func (t *totals) giveOut(out *Digested) {
 
 // leaves reports whether the next part is of another group. A meter that was asked for is one group on all its feeders.
 func (t *totals) leaves(group keys.Series) bool {
-	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.followsMeters()
+	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.FollowsMeters()
 }
 
-func (t *totals) add(p *part) {
-	if p.form == loadsForm {
+func (t *totals) add(p *route.Part) {
+	if p.Form == route.LoadsForm {
 		t.total.AddLoads([]byte(p.Channel), p.Loads)
 		t.check()
 		return
 	}
 	name := p.Series
-	if p.form == pointsForm {
+	if p.Form == route.PointsForm {
 		name.Feeder = ""
 	}
 	if name != t.series {
 		t.endSeries()
 		t.series = name
 	}
-	if p.crowded {
+	if p.Crowded {
 		t.integrator.DoubtSilences()
 		t.lanes.DoubtSilences()
 	}
-	if p.forgotten {
+	if p.Forgotten {
 		t.integrator.NoteForgotten()
 		t.lanes.NoteForgotten()
 	}
 	switch {
-	case p.form == keptForm:
+	case p.Form == route.KeptForm:
 		t.integrator.NoteSeries(name.Key())
-		t.integrator.AddPart(&p.stretch)
-	case p.elsewhere:
-		if p.billed {
-			t.lanes.NoteBilled(p.points.Feeder)
+		t.integrator.AddPart(&p.Stretch)
+	case p.Elsewhere:
+		if p.Billed {
+			t.lanes.NoteBilled(p.Points.Feeder)
 		}
-		t.lanes.AddElsewhere(keys.Series{Feeder: p.points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.points.Times, p.points.Values)
+		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, p.Points.Values)
 	default:
-		t.lanes.Add(p.Series, p.points.Times, p.points.Values)
+		t.lanes.Add(p.Series, p.Points.Times, p.Points.Values)
 	}
 	t.check()
 }
 
 func (t *totals) endSeries() {
 	stays := t.lanes.Finish()
-	if len(stays) > 0 && t.query.digest.Group == digest.EachMeter {
+	if len(stays) > 0 && t.spec.Group == digest.EachMeter {
 		if t.stays == nil {
 			t.stays = map[string][]digest.Stay{}
 		}
 		t.stays[t.series.Channel] = stays
 	}
-	t.total.AddShares(t.query.digest, []byte(t.series.Channel), t.integrator.Finish())
+	t.total.AddShares(t.spec, []byte(t.series.Channel), t.integrator.Finish())
 	if err := t.integrator.Err(); err != nil {
-		t.query.fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
+		t.query.Fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}
 	t.check()
 	t.integrator.Reset()
@@ -141,9 +143,9 @@ func (t *totals) endSeries() {
 
 func (t *totals) check() {
 	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
-		t.query.fail(errTotalTooLarge)
+		t.query.Fail(route.ErrTotalTooLarge)
 	}
 	if err := t.lanes.Err(); err != nil {
-		t.query.fail(err)
+		t.query.Fail(err)
 	}
 }

@@ -1,0 +1,46 @@
+package query
+
+import (
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+)
+
+// progress is the outcome of asking for more.
+type progress uint8
+
+const (
+	ready progress = iota
+	waiting
+	finished
+)
+
+// Buckets is the merging half of summaries and totals. It puts the parts of a read together, wherever they happened to be cut.
+type Buckets struct {
+	query *route.Query
+	next  func(*route.Digested) progress
+	out   route.Digested
+}
+
+// NewBuckets takes a query that has just been made for a request.
+func NewBuckets(q *route.Query, request *route.Request) *Buckets {
+	if request.Digest.Kind == digest.Totals {
+		return &Buckets{query: q, next: newTotals(q, request.Interrupted).next}
+	}
+	return &Buckets{query: q, next: newSummaries(q, request).next}
+}
+
+// Next moves to the next run of finished rows, if all of its parts have arrived. The last ones come once the query is done.
+func (b *Buckets) Next() bool { return b.query.Err() == nil && b.next(&b.out) == ready }
+
+// Digested returns the current run, whose rows are valid until Next.
+func (b *Buckets) Digested() *route.Digested { return &b.out }
+
+func nextPart(q *route.Query, out *route.Part) progress {
+	switch {
+	case q.NextPart(out):
+		return ready
+	case q.Done() && q.Err() == nil:
+		return finished
+	}
+	return waiting
+}
