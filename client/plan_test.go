@@ -187,6 +187,9 @@ func TestAPlanHoldsNoMoreThanItsLimit(t *testing.T) {
 	f.BlockPoints, f.FrameBytes = 360, 4000
 	for meter := range 300 {
 		f.loadEvery(keys.Series{Feeder: fmt.Sprint(meter / 100), Meter: fmt.Sprint(meter), Channel: "v"}, planDay, time.Minute, 1440, func(i int) float64 { return float64(i * i % 97) })
+		if meter%7 == 0 {
+			f.Split(keys.Meter(fmt.Sprint(meter/100), fmt.Sprint(meter)).Start) // unlike a keeper, the model makes all of a range's frames before it sends one
+		}
 	}
 	p := &plan.Plan{Select: everything(), MaxBytes: 8 << 20, Groups: []plan.Group{{By: plan.Meter, Bucket: plan.Bucket{Every: time.Minute}, Measures: []plan.Measure{{Op: plan.Sum}}}}}
 	_, _, err := runPlan(t, c, p)

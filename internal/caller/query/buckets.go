@@ -29,17 +29,17 @@ func NewBuckets(q *route.Query, request *route.Request) *Buckets {
 	return &Buckets{query: q, next: newSummaries(q, request).next}
 }
 
-// Next moves to the next run of finished rows, if all of its parts have arrived. The last ones come once the query is done.
+// Next moves to the next run of finished rows, if all of its parts have arrived. The last ones may come once the query is done.
 func (b *Buckets) Next() bool { return b.query.Err() == nil && b.next(&b.out) == ready }
 
 // Digested returns the current run, whose rows are valid until Next.
 func (b *Buckets) Digested() *route.Digested { return &b.out }
 
 func nextPart(q *route.Query, out *route.Part) progress {
-	switch {
-	case q.NextPart(out):
+	switch given, ended := q.NextPart(out); {
+	case given:
 		return ready
-	case q.Done() && q.Err() == nil:
+	case ended:
 		return finished
 	}
 	return waiting

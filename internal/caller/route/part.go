@@ -73,12 +73,15 @@ func (q *Query) prepareDigest(request *Request) {
 }
 
 // NextPart takes the place of Next for summaries and totals, whose parts are still to be put together. Their points are valid until the next call.
-func (q *Query) NextPart(out *Part) bool {
-	if !q.readable() || !q.settle(q.nextPart(out)) {
-		return false
+// Once they have ended, the query may still have its watch to finish.
+func (q *Query) NextPart(out *Part) (given, ended bool) {
+	if q.readable() && !q.partsEnded {
+		state := q.nextPart(out)
+		if given, q.partsEnded = q.settle(state), state == finished && q.err == nil; given {
+			q.trace.Points++
+		}
 	}
-	q.trace.Points++
-	return true
+	return given, q.partsEnded
 }
 
 // Digested returns the current record of any other digest, whose rows are valid until Next.

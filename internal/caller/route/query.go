@@ -85,13 +85,14 @@ type Query struct {
 	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
 	unsurveyed *digest.Spec
 	// record is the current one of a digest that Next reads. lastName is that of the one before, once one has been listed.
-	record    *Part
-	lastName  keys.Series
-	listed    bool
-	noteGiven func(first, last int64) bool
-	last      *lastOfSeries
-	copies    copyRule
-	byMeter   bool
+	record     *Part
+	lastName   keys.Series
+	listed     bool
+	partsEnded bool
+	noteGiven  func(first, last int64) bool
+	last       *lastOfSeries
+	copies     copyRule
+	byMeter    bool
 	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
 	far         Far
 	farInSpans  horizon
