@@ -136,7 +136,8 @@ var analystsJobs = map[string]plan.Plan{
 }
 
 func TestKeepersSendUnderAHundredthOfWhatAJobCovers(t *testing.T) {
-	f, c := start(t, 5)
+	f := newFake(t, 5, plain)
+	c := f.client(t, client.Config{Patience: time.Minute}) // the model is silent until it has made all of a range's frames
 	f.BlockPoints, f.FrameBytes = 360, 1<<20
 	r := rand.New(rand.NewPCG(1, 2))
 	for meter := range 1200 {
