@@ -47,7 +47,8 @@ type arrowBatch struct {
 	lz4  bool
 	// columns has the length and the nulls of each, and buffers the offset and the length.
 	columns, buffers [][2]int
-	body             []byte
+	// body begins with leadRoom bytes that are no part of it.
+	body []byte
 	// zeros is a buffer of zeros, which all columns with a single name share.
 	zeros    [2]int
 	words    compress.Words
@@ -55,13 +56,13 @@ type arrowBatch struct {
 }
 
 func (b *arrowBatch) begin(rows int, lz4 bool) {
-	b.rows, b.lz4, b.columns, b.buffers, b.body, b.zeros = rows, lz4, b.columns[:0], b.buffers[:0], b.body[:0], [2]int{}
+	b.rows, b.lz4, b.columns, b.buffers, b.body, b.zeros = rows, lz4, b.columns[:0], b.buffers[:0], slices.Grow(b.body[:0], leadRoom)[:leadRoom], [2]int{}
 }
 
 // column begins one whose rows are all null, or none.
 func (b *arrowBatch) column(null bool) {
 	if !null {
-		b.columns, b.buffers = append(b.columns, [2]int{b.rows, 0}), append(b.buffers, [2]int{len(b.body), 0})
+		b.columns, b.buffers = append(b.columns, [2]int{b.rows, 0}), append(b.buffers, [2]int{len(b.body) - leadRoom, 0})
 		return
 	}
 	b.columns = append(b.columns, [2]int{b.rows, b.rows})
@@ -70,7 +71,7 @@ func (b *arrowBatch) column(null bool) {
 
 // add ends the buffer that body has gained.
 func (b *arrowBatch) add(body []byte) {
-	b.buffers = append(b.buffers, [2]int{len(b.body), len(body) - len(b.body)})
+	b.buffers = append(b.buffers, [2]int{len(b.body) - leadRoom, len(body) - len(b.body)})
 	b.body = append(body, make([]byte, -len(body)&7)...)
 }
 
@@ -168,7 +169,7 @@ func (b *arrowBatch) writeTo(out *buffer, dictionary int) error {
 		kind, header = ipc.MessageDictionaryBatch, m.EndObject()
 	}
 	m.StartObject(4)
-	m.PrependInt64Slot(3, int64(len(b.body)), 0)
+	m.PrependInt64Slot(3, int64(len(b.body)-leadRoom), 0)
 	m.PrependUOffsetTSlot(2, header, 0)
 	m.PrependInt16Slot(0, int16(ipc.MetadataV5), 0)
 	m.PrependByteSlot(1, byte(kind), 0)
@@ -176,6 +177,8 @@ func (b *arrowBatch) writeTo(out *buffer, dictionary int) error {
 	m.PrependUint32(uint32(m.Offset()))
 	m.PrependInt32(-1)
 	_, _ = out.Write(m.FinishedBytes()) // the error is kept
-	_, err := out.Write(b.body)
-	return err
+	if out.lend(b.body) {
+		b.body = nil
+	}
+	return out.err
 }

@@ -89,6 +89,23 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), b.err
 }
 
+// leadRoom lets a little waiting output leave in one piece with a large one.
+const leadRoom = 16 << 10
+
+// lend is Write for p[leadRoom:], which may use the bytes before that too. If it reports true, p must never be changed.
+func (b *buffer) lend(p []byte) (kept bool) {
+	borrower, ok := b.out.(Borrower)
+	if !ok || len(p)-leadRoom < largeBytes || len(b.data) > leadRoom || b.err != nil {
+		_, _ = b.Write(p[leadRoom:]) // the error is kept
+		return false
+	}
+	piece := p[leadRoom-len(b.data):]
+	copy(piece, b.data)
+	b.data, b.started = b.data[:0], true
+	kept, b.err = borrower.Borrow(piece, false)
+	return kept
+}
+
 // close flushes, and ends the use of b.
 func (b *buffer) close() error {
 	err := b.flushTo(len(b.data), !b.started)
