@@ -44,7 +44,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if p.class == flow.Small {
 		out.owed = queryMemory - smallMemory
 	}
-	v := visit{class: p.class, memory: queryMemory - out.owed + p.memory}
+	v := visit{class: p.class, memory: queryMemory - out.owed + p.memory, shun: shunning(w, r, false)}
 	if p.query != nil {
 		v.part = a.lane(p.query)
 	}

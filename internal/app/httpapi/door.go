@@ -13,6 +13,7 @@ import (
 	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
 	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
 )
 
 // ErrBusy marks a request that was turned away for lack of room, and may be sent again.
@@ -31,6 +32,8 @@ type visit struct {
 	// deadline is zero for a query.
 	deadline time.Time
 	memory   int
+	// shun may be nil.
+	shun func(time.Duration)
 }
 
 // admit gives the lease a place and memory, or else answers the request before anything is spent on it.
@@ -56,7 +59,7 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 		l.pass.StandAside()
 		err = errors.New("its memory for requests is in use")
 	}
-	door.PaceRefusal(ctx, v.deadline)
+	door.PaceRefusal(ctx, v.deadline, v.shun)
 	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
 }
 
@@ -88,6 +91,10 @@ func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *
 	work(admission.WithTurn(ctx, turn), turn)
 }
 
+func shunning(w http.ResponseWriter, r *http.Request, writes bool) func(time.Duration) {
+	return func(length time.Duration) { transport.Shun(w, r, writes, length) }
+}
+
 // collectorOf stands in for a write's ranges, which are not known before its body is parsed.
 func collectorOf(r *http.Request) uint64 {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
@@ -101,7 +108,7 @@ func inLine(hasDoor bool, handler http.Handler) func(*statusRecorder, *http.Requ
 		if !hasDoor {
 			line.Pass()
 		}
-		if handler.ServeHTTP(w, r); hasDoor && w.status/100 == 4 {
+		if handler.ServeHTTP(w, r); hasDoor && w.status >= http.StatusBadRequest {
 			line.Pass()
 		}
 	}

@@ -126,8 +126,9 @@ func (d *Door) keepTicking() {
 	})
 }
 
-// PaceRefusal returns when a request may be told that it is refused.
-func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time) {
+// PaceRefusal returns when a request may be told that it is refused. If refusals are over a second
+// behind, it first tells swamped, unless that is nil, how long to keep more from coming.
+func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time, swamped func(time.Duration)) {
 	gap := RefusalGap / time.Duration(runtime.GOMAXPROCS(0))
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -135,6 +136,9 @@ func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time) {
 	left := d.at(deadline) - at
 	if d.refusals.Next()-at < left {
 		d.refusals.Spend(at, gap, left)
+	}
+	if excess := d.refusals.Next() - at - flow.Memory; excess > 0 && swamped != nil {
+		swamped(min(excess, flow.Silence))
 	}
 	if wait := min(d.refusals.Next()-at, left); wait > 0 {
 		d.park(ctx, wait, nil)

@@ -54,28 +54,33 @@ func (l countingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Each new connection makes a goroutine runnable, and thousands at once would stand in front of all other work.
-		if l.server.accepted.Add(1)%acceptsAtOnce == 0 || open.Load() > limit {
-			runtime.Gosched()
-			admission.GiveWay()
-		}
 		sock := &socket{Conn: conn}
 		sock.onClose = sync.OnceFunc(func() {
 			open.Add(-1)
 			l.server.holders.remove(sock)
 		})
 		l.server.holders.add(sock)
-		for open.Add(1); open.Load() > limit && l.server.idle.closeOldest(); {
+		if open.Add(1); l.server.sheds(sock) {
+			admission.GiveWay()
+			continue
+		}
+		for open.Load() > limit && l.server.idle.closeOldest() {
 			continue
 		}
 		if open.Load() > limit {
 			l.server.makeRoomFor(sock)
 		}
 		// Beyond the limit there is room for peers, and to tell others why they are refused.
-		if open.Load() <= limit+limit/4+2 {
-			return sock, nil
+		if open.Load() > limit+limit/4+2 {
+			_ = sock.Close()
+			continue
 		}
-		_ = sock.Close()
+		// Each new connection makes a goroutine runnable, and thousands at once would stand in front of all other work.
+		if l.server.accepted.Add(1)%acceptsAtOnce == 0 || open.Load() > limit {
+			runtime.Gosched()
+			admission.GiveWay()
+		}
+		return sock, nil
 	}
 }
 

@@ -62,6 +62,7 @@ type Server struct {
 
 	tickets               tickets
 	connections, accepted atomic.Int64
+	shunned               shunned
 	idle                  idleSockets
 	holders               holders
 	// writeMemory is the part of memory that writes hold.
@@ -80,10 +81,11 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxCallMemory = cmp.Or(config.MaxCallMemory, admission.MinBudget.Calls())
 	config.Gate = cmp.Or(config.Gate, admission.NewGate())
 	s := &Server{config: config, holders: holders{sockets: map[netip.Addr]*list.List{}}}
+	s.shunned.until = map[flooder]time.Duration{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.calls, s.dropCalls = context.WithCancel(s.ctx)
 	var requests context.Context
-	requests, s.interrupt = context.WithCancelCause(s.ctx)
+	requests, s.interrupt = context.WithCancelCause(context.WithValue(s.ctx, serverKey{}, s))
 	s.http = &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		Handler:           http.HandlerFunc(s.route),
