@@ -30,6 +30,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The write batch](write-batch-format.md) | The bytes that go in five logs |
 | | [The head](head.md) | Recent points in memory |
 | | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
+| | [Five years of history](age.md) | Ranges that grow, or sealed eras? |
 | **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? |
 | | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |

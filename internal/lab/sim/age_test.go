@@ -11,7 +11,11 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-var rowBugs = []plantedBug{
+var ageBugs = []plantedBug{
+	{
+		name: "let a quiet seat sleep for good", file: "node/replica/sleep.go", old: "h.now >= s.tickAt ||",
+		new: "!BUG && h.now >= s.tickAt ||", story: "TestASleepingRangeKeepsItsLeader",
+	},
 	{
 		name: "read on past a file that was put off", file: "storage/store/rows.go", old: "r.leash.EndBefore(start)",
 		new: "if !BUG {\nr.leash.EndBefore(start)\n}", story: "TestStormsOverRowsOfFiles",
@@ -22,10 +26,31 @@ var rowBugs = []plantedBug{
 	},
 }
 
+func TestASleepingRangeKeepsItsLeader(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		lost := func() (leaders int64) {
+			for _, m := range w.running() {
+				leaders += m.node.Seats.Counts().LeadersLost
+			}
+			return leaders
+		}
+		before := lost()
+		if w.runFor(time.Minute); lost() > before {
+			w.failf("%d leaders were given up", lost()-before)
+		}
+		for _, m := range w.running() {
+			if route, _ := m.node.Seats.Route(pointsRange); route.Leader == 0 {
+				w.failf("%s knows of no leader", m)
+			}
+		}
+	})
+}
+
 // With files this small, a range is as one that has grown for years: its windows are rows, and its deletes gather.
 func TestStormsOverRowsOfFiles(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, func(w *world) {
+	storm := func(w *world) {
 		options := &w.shape.store
 		options.FileBytes, options.ReachBytes, options.GatherAges = pick[int64](w, 100, 600), pick(w, 100, 1000), pick(w, 3, 300)
 		w.shape.tuning.CheckpointBytes = min(w.shape.tuning.CheckpointBytes, 2000)
@@ -42,7 +67,10 @@ func TestStormsOverRowsOfFiles(t *testing.T) {
 		}
 		w.requirePurge(purgeLimit, true)
 		w.requireService("after healing")
-	})
+	}
+	for seed := range 3 * *storySeeds { // only one in three has a scan put a file off
+		playSeed(t, 1+seed, storm)
+	}
 }
 
 func TestDeletesThatGatherAreErasedInTimeUnasked(t *testing.T) {
