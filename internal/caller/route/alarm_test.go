@@ -12,7 +12,7 @@ import (
 // A loss that is left out is not told to the ranges, once the client has told them of the others.
 func TestAWriterRaisesTheAlarmForEveryLossThoughTheirGapsAreLumped(t *testing.T) {
 	e := &env{router: new(Router)}
-	g := &registration{env: e, notify: true}
+	g := &registration{env: e, notify: true, rounds: new(rounds)}
 	g.lookUp = g.newLookUp()
 	var met []lossID
 	for i := range MaxGaps + 3 {
