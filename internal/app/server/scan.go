@@ -95,6 +95,7 @@ func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transpor
 	disk := r.diskGate.Use(turn)
 	defer disk.End()
 	frames.SetWaiter(disk.Wait)
+	frames.SetYield(turn.Yield)
 	// A caller may vanish without a word, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()

@@ -39,6 +39,8 @@ type Scan struct {
 	// pages is what is left to send, if the scan reads an excerpt.
 	pages  []*page
 	shared bool
+	// yield may be nil.
+	yield func()
 	// calling is set while the scan makes a roll call.
 	calling *calling
 	part    *Hole
@@ -111,6 +113,9 @@ func (sc *Scan) Span() keys.Span { return sc.span }
 // SetWaiter has every wait for the disk run through w.
 func (sc *Scan) SetWaiter(w Waiter) { sc.reader.fetcher.waiter = w }
 
+// SetYield has yield called often while a piece is made. One of thousands of short series takes several milliseconds.
+func (sc *Scan) SetYield(yield func()) { sc.yield = yield }
+
 // Share gives a recent window an excerpt, however seldom it has been asked for.
 func (sc *Scan) Share() { sc.shared = true }
 
@@ -173,6 +178,9 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	// A series that a digest cuts costs more to send, so that goes on to its end if that is near.
 	var digested []byte
 	for size := 0; sc.next != nil && (size < sc.pieceBytes || size < sc.pieceBytes+sc.pieceBytes/8 && bytes.Equal(sc.next.Series, digested)); i++ {
+		if i%64 == 63 && sc.yield != nil {
+			sc.yield()
+		}
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
