@@ -23,6 +23,8 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Stamps](stamps.md) | How does a node know its own files from a copy? |
 | | [Planned stops](planned-stops.md) | How can a stopped node prove that its disk is current? Readiness, leaving, and the simulator's excuses |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
+| | [The calm wait](calm-wait.md) | Where do a small query's round trips and CPU go? |
+| | [One slow disk](slow-disks.md) | How is an outlier found, and kept from setting the p99? |
 | | [The shared log](log.md) | Our own, or Pebble? |
 | | [Transport](transport.md) | Our own frames, gRPC or drpc? |
 | **Storage** | [The block format](block-format.md) | Exact, small and quick to decode |

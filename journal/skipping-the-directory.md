@@ -128,3 +128,5 @@ On those cores a headline query's median wait was 2.7 and 3.1 times the plain-Go
 - The guesses of a moved meter that have not been learnt cost a second round trip, as the directory did.
 - After an accepted loss in the directory, telling 60,000 ranges would take each writing client minutes, by arithmetic. It has run only on a few ranges.
 - A deleted meter's rows stay, as its directory entries do.
+
+Whether it should become the default, or go, was [looked at again](calm-wait.md#one-scan-by-default).
