@@ -1,7 +1,9 @@
 package batch
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"meterline/internal/points/keys"
 )
@@ -24,8 +26,32 @@ func NewOverlay(b Batch) *Overlay {
 
 // Differs reports whether other has another value for any of its keys.
 func (o *Overlay) Differs(other Batch) (differs bool) {
+	if !o.changed {
+		return differ(o.original, other)
+	}
 	o.eachDifference(other, func(*point, float64) { differs = true })
 	return differs
+}
+
+// differ needs neither batch decoded in memory.
+func differ(a, b Batch) bool {
+	mine, theirs := a.Reader(), b.Reader()
+	defer mine.finish()
+	defer theirs.finish()
+	for more := mine.Next() && theirs.Next(); more; {
+		order := bytes.Compare(mine.Series(), theirs.Series())
+		if order == 0 {
+			times, values := mine.Points()
+			otherTimes, otherValues := theirs.Points()
+			for i, at := range times {
+				if j, shared := slices.BinarySearch(otherTimes, at); shared && !sameBits(values[i], otherValues[j]) {
+					return true
+				}
+			}
+		}
+		more = (order > 0 || mine.Next()) && (order < 0 || theirs.Next())
+	}
+	return false
 }
 
 // Adopt takes other's values for the keys that both have.

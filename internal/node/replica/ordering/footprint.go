@@ -16,7 +16,7 @@ var seed = maphash.MakeSeed()
 // Footprint is the series and times of a batch of points. It never changes.
 type Footprint struct {
 	outline
-	// series and times are in step.
+	// series and times are in step. A series may come twice.
 	series []uint64
 	times  []timeSpan
 	// pairs is nil unless the batch may be a meter's first under a feeder.
@@ -52,8 +52,12 @@ func FootprintOf(points batch.Batch, mayBringMeters bool) *Footprint {
 			series, spans, all = append(series, maphash.Bytes(seed, r.Key().Series())), append(spans, at), all.hull(at)
 		}
 	}, func(key []byte, times []int64, _ []float64) {
-		span := timeSpan{times[0], times[len(times)-1]}
-		series, spans, all = append(series, maphash.Bytes(seed, key)), append(spans, span), all.hull(span)
+		hash, last := maphash.Bytes(seed, key), len(times)-1
+		// A late reading often comes with a live one, and others have the times between.
+		if last > 0 {
+			series, spans = append(series, hash), append(spans, timeSpan{times[0], times[last-1]})
+		}
+		series, spans, all = append(series, hash), append(spans, timeSpan{times[last], times[last]}), all.hull(timeSpan{times[0], times[last]})
 	})
 	f := &Footprint{outline: outline{pairsAround(points), all}, series: trimmed(series), times: trimmed(spans)}
 	if mayBringMeters {
