@@ -37,6 +37,8 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
+| | [The trail](ordering-trail.md) | How does a leader order writes cheaply, and starve no slow one? |
+| | [Cheap points](cheap-points.md) | Heads off the loop, waves, known meters, lines with no feeder, `import` |
 | | [What a write costs](write-costs.md) | Syncs, messages, parsing and memory on a running cluster |
 | | [Scattered writes](scattered-writes.md) | Ending their collapse; bundles and a slower wave, against merged batches and relays |
 | | [Gathered writes](gathered-writes.md) | Merging scattered batches down the tree, against passing pieces through partners |
@@ -58,6 +60,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [SQL](sql.md) | Whose parser, how much is pushed to the keepers, and how is a near miss kept out? |
 | | [Outages in the console](console-outages.md) | How is a dark meter seen at any zoom? |
 | | [When import asks](import-asks.md) | What may decide between two readings of a file? |
+| | [Kafka](kafka.md) | Which consumer commits only what is saved? |
 | | [Collectors](collectors.md) | What do real collectors drop, and when is a node cut off? |
 | | [Compressing answers](compressing-answers.md) | When does it pay to send fewer bytes? |
 | | [Backup](backup.md) | How does a backup know what has changed, and what does it cost the main job? |
