@@ -48,6 +48,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [HTTP under load](http-under-load.md) | What does a refusal cost, and can one user shut out the rest? |
 | | [One admission](one-admission.md) | Where is a request let in, and what is its priority? |
 | | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
+| | [The whole burst](burst.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md) | What the checks found, and whether they can fail |

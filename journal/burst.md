@@ -1,0 +1,93 @@
+# The whole burst
+
+## The problem
+
+On 16 servers and 16 drivers, 1.5% of 200,000 `outage` queries a second were on time. [Following](following.md) had been tuned on a tenth of the outage.
+The real one strikes 800,000 meters on 533 feeders, whose copies needed 880 MB where a client kept 256 MiB. The other queries went the plain way, and filled the network.
+
+## The roofline
+
+By arithmetic, for one client on each of 16 drivers. Each gets 12,500 queries a second: 7,875 for a meter's 15 minutes, 3,150 for a feeder's five, 225 for a feeder's hour, and 1,250 `daily`.
+The bare network carried 142,000 answers a second, which is about 5 GB/s, and `daily` takes 2 to 3 of those.
+
+| | one client | all 16 |
+|---|---|---|
+| The burst as plain answers | 350 MB/s | 5.6 GB/s, which cannot be carried |
+| Fills: 15 minutes, and then the hour | 105 and 320 MB | 6.8 GB: 3 s of the spare network, **if the district lies on all servers** |
+| Keeping up: 80,000 points a second | 0.5 MB/s | 8 MB/s |
+| Calls, in waves of 10 ms | 1,600 a second | 1,600 for each server, with a read check for each range in them |
+| Asks and directory look-ups in those calls | 16,000 a second | 16,000 for each server |
+| Decoding: 5.1 million short series at 80 ns, 0.5 million hours at 750 ns, and 100 million points of 90 days | 0.9 cores, or 0.07 ms a query | |
+
+So bytes matter only in the first seconds. After those, the cost is decoding in the client.
+
+## How a copy is held
+
+| option | bytes a series, for an hour | ns a series for five minutes | |
+|---|---|---|---|
+| Blocks, and 36 points decoded, as before | 1,379 | 63 to 90 | Six pointers a series, and a map of strings for the meters |
+| Blocks, and 48 points as 32-bit steps | about 830 | about 45 | On paper only. It needs a second form for values that are no decimals. |
+| **Blocks alone, the last 36 to 48 points in their own** | **511 when new, 570 to 680 in use** | 114 to 118, and up to 205 on a crowded machine | No pointers, and one decoder for copies and plain answers |
+
+The first and last rows are from `go test ./internal/caller/follow -bench .`, on a busy Xeon; the old benchmark had only even clocks. **A copy is now slower to read,** and a write to it costs 1.1 µs a point, a tenth of a core in all.
+In return the whole outage took 387 MB, and a fill costs 210 ns a series, where it cost 1,110. The budget is a sixteenth of the machine's memory, which is the old 256 MiB on 4 GiB. A gateway's is a share of `--memory`.
+
+A copy used to slide by being fetched again every minute or two. For 16 clients that would be 57 MB/s for as long as the outage lasts, so it now drops its own old blocks.
+
+## Small copies alone did not help
+
+With only that change, five nodes and a driver on four cores still collapsed at 2,500 to 3,000 queries a second: 0.3 to 2% were on time in two runs, and 58% in a third, where the old code had 14%.
+Counters showed one wave and some 20 fills a second, with 300 orders waiting. One goroutine filled the copies, wrote to them and sent the waves, and a saturated Go scheduler gave it the same share as each of thousands of queries.
+Queries then gave up on their copies, and kept the client saturated.
+
+Now each fill has a goroutine, a check only queues its batch for the next reader, and the orders with most waiters go first. The same overloaded run had every copy after 12 s, and from then on copies gave 99% of the answers that they could.
+It still failed a tenth of the queries and 4,079 writes, in its first seconds.
+
+## One driver's share, with the whole outage
+
+`experiments/burst/run.sh`, on an idle 32-core AMD EPYC machine with AVX2 only: eight nodes on 24 cores, and one client on eight, with no TLS. All 800,000 meters are stricken, among 1.34 million.
+This driver also sends the whole backlog, so it writes three times its share. Waits count from when a request was due. All answers by meter were checked, and 2% of those about a feeder's live readings.
+
+RESULTS
+
+## Smaller steps
+
+| change | by itself |
+|---|---|
+| One pass decodes both columns of a quick block, and finds the window's start (`go test ./internal/points/block -bench Window/30/mixed`; best and median of nine, in turn with the old) | AVX-512: 103 and 122 ns a block became 80 and 91. AVX2, which had no such loop: 180 and 195 became 78 and 95. Plain answers gain too. `Block.Decode` with AVX-512 is within the noise. |
+| Keepers share a second 32 MiB of recent writes by how much each range is written | Not timed. By arithmetic an even share lasts a range of 130 stricken feeders 0.6 s, which a fill can outlast. |
+| A kept batch remembers its keys and newest time | Not timed. Ten batches in eleven are backlog, and each ask parsed them all. |
+| A copy's check passes the undecided entries of other points | Not timed |
+| Once four of 16 adjacent feeders are followed, any query fills the others. A client makes four fills a core at once, up to 32. | Not timed. Four at once, at 50 ms each, would take 13 s. |
+
+**Neighbours are filled at the same time, but not by one scan.** A call costs about 0.15 ms and a feeder's fill over 1 ms. One scan would go to one keeper, and could share no excerpt with other clients.
+
+## Spreading the district
+
+Moving a district's history takes longer than its fills, and uses the same network. So it is spread beforehand. Neighbouring ranges were kept apart only from 30 nodes on. In the balancer's model, on three or four seeds:
+
+| price of a keeper that has the next range too | of 16 machines, a district lies on | `TestBurstOnAFeederFansOutInFewPieces`, on 24 |
+|---|---|---|
+| None, as before | 6 to 11 | passes |
+| 1.5, as in large clusters | 14 to 15 | fails: 19 copies a minute, where 6 are allowed |
+| 1.5, unless either range has a fourth keeper | 14 to 15 | fails, and 40 machines never rest: every move makes a fourth keeper for a while |
+| **0.5** | 12 to 14 | passes, with 0 to 5 |
+
+This was not measured on real processes.
+
+## Wrong guesses
+
+- We expected 55 ns for a quick block. Half of the time is reading five numbers in a row from its header, and a first loop with no branches at all was no quicker than one for each clock.
+- We tuned for AVX-512, and the idle machine had none. Half of that driver's CPU went to the general decoder.
+
+## Left for 32 machines
+
+- Do 16 clients fill within ten seconds, over a network of 5 GB/s? Run one client a driver: two double the bytes.
+- A fill's excerpt is cut and encoded on the keeper, which took 8% of a node with one client. If 16 clients share few excerpts, that is an estimated 20 cores for the first ten seconds.
+- Do the directory's look-ups and the read checks of 26,000 calls a second fit, at 100 µs a packet?
+
+## Not done
+
+- An hour's block costs 750 ns, mostly in small lists, and 90 days 1.1 ns a point. Neither changed, so large plain answers are no cheaper.
+- A wider copy fetches its last 15 minutes again, a quarter of the bytes.
+- A meter that has been on several feeders still goes the plain way.
