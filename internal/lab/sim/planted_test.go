@@ -142,12 +142,11 @@ var otherBugs = []plantedBug{
 		new: "(p.Checked < w.after || !BUG && p.Checked == w.after) &&", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
 	},
 	{
-		name: "answer a follower with no read check", file: "node/follow.go", old: "for i, ask := range c.asks {",
-		new: `for i, ask := range c.asks {
-		if route, ok := n.Seats.Route(ask.Range); BUG && ok && n.Stores.Store(ask.Range) != nil {
-			c.grants[i] = replica.ReadGrant{Store: n.Stores.Store(ask.Range), Route: route, Branch: ask.Since.Era.Branch}
-			count()
-			continue
+		name: "answer a follower with no read check", file: "node/replica/read.go", old: "selection *keys.Selection, done func(ReadGrant)) {",
+		new: `selection *keys.Selection, done func(ReadGrant)) {
+		if s := h.seats[id]; BUG && s != nil && s.store != nil {
+			done(s.grant(selection.Span.Start))
+			return
 		}`,
 	},
 	{
