@@ -48,7 +48,12 @@ It still failed a tenth of the queries and 4,079 writes, in its first seconds.
 `experiments/burst/run.sh`, on an idle 32-core AMD EPYC machine with AVX2 only: eight nodes on 24 cores, and one client on eight, with no TLS. All 800,000 meters are stricken, among 1.34 million.
 This driver also sends the whole backlog, so it writes three times its share. Waits count from when a request was due. All answers by meter were checked, and 2% of those about a feeder's live readings.
 
-RESULTS
+| one run each | on time in each 5 s | p50; p99 in the last, ms | failed queries; writes | driver's CPU a query in the last, with its writes and checks |
+|---|---|---|---|---|
+| Before | 50%, 39%, 11%, 0.6% | 811; 4,952 | 30% in the last; none | 0.56 ms in the third |
+| Now, but for the AVX2 loop below | 70%, 100%, 100%, 100% | 5.3; 15 | none | 0.44 ms |
+
+No checked answer was wrong. The benchmark calls a run void if its driver falls behind, as it does in the first five seconds.
 
 ## Smaller steps
 
