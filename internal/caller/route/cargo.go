@@ -34,10 +34,13 @@ type cargo struct {
 type member struct {
 	points batch.Batch
 	answer func(*protocol.GatherReply)
-	// places has where each point is in the merged ones, or -1. Few waves need them.
+	// places has where each point is in the merged ones. Few waves need them.
 	places  []int32
 	unsaved []protocol.Stretch
 }
+
+// These stand for a point's place.
+const clashing, amongSaved = -1, -2
 
 var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
@@ -140,20 +143,15 @@ func (c *cargo) judge(m *member) bool {
 		return true
 	}
 	if m.places == nil {
-		at, found := 0, false
-		m.each(func(series []byte, time int64, _ float64) {
-			if at, found = c.merged.Find(at, series, time); found {
-				m.places = append(m.places, int32(at))
-			} else {
-				m.places = append(m.places, -1)
-			}
-		})
+		c.place(m)
 	}
 	var unsaved []protocol.Stretch
 	for i, at := range m.places {
 		fate := protocol.Alone
 		if at >= 0 {
 			fate = c.fates[at]
+		} else if at == amongSaved {
+			fate = protocol.Saved
 		}
 		switch last := len(unsaved) - 1; {
 		case fate >= barred:
@@ -167,4 +165,32 @@ func (c *cargo) judge(m *member) bool {
 	}
 	m.unsaved = unsaved
 	return true
+}
+
+// place finds a member's points. Usually all but a few are saved, and those need no search.
+func (c *cargo) place(m *member) {
+	// The points from at up to unsaved are saved.
+	at, unsaved, found := 0, 0, false
+	m.places = make([]int32, 0, m.points.Len())
+	m.each(func(series []byte, time int64, _ float64) {
+		for unsaved = max(unsaved, at); unsaved < len(c.fates) && c.fates[unsaved] == protocol.Saved; {
+			unsaved++
+		}
+		if c.merged == c.all && c.precedes(series, unsaved) {
+			m.places = append(m.places, amongSaved)
+		} else if at, found = c.merged.Find(at, series, time); found {
+			m.places = append(m.places, int32(at))
+		} else {
+			m.places = append(m.places, clashing)
+		}
+	})
+}
+
+// precedes reports whether a series comes before that of merged point i, if there is one.
+func (c *cargo) precedes(series []byte, i int) bool {
+	if i == c.merged.Len() {
+		return true
+	}
+	next, _, _ := c.merged.Point(i)
+	return bytes.Compare(series, next) < 0
 }
