@@ -74,7 +74,7 @@ The targets were 1.5, 250 ms and 16 cores for the first rows, and 2 and 1 s for 
 **Thousands of ranges are not measured.** With 2,152 on five nodes and six crowded cores, no scattered write was saved, and most district ones failed too. With 3,802 on the idle machine the run did not finish in its time.
 
 What is left is mostly for each point. In a profile of the five nodes, on a busy machine, heads took 18%, nearly all in finding series that are not neighbours, and asking whether meters are known 5%.
-Waves took 14%, of which 6 went in telling each member which of its points were turned back. Offering took 4%, and the loop 18%. An offer is encoded, checked, decoded, sorted and encoded again, where a merge of the encoded runs would do.
+Waves took 14%, of which 6 went in telling each member which of its points were turned back, mostly by ranges that had just split. Offering took 4%, and the loop 18%. An offer is encoded, checked, decoded, sorted and encoded again, where a merge of the encoded runs would do.
 
 Single runs on six shared cores: lines with no feeder cost 1.1 times those with one. With 2 million meters, 2% of them new, and two of six nodes killed, two of 600 batches were sent again,
 none failed for good, and 12 million points were read back right. Its p99 before the kills was 2.5 s, and 0.6 and 1.2 s in two more runs, all on a crowded machine. With 60% new and more room it was 182 ms.
@@ -82,9 +82,10 @@ At twice capacity 65 to 75% as much was saved as at capacity, while the driver t
 
 ## Smaller steps
 
-- **Placing pieces.** `BenchmarkPlacing` with 2,000 ranges took 3.1 to 3.5 µs of CPU a piece, in three runs on a busy machine. Cutting new pieces in place made that 3.1 to 3.2, and took a quarter off the bytes allocated.
+- **Placing pieces.** `BenchmarkPlacing` with 2,000 ranges took 3.1 to 3.5 µs of CPU a piece, in three runs on a busy machine. Cutting new pieces in place made that about 3.1, and took a quarter off the bytes allocated.
   One update of the cache for each answer gave 2.8 to 3.4, which is noise. Half is encoding. No such tuning could have been enough.
 - **A wave's pieces skip the leaders' slower wave and the bundles.** On 100 simulated machines that took the p50 from 242 to 200 ms, and syncs from 15 to 7 a second, since all waves leave at one beat of the clock.
+- **Searching a wave only for unsaved points** took that 6% to 2.6%, in one profile each. The results above are from before it.
 - **New meters with no feeder** first went back to their senders. A registration looks up all that a sender would, once a range that may lack rows asks for every meter.
 - **Bundles and the slower wave stay,** for wide writes that cannot be gathered: directory entries, checked corrections, restores, and whatever a dead gatherer held.
 
