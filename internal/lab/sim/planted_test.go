@@ -126,7 +126,7 @@ var otherBugs = []plantedBug{
 		new: "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\ns.reads.Add(read)",
 	},
 	{
-		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "if s.reads.AwaitLog() && len(s.held)", new: "if !BUG && s.reads.AwaitLog() && len(s.held)",
+		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "return len(s.held) > 0", new: "return !BUG && len(s.held) > 0",
 		story: "TestOneSlowDiskCostsLittleAndIsNamed",
 	},
 	{

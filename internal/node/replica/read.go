@@ -77,6 +77,8 @@ func (h *Host) read(id cluster.RangeID, start keys.Key, read readcheck.Read, don
 		fault = s.fault(protocol.Unavailable, s.majorityProblem())
 	} else if fault.Code == protocol.OK && s.reads.Waiting() >= maxWaitingReads {
 		fault = s.fault(protocol.Overloaded, "too many reads are waiting")
+	} else if fault.Code == protocol.OK && read.Elsewhere && s.syncIsLate() && s.durable.Less(s.reads.Foresee(read, s.state.Applied, s.log.Last())) {
+		fault = s.behind() // a round trip sooner than divertReads would
 	}
 	if fault.Code != protocol.OK {
 		done(ReadGrant{Fault: fault})
@@ -153,9 +155,17 @@ func (s *seat) tickReads() {
 
 // divertReads spares reads the wait for a slow disk. A seat applies no entry before it has synced it, even one that others have committed.
 func (s *seat) divertReads() {
-	if s.reads.AwaitLog() && len(s.held) > 0 && s.host.Peers.SyncIsLate(s.host.now-s.held[0].since) {
-		s.reads.Divert(s.fault(protocol.Behind, "its disk is slow to sync the latest points"), s.durable)
+	if s.reads.AwaitLog() && s.syncIsLate() {
+		s.reads.Divert(s.behind(), s.durable)
 	}
+}
+
+func (s *seat) syncIsLate() bool {
+	return len(s.held) > 0 && s.host.Peers.SyncIsLate(s.host.now-s.held[0].since)
+}
+
+func (s *seat) behind() protocol.Fault {
+	return s.fault(protocol.Behind, "its disk is slow to sync the latest points")
 }
 
 func (s *seat) failReads(fault protocol.Fault) { s.reads.Fail(fault, s.host.now) }

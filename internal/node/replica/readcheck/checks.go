@@ -179,6 +179,14 @@ func (c *Checks) Fail(fault protocol.Fault, cutoff time.Duration) {
 	c.dropRounds(func(r *round) { c.end(&r.reads, fault, expired) })
 }
 
+// Foresee returns the entry that a read would await if its round's target were last.
+func (c *Checks) Foresee(read Read, applied, last cluster.Position) cluster.Position {
+	read.awaits = last
+	r := round{target: last, reads: []Read{read}}
+	c.pending.sift(c.seat, applied, &r)
+	return r.reads[0].awaits
+}
+
 // Divert ends the reads that can go elsewhere, and wait for an entry after synced.
 func (c *Checks) Divert(fault protocol.Fault, synced cluster.Position) {
 	c.dropRounds(func(r *round) {
