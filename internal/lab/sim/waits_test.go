@@ -156,7 +156,10 @@ func TestOneSlowDiskCostsLittleAndIsNamed(t *testing.T) {
 	for seed := uint64(1); seed <= *strainSeeds; seed++ {
 		playSeed(t, seed, func(w *world) {
 			r := w.foundCalm(cluster.Voters)
-			w.holdDice(true)
+			// A split costs each client a second scan, and would fall in only one of the periods that are compared.
+			for _, m := range w.machines {
+				m.node.FollowPause(func() {})
+			}
 			r.ask(500, 2*time.Second)
 			usual := r.slowest()
 			keepers, _ := w.seatsOfLastRange()
