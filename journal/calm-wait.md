@@ -47,6 +47,10 @@ An idle 32-core machine, loopback, no following, seed 1, three runs of 8 s in tu
 
 Three of the last six runs were void, as the driver was 10 to 14 ms late. The median run of twelve nodes has a worse p99 after than before: 50 against 44.
 
+A trace of one node showed two things that hold a thread for as long as that p99. A frame of thousands of short series took up to 10 ms, so a scan now gives way within its frames too.
+**Its gain is not shown.** With one-thread nodes on a crowded machine, a meter's hour had a p99 of 29, 31 and 18 ms without it, and 21, 39 and 13 with it.
+The other is the garbage collector, which ran for about 6 ms each second. A query meets several nodes, so that alone may set the p99. Collecting less often was not tried.
+
 ## CPU
 
 At 4,000 small queries a second, reading the store is 8% of a node's CPU. The check's datagrams take 35%, taking in the call and asking 19%, and Go's scheduler 18%. No function has over 2% to itself outside the kernel.
