@@ -126,6 +126,13 @@ func (i *idleSockets) note(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// putFirst makes a socket the next to be closed for room.
+func (i *idleSockets) putFirst(sock *socket) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	sock.idle = idleness{i.sockets.PushFront(sock), now() - flow.Silence}
+}
+
 // closeOldest spares a connection that has hardly had time to speak.
 func (i *idleSockets) closeOldest() (closed bool) {
 	i.mu.Lock()

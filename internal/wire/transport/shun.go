@@ -87,26 +87,29 @@ func (s *Server) sheds(sock *socket) bool {
 	default:
 		return false
 	}
-	wait := shunnedWait
 	if s.connections.Load() > int64(s.config.MaxConnections)/8*7 {
-		wait = 0
+		sock.refuse(answer)
+		return true
 	}
-	s.refuseAfter(sock, wait, answer)
+	s.idle.putFirst(sock)
+	keep := context.AfterFunc(s.ctx, func() { _ = sock.Close() })
+	time.AfterFunc(shunnedWait, func() {
+		keep()
+		s.idle.note(sock, http.StateClosed)
+		sock.refuse(answer)
+	})
 	return true
 }
 
-func (s *Server) refuseAfter(sock *socket, wait time.Duration, answer []byte) {
-	keep := context.AfterFunc(s.ctx, func() { _ = sock.Close() })
-	time.AfterFunc(wait, func() {
-		if keep(); answer != nil {
-			// Closing with bytes unread would reset the connection, and might take the answer with it.
-			scratch := borrow(512 << 10)
-			sock.receiveNow(scratch.bytes, 0)
-			scratch.release()
-			_, _ = sock.Conn.Write(answer) // the sender may have gone
-		}
-		_ = sock.Close()
-	})
+func (s *socket) refuse(answer []byte) {
+	if answer != nil {
+		// Closing with bytes unread would reset the connection, and might take the answer with it.
+		scratch := borrow(512 << 10)
+		s.receiveNow(scratch.bytes, 0)
+		scratch.release()
+		_, _ = s.Conn.Write(answer) // it fits in any new socket's buffer, and the sender may have gone
+	}
+	_ = s.Close()
 }
 
 // receiveNow returns what has arrived, without waiting.
