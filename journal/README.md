@@ -47,6 +47,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
 | | [One flow control](flow-control.md), [sessions](sessions.md) | Where does the excess wait, and in what order? |
 | | [HTTP under load](http-under-load.md) | What does a refusal cost, and can one user shut out the rest? |
+| | [The gateway](gateway.md) | Who makes HTTP's answers: a process beside the reader, or the reader? |
 | | [One admission](one-admission.md) | Where is a request let in, and what is its priority? |
 | | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
 | | [The whole burst](burst.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |

@@ -20,7 +20,7 @@ That deleted the crowd's timer, `QueriesBusy`, `WritesBusy`, and the yield befor
 | Priority is age | Earliest deadline | A Go client has 30 s and HTTP 3.5, so one would starve the other. Not built. |
 | Ranges share places only in a flood | Always | On paper, a closed loop's workers then pile up in the busiest lane and time out, where one line serves them all. |
 | A window for each node, with lanes for ranges | A window for each range | What runs out is a node's cores, and a call may carry many ranges. Not built. |
-| Refuse in the handler | Refuse from the socket's first bytes | A refusal cost about 77 µs on a starved core, of which system calls are perhaps 25. It needs a second parser of HTTP, above TLS. Not built, and the next thing to try. |
+| Refuse in the handler | Refuse from the socket's first bytes | A refusal cost about 77 µs on a starved core, of which system calls are perhaps 25. It needs a second parser of HTTP, above TLS. So only new connections are refused that way, as below. |
 
 ## What each part gained
 
@@ -38,6 +38,28 @@ That deleted the crowd's timer, `QueriesBusy`, `WritesBusy`, and the yield befor
 
 The collector's pace now counts goroutines' stacks, which took 8% of a flood's profile. That was not measured apart.
 
+## Floods on processes
+
+`meterlab overload flood --via http --nodes 5 --times 2,10`, with five nodes on one core, a gateway on another, and phases of 10 or 11 s. Cells are the percent of the run's best rate that was served, one figure a run.
+At "ten times" the driver could offer only 2 to 8 times, except for scattered writes. Writes' best rate is found in the first seconds, before flushes and compaction take their part.
+
+| | idle machine, before shunning: twice | ten times | busy machine, with it: twice | ten times |
+|---|---|---|---|---|
+| Reads at nodes | 92, 100, *56* | 11, 21, *15* | 100, 100, *96* | 21, 67, *76* |
+| District writes at nodes | 49, 100, *53* | 10, 28, *15* | 98, *65* | 44, *33* |
+| Scattered writes at nodes | 89, 76, *76* | 20, 31, *13* | 95 | 68 |
+| Reads at a gateway | 86, 100, *100* | 100, 77, *59* | 100 | 82 |
+| District writes at a gateway | 66, 62, *61* | 56, 46, *38* | 72 | 60 |
+| Scattered writes at a gateway | 90, 100, *99* | 78, 66, *66* | 100 | 78 |
+
+In *italics*, senders retry twice at once. The idle machine had 32 cores, and ran six floods at a time; its host held it up in the run with retries. No answer was wrong.
+
+**The first two columns lost leaders** in five of the nine runs at nodes, and up to 48 of 770 writes failed beside reads. New connections took most of the core, at several times the cost of their system calls.
+So an address whose refusals are a second behind is now **shunned**: its new connections are refused by their first bytes. Refusals also pass the line that parks a crowd. With both, no leader was lost in any of the busy machine's runs, but they were not repeated on the idle one.
+Shunned connections at first pushed out collectors' idle ones, and 25 and 11 writes failed. They are now closed first, and none failed in three runs.
+
+**The aims are missed at ten times, and for recovery.** Without retries, reads were mostly normal within 2 s of the end of twice capacity. Writes took 0.75 to over 5 s. With retries it took at least 3 s, and mostly over 5, since each held refusal brings another try.
+
 ## Wrong guesses
 
 - **That held refusals must leave room for connections.** Beyond 1,250 they went out at once. Senders who retried then made about 20,000 requests a second, and the gateway served 28. The only brake on such senders is their wait.
@@ -51,3 +73,4 @@ The collector's pace now counts goroutines' stacks, which took 8% of a flood's p
 
 - A Go client's tokens do not share a node fairly. Only HTTP's and SQL's do. No token can be given a limit.
 - A cancelled write that is already queued at its leader is still saved.
+- Shunning goes by address, so callers behind one proxy share it. Its rule for TLS has been neither tested nor measured, and nor has any flood with TLS.
