@@ -42,6 +42,7 @@ It has no splits, batches, retention or changes of the rule. `meterlab sim --joi
 - Going back from ids per feeder dropped differing values with no word.
 - A declaration that was given up half way stayed so.
 - A query of the new feeder alone did not wait for the debt, to spare it the empty feeder's range. A fault run then read the reading there, and 0.3 s later on the empty feeder. Now every scan waits, and so does a client's copy.
+- That looked for debts only when a scan was opened. But a scan reads the head as it goes, and so could still show a later write. A reading of the code found it, and no run had. Each frame is now checked after it is made.
 
 ## What it costs, and what is left
 

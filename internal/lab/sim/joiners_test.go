@@ -29,8 +29,8 @@ var turnBugs = []plantedBug{
 		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
 	},
 	{
-		name: "scan beside a debt", file: "node/frames.go", old: "&& record.Owes(*selection)",
-		new: "&& !BUG && record.Owes(*selection)", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
+		name: "scan beside a debt", file: "node/frames.go", old: "&& f.settled.Turns()",
+		new: "&& !BUG && f.settled.Turns()", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
 	},
 	{
 		name: "delete beside a debt", file: "node/replica/turns.go", old: "case request.Ticket != 0 &&",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/chunk"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -150,6 +152,31 @@ func TestAnUnpaidDebtLetsNoQueryOrDeleteTell(t *testing.T) {
 		}
 		resume()
 		j.requireOnly(j.point("", 0, 1), j.point("20", 0, 0))
+	})
+}
+
+// A scan reads the head as it goes, so it can meet a write that came after it was opened.
+func TestAnOpenScanTellsOfNoUnpaidDebt(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0))
+		r := w.settled(named)
+		j.mustWrite(j.point("20", 1, 0)) // an empty head is not read
+		frames, _ := r.leader.openScan(r)
+		defer frames.Close()
+		resume := j.owe(j.point("20", 0, 0))
+		var frame protocol.ScanFrame
+		for !frame.Last {
+			parts, _ := frames.Next(false)
+			body, err := frame.UnmarshalMsg(bytes.Join(parts, nil))
+			w.complain(err)
+			for records := chunk.NewReader(body); records.Next(); {
+				if string(records.Series()) == j.point("20", 0, 0).Key() {
+					w.failf("its feeder has the reading, while the empty feeder has it too")
+				}
+			}
+		}
+		resume()
+		j.requireOnly(j.point("20", 0, 0), j.point("20", 1, 0))
 	})
 }
 

@@ -227,5 +227,5 @@ func (s *seat) showToScans() {
 // Oldest is like Turns, and returns the earliest time that the range keeps.
 func (g *ReadGrant) Oldest() int64 { return g.oldest.Load() }
 
-// Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has.
+// Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has read so far.
 func (g *ReadGrant) Turns() *turns.Record { return g.turns.Load() }
