@@ -96,6 +96,7 @@ func TestACensusCountsNoSeatThatHasSinceRestarted(t *testing.T) {
 func TestALearnerCountsNoSeatThatHasSinceRestarted(t *testing.T) {
 	script(t, func(w *world) {
 		w.complain(w.write(w.clients[0], w.spread()))
+		w.holdDice(true) // or a move for balance may seat the spare first
 		learner := w.spare()
 		r := w.quietRange()
 		late, other, losers := r.keepers[0], r.keepers[1], r.witnesses
