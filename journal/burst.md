@@ -52,8 +52,21 @@ This driver also sends the whole backlog, so it writes three times its share. Wa
 |---|---|---|---|---|
 | Before | 50%, 39%, 11%, 0.6% | 811; 4,952 | 30% in the last; none | 0.56 ms in the third |
 | Now, but for the AVX2 loop below | 70%, 100%, 100%, 100% | 5.3; 15 | none | 0.44 ms |
+| **Now** | **77%, 100%, 100%, 100%** | 5.0; 16 | none | 0.39 ms |
+| Now, with the client on five cores, and another seed | 7%, 97%, 100%, 100% | 11; 55 | none | 0.31 ms |
 
-No checked answer was wrong. The benchmark calls a run void if its driver falls behind, as it does in the first five seconds.
+With two nodes killed 12 s into the burst, for 10 s, on a third seed, every query was served and 100.00% were on time, at a p99 of 27 ms. No write failed, and the slowest took 813 ms.
+On four crowded cores for seven nodes and the driver, at a tenth of the rate, the same fault failed nothing, but left only 91% on time.
+The later runs have other work's changes too. The flags were `--settle 3s` and then:
+
+    --warmup 2s --burst-at 1ms --duration 20s --rates 1250,1251,1252,1253
+    --warmup 12s --burst-at -10s --duration 17s --fault kill-two --fault-at 2s --fault-for 10s --seed 408
+
+**The client's cost fell by 30%, and the aim of a half is missed.** In the second run's profile, decoding took 55% of the driver, writes 6%, writing to copies 4%, the checks of answers 3% and the waves 3%.
+That is three times the decoding that the roofline allows, on a slower processor. In a later profile the general decoder still took five times as long as the quick loop, which is more than
+the count of hours explains. Next, count which blocks reach it: stored blocks that stick out of the hour, or latest blocks that are not quick.
+
+No checked answer was wrong. The benchmark calls a run void if its driver falls behind, as it did in the first five seconds of each in the table.
 
 ## Smaller steps
 
@@ -82,7 +95,8 @@ This was not measured on real processes.
 
 ## Wrong guesses
 
-- We expected 55 ns for a quick block. Half of the time is reading five numbers in a row from its header, and a first loop with no branches at all was no quicker than one for each clock.
+- We expected 55 ns for a quick block. Half of the time is reading five numbers in a row from its header, and a first loop with no branches at all was no quicker than one for each clock, as far as a crowded machine could tell.
+- We blamed memory alone, and the scheduler was as much at fault.
 - We tuned for AVX-512, and the idle machine had none. Half of that driver's CPU went to the general decoder.
 
 ## Left for 32 machines

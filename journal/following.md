@@ -99,6 +99,8 @@ With a client that dropped one reply's points in eight, a 40-second run broke `m
 
 ## Not done
 
+[The whole burst](burst.md) has since replaced how a copy is held, filled and slid.
+
 - Answers from copies pass no gate. A client that is offered more of them than it can read falls behind on all, where plain queries would be served newest first.
 - At 1,000 machines the 533 feeders need about 1 GB, and a wave would share almost nothing. The rule by which clients leave a keeper that has too many callers has never been needed in a run.
 - Summaries, lists of meters and spans of feeders are not answered from copies.
