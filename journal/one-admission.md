@@ -66,6 +66,8 @@ Shunned connections at first pushed out collectors' idle ones, and 25 and 11 wri
 - **That prompt refusals are cheaper,** as they keep no goroutine. At ten times capacity they served 36% of reads where held ones served 53%, and 39% of writes against 37% (one run each).
 - **That late writes should narrow their door freely.** A flood of reads made them late, the door narrowed to two, and writes failed. It now stays 32 wide unless writes nearly time out.
 - **That a door should not widen while writes are slow.** After an outage all are slow, and its backlog then failed in the model.
+- **That lapsing places are enough for an outage.** They were at 110 requests a second. At 2,000, with nine in ten for a range that had no leader, the model failed 932 of 4,000 writes to sound ranges.
+  A write or a small read that is overtaken, with no sign of load, now adds a place. None fails. After that, one run each at nodes served 100% of reads, 100% of district writes and 91% of scattered ones at twice capacity, and 67% of reads at ten times.
 - **That a cold start fails for lack of control alone.** On five nodes that share a core, 16 closed loops saved 80 batches of 1,000 new meters a second at first, and 9 after some 400,000 meters, with failures.
   Flushes, compaction and splits had over a third of a profile just before. They take no turns, so no door can help.
 

@@ -34,6 +34,7 @@ type Door struct {
 // NewDoor returns the door for a class.
 func NewDoor(class flow.Class) *Door {
 	window := flow.Entrance(class)
+	window.Elastic = class == flow.Write || class == flow.Small // others are overtaken merely for being long
 	if class != flow.Bulk {
 		window.First = flow.Few / 2
 	}
@@ -160,7 +161,7 @@ func (p *Pass) End() {
 	d := p.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if p.aside {
+	if p.aside || d.window.Elastic && p.ticket.Stuck() {
 		return
 	}
 	at := d.now()
@@ -201,7 +202,9 @@ func (p *Pass) Age() time.Duration {
 func (p *Pass) Delayed(wait time.Duration) {
 	p.door.mu.Lock()
 	defer p.door.mu.Unlock()
-	p.inLines = max(p.inLines, wait)
+	if p.inLines = max(p.inLines, wait); wait > flow.Late {
+		p.door.window.Renew(p.door.now(), &p.ticket)
+	}
 }
 
 // Renew implements flow.Pass.

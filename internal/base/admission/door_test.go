@@ -105,14 +105,16 @@ func TestAPartialOutageShutsNoDoor(t *testing.T) {
 		"no leader":    func(*Pass) { time.Sleep(patience) },
 	} {
 		for _, class := range []flow.Class{flow.Write, flow.Small} {
-			synctest.Test(t, func(t *testing.T) {
-				s := &shop{Door: NewDoor(class), cost: time.Millisecond}
-				s.requests.Go(func() { s.offer(flow.Lane{}, 10*time.Millisecond, 20*time.Second, stuck) })
-				sound := s.offer(flow.Lane{}, 90*time.Millisecond, 20*time.Second, s.serve)
-				if s.wait(); sound.failed.Load() > 0 {
-					t.Errorf("%v, %s: %d requests for sound ranges failed", class, name, sound.failed.Load())
-				}
-			})
+			for _, gap := range []time.Duration{90 * time.Millisecond, 5 * time.Millisecond} {
+				synctest.Test(t, func(t *testing.T) {
+					s := &shop{Door: NewDoor(class), cost: time.Millisecond}
+					s.requests.Go(func() { s.offer(flow.Lane{}, gap/9, 20*time.Second, stuck) })
+					sound := s.offer(flow.Lane{}, gap, 20*time.Second, s.serve)
+					if s.wait(); sound.failed.Load() > 0 {
+						t.Errorf("%v, %s: %d requests for sound ranges failed", class, name, sound.failed.Load())
+					}
+				})
+			}
 		}
 	}
 }

@@ -13,6 +13,8 @@ type Window struct {
 	Least, First int
 	// Late, if set, takes the place of the constant.
 	Late time.Duration
+	// Elastic adds a place for each ticket that is Stuck, so that an outage of most ranges leaves the rest their rate.
+	Elastic bool
 	// width is zero until the first use.
 	width float64
 	// out has the tickets that hold places, oldest first.
@@ -57,11 +59,11 @@ type Ticket struct {
 	Wake func()
 
 	// since is when it joined its list.
-	since               time.Duration
-	granted, passedOver bool
-	lane                *lane
-	list                *list
-	prev, next          *Ticket
+	since                               time.Duration
+	granted, passedOver, renewed, stuck bool
+	lane                                *lane
+	list                                *list
+	prev, next                          *Ticket
 }
 
 // Granted reports whether the ticket has had its place.
@@ -69,6 +71,9 @@ func (t *Ticket) Granted() bool { return t.granted }
 
 // PassedOver reports whether it found the window overloaded, and the express line full.
 func (t *Ticket) PassedOver() bool { return t.passedOver }
+
+// Stuck reports whether it lost its place while later ones were prompt, with no sign that load held it up.
+func (t *Ticket) Stuck() bool { return t.stuck && !t.renewed }
 
 // Enter gives the ticket a place, or puts it in line, and then it must Leave.
 // If its turn would come too near its deadline, Enter does neither and reports false.
@@ -150,7 +155,7 @@ func (w *Window) place(now time.Duration, t *Ticket) {
 
 // Renew lets a ticket keep its place, since load is what holds it up.
 func (w *Window) Renew(now time.Duration, t *Ticket) {
-	if t.list == &w.out {
+	if t.renewed = true; t.list == &w.out {
 		w.remove(t)
 		w.place(now, t)
 	}
@@ -161,6 +166,9 @@ func (w *Window) Renew(now time.Duration, t *Ticket) {
 func (w *Window) Advance(now time.Duration) {
 	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > max(Silence, 2*w.usual) && t.since < w.overtakenFrom); t = w.out.first {
 		w.remove(t)
+		if t.stuck = t.since < w.overtakenFrom; w.Elastic && t.Stuck() {
+			w.width++
+		}
 	}
 	for w.waiting > 0 && float64(w.out.size) < w.width {
 		t := w.next(now)
