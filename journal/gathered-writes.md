@@ -92,6 +92,7 @@ At twice capacity 65 to 75% as much was saved as at capacity, while the driver t
 ## Wrong guesses
 
 - The sketch had a span's ranges on 100 machines. The balancer drives neighbours apart, so a gatherer makes nearly a call for each range, and there must be more spans than 30.
+- A wave took calls that stood in line for a sign of a busy leader, and kept their points for 3 s. They also do that for a silent one, so a gatherer that was cut off failed writes. The leader must now have answered lately.
 - We expected pieces to be nearly all of the difference from districts. With pieces of hundreds of points, a scattered point still costs about twice as much.
 
 ## What only many machines can answer

@@ -130,13 +130,33 @@ func (w *Wave) sweep() (unsettled int) {
 	return unsettled
 }
 
-// isOnlyBusy reports whether a piece waits for a registration, or for a leader that says that it is behind.
+// isOnlyBusy reports whether a piece waits for a leader that answers and is behind, or for a directory whose leaders answer.
+// Calls stand in line for a silent node too.
 func (w *Wave) isOnlyBusy(p *piece) bool {
-	if p.unregistered != nil || p.route == nil {
-		return p.unregistered != nil || p.search != nil && p.search.rounds == 0
+	if g := w.rounds.registration; p.unregistered != nil {
+		return g != nil && g.listing != nil && !slices.ContainsFunc(g.listing.pieces, func(entries *piece) bool {
+			answers, _ := w.router.leaderOf(w.now, entries.route)
+			return !answers
+		})
 	}
-	leader, led := p.route.Seat(p.route.Leader)
-	return p.heldAt != 0 || led && len(w.router.uncongested(w.now, []string{leader.Node.Addr}, flow.Write)) == 0
+	answers, congested := w.router.leaderOf(w.now, p.route)
+	return answers && (congested || p.heldAt != 0)
+}
+
+// leaderOf reports whether the node that leads a range, if one is known, has lately answered writes, and said that it is behind with them.
+func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, congested bool) {
+	if route == nil {
+		return false, false
+	}
+	leader, _ := route.Seat(route.Leader)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.health.byAddr[leader.Node.Addr]
+	if n == nil {
+		return false, false
+	}
+	congested = n.windows[flow.Write].Congested(now) && now < n.heardAt+wavePatience
+	return congested || now < n.wroteAt+wavePatience, congested
 }
 
 // maySend reports whether a piece may go to a range, if only to ask for an index.

@@ -179,6 +179,10 @@ func (s *stream) Release([]byte) {}
 func (s *stream) Close()         { s.closed, s.withdrawn = true, true }
 
 func (c *client) answerProbes() {
+	c.probe()
+}
+
+func (c *client) probe() {
 	for _, addr := range c.router.Probes() {
 		c.router.Reached(c.w.now, addr, c.w.byAddr[addr].answers())
 	}
@@ -216,6 +220,9 @@ func (c *client) stepNow(op route.Operation) {
 		op.Close(route.ErrTimeout)
 	} else {
 		op.Step(w.now)
+	}
+	if w.scattered != 0 {
+		c.probe() // a write waits for a gatherer that answers
 	}
 	if c.poll(); c.op == op && (c.wakeAt <= w.now || op.Wake() < c.wakeAt) {
 		c.wakeAt = max(op.Wake(), w.now+time.Microsecond)

@@ -66,6 +66,10 @@ var gatheringBugs = []plantedBug{
 		new: "if !BUG && g.tookTurns &&", story: "TestAWriteOfOneMeterUnderTwoFeedersTakesNoTurnFromItself",
 	},
 	{
+		name: "keep a wave waiting for a silent leader", file: "caller/route/wave.go", old: "return answers &&",
+		new: "return (BUG || answers) &&", story: "TestAGathererThatReachesNoLeaderFailsNoWrite",
+	},
+	{
 		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/route/turns.go", old: "r.wave.bar(r.indexesOf(pair))",
 		new: "if !BUG {\nr.wave.bar(r.indexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
 	},
@@ -227,5 +231,20 @@ func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
 			w.failf("%d writes to one range took %d pieces", writes, pieces)
 		}
 		w.complain(w.read())
+	})
+}
+
+// Its calls to the silent leaders soon stand in line, as they would for busy ones.
+func TestAGathererThatReachesNoLeaderFailsNoWrite(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		// Only a wave's calls have more time than a write.
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			return x.method == protocol.MethodWrite && x.deadline-w.now > writeTimeout
+		}
+		for range 40 {
+			w.newClient().write(w.spread(), w.complain)
+			w.runFor(100 * time.Millisecond)
+		}
+		w.runFor(2 * writeTimeout)
 	})
 }
