@@ -20,11 +20,11 @@ Clients hedge, but not away from a live keeper whose order suits the query.
 
 Twenty one-thread nodes on four cores of a busy machine, with one node's syncs delayed by `strace`. Each cell is the p99 in ms of 20 s, after the first 15. One run each.
 
-| delay, ms | before: feeder queries; writes | after |
-|---|---|---|
-| 0 | 21; 27 | 17; 15 |
-| 300 | 218; 605 | 13; 10 |
-| 700 | 1,002; 345, beside other tests on those cores | 18; 25 |
+| delay, ms | before: feeder queries; writes | after | again, with the last change below |
+|---|---|---|---|
+| 0 | 21; 27 | 17; 15 | 12; 16 |
+| 300 | 218; 605 | 13; 10 | 12; 27 |
+| 700 | 1,002; 345, beside other tests on those cores | 18; 25 | 7; 9 |
 
 The node went from 15 leads to none. In the simulator, without the third part alone, a feeder's p99 goes from 9 ms to 674.
 
@@ -36,7 +36,7 @@ On an idle machine with no writes, the slowest query beside a paused node took 2
 ## What was wrong
 
 - When all disks slowed together, the first node to count seven blamed itself. Nodes now tell each other what three of their samples have reached.
-- `Behind` was at first said only after the read check, so such a query took twice the usual time, and 6 seeds of 24 just missed the target. A keeper now also looks at its own log when the scan arrives. The table is from before that.
+- `Behind` was at first said only after the read check, so such a query took twice the usual time, and 6 seeds of 24 just missed the target. A keeper now also looks at its own log when the scan arrives.
   One seed still missed, where ranges split during the measurement. The story now pauses the balancer.
 - Racing every silent keeper at 60 ms brought back the [collapse on saturated disks](bugs/old-queries-spill-to-dearer-keepers.md): 68 queries of 1,870 were served in its model, whose probes can be late.
   Sparing keepers that had said they were congested gave 578. Going by each keeper's usual wait gives the former 1,649.
