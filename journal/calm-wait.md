@@ -62,6 +62,8 @@ These are five four-thread nodes on four cores of a busy machine, run in turn.
 | **The same as a coroutine,** which another goroutine takes over at the first wait, with its stack grown at once | 0.363, 0.354, 0.381 | 0.338, 0.326, 0.335 |
 | The loop's alarm is never put off. We had guessed that moving a timer wakes a thread | 0.349, 0.342 | 0.349, 0.364 |
 
+The first and the last are [kept as a patch](../experiments/small-reads/inline-and-lazy-alarm.patch), as `TRIAL=inline` and `TRIAL=lazy`.
+
 Against VictoriaMetrics just after 1.151, at `GOGC=400`, in closed loops of 2 s on four busy cores that the driver shared:
 
 | server CPU, ms | Meterline | the peer | target |
