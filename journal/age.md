@@ -77,3 +77,9 @@ The scrub is dearer on these thin blocks than on real ones, and slowing it would
 - We expected to need a new rule for splitting. The default was the whole of it, and the work was all in what that cost.
 - We meant to draw a feeder's pieces together. A feeder is now cut only when it is too large or too hot for its machines, so the pieces are merely no longer driven apart.
 - The first bug planted in the gathering of deletes changed nothing that mattered, so nothing caught it.
+
+## At full size
+
+Rows of files were later run on five processes, with 30 million points (210 MB) in one range: corrections, deletes that gathered, kills in mid-merge,
+a wiped keeper that was killed during its copy, `purge --wait`, and splits into over 20 ranges. Every point was read back 16 times a run, and was right in all four runs.
+The first made no row, as no hour held 24 MiB. A copy of that size has too few pieces to merge while it runs, so the last run lowered that bound to two rows.

@@ -114,6 +114,19 @@ func TestWithUniqueIDsARestoredReadingHasOneValue(t *testing.T) {
 	c.wantCopies("same", "3@0=5 4@0=5")
 }
 
+func TestWithUniqueIDsABackupBringsNoSecondValue(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	c.send("m", "1@0=5 2@0=6")
+	c.backUp(dest)
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	c.send("m", "2@0=7")
+	c.wantCopies("m", "1@0=7 2@0=7")
+	restored := c.command("restore", dest, "--overwrite")
+	rows := c.db.Query(t.Context(), client.Query{Meters: []string{"m"}})
+	check(t, rows.Drain())
+	knownbug.Shows(t, expect(rows.Explain().Points == 1, "the restore exited with %d, and the answer by meter has %s", restored.code, rows.Explain()))
+}
+
 func TestAWriteTokenIsEnoughToTakeAMetersTurn(t *testing.T) {
 	c, _ := startSecured(t)
 	for _, points := range []string{"@0=1 @10=1", "9@0=2", "@20=3"} {

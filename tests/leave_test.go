@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 // retire does as an operator would: waits for `node leave`, and throws the machine away.
@@ -60,6 +61,23 @@ func TestOneOfTwoLeavesAtOnceIsRefused(t *testing.T) {
 	check(t, left.is(0, "safe to switch off"))
 	check(t, refused.is(1, "five other nodes that are staying", "to cancel its leave"))
 	f.finish()
+}
+
+func TestACancelEndsALeaveThatIsBeingWatched(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6})
+	c.awaitHealthy()
+	nodes, err := c.db.Nodes(t.Context())
+	check(t, err)
+	leaver := slices.MaxFunc(nodes, func(a, b client.NodeStatus) int { return a.Seats - b.Seats }).Node
+	cancelled := false
+	err = c.db.Drain(t.Context(), leaver, func(p client.LeaveProgress) {
+		if !cancelled && !p.Done {
+			check(t, c.db.Stay(t.Context(), leaver))
+			cancelled = true
+		}
+	})
+	check(t, expect(cancelled, "the leave ended before it could be cancelled: %v", err))
+	knownbug.Shows(t, expect(err != nil, "%s has left all the same", leaver.Name))
 }
 
 func TestAZoneStaysDrainedThroughRestartsUntilThatIsCancelled(t *testing.T) {
