@@ -121,10 +121,8 @@ func TestWithUniqueIDsABackupBringsNoSecondValue(t *testing.T) {
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
 	c.send("m", "2@0=7")
 	c.wantCopies("m", "1@0=7 2@0=7")
-	restored := c.command("restore", dest, "--overwrite")
-	rows := c.db.Query(t.Context(), client.Query{Meters: []string{"m"}})
-	check(t, rows.Drain())
-	knownbug.Shows(t, expect(rows.Explain().Points == 1, "the restore exited with %d, and the answer by meter has %s", restored.code, rows.Explain()))
+	check(t, c.command("restore", dest, "--overwrite").is(1, "ids are unique"))
+	c.wantCopies("m", "1@0=7 2@0=7")
 }
 
 func TestAWriteTokenIsEnoughToTakeAMetersTurn(t *testing.T) {

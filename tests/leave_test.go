@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 // retire does as an operator would: waits for `node leave`, and throws the machine away.
@@ -77,7 +76,7 @@ func TestACancelEndsALeaveThatIsBeingWatched(t *testing.T) {
 		}
 	})
 	check(t, expect(cancelled, "the leave ended before it could be cancelled: %v", err))
-	knownbug.Shows(t, expect(err != nil, "%s has left all the same", leaver.Name))
+	check(t, expect(errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "cancelled"), "the leave of %s ended with %v", leaver.Name, err))
 }
 
 func TestAZoneStaysDrainedThroughRestartsUntilThatIsCancelled(t *testing.T) {

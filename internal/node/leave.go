@@ -30,6 +30,7 @@ const (
 type departure struct {
 	stage     stage
 	wasSeated bool
+	cancels   int
 	// neededAt is when a leaving node was last found to be of use.
 	neededAt, refusedAt time.Duration
 }
@@ -82,9 +83,12 @@ func (n *Node) AnswerLeave(request *protocol.LeaveRequest) protocol.LeaveReply {
 	switch {
 	case request.Name != n.Self.Name:
 		return protocol.LeaveReply{Fault: n.fault(protocol.Unavailable, "is now at the address of "+request.Name)}
+	case request.Cancels != nil && *request.Cancels < n.departure.cancels:
+		return protocol.LeaveReply{Fault: n.fault(protocol.Invalid, "stays, since its leave was cancelled")}
 	case !request.Cancel:
 		return n.Leave()
 	case n.departure.stage != staying:
+		n.departure.cancels++
 		n.setStage(staying)
 	}
 	return protocol.LeaveReply{Done: true}
@@ -150,7 +154,7 @@ func (n *Node) refuseLeave() (refusal protocol.Fault) {
 
 // Leave starts handing over all seats, and reports the progress. It lasts until it is cancelled.
 func (n *Node) Leave() protocol.LeaveReply {
-	d, reply := &n.departure, protocol.LeaveReply{Seats: len(n.Seats.Ranges())}
+	d, reply := &n.departure, protocol.LeaveReply{Seats: len(n.Seats.Ranges()), Cancels: n.departure.cancels}
 	if slices.ContainsFunc(n.Stores.All(), (*store.Store).IsWrittenOff) {
 		reply.Fault = n.fault(protocol.Invalid, "holds points that a loss set aside; export or discard them first; see `meterline aside list`")
 		return reply

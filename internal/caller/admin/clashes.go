@@ -31,7 +31,7 @@ func (r *restore) requireOneValue(ctx context.Context) error {
 	if facts, err := r.client.remote.DeclarationsBy(ctx, setting.Get); err != nil || facts.IDs != declared.IDsUnique {
 		return err
 	}
-	unsearched, clashes := map[filed]float64{}, map[filed]bool{}
+	unsearched, clashes := map[filed]float64{}, map[filed]float64{}
 	search := func(last bool) error {
 		err := r.client.findClashes(ctx, unsearched, clashes)
 		if clear(unsearched); err != nil || !last && len(clashes) < hiddenAtOnce {
@@ -58,8 +58,8 @@ func (r *restore) requireOneValue(ctx context.Context) error {
 	return search(true)
 }
 
-// findClashes adds the cluster's copies of those readings that are on another named feeder, and have another value.
-func (c *Client) findClashes(ctx context.Context, values map[filed]float64, clashes map[filed]bool) error {
+// findClashes adds the cluster's copies of those readings that are on another named feeder, and have another value. Each gets the value that it should have.
+func (c *Client) findClashes(ctx context.Context, values, clashes map[filed]float64) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	byFeeder := map[string][]settle.Reading{}
@@ -82,7 +82,7 @@ func (c *Client) findClashes(ctx context.Context, values map[filed]float64, clas
 			}
 			if err := l.Find(readings, others, func(feeder string, reading settle.Reading, value float64) {
 				if math.Float64bits(value) != math.Float64bits(values[filed{own, reading}]) {
-					clashes[filed{feeder, reading}] = true
+					clashes[filed{feeder, reading}] = values[filed{own, reading}]
 				}
 			}); err != nil {
 				return err
@@ -92,8 +92,8 @@ func (c *Client) findClashes(ctx context.Context, values map[filed]float64, clas
 	})
 }
 
-// requireOverwritten empties clashes if the restore sets them all, and otherwise fails.
-func (r *restore) requireOverwritten(ctx context.Context, clashes map[filed]bool) error {
+// requireOverwritten empties clashes if the restore gives them all those values, and otherwise fails.
+func (r *restore) requireOverwritten(ctx context.Context, clashes map[filed]float64) error {
 	var spans keys.Spans
 	for clash := range clashes {
 		if r.restores(clash.feeder) {
@@ -102,10 +102,13 @@ func (r *restore) requireOverwritten(ctx context.Context, clashes map[filed]bool
 	}
 	spans = spans.Disjoint()
 	wanted := func(span keys.Span, _, _ int64) bool { return len(spans.Near(span)) > 0 }
-	err := r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, times []int64, _ []float64) error {
+	err := r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, times []int64, values []float64) error {
 		if r.restores(name.Feeder) {
-			for _, at := range times {
-				delete(clashes, filed{name.Feeder, settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: at}})
+			for i, at := range times {
+				key := filed{name.Feeder, settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: at}}
+				if math.Float64bits(clashes[key]) == math.Float64bits(values[i]) {
+					delete(clashes, key)
+				}
 			}
 		}
 		return nil

@@ -44,9 +44,10 @@ func (c *Client) Stay(ctx context.Context, node Node) error {
 
 func (c *Client) askToLeave(ctx context.Context, node Node, cancel bool, progress func(LeaveProgress)) (err error) {
 	var last LeaveProgress
+	request := protocol.LeaveRequest{Name: node.Name, Cancel: cancel}
 	for heard := time.Now(); ; {
 		var reply protocol.LeaveReply
-		if err = c.remote.Ask(ctx, node.Addr, remote.SlowAnswer, protocol.MethodLeave, &protocol.LeaveRequest{Name: node.Name, Cancel: cancel}, &reply); err == nil {
+		if err = c.remote.Ask(ctx, node.Addr, remote.SlowAnswer, protocol.MethodLeave, &request, &reply); err == nil {
 			err = remote.FaultError(node.Addr, reply.Fault)
 		}
 		if err == nil {
@@ -57,7 +58,7 @@ func (c *Client) askToLeave(ctx context.Context, node Node, cancel bool, progres
 			if now.Done {
 				return nil
 			}
-			last, heard = now, time.Now()
+			last, heard, request.Cancels = now, time.Now(), &reply.Cancels
 		} else if !errors.Is(err, route.ErrUnavailable) || time.Since(heard) > c.remote.Timeout {
 			return err
 		}

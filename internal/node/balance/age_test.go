@@ -53,7 +53,7 @@ func TestSeatsStayLevelAsHistoryGrows(t *testing.T) {
 		w.machines[7].downAt = w.now
 		repaired := func() bool { return w.allRanges((*modelRange).sound) }
 		faster := time.Duration(*shrunk)
-		t.Logf("a lost machine is copied in %v", faster*(w.until(100*time.Minute/faster, repaired)-w.policy.RepairAfter))
+		t.Logf("a lost machine is copied in %v", faster*(w.until(40*time.Minute/faster, repaired)-w.policy.RepairAfter))
 		w.require(t, repaired(), "repaired")
 	})
 }

@@ -54,6 +54,8 @@ type LeaveRequest struct {
 	Name string
 	// Cancel has it stay after all.
 	Cancel bool
+	// Cancels, if set, is from the caller's last reply. A later cancel ends its watch, which would otherwise begin the leave again.
+	Cancels *int
 }
 
 // LeaveReply is the progress of a node that has been told to leave. The call
@@ -64,6 +66,8 @@ type LeaveReply struct {
 	Seats, Stores int
 	Bytes         int64
 	Done          bool
+	// Cancels counts those since the node started.
+	Cancels int
 }
 
 // ForgetRequest tells a node that seats of its ranges are gone for good.

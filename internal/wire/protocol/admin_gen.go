@@ -793,9 +793,9 @@ func (z KeptApart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Fault"
-	o = append(o, 0x85, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
+	o = append(o, 0x86, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -813,6 +813,9 @@ func (z *LeaveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Done"
 	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
 	o = msgp.AppendBool(o, z.Done)
+	// string "Cancels"
+	o = append(o, 0xa7, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x73)
+	o = msgp.AppendInt(o, z.Cancels)
 	return
 }
 
@@ -864,6 +867,12 @@ func (z *LeaveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Done")
 				return
 			}
+		case "Cancels":
+			z.Cancels, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cancels")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -878,20 +887,27 @@ func (z *LeaveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaveReply) Msgsize() (s int) {
-	s = 1 + 6 + z.Fault.Msgsize() + 6 + msgp.IntSize + 7 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.BoolSize
+	s = 1 + 6 + z.Fault.Msgsize() + 6 + msgp.IntSize + 7 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.BoolSize + 8 + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LeaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LeaveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Name"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Cancel"
 	o = append(o, 0xa6, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 	o = msgp.AppendBool(o, z.Cancel)
+	// string "Cancels"
+	o = append(o, 0xa7, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x73)
+	if z.Cancels == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt(o, *z.Cancels)
+	}
 	return
 }
 
@@ -925,6 +941,23 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cancel")
 				return
 			}
+		case "Cancels":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cancels = nil
+			} else {
+				if z.Cancels == nil {
+					z.Cancels = new(int)
+				}
+				*z.Cancels, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cancels")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -938,8 +971,13 @@ func (z *LeaveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LeaveRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.BoolSize
+func (z *LeaveRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.BoolSize + 8
+	if z.Cancels == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.IntSize
+	}
 	return
 }
 
