@@ -68,11 +68,15 @@ Shunned connections at first pushed out collectors' idle ones, and 25 and 11 wri
 - **That a door should not widen while writes are slow.** After an outage all are slow, and its backlog then failed in the model.
 - **That lapsing places are enough for an outage.** They were at 110 requests a second. At 2,000, with nine in ten for a range that had no leader, the model failed 932 of 4,000 writes to sound ranges.
   A write or a small read that is overtaken, with no sign of load, now adds a place. None fails. After that, one run each at nodes served 100% of reads, 100% of district writes and 91% of scattered ones at twice capacity, and 67% of reads at ten times.
+- **That any wait for a core, and any slow answer, shows load.** Each renewed a place, and narrowed a silent door. But a keeper with no majority takes a second to refuse, and each retry may wait a moment for a core.
+  In `meterlab check --seed 7711 --nodes 7 --erase --faults pause-leader,kill-three`, a door that was offered about seven scans a second refused one of a sound range. The record has no widths; the model failed 13 of 20 such requests, even at an elastic door.
+  Now only 100 ms at cores counts, and only a slow answer that succeeded. Every class adds places, but only while others wait, or an outage would leave thousands for the next flood. None fails in the model. The floods above were not measured again.
 - **That a cold start fails for lack of control alone.** On five nodes that share a core, 16 closed loops saved 80 batches of 1,000 new meters a second at first, and 9 after some 400,000 meters, with failures.
   Flushes, compaction and splits had over a third of a profile just before. They take no turns, so no door can help.
 
 ## What is left
 
 - A Go client's tokens do not share a node fairly. Only HTTP's and SQL's do. No token can be given a limit.
+- A query that waits for a dead range keeps its memory, so enough of them get others refused for lack of it. No test shows that.
 - A cancelled write that is already queued at its leader is still saved.
 - Shunning goes by address, so callers behind one proxy share it. Its rule for TLS has been neither tested nor measured, and nor has any flood with TLS.

@@ -34,7 +34,7 @@ type Door struct {
 // NewDoor returns the door for a class.
 func NewDoor(class flow.Class) *Door {
 	window := flow.Entrance(class)
-	window.Elastic = class == flow.Write || class == flow.Small // others are overtaken merely for being long
+	window.Elastic = true
 	if class != flow.Bulk {
 		window.First = flow.Few / 2
 	}
@@ -208,14 +208,24 @@ func (p *Pass) Delayed(wait time.Duration) {
 }
 
 // Renew implements flow.Pass.
-func (p *Pass) Renew() { p.waitedForCore(0) }
+func (p *Pass) Renew() {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	p.renew()
+}
 
-// waitedForCore renews no place of a request that has proved vast, or a few such would keep all others out.
+// waitedForCore takes no brief wait for load, since each retry for a dead range may meet one.
 func (p *Pass) waitedForCore(wait time.Duration) {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	if p.atCores += wait; p.atCores > flow.Late {
+		p.renew()
+	}
+}
+
+// renew keeps no place for a request that has proved vast, or a few such would keep all others out.
+func (p *Pass) renew() {
 	d := p.door
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	p.atCores += wait
 	if at := d.now(); !p.aside && d.class != flow.Bulk && at < p.ticket.Began+p.allowed {
 		d.window.Renew(at, &p.ticket)
 		d.window.NarrowIfSilent(at)

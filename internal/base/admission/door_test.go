@@ -132,3 +132,29 @@ func TestABacklogAfterAnOutageDrains(t *testing.T) {
 		}
 	})
 }
+
+// A request for a dead range wakes to try again, and on a machine in use it then waits a moment for a core.
+func TestRetriesForADeadRangeShutNoDoor(t *testing.T) {
+	retrying := func(p *Pass) {
+		for range 10 {
+			time.Sleep(patience / 10)
+			p.waitedForCore(time.Millisecond)
+		}
+	}
+	for class := range flow.Handshake {
+		for _, gap := range []time.Duration{time.Second, 90 * time.Millisecond, 10 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &shop{Door: NewDoor(class), cost: time.Millisecond}
+				s.requests.Go(func() { s.offer(flow.Lane{}, gap/9, 20*time.Second, retrying) })
+				sound := s.offer(flow.Lane{}, gap, 20*time.Second, func(*Pass) { time.Sleep(s.cost) })
+				if s.wait(); sound.failed.Load() > 0 {
+					t.Errorf("%v, one every %v: %d requests for sound ranges failed", class, gap, sound.failed.Load())
+				}
+				// No place is held for over a second, and spare ones would let a later flood in.
+				if places, _ := s.State(); places > max(2*flow.Few, int(2*10*time.Second/gap)) {
+					t.Errorf("%v, one every %v: the outage left %d places", class, gap, places)
+				}
+			})
+		}
+	}
+}

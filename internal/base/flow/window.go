@@ -13,7 +13,7 @@ type Window struct {
 	Least, First int
 	// Late, if set, takes the place of the constant.
 	Late time.Duration
-	// Elastic adds a place for each ticket that is Stuck, so that an outage of most ranges leaves the rest their rate.
+	// Elastic adds a place for each ticket that is Stuck while others wait, so that an outage of most ranges leaves the rest their rate.
 	Elastic bool
 	// width is zero until the first use.
 	width float64
@@ -166,7 +166,7 @@ func (w *Window) Renew(now time.Duration, t *Ticket) {
 func (w *Window) Advance(now time.Duration) {
 	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > max(Silence, 2*w.usual) && t.since < w.overtakenFrom); t = w.out.first {
 		w.remove(t)
-		if t.stuck = t.since < w.overtakenFrom; w.Elastic && t.Stuck() {
+		if t.stuck = t.since < w.overtakenFrom; w.Elastic && t.Stuck() && w.waiting > 0 {
 			w.width++
 		}
 	}

@@ -501,6 +501,7 @@ func (l *leg) win(winner int) {
 	if !call.used {
 		call.used = true
 		l.env.router.served(l.env.now, call.Call)
+		l.env.succeeded(call.Call)
 		if trace := &l.env.trace; len(trace.Visits) < MaxVisits {
 			seat, _ := seatAt(call.route, call.Addr)
 			trace.Visits = append(trace.Visits, Visit{Range: call.route.ID, Node: seat.Node.Name, Asked: call.asked, For: digest.KindOf(l.digest), Wait: call.answeredAt - call.started})

@@ -26,6 +26,8 @@ type paced struct {
 	sentAt         time.Duration
 	refusals       int
 	heard, ofWrite bool
+	// lengthy means that its node took long over it.
+	lengthy bool
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
@@ -120,7 +122,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
 	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
-	if report.Congested || c.sentAt-c.started+wait > flow.Late || report.Explained > flow.MaxPause {
+	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.sentAt-c.started+wait > flow.Late {
 		in.renew(now)
 	}
 	if c.Unhurried || c.Method == protocol.MethodGather {
@@ -128,6 +130,15 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	}
 	c.window().Answered(now, c.sentAt, wait, report.Congested)
 	c.settle(now)
+}
+
+// succeeded takes a lengthy call for a sign of load. One that failed is none: a node also takes long to find that a range is down.
+func (e *env) succeeded(call *Call) {
+	if call.lengthy { // it is final once a frame has been delivered
+		e.router.mu.Lock()
+		defer e.router.unlock(e.now)
+		e.entrance.renew(e.now)
+	}
 }
 
 // Busy says that the node has refused the call at its door. Any goroutine may call it. The call

@@ -297,6 +297,7 @@ func (r *rounds) receive(a *attempt) {
 	r.env.end(call)
 	if call.err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
 		r.env.router.wrote(call)
+		r.env.succeeded(call)
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
