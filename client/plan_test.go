@@ -195,14 +195,19 @@ func TestAPlanHoldsNoMoreThanItsLimit(t *testing.T) {
 	p := &plan.Plan{Select: everything(), MaxBytes: 8 << 20, Groups: []plan.Group{{By: plan.Meter, Bucket: plan.Bucket{Every: time.Minute}, Measures: []plan.Measure{{Op: plan.Sum}}}}}
 	_, _, err := runPlan(t, c, p)
 	wantError(t, err, client.ErrInvalid, plan.ErrTooLarge)
-	errNoMemory := errors.New("no memory")
 	p.MaxBytes = 0
-	wantError(t, c.Run(admission.WithCharge(t.Context(), func(int) error { return errNoMemory }), p).Drain(), errNoMemory)
+	wantError(t, c.Run(admission.WithAccount(t.Context(), noMemory{}), p).Drain(), errNoMemory)
 	p.MaxBytes, p.Groups[0].By = 8<<20, plan.Series
 	if rows, _, err := runPlan(t, c, p); err != nil || len(rows) != 300*1440 {
 		t.Errorf("groups that can be given as they come gave %d rows and %v", len(rows), err)
 	}
 }
+
+var errNoMemory = errors.New("no memory")
+
+type noMemory struct{ admission.Account }
+
+func (noMemory) Charge(int) error { return errNoMemory }
 
 func TestAnExplanationCountsEveryScan(t *testing.T) {
 	hourly := plan.Bucket{Every: time.Hour}

@@ -15,9 +15,12 @@ import (
 	"meterline/internal/dataio/export"
 )
 
-// queryMemory is a query's memory at worst, when its reader stalls: the frames that the client has read ahead,
-// and the writer's buffers. One of class Small begins with smallMemory, and needs no more for a smaller answer.
-const queryMemory, smallMemory = 8 << 20, 256 << 10
+const (
+	// queryMemory is a query's memory at worst, when its reader stalls: the frames that the client has read ahead, and the writer's buffers.
+	queryMemory = 8 << 20
+	// A query begins with firstMemory, and takes replyGrowth for each byte of its replies. Up to smallMemory, it is in nobody's way.
+	firstMemory, replyGrowth, smallMemory = 16 << 10, 32, 256 << 10
+)
 
 func contentType(format export.Format) string {
 	switch format {
@@ -41,10 +44,10 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if p.format == export.Arrow && onThisMachine(r) {
 		out.format = export.NearArrow
 	}
-	if p.class == flow.Small {
-		out.owed = queryMemory - smallMemory
+	if lease.covered, lease.overhead = firstMemory, p.overhead; p.class == flow.Bulk {
+		lease.covered = queryMemory // nothing else bounds how many of these read ahead at once
 	}
-	v := visit{class: p.class, memory: queryMemory - out.owed + p.memory, shun: shunning(w, r, false)}
+	v := visit{class: p.class, memory: lease.covered + p.memory, shun: shunning(w, r, false)}
 	if p.query != nil {
 		v.part = a.lane(p.query)
 	}
@@ -61,11 +64,9 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	}
 	var rows int64
 	var err error
-	a.inTurn(ctx, lease, func(ctx context.Context, turn *admission.Turn) {
-		out.turn = turn
-		rows, err = p.write(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow), out)
+	a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
+		rows, err = p.write(admission.WithAccount(ctx, lease), out)
 	})
-	out.turn = nil
 	if _, failure := export.Gaps(err); failure == nil && out.measured != nil {
 		err = out.measured.sendTo(ctx, out)
 	}
@@ -109,10 +110,7 @@ type answer struct {
 	format  export.Format
 	missing []client.Gap
 	limits  *limits
-	turn    *admission.Turn
 	lease   *lease
-	// owed is the memory that it must borrow before it sends a large piece.
-	owed    int
 	started bool
 	// whole says that the first piece is also the last.
 	whole bool
@@ -149,15 +147,18 @@ func (a *answer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (a *answer) write(p []byte) (int, error) {
+func (a *answer) write(p []byte) (_ int, err error) {
 	if a.measured != nil {
 		return a.measured.Write(p)
 	}
-	if a.owed > 0 && len(p) >= smallMemory/2 {
-		if err := a.lease.grow(a.owed); err != nil {
-			return 0, err
-		}
-		a.owed = 0
+	// Once a long answer has begun, a lack of memory could only break it.
+	if len(p) >= smallMemory/2 && !a.whole {
+		err = a.lease.cover(queryMemory + a.lease.overhead)
+	} else {
+		err = a.lease.cover(min(2*len(p), queryMemory))
+	}
+	if err != nil {
+		return 0, err
 	}
 	if a.whole && len(p) < minZippedBytes {
 		a.zip = nil
@@ -199,7 +200,7 @@ func (a *answer) send(p []byte) (n int, err error) {
 	if a.lease.pool.short() {
 		timeout = min(timeout, a.limits.patience)
 	}
-	a.turn.Aside(func() {
+	a.lease.turn.Aside(func() {
 		if a.measured != nil || a.whole && len(p) <= directBytes {
 			err = a.sendDirectly(p, timeout)
 		} else {

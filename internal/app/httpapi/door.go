@@ -69,13 +69,13 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 func (a *API) Query(ctx context.Context, statement string, work func(context.Context) error) error {
 	lease := a.queries.lease()
 	defer lease.release()
-	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: smallMemory})
+	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: firstMemory})
 	if err == nil {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer a.running.end(a.running.begin(ctx, subject{statement: statement}, cancel))
 		a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
-			err = work(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow))
+			err = work(admission.WithAccount(ctx, lease))
 		})
 		if err != nil && errors.Is(context.Cause(ctx), errCancelled) {
 			err = errCancelled
@@ -86,9 +86,9 @@ func (a *API) Query(ctx context.Context, statement string, work func(context.Con
 
 // inTurn runs work that needs a core. It must wait for nothing but the client, unless it sets the turn aside.
 func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *admission.Turn)) {
-	turn := a.config.Gate.EnterWith(l.class, l.pass)
-	defer turn.Leave()
-	work(admission.WithTurn(ctx, turn), turn)
+	l.turn = a.config.Gate.EnterWith(l.class, l.pass)
+	defer func() { l.turn.Leave(); l.turn = nil }()
+	work(admission.WithTurn(ctx, l.turn), l.turn)
 }
 
 func shunning(w http.ResponseWriter, r *http.Request, writes bool) func(time.Duration) {

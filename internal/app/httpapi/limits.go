@@ -23,13 +23,13 @@ type limits struct {
 
 var defaultLimits = limits{bodyBytes: 32 << 20, heldPoints: 1 << 20, slowPeer: 30 * time.Second, patience: 3500 * time.Millisecond}
 
-// pool lends memory. Only the door waits for it, and briefly, so requests cannot deadlock over it.
+// pool lends memory. A request waits for it only briefly, so none can deadlock over it.
 type pool struct {
 	limit           int64
 	requests, bytes atomic.Int64
 	// small is the part of bytes that is lent to requests other than large ones.
 	small atomic.Int64
-	// waiting counts the requests at the door.
+	// waiting counts the requests that lack room.
 	waiting atomic.Int64
 }
 
@@ -44,6 +44,10 @@ type lease struct {
 	// small is its part of the pool's.
 	bytes, small int64
 	released     bool
+	// turn is set while it has one.
+	turn *admission.Turn
+	// A query's memory follows the bytes that it has received. It has covered so much, and may need overhead beyond queryMemory.
+	received, covered, overhead int
 }
 
 func (p *pool) lease() *lease {
@@ -70,28 +74,54 @@ func (l *lease) grow(bytes int) error {
 	return nil
 }
 
-// spare is grow for what a request can do without. It never makes the pool short, which would cost others their time or place.
-func (l *lease) spare(bytes int) bool {
-	return (bytes <= 0 || l.pool.bytes.Load()+int64(bytes) <= l.pool.limit/2) && l.grow(bytes) == nil
-}
-
-// The least budget has room for only one total. So a few may wait for those before them, of which the last may already have been answered.
+// So many requests may wait for those before them to end, or to give way.
 const maxWaiting, roomWait, roomPoll = 16, 2 * time.Second, 5 * time.Millisecond
 
-// growSoon is grow for a request at the door.
+// growSoon is grow for a request that has little to lose by waiting.
 func (l *lease) growSoon(bytes int) error {
 	err := l.grow(bytes)
-	if err == nil || bytes < totalOverhead {
+	if err == nil || bytes <= smallMemory {
 		return err
 	}
 	defer l.pool.waiting.Add(-1)
 	if l.pool.waiting.Add(1) > maxWaiting {
 		return err
 	}
-	for began := time.Now(); err != nil && time.Since(began) < roomWait; err = l.grow(bytes) {
-		time.Sleep(roomPoll)
+	l.turn.Aside(func() {
+		for began := time.Now(); err != nil && time.Since(began) < roomWait; err = l.grow(bytes) {
+			time.Sleep(roomPoll)
+		}
+	})
+	return err
+}
+
+// cover brings the memory for an answer up to so many bytes.
+func (l *lease) cover(bytes int) error {
+	if bytes <= l.covered {
+		return nil
+	}
+	err := l.growSoon(bytes - l.covered)
+	if err == nil {
+		l.covered = bytes
 	}
 	return err
+}
+
+// Charge implements admission.Account.
+func (l *lease) Charge(bytes int) error { return l.grow(bytes) }
+
+// Received implements admission.Account. Past queryMemory it takes all at once, or totals could each hold a part and wait for the rest.
+func (l *lease) Received(bytes int) error {
+	if l.received += bytes; replyGrowth*l.received < queryMemory {
+		return l.cover(replyGrowth * l.received)
+	}
+	return l.cover(queryMemory + l.overhead)
+}
+
+// InTheWay implements admission.Account.
+func (l *lease) InTheWay() bool {
+	p := l.pool
+	return l.bytes > smallMemory && (p.waiting.Load() > 0 || p.bytes.Load()+queryMemory > p.limit-p.limit/4)
 }
 
 // release may be repeated.

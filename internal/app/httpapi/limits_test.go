@@ -200,23 +200,6 @@ func TestSendersWhoTryAgainAtOnceAreRefusedSeldom(t *testing.T) {
 	}
 }
 
-func TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed(t *testing.T) {
-	var lent, used atomic.Int64
-	g := newGateway(t, defaultLimits, func(a *API) {
-		a.queries.limit = 4 * queryMemory
-		a.query = func(ctx context.Context, _ client.Query) export.Rows {
-			for lent.Load() < 100 && admission.SpareOf(ctx)(1<<20) {
-				lent.Add(1)
-			}
-			used.Store(a.queries.bytes.Load())
-			return &scriptedRows{runs: 1}
-		}
-	})
-	if r := g.do("GET", "/v1/points?all=true", "", ""); r.status != 200 || lent.Load() != 8 || used.Load() != 2*queryMemory {
-		t.Errorf("got %d; %d MiB were lent, and %d bytes in use", r.status, lent.Load(), used.Load())
-	}
-}
-
 func TestWhatAQueryMustKeepIsChargedToThePool(t *testing.T) {
 	var used atomic.Int64
 	g := newGateway(t, defaultLimits, func(a *API) {

@@ -30,9 +30,9 @@ type plan struct {
 	statement string
 	// query is nil for a listing.
 	query *client.Query
-	// memory is what it needs beyond that of any query.
-	memory int
-	write  producer
+	// Beyond what any query needs, it takes memory from the start, and overhead if its replies prove large.
+	memory, overhead int
+	write            producer
 }
 
 // A planner parses a read. The meters are those of its body.

@@ -20,7 +20,7 @@ func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 	query, format, err := parseSummary(rawQuery, meters)
 	p := plan{format: format, class: max(classOf(&query.Query), flow.Scan), query: &query.Query}
 	if query.Total || query.ByFeeder || query.Increase {
-		p.memory = totalOverhead
+		p.overhead = totalOverhead
 	}
 	p.write = probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool, first firstGaps) (int64, error) {
 		query.Partial = partial

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ type Driver struct {
 	timer  *time.Timer
 	// turn is nil except in a node's gateway, whose work shares the cores with the node's.
 	turn *admission.Turn
+	// account may be nil.
+	account admission.Account
 	// unflushed has the sessions on which this step has queued calls.
 	unflushed []transport.Flusher
 	spare     []event
@@ -46,7 +49,11 @@ func (c *Cluster) Drive(ctx context.Context) query.Driver { return c.NewDriver(c
 
 // NewDriver returns a driver for one operation.
 func (c *Cluster) NewDriver(ctx context.Context) *Driver {
-	return &Driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
+	d := &Driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
+	if d.turn != nil {
+		d.account = admission.AccountOf(ctx)
+	}
+	return d
 }
 
 // Open implements route.Network.
@@ -54,6 +61,9 @@ func (d *Driver) Open(call *route.Call) route.Stream { return &stream{driver: d,
 
 // Pass implements route.Passing.
 func (d *Driver) Pass() flow.Pass { return admission.PassOf(d.ctx) }
+
+// InTheWay implements route.Passing.
+func (d *Driver) InTheWay() bool { return d.account != nil && d.account.InTheWay() }
 
 // Wake implements route.Network.
 func (d *Driver) Wake() {
@@ -121,7 +131,12 @@ func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
 		op.Close(ErrClosed)
 		return
 	}
-	d.deliverEvents()
+	if bytes := d.deliverEvents(); bytes > 0 && d.account != nil {
+		if err := d.account.Received(bytes); err != nil {
+			op.Close(fmt.Errorf("%w: %w", route.ErrUnavailable, err))
+			return
+		}
+	}
 	op.Step(d.client.Now())
 	for _, session := range d.unflushed {
 		session.Flush()
@@ -130,7 +145,7 @@ func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
 	d.client.probe()
 }
 
-func (d *Driver) deliverEvents() {
+func (d *Driver) deliverEvents() (bytes int) {
 	d.mu.Lock()
 	events := d.events
 	d.events = d.spare
@@ -141,9 +156,11 @@ func (d *Driver) deliverEvents() {
 	d.mu.Unlock()
 	for _, e := range events {
 		e.deliver()
+		bytes += len(e.frame)
 	}
 	clear(events)
 	d.spare = events[:0]
+	return bytes
 }
 
 // Advance takes one step of an operation that can be dropped the moment its context ends.

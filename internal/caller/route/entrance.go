@@ -14,6 +14,8 @@ import (
 type Passing interface {
 	// Pass returns nil if it is not.
 	Pass() flow.Pass
+	// InTheWay reports whether other requests lack the memory that this one holds.
+	InTheWay() bool
 }
 
 // entrance is an operation's part in that. Router.mu guards it.
@@ -67,6 +69,11 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
 	}
 	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
+}
+
+func (e *env) inTheWay() bool {
+	passing, ok := e.net.(Passing)
+	return ok && passing.InTheWay()
 }
 
 // LaneOf returns the range in which a query is thought to begin, or zero.

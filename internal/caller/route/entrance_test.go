@@ -21,6 +21,7 @@ func (p *passing) Renew()              { p.renewals++ }
 func (*passing) Age() time.Duration    { return 0 }
 func (*passing) Delayed(time.Duration) {}
 func (*passing) StandAside()           {}
+func (*passing) InTheWay() bool        { return false }
 
 // A keeper with no majority holds a scan for a second before it gives up.
 func TestASlowRefusalIsNoSignOfLoad(t *testing.T) {

@@ -166,7 +166,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	case ok && !l.served && sameVersion(known.route, at.route) && l.env.now < known.until:
 		l.gap = &Gap{Span: *span, Reason: known.reason}
 		l.hangUp()
-	case l.env.impatient(l.since + grace):
+	case l.env.impatient(l.since+grace) || grace == 0 && l.mustGiveWay():
 		if l.giveUp(); l.env.outages != nil {
 			l.env.outages[at.span] = outage{route: at.route, reason: l.gap.Reason, until: l.env.now + outageMemory}
 		}
@@ -207,6 +207,11 @@ func (l *leg) grace() time.Duration {
 		}
 	}
 	return 0
+}
+
+// mustGiveWay cuts short the wait for a range that seems to be down, if that keeps memory from queries of sound ones.
+func (l *leg) mustGiveWay() bool {
+	return l.rounds > 0 && l.crowded == 0 && l.env.waited-l.since > defaultPatience/3 && l.env.inTheWay()
 }
 
 func (l *leg) heldBytes() (bytes int) {
