@@ -49,7 +49,7 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 // placeAndSend returns how many points it has sent, and those, if any, that it has not because their look-up was overtaken.
 func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Batch, err error) {
 	if !b.feederless {
-		err = c.remote.SendAsStored(ctx, &b.points, 0)
+		err = c.remote.SendAsStored(ctx, &b.points)
 		return b.Len(), nil, err
 	}
 	p, err := c.place(ctx, b)

@@ -63,4 +63,20 @@ The total was expected to get faster, and did not. Neither it nor the move has b
 - A meter that has had a feeder and goes on reporting with none is looked up and registered at every write.
 - A long query of `all` fails if a reading moves meanwhile. The search could often carry on.
 - Retention still steps the empty feeder first. That is no search, and it covers the time for which a debt is unpaid.
-- A restore takes no turns. A survey mends the empty feeder afterwards, and with unique ids it is refused if two named feeders would differ. Setting the other feeder too would need holds on every feeder.
+
+## A correction during a restore
+
+A restore took no turns. With unique ids it looked once for readings that had another value elsewhere, so a correction that came after that look became a second value.
+A restore into an empty cluster did not look at all. A test with a correction during the verification showed it at once.
+
+| option | |
+|---|---|
+| Hold the backup's meters and times on every feeder | The least code. But one late reading in a batch would stall any collector, and one reading from a clock that is ahead would stop live writes everywhere. Not built. |
+| Let the correction's debt wait for the restore | Its feeder could not be read meanwhile, and the restore's own yields would wait for that debt. Not built. |
+| Look again at the end, and mend | A restore that is given up would leave two values. Not built. |
+| Let the restore leave debts, like any write | It would undo the correction, and change a backup that has two values from before the declaration. Not built. |
+| Treat its points like those with no feeder | Chosen. The others yield, the restore looks, and the range saves the points only if it has not yielded since. Nothing is refused, and every step leaves one value. |
+
+Only meters that have been on several feeders are looked up, and only outside the restore's holds, since a copy inside them may be the very value that it is to overwrite.
+Two holes were found by argument. A correction could reach one restored copy and be deleted before the restore came to the other, so deletes of those times are refused.
+And a payer from before the restore could bring the overwritten value to another feeder, so the claim waits for debts.

@@ -172,3 +172,33 @@ func TestWithIDsPerFeederADeletedFeederIsRestoredAlone(t *testing.T) {
 	check(t, c.command("restore", dest, "--feeder", "1", "--overwrite").is(0))
 	c.wantCopies("m", "@0=1 1@0=2")
 }
+
+func TestWithUniqueIDsACorrectionDuringARestoreStands(t *testing.T) {
+	live, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, live.db.DeclareIDs(t.Context(), client.IDsUnique))
+	live.send("m", "1@0=5 1@10=5")
+	live.send("both", "3@0=5 4@0=5")
+	live.backUp(dest)
+
+	// The correction comes before the backup's reading, and before the ids are declared.
+	fresh := newCluster(t, setup{}).found()
+	check(t, fresh.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		fresh.send("m", "2@0=7")
+		fresh.send("both", "5@0=7")
+	}))
+	fresh.wantCopies("m", "1@0=7 1@10=5 2@0=7")
+	fresh.wantCopies("both", "3@0=7 4@0=7 5@0=7")
+
+	// It comes after, and the restore is then repeated.
+	live.send("both", "4@0=6")
+	options := client.RestoreOptions{Overwrite: true}
+	live.interruptRestore(dest, options, "load")
+	live.send("m", "2@0=7")
+	check(t, live.command("delete", "--feeder", "2", "--yes").is(1, "restore"))
+	_, err := live.db.Restore(t.Context(), client.Storage{Path: dest}, options)
+	check(t, err)
+	live.wantCopies("m", "1@0=7 1@10=5 2@0=7")
+	live.wantCopies("both", "3@0=5 4@0=5")
+	live.send("m", "2@10=8")
+	live.wantCopies("m", "1@0=7 1@10=8 2@0=7 2@10=8")
+}

@@ -22,14 +22,20 @@ type filed struct {
 	settle.Reading
 }
 
-// requireOneValue refuses a restore that would give a reading two values though ids are unique. A restore sets
-// only the keys that it has, so it cannot reach a correction that has since been filed under another feeder.
-func (r *restore) requireOneValue(ctx context.Context) error {
-	if r.takesSettings() {
-		return nil // the cluster is empty
+func (r *restore) leavesIDsUnique(ctx context.Context) (bool, error) {
+	own, err := r.client.remote.DeclarationsBy(ctx, setting.Get)
+	if err != nil || own.IDs != declared.IDsUndeclared || !r.takesSettings() {
+		return own.IDs == declared.IDsUnique, err
 	}
-	if facts, err := r.client.remote.DeclarationsBy(ctx, setting.Get); err != nil || facts.IDs != declared.IDsUnique {
-		return err
+	saved, err := r.savedDeclarations()
+	return saved.IDs == declared.IDsUnique, err
+}
+
+// requireOneValue refuses a restore that could not bring back a reading's value, since ids are unique and it has been
+// corrected under another feeder. A correction that comes after this look counts as later than the restore. See settle.Restore.
+func (r *restore) requireOneValue(ctx context.Context) error {
+	if !r.unique || r.takesSettings() {
+		return nil // or the cluster is empty
 	}
 	unsearched, clashes := map[filed]float64{}, map[filed]float64{}
 	search := func(last bool) error {

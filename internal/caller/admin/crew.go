@@ -16,6 +16,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -191,13 +192,19 @@ func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit 
 var builders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
 // Write leaves out the points that are past the cluster's retention. A point with no feeder stays as it was stored.
-func (p backupPoints) Write(ctx context.Context, run uint64, fill func(*batch.Builder)) error {
+func (p backupPoints) Write(ctx context.Context, task *backup.Task, fill func(*batch.Builder)) error {
 	points := builders.Get().(*batch.Builder)
 	defer builders.Put(points)
 	points.Reset()
-	fill(points)
-	err := p.client.remote.Write(ctx, points, run)
-	if _, expired := errors.AsType[*remote.ExpiredError](err); expired {
+	if fill(points); points.Len() == 0 {
+		return nil
+	}
+	restore := settle.Restore{Run: task.Run}
+	for _, held := range task.Holds {
+		restore.Holds = append(restore.Holds, keys.Selection{Span: keys.Span(held.Span), From: held.From, To: held.To})
+	}
+	err := restore.Write(p.client.remote.Operations(ctx), points)
+	if _, expired := errors.AsType[*route.ExpiredError](err); expired {
 		return nil
 	}
 	return explainFence(err)

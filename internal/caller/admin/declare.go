@@ -147,13 +147,8 @@ func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]str
 
 // giveDeclarations gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveDeclarations(ctx context.Context) error {
-	value, held := r.manifest.Settings[remote.DeclarationsSetting]
-	if !held {
-		return nil
-	}
-	var saved declared.Facts
-	err := json.Unmarshal([]byte(value), &saved)
-	for more := true; more && err == nil; {
+	saved, err := r.savedDeclarations()
+	for more := r.manifest.Settings[remote.DeclarationsSetting] != ""; more && err == nil; {
 		err = r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
 			own, err := declared.Fold(read.History)
 			lacking := own.Lacking(saved)
@@ -164,4 +159,11 @@ func (r *restore) giveDeclarations(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+func (r *restore) savedDeclarations() (saved declared.Facts, err error) {
+	if value, held := r.manifest.Settings[remote.DeclarationsSetting]; held {
+		err = json.Unmarshal([]byte(value), &saved)
+	}
+	return saved, err
 }

@@ -41,7 +41,7 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	for _, e := range placed {
 		e.Points(points.Add)
 	}
-	return c.remote.Write(ctx, &points, 0)
+	return c.remote.Write(ctx, &points)
 }
 
 // withdrawals returns what to store in place of some exchanges, on those of their feeders that have them.

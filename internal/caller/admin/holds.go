@@ -42,7 +42,31 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 		// A correction with no feeder that looked for its reading just before the claim would end up beside it.
 		holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
 	}
-	return slices.Concat(holds, r.hidingPlaces(wanted), r.expiring)
+	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.expiring)
+}
+
+// written returns the holds of the points that a restore may write.
+func written(holds []restoring.Hold) (own []backup.Hold) {
+	for _, h := range holds {
+		if !h.Guard && h.OfPoints() {
+			own = append(own, backup.Hold{Span: backup.Span(h.Span), From: h.From, To: h.To})
+		}
+	}
+	return own
+}
+
+// corrections returns where the backup's readings may be corrected meanwhile, if ids are unique.
+// A delete there could hide a correction from the restore, after it has reached some of the reading's copies.
+func (r *restore) corrections(extents []backup.Extent) []restoring.Hold {
+	if !r.unique || len(extents) == 0 {
+		return nil
+	}
+	hold := restoring.Hold{Span: keys.NamedFeeders, From: keys.MaxTime, To: keys.MinTime, Guard: true, OnlyDeletes: true}
+	for _, e := range extents {
+		hold.From, hold.To = min(hold.From, e.From), max(hold.To, e.To)
+	}
+	r.marksAll = true
+	return []restoring.Hold{hold}
 }
 
 // hidingPlaces returns where the backup's readings with no feeder may have been replaced. It would undo a delete there, and an overwrite may have to correct them.

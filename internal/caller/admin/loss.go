@@ -222,12 +222,12 @@ func (c *Client) listMetersInDirectory(ctx context.Context) (lossy bool, err err
 		name := meters.Rows()
 		series = keys.AppendSeries(series[:0], name.Feeder, name.Meter, "")
 		if entries.Add(keys.AppendDirectoryEntry(nil, series), 0, 0); entries.Len() == entriesEach {
-			if err := c.remote.Write(ctx, &entries, 0); err != nil {
+			if err := c.remote.Write(ctx, &entries); err != nil {
 				return false, err
 			}
 			entries.Reset()
 		}
 	}
 	lossy, err = query.LossOnly(meters.Err())
-	return lossy, cmp.Or(err, c.remote.Write(ctx, &entries, 0))
+	return lossy, cmp.Or(err, c.remote.Write(ctx, &entries))
 }

@@ -60,7 +60,7 @@ func (r *restore) requireCorrectable(ctx context.Context) error {
 // correctHidden follows the loading, so that each replacement which the backup has is among its reading's holders.
 func (r *restore) correctHidden(ctx context.Context) error {
 	return r.eachHidden(ctx, func(hidden hiddenReadings) error {
-		return r.client.BackupPoints("").Write(ctx, r.order.Run, func(points *batch.Builder) {
+		return r.client.BackupPoints("").Write(ctx, &r.task, func(points *batch.Builder) {
 			var series []byte
 			for reading, h := range hidden {
 				for _, feeder := range h.feeders {

@@ -128,7 +128,9 @@ type restore struct {
 	// order is what each step tells the ranges.
 	order          restoring.Order
 	skipsDirectory bool
-	// marksAll says that it restores readings with no feeder, which concerns every feeder.
+	// unique says that ids are, or will be once it has given the backup's declarations.
+	unique bool
+	// marksAll says that ids are unique or that it restores readings with no feeder, which concerns every feeder.
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
@@ -150,6 +152,9 @@ func (r *restore) plan(ctx context.Context) error {
 		return route.Invalid(fmt.Errorf("the backup is partial, so choose another or ask for a partial restore; it may lack %s", missing[0]))
 	}
 	if err := r.meetCluster(ctx); err != nil {
+		return err
+	}
+	if r.unique, err = r.leavesIDsUnique(ctx); err != nil {
 		return err
 	}
 	if err := r.requireReplacements(ctx); err != nil {
@@ -330,7 +335,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 			return BackupReport{}, err
 		}
 	}
-	r.task.Run = r.order.Run
+	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
 	if err == nil && r.options.Overwrite {
 		err = r.correctHidden(ctx)

@@ -78,7 +78,7 @@ func (m model) Scan(_ context.Context, selection keys.Selection, visit func(Run)
 	return nil, nil
 }
 
-func (m model) Write(_ context.Context, _ uint64, fill func(*batch.Builder)) error {
+func (m model) Write(_ context.Context, _ *Task, fill func(*batch.Builder)) error {
 	var points batch.Builder
 	fill(&points)
 	for i := range points.Len() {

@@ -95,7 +95,7 @@ func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 			advance()
 			continue
 		}
-		err = j.Points.Write(j.ctx, j.Run, func(points *batch.Builder) {
+		err = j.Points.Write(j.ctx, j.Task, func(points *batch.Builder) {
 			for more && points.Len() < writePoints {
 				if j.turn.Yield(); advance() {
 					for i, t := range r.Times {

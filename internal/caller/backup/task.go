@@ -18,8 +18,8 @@ import (
 type Points interface {
 	// Scan visits a selection's points in key order, as a query would, and returns the keys that are marked as possibly lost.
 	Scan(ctx context.Context, selection keys.Selection, visit func(Run) error) (lost []keys.Span, err error)
-	// Write saves the points that fill adds, for a run of a restore.
-	Write(ctx context.Context, run uint64, fill func(*batch.Builder)) error
+	// Write saves the points that fill adds, for a restore's task.
+	Write(ctx context.Context, task *Task, fill func(*batch.Builder)) error
 }
 
 // Run is consecutive points of one series, valid during its visit.
@@ -59,12 +59,20 @@ type Task struct {
 	Only []Span
 	// Run is the restore's, for Load. The ranges refuse its writes once that run is over.
 	Run uint64
+	// Holds are the keys and times where that run may write, and no other writer.
+	Holds []Hold `json:",omitempty"`
 	// Oldest is the earliest time that Count counts.
 	Oldest int64
 	// Rate bounds the bytes that are read each second, unless it is zero.
 	Rate int64
 	// Moving, if set, is called while points are being read or written, and not while the task waits for a range or the place.
 	Moving func() `json:"-"`
+}
+
+// Hold is the points of a span with From <= t < To.
+type Hold struct {
+	Span     Span
+	From, To int64
 }
 
 // Result is what a task did.

@@ -78,7 +78,7 @@ func (l settingLog) Add(ctx context.Context, e setting.Entry) error {
 	}
 	var points batch.Builder
 	points.Add([]byte(keys.Setting(l.name).Start.Series+e.Value), e.Version, 0)
-	err := l.client.Write(ctx, &points, 0)
+	err := l.client.Write(ctx, &points)
 	if refusal, ok := errors.AsType[*route.RestoreError](err); ok && refusal.Fenced {
 		return setting.ErrOvertaken
 	}

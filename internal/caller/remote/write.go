@@ -46,9 +46,9 @@ func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(
 	return write.Err()
 }
 
-// SendAsStored is Send for points that stay on the feeders that they name, even the empty one. restore is the run of the restore whose points they are, or zero.
-func (c *Cluster) SendAsStored(ctx context.Context, points *batch.Builder, restore uint64) error {
-	return c.Send(ctx, points, func(write *route.Write) { write.AsRestore(restore) }, passAll)
+// SendAsStored is Send for points that stay on the feeders that they name, even the empty one.
+func (c *Cluster) SendAsStored(ctx context.Context, points *batch.Builder) error {
+	return c.Send(ctx, points, func(*route.Write) {}, passAll)
 }
 
 // passAll answers the checks of a write that has no reading without a feeder. It may have exchanges there.
@@ -59,13 +59,13 @@ func passAll(write *route.Write, checks []route.Check) {
 }
 
 // Write is SendAsStored with the usual time-out, and with an *ExpiredError.
-func (c *Cluster) Write(ctx context.Context, points *batch.Builder, restore uint64) error {
+func (c *Cluster) Write(ctx context.Context, points *batch.Builder) error {
 	if points.Len() == 0 {
 		return nil
 	}
 	ctx, cancel := c.Bounded(ctx)
 	defer cancel()
-	err := c.SendAsStored(ctx, points, restore)
+	err := c.SendAsStored(ctx, points)
 	if expired, ok := errors.AsType[*route.ExpiredError](err); ok {
 		return NewExpiredError(expired, points.Len())
 	}

@@ -36,6 +36,8 @@ type Check struct {
 	TooLarge bool
 	// Unnamed means that it is also to fail if a named feeder holds a reading of its points with no feeder.
 	Unnamed bool
+	// Joined are the ascending pairs of its points whose meters have been on joined feeders.
+	Joined []string
 
 	piece  *piece
 	allows proviso
@@ -64,9 +66,15 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.to-p.from > pointsPerCheck
-		due, points = append(due, Check{r.points, p.from, p.to, tooLarge, r.unnamed(p), p, allows}), points+p.to-p.from
+		due, points = append(due, Check{r.points, p.from, p.to, tooLarge, r.unnamed(p), r.joinedIn(p), p, allows}), points+p.to-p.from
 	}
 	return due
+}
+
+// SetValue changes one of a check's points, before it is answered.
+func (c Check) SetValue(i int, value float64) {
+	c.Points.SetValue(i, value)
+	c.piece.batch = nil
 }
 
 // Checked takes the outcome of a check, and reports whether its points are withdrawn.

@@ -60,7 +60,7 @@ func (r *rounds) register() {
 		}
 		for _, p := range g.pieces {
 			p.unregistered, p.registered, p.returning = nil, p.askedAt, r.wave != nil
-			if p.tried, p.nextAt, p.relayed = nil, 0, false; r.unnamed(p) {
+			if p.tried, p.nextAt, p.relayed = nil, 0, false; r.looksUp(p) {
 				p.proviso.lapsed = true
 			}
 		}

@@ -19,7 +19,7 @@ func refusalByRestore(fault protocol.Fault) error {
 func (e *RestoreError) Error() string { return e.text }
 func (e *RestoreError) Unwrap() error { return ErrUnavailable }
 
-// AsRestore makes the write one of a restore's run, unless that is zero. It is for before the first Step.
+// AsRestore makes the write one of a restore's run. With unique ids, a piece whose meters have been on other feeders then waits for a Check. It is for before the first Step.
 func (w *Write) AsRestore(run uint64) { w.rounds.restore = run }
 
 // Restores is what the ranges have said in answer to a restore's step.

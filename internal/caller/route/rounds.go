@@ -154,7 +154,7 @@ func (r *rounds) send() {
 			continue
 		}
 		at, ok := r.place(i)
-		if !ok || (r.needsChecks || r.unnamed(r.pieces[i])) && r.awaitsCheck(r.pieces[i], at) || r.wave != nil && !r.wave.maySend(r.pieces[i], at) {
+		if !ok || (r.needsChecks || r.looksUp(r.pieces[i])) && r.awaitsCheck(r.pieces[i], at) || r.wave != nil && !r.wave.maySend(r.pieces[i], at) {
 			continue
 		}
 		p := r.pieces[i]

@@ -80,6 +80,8 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 	}
 	slices.SortFunc(g.pieces, func(a, b *piece) int { return a.from - b.from })
 	yieldsTo := map[string]*piece{}
+	// Unless ids are unique, a survey mends what a restore leaves. It then needs no turn, but those who write after it do.
+	outOfTurn := r.restore != 0 && g.ids != declared.IDsUnique
 	g.pieces = slices.DeleteFunc(g.pieces, func(p *piece) bool {
 		if p.settled {
 			return true
@@ -97,14 +99,13 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 				break
 			}
 			for _, other := range j.others {
-				if yielding = append(yielding, keys.Under(other)); r.restore == 0 {
+				if yielding = append(yielding, keys.Under(other)); !outOfTurn {
 					yieldsTo[other] = p
 				}
 			}
-			// A restore takes no turn, but those who write after it must.
-			if r.restore != 0 {
+			if outOfTurn {
 				yielding = append(yielding, keys.Under(j.pair))
-			} else if p.joined = append(p.joined, j.pair); r.takeLastValues(j) {
+			} else if p.joined = append(p.joined, j.pair); r.restore == 0 && r.takeLastValues(j) {
 				p.batch = nil
 			}
 		}
@@ -171,3 +172,6 @@ func (w *Write) AsBlind() { w.rounds.blind = true }
 func (r *rounds) unnamed(p *piece) bool {
 	return (r.blind && p.registered != 0 || len(p.joined) > 0 && turns.Unnamed(p.joined[0])) && turns.Unnamed(p.first.Series)
 }
+
+// looksUp reports whether a piece needs a Check after each yield.
+func (r *rounds) looksUp(p *piece) bool { return r.restore != 0 && len(p.joined) > 0 || r.unnamed(p) }

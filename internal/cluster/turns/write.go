@@ -62,10 +62,17 @@ func (r *Record) Needs(points batch.Batch) (needs Needs) {
 	return needs
 }
 
+// RestoreNeeds is Needs.Registered for a restore's points, if ids are unique. Like those with no feeder they never have
+// the turn and leave no debt: their readings are looked up after the others have yielded.
+func (r *Record) RestoreNeeds(points batch.Batch) (registered whereabouts.Stamp) {
+	r.eachWithRow(points, func(_ uint32, _ *batch.Reader, row *Row) { registered = max(registered, row.Turn, 1) })
+	return registered
+}
+
 // WithoutTurn returns the positions of the series whose joined feeders must yield, and their ascending pairs.
-func (r *Record) WithoutTurn(points batch.Batch) (positions []uint32, pairs []string) {
+func (r *Record) WithoutTurn(points batch.Batch, restored bool) (positions []uint32, pairs []string) {
 	r.eachWithRow(points, func(position uint32, reader *batch.Reader, row *Row) {
-		if series := reader.Series(); row.lacksTurn(series) {
+		if series := reader.Series(); restored || row.lacksTurn(series) {
 			positions, pairs = append(positions, position), append(pairs, string(PairOf(series)))
 		}
 	})
@@ -78,17 +85,11 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 	if len(r.Rows) == 0 && len(joined) == 0 {
 		return r
 	}
-	_, taken := r.WithoutTurn(points)
-	// A row of the empty feeder that is there already keeps its stamp, or writers with no feeder would turn each other back.
-	var unnamed []string
-	for _, pair := range joined {
-		if _, hasRow := slices.BinarySearch(taken, pair); Unnamed(pair) && !hasRow {
-			unnamed = append(unnamed, pair)
-		}
-	}
+	_, taken := r.WithoutTurn(points, false)
 	taken = slices.DeleteFunc(append(taken, joined...), Unnamed)
 	slices.Sort(taken)
-	next := r.withRows(unnamed, func(_ int, row *Row) { row.Yielded = true }).turning(at, taken, false)
+	unnamed := joined[:sort.Search(len(joined), func(i int) bool { return !Unnamed(joined[i]) })]
+	next := r.Joining(unnamed).turning(at, taken, false)
 
 	debt := Debt{Index: at.Index()}
 	next.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
@@ -103,6 +104,13 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 		next.Debts = append(slices.Clip(next.Debts), debt)
 	}
 	return next
+}
+
+// Joining returns the record after a write that takes no turn has found joined feeders for some ascending pairs.
+// A row that is there already keeps its stamp, or such writers would turn each other back.
+func (r *Record) Joining(pairs []string) *Record {
+	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair string) bool { return len(r.rowsIn(keys.Under(pair))) > 0 })
+	return r.withRows(pairs, func(_ int, row *Row) { row.Yielded = true })
 }
 
 // Amending returns the record after a payer has set the values of some points.

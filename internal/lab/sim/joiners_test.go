@@ -41,8 +41,8 @@ var turnBugs = []plantedBug{
 		new: "if BUG || len(debts) == 0 {", seeds: joiningSeeds,
 	},
 	{
-		name: "write out of turn", file: "node/replica/rangestate/turns.go", old: "case needs.Registered != 0 &&",
-		new: "case !BUG && needs.Registered != 0 &&", seeds: joiningSeeds,
+		name: "write out of turn", file: "node/replica/rangestate/turns.go", old: "case !w.registeredSince(needs.Registered):",
+		new: "case !BUG && !w.registeredSince(needs.Registered):", seeds: joiningSeeds,
 	},
 	{
 		name: "overlook a reading that moves during a query", file: "caller/route/watch.go", old: "case w.moved:",

@@ -55,6 +55,14 @@ var orderingBugs = []plantedBug{
 		new: "return !BUG && seen < s.state.RestoreMarked", seeds: plainSeeds,
 	},
 	{
+		name: "restore by a look from before another feeder's turn", file: "cluster/turns/write.go", old: "registered = max(registered, row.Turn, 1)",
+		new: "if registered = max(registered, row.Turn, 1); BUG {\nregistered = 1\n}", story: "TestARestoreAndACorrectionUnderAnotherFeederLeaveOneValue",
+	},
+	{
+		name: "claim readings that are owed", file: "node/replica/restore.go", old: "&& !hold.Guard",
+		new: "&& !hold.Guard && !BUG", story: "TestARestoreClaimsNoReadingThatIsOwed",
+	},
+	{
 		name: "take an earlier leader to have written nothing", file: "node/replica/ordering/memory.go", old: "return &Trail{",
 		new: "if BUG {\nlastWritten = 0\n}\nreturn &Trail{", seeds: plainSeeds,
 	},

@@ -97,7 +97,7 @@ func (s *seat) eraseApplied(proposal uint64, changed bool) {
 	if e.request.Mark != nil {
 		s.voidTicketsOfHeldPoints()
 		s.leader.erasing = erasing{nextAt: e.nextAt, expireAt: e.expireAt}
-		e.done(s.stepResult(e.request, changed))
+		s.oncePaid(s.debtsBeforeRestore(e.request.Mark), s.stepResult(e.request, changed), e.done)
 		return
 	}
 	s.leader.erasing = erasing{nextAt: s.host.now + deletePause, expireAt: e.expireAt}

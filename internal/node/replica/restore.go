@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -35,6 +37,17 @@ func (s *seat) stepResult(request *protocol.EraseRequest, changed bool) protocol
 		return protocol.WriteResult{Fault: s.fault(protocol.Fenced, err.Error())}
 	}
 	return result
+}
+
+// debtsBeforeRestore returns those that a claim waits for. Their payers could otherwise bring an overwritten value to another feeder.
+func (s *seat) debtsBeforeRestore(order *restoring.Order) []uint64 {
+	var written keys.Spans
+	for _, hold := range order.Holds {
+		if order.Step == restoring.Claim && !hold.Guard {
+			written = append(written, hold.Span)
+		}
+	}
+	return s.state.Turns.DebtsOn(written)
 }
 
 func (s *seat) heldFault() protocol.Fault {

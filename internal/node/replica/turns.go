@@ -51,7 +51,7 @@ const (
 
 // outOfTurn asks a writer to have its meters' joined feeders yield.
 func (s *seat) outOfTurn(w *Write) protocol.WriteResult {
-	positions, pairs := s.state.Turns.WithoutTurn(w.Batch)
+	positions, pairs := s.state.Turns.WithoutTurn(w.Batch, w.Restore != 0)
 	t := &s.leader.turning
 	if t.endClaim(w.Writer); len(t.claims) < maxTurnCalls {
 		t.claims = append(t.claims, claim{protocol.Claimant{Tries: w.Tries + 1, Writer: w.Writer}, pairs, s.host.now + protocol.MaxHold})

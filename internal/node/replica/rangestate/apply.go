@@ -65,6 +65,8 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 				s.Turns = s.Turns.Saving(s.Stamp(), w.Batch, w.Joined, s.Erased.Retention.Oldest())
 			} else if w.Kind == whereabouts.Amend {
 				s.Turns = s.Turns.Amending(s.Stamp(), w.Batch)
+			} else if s.restoresUnique(w) {
+				s.Turns = s.Turns.Joining(w.Joined)
 			}
 		}
 	}
@@ -92,6 +94,9 @@ func (s *State) Judge(w *Write) Verdict {
 	}
 	if verdict == Saved && w.takesTurns() {
 		return s.judgeByTurns(w)
+	}
+	if verdict == Saved && s.restoresUnique(w) && !w.registeredSince(s.Turns.RestoreNeeds(w.Batch)) {
+		return OutOfTurn
 	}
 	return verdict
 }

@@ -6,14 +6,24 @@ import (
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 )
 
 // takesTurns is false of a restore's writes, which put back each feeder as it was. A survey follows them.
 func (w *Write) takesTurns() bool { return w.Kind == whereabouts.Points && w.Restore == 0 }
 
+// restoresUnique reports whether a write is a restore's, and must heed the corrections that have come under other feeders.
+func (s *State) restoresUnique(w *Write) bool {
+	return w.Kind == whereabouts.Points && w.Restore != 0 && s.Turns.Rule.IDs == declared.IDsUnique
+}
+
+func (w *Write) registeredSince(at whereabouts.Stamp) bool {
+	return at == 0 || w.Registered && w.Checked >= at
+}
+
 func (s *State) judgeByTurns(w *Write) Verdict {
 	switch needs := s.Turns.Needs(w.Batch); {
-	case needs.Registered != 0 && (!w.Registered || w.Checked < needs.Registered):
+	case !w.registeredSince(needs.Registered):
 		return OutOfTurn
 	case w.Since < needs.Since:
 		return Outdated
