@@ -56,6 +56,30 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 		b.look("feeder=a", "00:00", "23:59")
 		b.see("#figures", "Highest total 100")
 	})
+	b.run("a register's energy by day", func(b tab) {
+		registers := steady("r", 2, 0, 3*1440+1, time.Hour, 0)
+		for i := range registers {
+			p := &registers[i]
+			hours := time.Unix(0, p.Time).Sub(day).Hours()
+			if p.Channel, p.Value = "kwh", 5000+hours; p.Meter == "r1" && hours >= 36 { // it is exchanged on the second day
+				p.Value = hours - 35
+			}
+		}
+		s.save(b.t, registers)
+		const window = "&tz=UTC&from=2025-05-05T12:00&to=2025-05-08T00:00"
+		b.visit("#readings?meter=r0" + window)
+		b.see("#figures", "Latest 5071")
+		b.do(chromedp.Click("#measures button:last-child"))
+		b.see("#figures", "Energy 60 Mean day 24 Highest day 24 Days estimated 0 of 3")
+		b.visit("#readings?feeder=r&measure=days" + window)
+		b.see("#figures", "Energy 120 estimated Mean day 48 estimated")
+		b.see("#resolution", "1 day estimated")
+		b.do(chromedp.Click("#values summary"))
+		b.see("#value-table tbody", "2025-05-05 00:00:00 24 part of the day 2 0 2025-05-06 00:00:00 48 the day 2 1 2025-05-07 00:00:00 48 the day 2 0")
+		b.do(chromedp.Click("#values summary"))
+		b.visit("#readings?feeder=a&measure=days")
+		b.see("#answer-notice", "kw is not named as energy or a register")
+	})
 	b.run("slow meters stop at their last reading", func(b tab) {
 		s.save(b.t, steady("b", 20, 0, 721, 15*time.Minute, 1))
 		for _, to := range []string{"23:59", "12:52"} {

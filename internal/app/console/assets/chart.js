@@ -41,6 +41,22 @@ function shade({ ctx, bbox, valToPos }, spans, color) {
   ctx.restore();
 }
 
+// drawBars gives each row a bar over the time that it covers. One that the window cuts is pale.
+function drawBars({ ctx, valToPos }, rows, values, window, color) {
+  ctx.save();
+  rows.forEach((row, i) => {
+    if (values[i] === null) return;
+    const left = valToPos(Math.max(row.time, window.from), "x", true), width = valToPos(Math.min(row.end, window.to), "x", true) - left;
+    const base = valToPos(0, "y", true);
+    ctx.fillStyle = color(row.estimated > 0 ? "--warn-mark" : "--accent");
+    ctx.globalAlpha = row.cut ? 0.3 : 0.85;
+    ctx.fillRect(left + 0.1 * width, base, Math.max(0.8 * width, 1), valToPos(values[i], "y", true) - base);
+  });
+  ctx.restore();
+}
+
+const withZero = (_, low, high) => uPlot.rangeNum(Math.min(low, 0), Math.max(high, 0), 0.1, true);
+
 export class Chart {
   #element;
   #select;
@@ -107,14 +123,14 @@ export class Chart {
       ...this.#size(),
       padding: [8, 24, 0, 0],
       legend: { show: false },
-      scales: { x: { time: false, range: [window.from, window.to] } },
+      scales: { x: { time: false, range: [window.from, window.to] }, ...(series.bars && { y: { range: withZero } }) },
       axes: [
         { ...axis, size: 42, splits: tickTimes, values: () => ticks.map((tick) => tick.label) },
         { ...axis, space: 44, values: (_, levels) => levels.map((level) => rounded(level * unit)), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
       ],
       series: [
         {},
-        { stroke: color("--accent"), width: 1.5, points: { size: 6, space: 9, fill: color("--accent"), filter: (_, __, all) => (all ? null : alone) } },
+        series.bars ? edge : { stroke: color("--accent"), width: 1.5, points: { size: 6, space: 9, fill: color("--accent"), filter: (_, __, all) => (all ? null : alone) } },
         edge,
         edge,
         { width: 0, points: { show: true, size: 6, width: 0, fill: color("--warn-mark") } },
@@ -127,7 +143,7 @@ export class Chart {
         points: { size: (_, i) => (i === 1 ? 9 : 0), fill: color("--accent") },
       },
       hooks: {
-        drawAxes: [(u) => shade(u, series.short ?? [], color("--warn-mark"))],
+        drawAxes: [(u) => shade(u, series.short ?? [], color("--warn-mark")), (u) => series.bars && drawBars(u, rows, values, window, color)],
         setSelect: [(u) => u.select.width > 0 && this.#select(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
         setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, window.clock)],
       },

@@ -1,11 +1,11 @@
-// Tells from a channel's name whether its meters add up to a load.
+// Tells from a channel's name whether its meters add up to a load, and whether it may be a register.
 
 const words = (text) => new Set(text.split(" "));
 
 const QUANTITIES = [
   { measures: ["total", "spread"], load: true, words: words("w kw mw gw va kva mva var kvar mvar watt watts power load demand amp amps current") },
   {
-    measures: ["spread"], words: words("wh kwh mwh gwh vah kvah mvah varh kvarh mvarh energy register counter cumulative"),
+    measures: ["spread"], register: true, words: words("wh kwh mwh gwh vah kvah mvah varh kvarh mvarh energy register counter cumulative"),
     whyNoTotal: "is named as energy or a register, and a sum of registers is not a load",
   },
   {
@@ -14,7 +14,7 @@ const QUANTITIES = [
   },
 ];
 
-const UNKNOWN = { measures: ["spread", "total"] };
+const UNKNOWN = { measures: ["spread", "total"], register: true };
 
 // quantityOf goes by the last word that it knows in the field's name or a unit tag, so power.kwh is energy.
 // The first of its measures is the one that a feeder opens in.

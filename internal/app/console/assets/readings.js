@@ -5,6 +5,7 @@ import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
 import { counted, idText, LOCAL_ZONE, subjectText } from "./format.js";
 import { change, checkAddress, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { fetchDays } from "./daily.js";
 import { gapsView } from "./gaps.js";
 import { quantityOf } from "./quantity.js";
 import { fetchRelated, showRelated, showSuggestions } from "./related.js";
@@ -13,7 +14,7 @@ import { fetchWindow, isChosen, showAsked, showWindow, typedWindow } from "./whe
 import { ALL_TIME, bounds, fixed, lengthOf, moved, zoomed } from "./window.js";
 
 const PARAMETERS = ["meter", "feeder", "channel", "from", "to", "last", "tz", "measure"];
-const MEASURES = { total: "Total", spread: "Spread" };
+const MEASURES = { total: "Total", spread: "Spread", readings: "Readings", days: "Energy by day" };
 // A window that reaches the present is kept up to date, if it is no longer than the longest day.
 const LONGEST_LIVE = lengthOf("25h");
 const LIVE_EVERY_MS = 10_000;
@@ -158,7 +159,7 @@ async function answer(view, subject, window, of, signal) {
   }
   // A move changes the address before this load is told to stop, and its window is the newer.
   if (of === location.hash) known = { of, window };
-  const series = await fetchSeries(question, signal);
+  const series = await (question.measure === "days" ? fetchDays : fetchSeries)(question, signal);
   // Imported files are often years old. Unless a window was chosen, go to them.
   const found = series.rows.length + series.missing.length === 0 && !series.onlyUndrawable && !isChosen(view) && (await findReadings(question, signal));
   if (found) return redirect(windowView(fixed(found.from, found.to)));
@@ -182,11 +183,15 @@ function chooseChannel(view, subject) {
 const noChannel = (subject, channel) => new Refusal(`channel: ${subject.kind} ${idText(subject.id)} has no channel ${JSON.stringify(channel)}; choose one of those above`);
 
 function chooseMeasure(view, subject, channel) {
-  const { measures, whyNoTotal } = quantityOf(channel), measure = view.measure || measures[0];
-  const offered = subject.kind === "feeder" ? Object.entries(MEASURES).filter(([name]) => measures.includes(name)) : [];
-  choices(byId("measures"), offered, measure, (name) => change({ measure: name }));
-  if (subject.kind !== "feeder" || measures.includes(measure)) return measure;
-  const fault = measure === "total" ? `${channel} ${whyNoTotal}` : `${JSON.stringify(measure)} is neither total nor spread`;
+  const quantity = quantityOf(channel), feeder = subject.kind === "feeder";
+  const measures = [...(feeder ? quantity.measures : ["readings"]), ...(quantity.register ? ["days"] : [])];
+  const measure = (feeder || view.measure === "days" ? view.measure : null) || measures[0];
+  const offered = feeder || quantity.register ? Object.entries(MEASURES).filter(([name]) => measures.includes(name)) : [];
+  // The first view has only one day.
+  choices(byId("measures"), offered, measure, (name) => change({ measure: name, ...(name === "days" && !isChosen(view) && { last: "30d" }) }));
+  if (measures.includes(measure)) return measure;
+  const fault = measure === "total" ? `${channel} ${quantity.whyNoTotal}`
+    : measure === "days" ? `${channel} is not named as energy or a register` : `${JSON.stringify(measure)} is neither total nor spread, nor days`;
   throw new Refusal(`measure: ${fault}`, { mend: [`Show the ${measures[0]}`, { measure: null }] });
 }
 
@@ -229,7 +234,7 @@ function showSeries(question, series) {
   const unsifted = series.rows.filter((row) => row.undrawn === undefined && !drawable(row.value)).length;
   const estimated = series.rows.filter((row) => row.estimated > 0 && row.drawn !== false).length;
   update(byId("resolution"), series.legend.map(([key, text]) => [html("i", { class: `key-${key}` }), text]),
-    estimated > 0 && [html("i", { class: "key-estimate" }), `${counted(estimated, "step")} estimated`],
+    estimated > 0 && [html("i", { class: "key-estimate" }), `${counted(estimated, series.step ?? "step")} estimated`],
     undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`),
     unsifted > 0 && html("b", {}, ` · ${counted(unsifted, "bucket")} cannot be drawn, for a value that is not finite; zoom in`));
   fill(byId("downloads"), partial ? html("span", { class: "muted" }, "Downloads are off while the answer is partial.") : downloads(question, series));

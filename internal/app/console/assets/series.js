@@ -141,18 +141,18 @@ export async function findReadings(question, signal) {
   return { from: first.from, to: end > first.from ? end : last.to };
 }
 
-const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)), 0);
+export const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)), 0);
 
 // JSON has no infinities, so they come as text.
 const numberOf = (value) => ({ "+Inf": Infinity, Inf: Infinity, "-Inf": -Infinity })[value] ?? Number(value);
 
-const least = (rows, part) => rows.reduce((low, row) => Math.min(low, numberOf(part(row))), Infinity);
-const most = (rows, part) => rows.reduce((high, row) => Math.max(high, numberOf(part(row))), -Infinity);
+export const least = (rows, part) => rows.reduce((low, row) => Math.min(low, numberOf(part(row))), Infinity);
+export const most = (rows, part) => rows.reduce((high, row) => Math.max(high, numberOf(part(row))), -Infinity);
 
 // valueText leaves out the bits of a NaN.
 const valueText = (value) => String(value).replace(/^NaN.*/, "NaN");
 
-const markOf = (...steps) => (steps.some((s) => s?.estimated > 0) ? "estimated" : undefined);
+export const markOf = (...steps) => (steps.some((s) => s?.estimated > 0) ? "estimated" : undefined);
 
 function meterFigures(summaries, stopped) {
   const sound = summaries.filter((s) => !(s.undrawn >= s.count)), last = summaries.at(-1)?.last, mark = markOf(...summaries);
