@@ -61,3 +61,45 @@ func TestSQLNeedsTLSAndATokenAndGivesNoPartialAnswer(t *testing.T) {
 	posted, _ = g.send(http.MethodPost, "/v1/sql", count, "Authorization", "Token "+reader)
 	check(t, posted.is(http.StatusServiceUnavailable))
 }
+
+func TestATokensLimitsHoldAtEveryDoor(t *testing.T) {
+	c, visitor := startSecured(t)
+	const alice, endless = "mtl_alices", "select sum(n * 1e900 / 7e-900) from generate_series(1, 9000000) n"
+	tokens := secret(t, c.secrets, "node", "tokens.sha256")
+	limit := func(limits string) {
+		c.setNodeFile("tokens.sha256", tokens, fmt.Sprintf("read %s %x alice", limits, sha256.Sum256([]byte(alice))))
+	}
+	limit("queries=1")
+	hangUp(c.nodes, reloaded)
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"))
+	logIn := func(token string) func(string) error {
+		db, err := pgx.Connect(t.Context(), fmt.Sprintf("postgresql://any:%s@%s/meterline?sslmode=require", token, g.addr))
+		check(t, err)
+		return func(statements string) error {
+			_, err := db.Exec(t.Context(), statements)
+			return err
+		}
+	}
+	first, second, other := logIn(alice), logIn(alice), logIn(secret(t, c.secrets, "read", "token"))
+
+	check(t, first("begin; declare c cursor for select * from generate_series(1, 9); fetch c"))
+	refused := make(chan error, 1)
+	go func() { refused <- failsWith(second("select 1"), "53000") }()
+	check(t, g.get("/v1/points?meter=1&p="+alice).is(http.StatusServiceUnavailable, "limit of 1 queries"))
+	check(t, <-refused)
+	check(t, other("select 1"))
+	check(t, first("commit"))
+	check(t, second("select 1"))
+	eventually(t, "a direct query to be refused", func() error {
+		return meterline(t, "query", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, "read"), "--token", alice, "--feeder", "1").is(1, "this token has limits")
+	})
+
+	limit("time=20ms")
+	hangUp([]*node{g}, reloaded)
+	check(t, failsWith(first(endless), "time limit of 20ms (SQLSTATE 57014)"))
+	posted, _ := g.send(http.MethodPost, "/v1/sql", endless, "Authorization", "Token "+alice)
+	check(t, posted.is(http.StatusConflict, "time limit of 20ms"))
+
+	limit("querys=1")
+	hangUp([]*node{g}, notReloaded)
+}

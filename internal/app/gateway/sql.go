@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,8 +15,6 @@ import (
 	"meterline/internal/wire/auth"
 )
 
-var errWithdrawn = errors.New("the token was withdrawn")
-
 // postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
 func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget) *pgwire.Server {
 	return &pgwire.Server{
@@ -26,14 +23,7 @@ func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tl
 		}},
 		TLS: forPostgres(listen),
 		Login: func(ctx context.Context, token string) (context.Context, error) {
-			name, valid, err := guard.Login(token, auth.Read)
-			if err != nil {
-				return nil, err
-			}
-			ctx, end := context.WithCancelCause(auth.WithName(ctx, name))
-			forget := context.AfterFunc(valid, func() { end(errWithdrawn) })
-			context.AfterFunc(ctx, func() { forget() })
-			return ctx, nil
+			return guard.Login(ctx, token, auth.Read)
 		},
 	}
 }

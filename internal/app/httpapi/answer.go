@@ -51,10 +51,16 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if p.query != nil {
 		v.part = a.lane(p.query)
 	}
+	allotted, err := allot(ctx, lease)
+	if err != nil {
+		unavailable(w, err)
+		return
+	}
+	defer allotted.Return()
 	if !a.admit(ctx, w, lease, v) {
 		return
 	}
-	defer a.running.end(a.running.begin(ctx, subject{p.statement, r.URL}, interrupt))
+	defer a.running.end(a.running.begin(ctx, subject{p.statement, r.URL}, allotted.Time, interrupt))
 	// Cut JSON is never valid, but CSV and Arrow often are.
 	if !r.ProtoAtLeast(1, 1) && p.format != export.JSON {
 		out.measured = &measuredBody{lease: lease}
@@ -63,7 +69,6 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 		defer out.zip.release()
 	}
 	var rows int64
-	var err error
 	a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
 		rows, err = p.write(admission.WithAccount(ctx, lease), out)
 	})
@@ -90,7 +95,7 @@ func (a *API) conclude(r *http.Request, out *answer, rows int64, err error) {
 		a.metrics.pointsRead.Add(float64(rows))
 	case errors.Is(err, errNeedsHTTP11):
 		refuse(out.w, http.StatusBadRequest, err.Error())
-	case !out.started && errors.Is(err, errCancelled):
+	case !out.started && wasStopped(err):
 		refuse(out.w, http.StatusConflict, err.Error()) // after a 503 it would be sent again
 	case !out.started:
 		failRead(out.w, err)

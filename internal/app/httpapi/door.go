@@ -63,22 +63,31 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
 }
 
-// Query passes work that reads the cluster through the same door as the API's own queries, in the name that auth.WithName gave ctx.
-// The error of a refusal matches ErrBusy.
+// allot comes before the door, so that a query that waits for its token's limit holds no place there.
+func allot(ctx context.Context, l *lease) (auth.Allotment, error) {
+	l.pass.StandAside()
+	return auth.Allot(ctx, longestWait)
+}
+
+// Query passes work that reads the cluster through the same door as the API's own queries, as the token that ctx came with.
 // The work has a core, which it must set aside while it waits for anything but the client: see admission.TurnOf.
 func (a *API) Query(ctx context.Context, statement string, work func(context.Context) error) error {
 	lease := a.queries.lease()
 	defer lease.release()
-	err := a.enter(ctx, lease, visit{class: flow.Scan, memory: firstMemory})
-	if err == nil {
+	allotted, err := allot(ctx, lease)
+	if err != nil {
+		return err
+	}
+	defer allotted.Return()
+	if err = a.enter(ctx, lease, visit{class: flow.Scan, memory: firstMemory}); err == nil {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		defer a.running.end(a.running.begin(ctx, subject{statement: statement}, cancel))
+		defer a.running.end(a.running.begin(ctx, subject{statement: statement}, allotted.Time, cancel))
 		a.inTurn(ctx, lease, func(ctx context.Context, _ *admission.Turn) {
 			err = work(admission.WithAccount(ctx, lease))
 		})
-		if err != nil && errors.Is(context.Cause(ctx), errCancelled) {
-			err = errCancelled
+		if err != nil && wasStopped(context.Cause(ctx)) {
+			err = context.Cause(ctx)
 		}
 	}
 	return err

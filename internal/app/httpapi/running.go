@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -28,7 +29,16 @@ const (
 	maxGateways = 4096
 )
 
-var errCancelled = fmt.Errorf("an admin has cancelled the query: %w", context.Canceled)
+// stopped is why a query was ended on purpose, so that it should not simply be sent again.
+type stopped string
+
+func (s stopped) Error() string { return string(s) }
+func (stopped) Unwrap() error   { return context.Canceled }
+
+func wasStopped(err error) bool {
+	_, was := errors.AsType[stopped](err)
+	return was
+}
 
 // Queries is the answer to GET /v1/queries.
 type Queries struct {
@@ -78,6 +88,8 @@ type runningQuery struct {
 	token  string
 	began  time.Time
 	cancel context.CancelCauseFunc
+	// overtime is nil if its token has no limit of time.
+	overtime *time.Timer
 }
 
 func newRunning(logger *slog.Logger) *running {
@@ -85,8 +97,11 @@ func newRunning(logger *slog.Logger) *running {
 }
 
 // begin returns an id that no other process is likely to use, for end.
-func (r *running) begin(ctx context.Context, s subject, cancel context.CancelCauseFunc) (id uint64) {
-	q := runningQuery{s, auth.NameIn(ctx), time.Now(), cancel}
+func (r *running) begin(ctx context.Context, s subject, limit time.Duration, cancel context.CancelCauseFunc) (id uint64) {
+	q := runningQuery{subject: s, token: auth.NameIn(ctx), began: time.Now(), cancel: cancel}
+	if limit > 0 {
+		q.overtime = time.AfterFunc(limit, func() { cancel(stopped(fmt.Sprint("the query has passed its token's time limit of ", limit))) })
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for taken := true; taken; _, taken = r.queries[id] {
@@ -101,6 +116,9 @@ func (r *running) end(id uint64) {
 	q := r.queries[id]
 	delete(r.queries, id)
 	r.mu.Unlock()
+	if q.overtime != nil {
+		q.overtime.Stop()
+	}
 	if took := time.Since(q.began); took >= slowQuery && r.slowLog.Allow() {
 		r.logger.Info("slow query", "token", q.token, "took", took.Round(time.Millisecond), "query", q.String())
 	}
@@ -132,7 +150,7 @@ func (r *running) cancel(w http.ResponseWriter, request *http.Request) {
 		refuse(w, http.StatusNotFound, "no such query is running here")
 		return
 	}
-	q.cancel(errCancelled)
+	q.cancel(stopped("an admin has cancelled the query"))
 	w.WriteHeader(http.StatusNoContent)
 }
 

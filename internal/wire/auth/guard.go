@@ -19,6 +19,7 @@ var (
 	errNoToken      = errors.New("a token is needed: send it as \"Authorization: Token ...\", or as the password")
 	errUnknownToken = errors.New("the token is not one of this cluster's")
 	errRevoked      = errors.New("the token was revoked")
+	errWithdrawn    = errors.New("the token was withdrawn")
 	errOtherOrigin  = errors.New("a web page from another origin may not use this node")
 )
 
@@ -91,7 +92,7 @@ func (g *Guard) admit(r *http.Request) (transport.Access, error) {
 // serveWhileValid cancels the request and its body when the grant is withdrawn. The handler still
 // writes an ending, so that a cut answer reads as one, and then the connection is broken.
 func (g *grant) serveWhileValid(next http.Handler, w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithCancelCause(WithName(r.Context(), g.name))
+	ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), grantKey{}, g))
 	defer cancel(nil)
 	ended := make(chan struct{})
 	stop := context.AfterFunc(g.valid, func() {
@@ -108,20 +109,17 @@ func (g *grant) serveWhileValid(next http.Handler, w http.ResponseWriter, r *htt
 	next.ServeHTTP(w, r.WithContext(ctx))
 }
 
-type nameKey struct{}
+type grantKey struct{}
 
-// WithName marks work as that of the token with the given name.
-func WithName(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, nameKey{}, name)
+func grantIn(ctx context.Context) *grant {
+	if held, ok := ctx.Value(grantKey{}).(*grant); ok {
+		return held
+	}
+	return plainGrant
 }
 
 // NameIn returns the name of the token that a request came with.
-func NameIn(ctx context.Context) string {
-	if name, ok := ctx.Value(nameKey{}).(string); ok {
-		return name
-	}
-	return plainGrant.name
-}
+func NameIn(ctx context.Context) string { return grantIn(ctx).name }
 
 func (g *Guard) plain() bool { return g == nil || g.current.Load() == nil }
 
@@ -146,16 +144,19 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 }
 
 // Login checks a token that came by another protocol than HTTP. It returns the
-// token's name, and a context that ends when the token is withdrawn.
-func (g *Guard) Login(token string, right Right) (name string, valid context.Context, err error) {
+// context of the token's work, which ends when the token is withdrawn.
+func (g *Guard) Login(ctx context.Context, token string, right Right) (context.Context, error) {
 	held, err := g.grantOf(token, nil)
 	if err == nil {
 		err = held.check(right)
 	}
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	return held.name, held.valid, nil
+	ctx, end := context.WithCancelCause(context.WithValue(ctx, grantKey{}, held))
+	forget := context.AfterFunc(held.valid, func() { end(errWithdrawn) })
+	context.AfterFunc(ctx, func() { forget() })
+	return ctx, nil
 }
 
 func (g *Guard) grantOf(token string, secured *tls.ConnectionState) (*grant, error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // grant is what one token, or any node certificate of one authority, allows.
@@ -16,6 +17,8 @@ type grant struct {
 	// valid ends when the token or the authority is withdrawn.
 	valid    context.Context
 	withdraw context.CancelFunc
+	// quota is nil if there are no limits.
+	quota atomic.Pointer[quota]
 }
 
 // holder is a right, and the name under which its use is logged.
@@ -54,11 +57,11 @@ func loadCredentials(dir string) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading credentials: %w", err)
 	}
-	holders, err := parseDigests(string(text))
+	tokens, err := parseDigests(string(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	c := &credentials{tokens: map[digest]*grant{}, authorities: map[digest]*grant{}, listen: &tls.Config{
+	c := &credentials{tokens: tokens, authorities: map[digest]*grant{}, listen: &tls.Config{
 		MinVersion:                  tls.VersionTLS12,
 		Certificates:                dial.Certificates,
 		ClientCAs:                   dial.RootCAs,
@@ -66,9 +69,6 @@ func loadCredentials(dir string) (*credentials, error) {
 		DynamicRecordSizingDisabled: true,
 		NextProtos:                  []string{"http/1.1"},
 	}}
-	for sum, h := range holders {
-		c.tokens[sum] = newGrant(h)
-	}
 	for _, authority := range authorities {
 		c.authorities[digestOf(string(authority.Raw))] = newGrant(holder{Peer, "(node)"})
 	}
@@ -156,10 +156,11 @@ func (g *Guard) reload() error {
 	return nil
 }
 
-// carryOver keeps the grants that have not changed, and so their connections. It returns the others.
+// carryOver keeps the grants that have not changed but for their limits, and so their connections. It returns the others.
 func carryOver(old, next map[digest]*grant) (gone []*grant) {
 	for sum, each := range old {
 		if same, ok := next[sum]; ok && same.holder == each.holder {
+			each.takeLimitsOf(same)
 			next[sum] = each
 		} else {
 			gone = append(gone, each)

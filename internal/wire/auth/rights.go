@@ -72,15 +72,21 @@ type digest [sha256.Size]byte
 
 func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
 
-// parseDigests reads lines of the form "RIGHT SHA256 [NAME]". A token with no name goes by the start of its digest.
-func parseDigests(text string) (map[digest]holder, error) {
-	rights := map[digest]holder{}
+// parseDigests reads lines of the form "RIGHT [LIMIT=VALUE...] SHA256 [NAME]". A token with no name goes by the start of its digest.
+func parseDigests(text string) (map[digest]*grant, error) {
+	rights := map[digest]*grant{}
 	for i, line := range strings.Split(text, "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
 		right := slices.IndexFunc(tokenRights, func(r Right) bool { return r.String() == fields[0] })
+		var bounds limits
+		for ; len(fields) > 1 && strings.Contains(fields[1], "="); fields = slices.Delete(fields, 1, 2) {
+			if err := bounds.set(fields[1]); err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			}
+		}
 		if right < 0 || len(fields) < 2 {
 			return nil, fmt.Errorf("line %d: want read, write or admin, and then a token's SHA-256", i+1)
 		}
@@ -89,7 +95,8 @@ func parseDigests(text string) (map[digest]holder, error) {
 			return nil, fmt.Errorf("line %d: want a SHA-256 of 64 hex digits", i+1)
 		}
 		name := cmp.Or(strings.Join(fields[2:], " "), fmt.Sprintf("%s-%x", tokenRights[right], sum[:4]))
-		rights[digest(sum)] = holder{tokenRights[right], name}
+		rights[digest(sum)] = newGrant(holder{tokenRights[right], name})
+		rights[digest(sum)].limit(bounds)
 	}
 	return rights, nil
 }
