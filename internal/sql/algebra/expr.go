@@ -64,6 +64,13 @@ type Over struct {
 	Distinct  bool
 	Partition int
 	Keys      Sort
+	Frame     Frame
+}
+
+// Frame is the rows that a Window looks at, counted from the current one. With Peers they count from the ends of those that sort like it.
+type Frame struct {
+	First, Last int
+	Peers       bool
 }
 
 // NewConstant returns a constant.

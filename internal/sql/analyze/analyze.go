@@ -71,6 +71,7 @@ type scope struct {
 	*analyzer
 	columns []column
 	with    []commonTable
+	windows []node
 	outer   *link
 }
 

@@ -116,6 +116,10 @@ func (b *block) clauses(n node) {
 	}
 	for _, by := range n.List("groupClause") {
 		switch {
+		case isRow(by) && by.Text("row_format") == "COERCE_IMPLICIT_CAST":
+			for _, field := range by.List("args") {
+				place(&b.keys, rowWise(b.item(field, "GROUP BY"), "GROUP BY"))
+			}
 		case by.Kind != "GroupingSet":
 			place(&b.keys, rowWise(b.item(by, "GROUP BY"), "GROUP BY"))
 		case by.Text("kind") == "GROUPING_SET_EMPTY":

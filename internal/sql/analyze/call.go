@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"slices"
 
 	"meterline/internal/sql/algebra"
@@ -26,7 +27,7 @@ func (a *analyzer) call(name string, args ...*expr) *expr {
 		case f.Args[i] == value.AnyArray && arg.Type == value.Unknown:
 			panic(undetermined())
 		case f.Args[i] == value.AnyArray || f.Args[i] == value.Any:
-			cast[i] = a.settle(arg)
+			cast[i] = a.anything(arg)
 		default:
 			cast[i] = a.cast(arg, f.Args[i], 0)
 		}
@@ -50,7 +51,16 @@ func (s *scope) function(n node) *expr {
 	if names := n.Names("funcname"); len(names) > 1 && names[0] != "pg_catalog" {
 		panic(sqlerr.Unsupported("a function of schema %s", names[0]))
 	}
-	name, args := n.Name("funcname"), s.exprs(n.List("args"))
+	name, given := n.Name("funcname"), n.List("args")
+	var args []*expr
+	switch {
+	case name == "count" && len(given) == 1 && isRow(given[0]):
+		args = []*expr{s.counted(given[0])}
+	case name == "make_interval":
+		args = s.intervalFields(n)
+	default:
+		args = s.exprs(given)
+	}
 	switch t, isType := value.Named(name); {
 	case n.Has("over"):
 		return s.window(name, n, args)
@@ -62,10 +72,34 @@ func (s *scope) function(n node) *expr {
 		return s.cast(args[0], t, 0)
 	}
 	if variadic := builtin.Variadic(name); variadic != nil && len(args) > 0 {
-		args = algebra.Map(args, s.settle)
+		args = algebra.Map(args, s.anything)
 		return algebra.Apply(variadic(typesOf(args)), args...)
 	}
 	return s.call(name, args...)
+}
+
+// byName puts a call's arguments in the order of some parameters. One that is not given is nil, and so is the list if they do not fit.
+func (s *scope) byName(call node, parameters []value.Column, analyze func(node) *expr) []*expr {
+	args, named := make([]*expr, len(parameters)), false
+	for i, arg := range call.List("args") {
+		if arg.Kind == "NamedArgExpr" {
+			i = slices.IndexFunc(parameters, func(p value.Column) bool { return p.Name == arg.Text("name") })
+			arg, named = arg.Get("arg"), true
+		} else if named {
+			return nil
+		}
+		if i < 0 || i >= len(args) || args[i] != nil {
+			return nil
+		}
+		args[i] = s.expect(analyze(arg), parameters[i].Type, parameters[i].Name)
+	}
+	return args
+}
+
+func (s *scope) intervalFields(call node) []*expr {
+	parameters := algebra.Map([]string{"years", "months", "weeks", "days", "hours", "mins"}, func(name string) value.Column { return value.Column{Name: name, Type: value.Int4} })
+	args := s.byName(call, append(parameters, value.Column{Name: "secs", Type: value.Float8}), s.expr)
+	return algebra.Map(args, func(arg *expr) *expr { return cmp.Or(arg, algebra.NewConstant(value.Int4, value.OfInt(0))) })
 }
 
 func (s *scope) aggregate(name string, n node, args []*expr) *expr {
@@ -108,31 +142,6 @@ func (s *scope) aggregate(name string, n node, args []*expr) *expr {
 	}
 	e.Kind, e.Over, e.Name = algebra.Aggregate, over, name
 	return e.With(all...)
-}
-
-func (s *scope) window(name string, n node, args []*expr) *expr {
-	refuse(n, "agg_filter", "FILTER in a window function", "agg_distinct", "DISTINCT in a window function", "agg_order", "ORDER BY in a window function")
-	refuse(n.Get("over"), "name", "a named window", "refname", "a named window")
-	e := expr{Kind: algebra.Window, Type: value.Int8, Name: name, Over: &algebra.Over{}}
-	switch args = algebra.Map(args, s.settle); {
-	case (name == "lag" || name == "lead") && len(args) == 1:
-		e.Type = args[0].Type
-	case !slices.Contains([]string{"row_number", "rank", "dense_rank"}, name) || len(args) > 0:
-		panic(sqlerr.Unsupported("%s with those arguments as a window function (OVER)", name))
-	}
-	e.Func = &builtin.Func{Name: name}
-	add := func(by, of node) {
-		key := s.settle(s.expr(of))
-		e.Over.Keys, args = append(e.Over.Keys, sortKey(by, len(args), key.Type)), append(args, key)
-	}
-	for _, by := range n.Get("over").List("partitionClause") {
-		add(node{}, by)
-		e.Over.Partition++
-	}
-	for _, by := range n.Get("over").List("orderClause") {
-		add(by, by.Get("node"))
-	}
-	return e.With(algebra.Map(args, func(arg *expr) *expr { return noWindow(arg, "a window function") })...)
 }
 
 func sortKey(by node, index int, t value.Type) algebra.SortKey {

@@ -184,6 +184,8 @@ func (s *scope) operation(n node) *expr {
 	name, kind := n.Name("name"), strings.TrimPrefix(n.Text("kind"), "AEXPR_")
 	if !n.Has("lexpr") {
 		return s.call(name, s.expr(n.Get("rexpr")))
+	} else if isRow(n.Get("lexpr")) {
+		return s.rowOperation(kind, name, n)
 	}
 	left := s.expr(n.Get("lexpr"))
 	switch kind {
@@ -250,6 +252,8 @@ func (s *scope) subquery(n node) *expr {
 	switch {
 	case kind == "EXISTS":
 		return &expr{Kind: algebra.Exists, Type: value.Bool, Query: query}
+	case isRow(n.Get("testexpr")):
+		return s.rowIn(n, query)
 	case len(query.Columns) != 1:
 		panic(sqlerr.New(sqlerr.Syntax, "subquery must return only one column"))
 	case kind == "EXPR":

@@ -148,21 +148,8 @@ func (s *scope) series(args []*expr) algebra.Series {
 
 func (s *scope) figureArguments(call node) []*expr {
 	parameters := algebra.FigureParameters()
-	args, byName := make([]*expr, len(parameters)), false
-	for i, arg := range call.List("args") {
-		if arg.Kind == "NamedArgExpr" {
-			i = slices.IndexFunc(parameters, func(p value.Column) bool { return p.Name == arg.Text("name") })
-			arg, byName = arg.Get("arg"), true
-		} else if byName {
-			i = -1
-		}
-		if i < 0 || i >= len(args) || args[i] != nil {
-			args[0] = nil
-			break
-		}
-		args[i] = s.expect(s.plain(arg, "functions in FROM"), parameters[i].Type, parameters[i].Name)
-	}
-	if args[0] == nil {
+	args := s.byName(call, parameters, func(n node) *expr { return s.plain(n, "functions in FROM") })
+	if args == nil || args[0] == nil {
 		list := algebra.Map(parameters, func(p value.Column) string { return p.Name + " " + p.Type.String() })
 		panic(sqlerr.New(sqlerr.NoFunction, "%s takes %s, and then any of %s", call.Name("funcname"), list[0], strings.Join(list[1:], ", ")))
 	}

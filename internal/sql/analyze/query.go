@@ -27,7 +27,8 @@ func (s *scope) block(n node) *block {
 	if n.Kind != "SelectStmt" {
 		panic(sqlerr.Unsupported("%s within another statement", n.Words()))
 	}
-	refuse(n, "intoClause", "SELECT INTO", "lockingClause", "FOR UPDATE or FOR SHARE", "windowClause", "WINDOW")
+	refuse(n, "intoClause", "SELECT INTO", "lockingClause", "FOR UPDATE or FOR SHARE")
+	s.windows = n.List("windowClause")
 	refuse(n.Get("withClause"), "recursive", "WITH RECURSIVE")
 	s.spend(queryTerms)
 	for _, table := range n.Get("withClause").List("ctes") {
@@ -42,12 +43,22 @@ func (s *scope) block(n node) *block {
 		b.passOn(s.values(n.List("valuesLists")))
 	case n.Text("op") != "SETOP_NONE":
 		b.passOn(s.union(n))
+	case isLoneSet(n):
+		target := n.List("targetList")[0]
+		b.passOn(s.tableFunction(target.Get("val"), targetName(target)))
 	default:
 		b.Query = s.from(n.List("fromClause"))
 		b.targets(n.List("targetList"))
 	}
 	b.clauses(n)
 	return b
+}
+
+// isLoneSet recognizes SELECT unnest(...) and SELECT generate_series(...) with no more to them, which mean what they do in FROM.
+func isLoneSet(n node) bool {
+	targets := n.List("targetList")
+	return len(targets) == 1 && slices.Contains([]string{"unnest", "generate_series"}, targets[0].Get("val").Name("funcname")) &&
+		!slices.ContainsFunc([]string{"fromClause", "whereClause", "groupClause", "havingClause"}, n.Has)
 }
 
 func (s *scope) values(lists []node) *algebra.Query {

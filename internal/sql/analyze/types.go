@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"strconv"
+	"strings"
 
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/builtin"
@@ -80,10 +81,13 @@ func spanOfFields(text string, fields int) value.Value {
 	const month, year, day, hour, minute, second = 1 << 1, 1 << 2, 1 << 3, 1 << 10, 1 << 11, 1 << 12
 	unit, ok := map[int]string{
 		year: "year", month: "month", year | month: "month", day: "day", hour: "hour", minute: "minute", hour | minute: "minute",
-		second: "second", hour | minute | second: "second", day | hour | minute | second: "second",
+		day | hour: "hour", day | hour | minute: "minute", second: "second", hour | minute | second: "second", day | hour | minute | second: "second",
 	}[fields]
 	if !ok {
 		panic(sqlerr.Unsupported("an interval with those fields"))
+	}
+	if days, hours, both := strings.Cut(strings.TrimSpace(text), " "); both && fields == day|hour && strings.Trim(days+hours, "+-0123456789") == "" {
+		text = days + " days " + hours
 	}
 	span := value.OfSpan(value.ParseSpan(text, unit))
 	if unit == "second" {
@@ -115,6 +119,14 @@ func (a *analyzer) settle(e *expr) *expr {
 		return a.cast(e, value.Text, 0)
 	}
 	return e
+}
+
+// anything is settle for an argument that may have any type, and so gives a parameter none.
+func (a *analyzer) anything(e *expr) *expr {
+	if e.Kind == algebra.Parameter && e.Type == value.Unknown {
+		panic(sqlerr.New(sqlerr.NoParameterType, "could not determine data type of parameter $%d", e.Index+1))
+	}
+	return a.settle(e)
 }
 
 // expect casts an expression, if PostgreSQL would do that unasked.

@@ -82,6 +82,8 @@ var all = sync.OnceValue(func() library {
 	l.addNumerics()
 	l.addTimeArithmetic()
 	l.addCalendar()
+	l.addFields()
+	l.addTemplates()
 	l.addStrings()
 	l.addPatterns()
 	l.addArrays()

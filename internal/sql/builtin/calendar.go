@@ -2,6 +2,8 @@ package builtin
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"meterline/internal/sql/sqlerr"
@@ -24,12 +26,20 @@ func (l library) addCalendar() {
 	l.binary("date_trunc", value.Text, value.Interval, value.Interval, TruncateSpan)
 	for _, t := range (types{value.TimestampTZ, value.Timestamp, value.Date, value.Time, value.Interval}) {
 		l.add("extract", types{value.Text, t}, value.Numeric, func(env *value.Env, v []value.Value) value.Value {
+			if x, endless := endlessField(t, v[0].Text, v[1]); endless && !x.Null {
+				return value.NumericOf(x.Float(), -1)
+			} else if endless {
+				return x
+			}
 			return value.Scaled(extract(t, v[0].Text, v[1], env))
 		})
 		l.add("date_part", types{value.Text, t}, value.Float8, func(env *value.Env, v []value.Value) value.Value {
 			as := t
 			if t == value.Date {
 				as = value.Timestamp
+			}
+			if x, endless := endlessField(as, v[0].Text, v[1]); endless {
+				return x
 			}
 			n, scale := extract(as, v[0].Text, v[1], env)
 			unit := math.Pow10(int(scale))
@@ -67,7 +77,22 @@ func dateBin(_ *value.Env, v []value.Value) value.Value {
 }
 
 func badUnit(t value.Type, unit string) *sqlerr.Error {
-	return sqlerr.New(sqlerr.BadParameter, `unit "%.64s" not recognized, or not supported, for type %s`, unit, t)
+	if _, length := value.Unit(unit); length != (value.Span{}) || slices.Contains(strings.Fields("dow isodow doy isoyear julian timezone timezone_hour timezone_minute"), unit) {
+		return sqlerr.New(sqlerr.NotSupported, `unit "%s" not supported for type %s`, unit, t)
+	}
+	return sqlerr.New(sqlerr.BadParameter, `unit "%.64s" not recognized for type %s`, unit, t)
+}
+
+// endlessField returns a field of an infinite time, as a float: infinite if the field only ever grows, and else NULL.
+func endlessField(t value.Type, word string, v value.Value) (_ value.Value, endless bool) {
+	if t == value.Interval || !value.Endless(v.Int) {
+		return v, false
+	}
+	extract(t, word, value.OfInt(0), &value.Env{Zone: time.UTC}) // which fails if there is no such field
+	if unit, length := value.Unit(word); unit == "epoch" || unit == "isoyear" || length.Months >= 12 {
+		return value.OfFloat(math.Inf(int(v.Int >> 63))), true
+	}
+	return value.Null, true
 }
 
 func dateTrunc(t value.Type, word string, instant int64, zone *time.Location) value.Value {
@@ -119,8 +144,6 @@ func extract(t value.Type, word string, v value.Value, env *value.Env) (n int64,
 	switch {
 	case t == value.Interval:
 		n, scale, ok = spanField(unit, v.Span())
-	case value.Endless(v.Int):
-		panic(sqlerr.Unsupported("a field of an infinite time"))
 	case unit == "epoch" && t == value.Date:
 		return v.Int / value.Second, 0
 	case unit == "epoch":
@@ -203,6 +226,8 @@ func spanField(unit string, s value.Span) (n int64, scale int32, ok bool) {
 		return s.Days, 0, true
 	case unit == "month":
 		return s.Months % 12, 0, true
+	case unit == "quarter":
+		return s.Months%12/3 + 1, 0, true
 	case length.Months >= 12:
 		return s.Months / length.Months, 0, true
 	}

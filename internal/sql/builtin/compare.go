@@ -1,6 +1,9 @@
 package builtin
 
-import "meterline/internal/sql/value"
+import (
+	"meterline/internal/sql/sqlerr"
+	"meterline/internal/sql/value"
+)
 
 // The names of what SQL writes with keywords.
 const (
@@ -62,5 +65,19 @@ func NotDistinct(equal *Func) *Func {
 			return value.OfBool(v[0].Null == v[1].Null)
 		}
 		return equal.Eval(env, v)
+	}}
+}
+
+// RowKey returns a function whose results are equal just where its arguments all are. They are not fit to show.
+// A comparison with a row that has a NULL may be NULL itself, which no key can tell, so that is refused unless NULLs count as equal.
+func RowKey(fields []value.Type, nullsAreEqual bool) *Func {
+	return &Func{Name: "ROW", Args: fields, Result: value.Text, TakesNull: true, Eval: func(_ *value.Env, v []value.Value) value.Value {
+		var key []byte
+		for i, t := range fields {
+			if key = t.AppendKey(key, v[i]); v[i].Null && !nullsAreEqual {
+				panic(sqlerr.Unsupported("a NULL in a ROW that is compared with a subquery's"))
+			}
+		}
+		return value.OfText(string(key))
 	}}
 }

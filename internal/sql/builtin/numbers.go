@@ -85,7 +85,26 @@ func (l library) addFloats() {
 		}
 		return sign(x)
 	})
+	l.add("width_bucket", types{value.Float8, value.Float8, value.Float8, value.Int4}, value.Int4, widthBucket)
+	l.refuse("width_bucket", types{value.Numeric, value.Numeric, value.Numeric, value.Int4}, value.Int4)
+	l.add("pi", nil, value.Float8, func(*value.Env, []value.Value) value.Value { return value.OfFloat(math.Pi) })
 	l.binary("^ power pow", value.Float8, value.Float8, value.Float8, power)
+}
+
+func widthBucket(_ *value.Env, v []value.Value) value.Value {
+	x, first, last, count := v[0].Float(), v[1].Float(), v[2].Float(), v[3].Int
+	if first > last {
+		x, first, last = -x, -first, -last
+	}
+	switch {
+	case count <= 0 || math.IsNaN(x) || !(first < last) || infinite(last-first):
+		panic(sqlerr.New(sqlerr.BadBucket, "width_bucket takes a count above zero, different and finite bounds, and no NaN"))
+	case x < first:
+		return value.OfInt(0)
+	case x >= last:
+		return value.Int4.Integer(count+1, true)
+	}
+	return value.OfInt(int64(float64(count)*(x-first)/(last-first) + 1))
 }
 
 func squareRoot(x float64) float64 {

@@ -3,6 +3,7 @@ package builtin
 import (
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
@@ -11,6 +12,7 @@ import (
 const maxPatternBytes, maxPatternsKept = 1024, 32
 
 func (l library) addPatterns() {
+	l.binary("like_escape", value.Text, value.Text, value.Text, withBackslashes)
 	for name, translate := range map[string]func(string) string{"~~": fromLike, "~": fromPOSIX} {
 		for _, operator := range []string{name, name + "*", "!" + name, "!" + name + "*"} {
 			l.add(operator, types{value.Text, value.Text}, value.Bool, func(env *value.Env, v []value.Value) value.Value {
@@ -42,6 +44,25 @@ func compile(pattern string, translate func(string) string, anyCase bool) *regex
 		panic(sqlerr.Unsupported("the regular expression %q", pattern))
 	}
 	return compiled
+}
+
+// withBackslashes rewrites a pattern of LIKE that has another ESCAPE, or none.
+func withBackslashes(pattern, escape value.Value) value.Value {
+	if utf8.RuneCountInString(escape.Text) > 1 {
+		panic(sqlerr.New(sqlerr.BadEscape, "invalid escape string"))
+	}
+	var out strings.Builder
+	escaped := false
+	for _, letter := range pattern.Text {
+		if !escaped && (string(letter) == escape.Text || letter == '\\') {
+			out.WriteByte('\\')
+		}
+		if escaped = !escaped && string(letter) == escape.Text; !escaped {
+			out.WriteRune(letter)
+		}
+	}
+	checkLength(out.Len())
+	return value.OfText(out.String())
 }
 
 func fromLike(pattern string) string {

@@ -67,6 +67,10 @@ func (l library) addStrings() {
 		}
 		return letters(v[0], v[1].Int-1, v[1].Int-1+v[2].Int)
 	})
+	for name, side := range map[string]int{"lpad": 0, "rpad": 1} {
+		l.binary(name, text, integer, text, func(v, n value.Value) value.Value { return pad(v, n.Int, " ", side) })
+		l.add(name, types{text, integer, text}, text, func(_ *value.Env, v []value.Value) value.Value { return pad(v[0], v[1].Int, v[2].Text, side) })
+	}
 	l.refuse("substring", types{text, text}, text)
 	l.unary("quote_ident", text, text, func(v value.Value) value.Value { return value.OfText(syntax.Quote(v.Text)) })
 }
@@ -83,6 +87,19 @@ func letters(v value.Value, from, to int64) value.Value {
 	all := []rune(v.Text)
 	to = min(max(to, 0), int64(len(all)))
 	return value.OfText(string(all[min(max(from, 0), to):to]))
+}
+
+// pad fills or cuts a text to a length. The filling comes before it if side is 0, and else after.
+func pad(v value.Value, length int64, filling string, side int) value.Value {
+	lacking := length - int64(utf8.RuneCountInString(v.Text))
+	if lacking <= 0 || filling == "" {
+		return letters(v, 0, length)
+	}
+	times := int(lacking)/utf8.RuneCountInString(filling) + 1
+	checkLength(len(v.Text) + times*len(filling))
+	parts := [2]string{v.Text, v.Text}
+	parts[side] = letters(value.OfText(strings.Repeat(filling, times)), 0, lacking).Text
+	return value.OfText(parts[0] + parts[1])
 }
 
 func split(text, separator string) []string {

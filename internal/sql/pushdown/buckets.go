@@ -84,14 +84,24 @@ func (p *pusher) bucketCall(e, inner *expr) (g grain, exact bool) {
 	case e.Calls(builtin.CastName) && e.Type == value.Date:
 		return p.calendar("day", zone, false)
 	case isField(e):
-		switch unit, _ := value.Unit(e.Args[0].Value.Text); unit {
-		case "minute", "hour", "day", "week", "month", "quarter", "year":
-			g, _ = p.calendar(unit, zone, false)
-		case "dow", "isodow", "doy", "isoyear":
-			g, _ = p.calendar("day", zone, false)
+		g = p.fieldGrain(e.Args[0].Value.Text, zone)
+	case e.Calls("to_char") && inner == e.Args[0]:
+		for _, field := range builtin.TemplateFields(e.Args[1].Value.Text) {
+			g = g.and(p.fieldGrain(field, zone))
 		}
 	}
 	return g, false
+}
+
+func (p *pusher) fieldGrain(field string, zone *time.Location) grain {
+	g := finest
+	switch unit, _ := value.Unit(field); unit {
+	case "minute", "hour", "day", "week", "month", "quarter", "year":
+		g, _ = p.calendar(unit, zone, false)
+	case "dow", "isodow", "doy", "isoyear":
+		g, _ = p.calendar("day", zone, false)
+	}
+	return g
 }
 
 // clockOf returns the zone on whose clock an expression shows a row's time, or nil if it is something else.

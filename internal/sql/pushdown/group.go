@@ -98,10 +98,29 @@ func hasFigure(e *expr) bool { return e.Has(isFigure) }
 type aggregate struct {
 	*expr
 	args, onFigures, onOthers []*expr
+	// ofOnes is set on a count that was written as a sum, and so is NULL if there are no rows at all.
+	ofOnes bool
+}
+
+// asFilter returns sum(CASE WHEN c THEN x END) and its like as they are written with FILTER.
+func asFilter(e *expr) (_ *expr, ofOnes bool) {
+	if len(e.Args) != 2 || e.Func.TakesNull || e.Args[1].Kind != algebra.Case || len(e.Args[1].Args) != 3 {
+		return e, false
+	}
+	filter, when, then, otherwise := e.Args[0].Conjuncts(), e.Args[1].Args[0], e.Args[1].Args[1], e.Args[1].Args[2]
+	is := func(e *expr, n int64) bool { return e.Known() && e.Type == value.Int4 && e.Value.Int == n }
+	switch {
+	case otherwise.Kind == algebra.Constant && otherwise.Value.Null:
+		return e.With(allOf(append(filter, when)), then), false
+	case e.Func.Name == "sum" && !e.Over.Distinct && len(filter) == 0 && is(then, 1) && is(otherwise, 0):
+		return newAggregate("count", []*expr{when}), true
+	}
+	return e, false
 }
 
 func takeApart(e *expr) aggregate {
-	a := aggregate{expr: e, args: e.Args[1:]}
+	e, ofOnes := asFilter(e)
+	a := aggregate{expr: e, args: e.Args[1:], ofOnes: ofOnes}
 	for _, condition := range e.Args[0].Conjuncts() {
 		if hasFigure(condition) {
 			a.onFigures = append(a.onFigures, condition)
@@ -184,7 +203,12 @@ func (s *split) result(a aggregate, countGroups bool) *expr {
 		}
 		m.Of, whole = of, s.wholeFigure(arg) != nil
 	}
-	return s.measured(a, m, whole)
+	result := s.measured(a, m, whole)
+	if a.ofOnes {
+		all := s.result(takeApart(newAggregate("count", nil)), false)
+		return algebra.New(algebra.Case, a.Type, call(">", all, algebra.NewConstant(value.Int8, value.OfInt(0))), result, algebra.NewConstant(a.Type, value.Null))
+	}
+	return result
 }
 
 func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {

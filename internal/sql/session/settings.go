@@ -58,6 +58,9 @@ var known = [...]setting{
 	{"client_min_messages", "notice", false, "*"},
 	{"bytea_output", "hex", false, "*"},
 	{"lock_timeout", "0", false, "*"},
+	{"idle_in_transaction_session_timeout", "0", false, "*"},
+	{"row_security", "on", false, "*"},
+	{"work_mem", "4MB", false, "*"},
 	{"jit", "off", false, "*"},
 }
 

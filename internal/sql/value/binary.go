@@ -64,7 +64,11 @@ func (t Type) appendBinary(dst []byte, v Value) []byte {
 		if v.Decimal().IsNegative() {
 			sign = negativeSign
 		}
-		for _, word := range append([]uint16{uint16(len(digits)), uint16(weight), sign, uint16(v.Scale())}, digits...) {
+		scale := uint16(v.Scale())
+		if sign == plusInfinitySign || sign == minusInfinitySign {
+			scale = 32 // as PostgreSQL happens to send
+		}
+		for _, word := range append([]uint16{uint16(len(digits)), uint16(weight), sign, scale}, digits...) {
 			dst = wire.AppendUint16(dst, word)
 		}
 		return dst

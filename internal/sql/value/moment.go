@@ -107,7 +107,7 @@ func appendOffset(dst []byte, offset int64) []byte {
 }
 
 var momentForm = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(?:(\d{4})[-/](\d\d?)[-/](\d\d?))?(?:(?:^|[Tt]| +)(\d\d?):(\d\d?)(?::(\d\d?)(\.\d*)?)?)? *([-+][\d:]+|[A-Za-z][\w/+:-]*)?$`)
+	return regexp.MustCompile(`^(?:(\d{4})[-/](\d\d?)[-/](\d\d?))?(?:(?:^|[Tt]| +)(\d\d?):(\d\d?)(?::(\d\d?)(\.\d*)?)?(?: *([AaPp])[Mm]\b)?)? *([-+][\d:]+|[A-Za-z][\w/+:-]*)?$`)
 })
 
 func number(digits string) int64 {
@@ -126,22 +126,28 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 	if moment, ok := t.namedMoment(strings.ToLower(text), env); ok {
 		return moment
 	}
-	if len(text) == len("20260131") && strings.Trim(text, decimalDigits) == "" {
-		text = text[:4] + "-" + text[4:6] + "-" + text[6:]
-	}
 	parts := momentForm().FindStringSubmatch(text)
-	if parts == nil || t == Time && (parts[4] == "" || parts[1] != "") || t != Time && parts[1] == "" {
+	if parts == nil && t != Time {
+		parts = momentForm().FindStringSubmatch(respell(text, env))
+	}
+	// A minus that follows the day at once is taken for a fourth part of the date.
+	if parts == nil || t == Time && (parts[4] == "" || parts[1] != "") || t != Time && parts[1] == "" ||
+		parts[4] == "" && strings.HasPrefix(parts[9], "-") && !strings.HasSuffix(parts[0], " "+parts[9]) {
 		panic(unreadable(t, text, "2026-01-31 12:00:00+01"))
 	}
 	year, month, day := int(number(parts[1])), time.Month(number(parts[2])), int(number(parts[3]))
 	date := Midnight(year, month, day)
-	clock := number(parts[4])*Hour + number(parts[5])*Minute + number(parts[6])*Second + fraction(parts[7])
-	if parts[1] != "" && (year == 0 || Civil(date).Month() != month) || clock > Day || number(parts[5]) > 59 || number(parts[6]) > 60 {
+	hour, half := number(parts[4]), strings.ToUpper(parts[8])
+	if half != "" && hour <= 12 {
+		hour = hour%12 + 12*int64(strings.Count(half, "P"))
+	}
+	clock := hour*Hour + number(parts[5])*Minute + number(parts[6])*Second + fraction(parts[7])
+	if parts[1] != "" && (year == 0 || Civil(date).Month() != month) || clock > Day || half != "" && number(parts[4]) > 12 || number(parts[5]) > 59 || number(parts[6]) > 60 {
 		panic(sqlerr.New(sqlerr.TimeOutOfRange, `date/time field value out of range: "%.64s"`, text))
 	}
 	zone := env.Zone
-	if parts[8] != "" {
-		zone = zoneOfLiteral(parts[8])
+	if parts[9] != "" {
+		zone = zoneOfLiteral(parts[9])
 	}
 	switch t {
 	case Date:
@@ -151,7 +157,7 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 	case Timestamp:
 		return date + clock
 	}
-	return Instant(date+clock, zone)
+	return date + clock - offsetAt(date+clock, zone) // which may be just outside the years, as when 9999-12-31 stands for no end
 }
 
 const decimalDigits = "0123456789"

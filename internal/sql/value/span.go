@@ -142,9 +142,10 @@ func Unit(word string) (name string, length Span) {
 
 var (
 	spanPart = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`^([-+]?) *(?:(\d+):([0-5]?\d)(?::([0-5]?\d)(\.\d*)?)?(?: +|$)|(\d*)(\.\d*)? *([a-z]*)[ ,]*)`)
+		return regexp.MustCompile(`^([-+]?) *(?:(\d+):([0-5]?\d)(?::([0-5]?\d|60)(\.\d*)?)?(?: +|$)|(\d*)(\.\d*)? *([a-z]*)[ ,]*)`)
 	})
-	isoSpan = sync.OnceValue(func() *regexp.Regexp {
+	yearsAndMonths = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^([-+]?)(\d+)-(1[01]|0?\d)(?: +|$)`) })
+	isoSpan        = sync.OnceValue(func() *regexp.Regexp {
 		return regexp.MustCompile(strings.ReplaceAll(`^P(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?$`, "#", `(-?[\d.]+)`))
 	})
 )
@@ -160,6 +161,9 @@ func ParseSpan(text, bareUnit string) (sum Span) {
 				rest += parts[i+1] + unit
 			}
 		}
+	}
+	if parts := yearsAndMonths().FindStringSubmatch(rest); parts != nil {
+		rest = parts[1] + parts[2] + "y " + parts[1] + parts[3] + "mon " + rest[len(parts[0]):]
 	}
 	seen := map[string]bool{}
 	once := func(units ...string) {
@@ -187,7 +191,9 @@ func ParseSpan(text, bareUnit string) (sum Span) {
 			if once(unit); length == (Span{}) || unit == "quarter" || parts[6] == "" && len(parts[7]) < 2 {
 				panic(bad())
 			}
-			part = length.times(parts[6], parts[7])
+			if part = length.times(parts[6], parts[7]); unit == "second" && strings.Trim(parts[7], ".0") != "" {
+				once("millisecond", "microsecond")
+			}
 		}
 		if (parts[1] == "-") != ago {
 			part = part.Negated()

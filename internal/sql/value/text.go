@@ -145,6 +145,8 @@ func scanFloat(t Type, text string) (x float64, inRange bool) {
 	x, err := strconv.ParseFloat(strings.Trim(text, spaces), bits)
 	if errors.Is(err, strconv.ErrSyntax) || strings.ContainsAny(text, "_xX") {
 		panic(badText(t, text))
+	} else if math.IsNaN(x) {
+		x = math.Float64frombits(0x7ff8 << 48) // Go's has one more bit set than C's
 	}
 	mantissa, _, _ := strings.Cut(strings.ToLower(text), "e")
 	return x, err == nil && (x != 0 || !strings.ContainsAny(mantissa, "123456789"))

@@ -32,10 +32,14 @@ func Instant(local int64, zone *time.Location) int64 {
 	if Endless(local) {
 		return local
 	}
+	return Moment(local - offsetAt(local, zone))
+}
+
+func offsetAt(local int64, zone *time.Location) int64 {
 	if after := Offset(local+Day, zone); Offset(local-after, zone) == after {
-		return Moment(local - after)
+		return after
 	}
-	return Moment(local - Offset(local-Day, zone))
+	return Offset(local-Day, zone)
 }
 
 // FixedZone returns the zone that is always so far ahead, under PostgreSQL's name for it.
@@ -56,6 +60,8 @@ var abbreviations = sync.OnceValue(func() map[string]int64 {
 		"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "BST": 60, "CET": 60, "MET": 60, "CEST": 120, "EET": 120, "EEST": 180,
 		"JST": 540, "ACST": 570, "AEST": 600, "AEDT": 660, "NZST": 720, "NZDT": 780,
 		"EDT": -240, "EST": -300, "CDT": -300, "CST": -360, "MDT": -360, "MST": -420, "PDT": -420, "PST": -480, "HST": -600,
+		"AKST": -540, "AKDT": -480, "AST": -240, "ADT": -180, "NST": -210, "NDT": -150, "BRT": -180, "UT": 0, "ZULU": 0, "MEST": 120, "MEZ": 60, "MESZ": 120,
+		"WAT": 60, "SAST": 120, "IST": 120, "IDT": 180, "EAT": 180, "PKT": 300, "ICT": 420, "HKT": 480, "PHT": 480, "AWST": 480, "KST": 540, "ACDT": 630,
 	}
 })
 
@@ -105,7 +111,8 @@ func Zone(name string) *time.Location {
 			titled[i] -= 'a' - 'A'
 		}
 	}
-	for _, spelling := range []string{name, strings.ToUpper(name), string(titled)} {
+	upper, area := strings.ToUpper(string(titled)), strings.IndexByte(lower, '/')+1
+	for _, spelling := range []string{name, upper, string(titled), strings.ToUpper(lower[:area]) + string(titled[area:]), string(titled[:area]) + strings.ToUpper(lower[area:])} {
 		if spelling == "Local" || !zoneName().MatchString(spelling) {
 			continue
 		}
@@ -124,7 +131,7 @@ func zoneOfLiteral(text string) *time.Location {
 	}
 	parts := isoOffset().FindStringSubmatch(text)
 	if parts == nil {
-		panic(sqlerr.New(sqlerr.BadTime, `time zone displacement out of range: "%.64s"`, text))
+		panic(sqlerr.New(sqlerr.BadZoneOffset, `time zone displacement out of range: "%.64s"`, text))
 	}
 	return FixedZone(offsetOf(parts))
 }
