@@ -4,6 +4,7 @@ package render
 import (
 	"context"
 	"io"
+	"math"
 	"strings"
 
 	"meterline/client"
@@ -100,6 +101,9 @@ func (w *writer) Row(row algebra.Row, _ *admission.Turn) {
 		}
 		if kind == export.DecimalKind {
 			cell.Float = v.Approximate()
+		}
+		if math.IsNaN(cell.Float) { // SQL has only one, whatever bits the arithmetic left
+			cell.Float = math.NaN()
 		}
 		w.cells[i] = cell
 	}
