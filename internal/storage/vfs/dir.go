@@ -204,6 +204,8 @@ type diskFile struct {
 
 	mu     sync.Mutex
 	mapped []byte
+	// resident is made with the mapping.
+	resident residence
 }
 
 func (f *diskFile) Size() (int64, error) {
@@ -241,6 +243,7 @@ func (f *diskFile) Map() ([]byte, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
+	f.resident.cover(size)
 	// Left alone, the system reads up to megabytes round whatever is asked for. Errors do not matter to advice.
 	_ = unix.Madvise(f.mapped, unix.MADV_RANDOM)
 	readNoMoreThanAsked(f.File)

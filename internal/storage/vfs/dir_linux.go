@@ -39,8 +39,8 @@ func syncData(f *os.File) error {
 
 func readNoMoreThanAsked(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
-// Cached does not tell Go's scheduler of its calls, which would wake its monitor thread. They never wait for the disk.
-func (f *diskFile) Cached(from, to int64) bool {
+// inMemory does not tell Go's scheduler of its calls, which would wake its monitor thread. They never wait for the disk.
+func (f *diskFile) inMemory(from, to int64) bool {
 	var states [256]byte
 	for rest := f.pages(from, to); len(rest) > 0; {
 		size := min(int64(len(rest)), int64(len(states))*systemPage)

@@ -17,7 +17,7 @@ func syncData(f *os.File) error { return f.Sync() }
 
 func readNoMoreThanAsked(*os.File) {}
 
-// Cached cannot tell, so every read is made in advance.
-func (*diskFile) Cached(_, _ int64) bool { return false }
+// inMemory cannot tell, so every read is made in advance.
+func (*diskFile) inMemory(_, _ int64) bool { return false }
 
 func (*diskFile) ReadStored([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,12 +21,16 @@ type Paged interface {
 	Await(from, to int64) bool
 }
 
-var systemPage = int64(os.Getpagesize())
+var systemPage, processStart = int64(os.Getpagesize()), time.Now()
 
 // requestBytes is as much as Linux can be relied on to read for one piece of advice.
 const requestBytes = 128 << 10
 
 func (f *diskFile) pages(from, to int64) []byte { return f.mapped[from&^(systemPage-1) : to] }
+
+func (f *diskFile) Cached(from, to int64) bool {
+	return f.resident.has(from, to, time.Since(processStart), f.inMemory)
+}
 
 func (f *diskFile) Request(from, to int64) {
 	for from &^= systemPage - 1; from < to; from += requestBytes {
