@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"net"
 	"os"
 	"syscall"
 
@@ -12,7 +13,7 @@ import (
 // maxVectors is the most parts of one write: what was left unsent, and what is new.
 const maxVectors = 2
 
-// direct makes an upgraded connection's system calls itself, and leaves only
+// direct makes a connection's system calls itself, and leaves only
 // the waiting to package net. One goroutine may read while another writes.
 type direct struct {
 	raw syscall.RawConn
@@ -43,7 +44,7 @@ func (d *direct) read(b []byte) (int, error) {
 	case err != nil:
 		return 0, err
 	case d.readErr != nil:
-		return 0, os.NewSyscallError("read", d.readErr)
+		return 0, &net.OpError{Op: "read", Err: d.readErr} // by which net/http knows that no answer is owed
 	case d.got == 0 && len(b) > 0:
 		return 0, io.EOF
 	}

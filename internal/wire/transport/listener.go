@@ -54,7 +54,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		sock := &socket{Conn: conn}
+		sock := newSocket(conn)
 		sock.onClose = sync.OnceFunc(func() {
 			open.Add(-1)
 			l.server.holders.remove(sock)

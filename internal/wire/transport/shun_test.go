@@ -17,7 +17,7 @@ type lateListener struct{ net.Listener }
 func (l lateListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err == nil {
-		_, _ = (&socket{Conn: conn}).firstByte()
+		_, _ = newSocket(conn).firstByte()
 	}
 	return conn, err
 }

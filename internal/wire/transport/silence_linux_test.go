@@ -24,7 +24,7 @@ func deafen(t *testing.T, n *node, deaf bool) {
 	must(t, err)
 	must(t, raw.Control(func(fd uintptr) { filter(int(fd)) }))
 	for _, conn := range n.conns() {
-		(&socket{Conn: conn}).control(filter)
+		newSocket(conn).control(filter)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 type socket struct {
 	net.Conn
 	onClose func()  // may be nil
-	direct  *direct // nil until upgraded
+	direct  *direct // nil if Conn is no socket of the system's
 	// These are for a socket that was accepted.
 	idle    idleness
 	holding holding
@@ -35,6 +35,16 @@ type socket struct {
 	unsent  []byte
 	failure error
 	parts   [2][]byte // scratch space
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn}
+	if system, ok := conn.(syscall.Conn); ok {
+		if raw, err := system.SyscallConn(); err == nil {
+			s.direct = newDirect(raw)
+		}
+	}
+	return s
 }
 
 func (s *socket) setHasty(hasty bool) {
@@ -56,26 +66,13 @@ func (s *socket) cause(err error) error {
 	return cmp.Or(s.failure, err)
 }
 
-// catchUp waits for the kernel to take what an upgraded socket has left unsent. onProgress may be nil.
+// catchUp waits for the kernel to take what a hasty socket has left unsent. onProgress may be nil.
 func (s *socket) catchUp(onProgress func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.direct.onProgress = onProgress
 	_, err := s.send(nil)
 	s.direct.onProgress = nil
-	return err
-}
-
-// upgrade says that net/http is done with the socket.
-func (s *socket) upgrade() error {
-	conn, ok := s.Conn.(syscall.Conn)
-	if !ok {
-		return errors.New("not a socket")
-	}
-	raw, err := conn.SyscallConn()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.direct = newDirect(raw)
 	return err
 }
 
@@ -118,10 +115,11 @@ func (s *socket) Write(b []byte) (int, error) {
 	if s.held == nil {
 		return s.send(b)
 	}
-	if len(b) > largeWriteBytes && s.direct == nil {
-		both := net.Buffers{s.held.bytes, b}
+	if len(b) > largeWriteBytes && s.direct != nil && !s.hasty {
+		s.parts = [2][]byte{s.held.bytes, b}
+		defer clear(s.parts[:])
 		s.held.bytes = s.held.bytes[:0]
-		if _, err := both.WriteTo(s.Conn); err != nil {
+		if _, err := s.direct.write(s.parts[:], false); err != nil {
 			return 0, err
 		}
 		return len(b), nil
@@ -187,10 +185,8 @@ func (s *socket) giveUpAfter(silence time.Duration) {
 }
 
 func (s *socket) control(f func(fd int)) {
-	if conn, ok := s.Conn.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { f(int(fd)) }) // fails only if closed
-		}
+	if s.direct != nil {
+		_ = s.direct.raw.Control(func(fd uintptr) { f(int(fd)) }) // fails only if closed
 	}
 }
 

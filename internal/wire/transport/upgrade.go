@@ -55,11 +55,7 @@ func acceptUpgrade(w http.ResponseWriter, self identity) (*wire, error) {
 	header.Set(clockHeader, strconv.FormatInt(int64(now()), 10))
 	var fields strings.Builder
 	_ = header.Write(&fields) // a Builder never fails
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+fields.String()+"\r\n")
-	if err == nil {
-		err = socketUnder(conn).upgrade()
-	}
-	if err != nil {
+	if _, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+fields.String()+"\r\n"); err != nil {
 		_ = socketUnder(conn).Close()
 		return nil, err
 	}
@@ -82,7 +78,7 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, 
 	}
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
-	sock := &socket{Conn: tcp}
+	sock := newSocket(tcp)
 	if path == messagesPath {
 		sock.giveUpAfter(peerSilence)
 	} else {
@@ -91,9 +87,6 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, 
 	w := newWire(s.secure(sock, addr, path))
 	_ = w.SetDeadline(time.Now().Add(handshakeTimeout))
 	server, err := s.requestUpgrade(w, addr, path)
-	if err == nil {
-		err = sock.upgrade()
-	}
 	if err != nil {
 		_ = w.Close()
 		return nil, welcome{}, explainTLS(err)
