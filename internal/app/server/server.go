@@ -114,6 +114,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer disk.Close()
+	opened := time.Now()
+	disk.Clock = func() time.Duration { return time.Since(opened) }
 	if config.Advertise != "" && config.Advertise != config.Listen {
 		if err := checkAdvertised(ctx, security, config.Advertise); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,6 +26,9 @@ var ErrMoved = errors.New("was moved, removed or replaced while in use; put it b
 
 // Dir is a folder on a real disk.
 type Dir struct {
+	// Clock, if set before any file is opened, lets files remember for a moment that they are in memory.
+	Clock func() time.Duration
+
 	root   string
 	lock   *os.File
 	locked fs.FileInfo
@@ -120,7 +124,7 @@ func (d *Dir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &diskFile{File: f}, nil
+	return &diskFile{File: f, clock: d.Clock}, nil
 }
 
 // Remove implements FS.
@@ -201,6 +205,7 @@ func (d *Dir) Space() (free, total int64, err error) {
 
 type diskFile struct {
 	*os.File
+	clock func() time.Duration
 
 	mu     sync.Mutex
 	mapped []byte

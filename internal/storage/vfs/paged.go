@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +20,7 @@ type Paged interface {
 	Await(from, to int64) bool
 }
 
-var systemPage, processStart = int64(os.Getpagesize()), time.Now()
+var systemPage = int64(os.Getpagesize())
 
 // requestBytes is as much as Linux can be relied on to read for one piece of advice.
 const requestBytes = 128 << 10
@@ -29,7 +28,10 @@ const requestBytes = 128 << 10
 func (f *diskFile) pages(from, to int64) []byte { return f.mapped[from&^(systemPage-1) : to] }
 
 func (f *diskFile) Cached(from, to int64) bool {
-	return f.resident.has(from, to, time.Since(processStart), f.inMemory)
+	if f.clock == nil {
+		return f.inMemory(from, to)
+	}
+	return f.resident.has(from, to, f.clock(), f.inMemory)
 }
 
 func (f *diskFile) Request(from, to int64) {
