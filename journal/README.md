@@ -43,6 +43,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [What a write costs](write-costs.md) | Syncs, messages, parsing and memory on a running cluster |
 | | [Scattered writes](scattered-writes.md) | Ending their collapse; bundles and a slower wave, against merged batches and relays |
 | | [Gathered writes](gathered-writes.md) | Merging scattered batches down the tree, against passing pieces through partners |
+| | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
 | | [One flow control](flow-control.md), [sessions](sessions.md) | Where does the excess wait, and in what order? |

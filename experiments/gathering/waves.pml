@@ -5,35 +5,50 @@
 #define WAVES 2
 #define NONE 255
 #define OTHER 3
+#define has(set, who) ((set) >> (who) & 1)
 
 /* The range. Stored values are 0 for none, a writer's number plus one, or OTHER. */
 byte index, stored, writtenAt, deletedAt, forgotten;
-byte savedAt[WAVES]; /* the retry table's row for each wave */
-bool evicted;
+/* Its receipts: for each wave, a bit for each writer. */
+byte receipted[WAVES], recalled[WAVES];
+bool dropped;
 
 /* The gatherer. A wave is open, and then sent, and its call may arrive at any time after that. */
-byte known, waves, seen[WAVES], holds[WAVES] = NONE, arrived[WAVES];
-bool open[WAVES], clash[WAVES], sent[WAVES], saved[WAVES], turned[WAVES];
+byte known, waves, seen[WAVES], holds[WAVES] = NONE, arrived[WAVES], lastTicket[WAVES];
+bool open[WAVES], sent[WAVES], saved[WAVES], turned[WAVES];
 
 /* Each writer. call is the wave for which its points are on their way. */
 byte call[2] = NONE;
 bool begun[2], ended[2];
 
-/* What the promises need. spent: it has had its effect. passed: something that began after its end has had one. */
-bool spent[2], passed[2], follows[2];
+/* What the promises need. spent: it has had its effect. passed: something that began after its end has had one.
+   refused: it was told that nothing is saved. */
+bool spent[2], passed[2], follows[2], refused[2];
 
 inline save(who) {
-	assert(stored == who + 1 || !spent[who] && !passed[who]);
+	assert(!refused[who] && !spent[who] && (stored == who + 1 || !passed[who]));
 	index++; writtenAt = index; stored = who + 1; spent[who] = true;
 	passed[1 - who] = passed[1 - who] || follows[who]
 }
 
 #define allowed(who, since) (since >= forgotten && since >= deletedAt && (since >= writtenAt || stored == who + 1))
 
-#ifdef LAST_WINS
-#define sendable(n) (holds[n] != NONE)
+#ifdef NO_FORGETTING_CHECK
+#define lost false
 #else
-#define sendable(n) (holds[n] != NONE && !clash[n])
+#define lost dropped
+#endif
+
+#ifdef NO_FENCE
+#define fenced(n) false
+#else
+#define fenced(n) (lost || (arrived[n] & recalled[n]) != 0)
+#endif
+
+#ifdef ONE_RECEIPT
+#define receipt(n, who) (receipted[n] != 0)
+#else
+#define receipt(n, who) has(receipted[n], who)
 #endif
 
 active [2] proctype writer() {
@@ -45,36 +60,39 @@ ask:
 		:: waves > 0 && open[waves - 1] -> ticket = waves - 1
 		:: waves < WAVES -> ticket = waves; waves++; open[ticket] = true; seen[ticket] = known
 		:: goto over
-		fi
+		fi;
+		lastTicket[ticket] = me
 	}
 	if
 	:: call[me] = ticket
 	:: skip /* the call is lost */
 	fi;
 	if
-	:: (arrived[ticket] >> me & 1) && saved[ticket] && sendable(ticket) -> assert(spent[me] || spent[1 - me] && !follows[me]); goto over
-	:: (arrived[ticket] >> me & 1) && turned[ticket] -> goto ask
-	:: skip /* it hears nothing, and goes alone */
+	:: has(arrived[ticket], me) && saved[ticket] -> goto acknowledged
+	:: has(arrived[ticket], me) && turned[ticket] -> goto ask
+	:: skip /* it hears nothing, and recalls its ticket */
 	:: goto over
 	fi;
-	own = index;
 	atomic {
-#ifndef NO_LIMIT
-		own = (savedAt[ticket] != 0 && savedAt[ticket] < own -> savedAt[ticket] : own);
-#endif
-#ifndef NO_EVICTION_CHECK
 		if
-		:: savedAt[ticket] == 0 && evicted -> goto over
-		:: else
-		fi;
-#endif
-		if
-		:: allowed(me, own) -> save(me)
-		:: else
+		:: receipt(ticket, me) -> goto acknowledged
+		:: !receipt(ticket, me) && lost -> goto over /* the one way in which a sender that is still there has no outcome */
+		:: else -> recalled[ticket] = recalled[ticket] | 1 << me; ticket = 0
 		fi
 	}
+alone:
+	own = index;
+	atomic {
+		if
+		:: allowed(me, own) -> save(me); goto acknowledged
+		:: !allowed(me, own) -> own = 0; goto alone
+		:: assert(!spent[me]); refused[me] = true; goto over
+		fi
+	}
+acknowledged:
+	assert(spent[me]);
 over:
-	ended[me] = true
+	atomic { ended[me] = true; ticket = 0; own = 0 }
 }
 
 inline arrive(who) {
@@ -83,25 +101,38 @@ inline arrive(who) {
 	w = waves - 1;
 #endif
 	if
-	:: open[w] -> clash[w] = holds[w] != NONE; holds[w] = who; arrived[w] = arrived[w] | 1 << who
+	:: open[w] ->
+#ifdef LAST_WINS
+		holds[w] = who;
+#else
+		holds[w] = (holds[w] == NONE -> who : lastTicket[w]);
+#endif
+		arrived[w] = arrived[w] | 1 << who
 	:: else
 	fi;
 	w = 0
 }
 
+#define savable(n) (allowed(holds[n], seen[n]) && !fenced(n))
+
 inline advance(n) {
 	if
 	:: open[n] ->
-		open[n] = false; sent[n] = sendable(n)
+		open[n] = false; sent[n] = holds[n] != NONE; lastTicket[n] = 0
 #ifdef SEEN_AT_CLOSE
 		; seen[n] = known
 #endif
-	:: sent[n] && allowed(holds[n], seen[n]) -> sent[n] = false; save(holds[n]); savedAt[n] = index; saved[n] = true
-	:: sent[n] && !allowed(holds[n], seen[n]) ->
+	:: sent[n] && savable(n) ->
+		if /* the value that gives way has its effect just before */
+		:: arrived[n] == 3 -> w = 1 - holds[n]; save(w); w = 0
+		:: else
+		fi;
+		sent[n] = false; save(holds[n]); receipted[n] = arrived[n]; saved[n] = true; seen[n] = 0; holds[n] = NONE
+	:: sent[n] && !savable(n) ->
 #ifdef RESENDS_UNASKED
 		seen[n] = index
 #else
-		sent[n] = false; turned[n] = true
+		sent[n] = false; turned[n] = true; seen[n] = 0; holds[n] = NONE
 #endif
 	fi
 }
@@ -114,9 +145,9 @@ end:
 	:: atomic { call[1] != NONE -> arrive(1) }
 	:: atomic { advance(0) }
 	:: atomic { advance(1) }
-	:: known = index
+	:: atomic { open[0] || open[1] || waves < WAVES -> known = index }
 	:: forgotten = writtenAt
-	:: atomic { savedAt[0] != 0 -> savedAt[0] = 0; evicted = true }
+	:: atomic { !dropped -> receipted[0] = 0; receipted[1] = 0; recalled[0] = 0; recalled[1] = 0; dropped = true }
 	:: atomic {
 		others < 2 -> others++; index++;
 		if

@@ -11,14 +11,6 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// noPoints stands in the log for the batch of a doubt, whose keys need not be those of any series.
-var noPoints = func() batch.Batch {
-	var b batch.Builder
-	b.Add(keys.AppendSeries(nil, "", "", ""), 0, 0)
-	encoded, _ := b.Encode(nil, 0, 1, protocol.MaxPieceBytes)
-	return encoded
-}()
-
 // checkKind takes a valid batch.
 func checkKind(kind whereabouts.Kind, points batch.Batch) (err error) {
 	switch {

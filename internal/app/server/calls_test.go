@@ -11,6 +11,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -53,7 +54,7 @@ func FuzzCalls(f *testing.F) {
 	write := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: pointRange, End: keys.Everything.End, Registered: 1, Batch: onePoint()}}}
 	add(protocol.MethodWrite, write)
 	add(protocol.MethodWave, &protocol.GatherRequest{Span: span, Pace: -1})
-	add(protocol.MethodGather, &protocol.GatherRequest{Wave: protocol.WaveID{Writer: 1}, Batch: onePoint()})
+	add(protocol.MethodGather, &protocol.GatherRequest{Ticket: receipts.Ticket{Gatherer: 1}, Batch: onePoint()})
 	add(protocol.MethodCopy, &protocol.CopyRequest{Hole: protocol.Hole{Span: span, Through: 1, To: 1}})
 	add(protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start})
 	add(protocol.MethodInspect, &protocol.InspectRequest{Range: pointRange, Start: span.Start})

@@ -2,11 +2,13 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -20,11 +22,11 @@ const (
 
 // cargo is the points of a wave's members in one order, and what has become of each.
 type cargo struct {
-	// merged is all, less the keys to which members give different values.
-	all, merged *batch.Builder
-	fates       []protocol.Fate
-	saved       int
-	horizon     int64
+	merged  *batch.Builder
+	tickets receipts.Tickets
+	fates   []protocol.Fate
+	saved   int
+	horizon int64
 	// news means that some points have had their fates since members were last answered. The next are at answerAt.
 	news     bool
 	answerAt time.Duration
@@ -32,6 +34,7 @@ type cargo struct {
 
 // member is one offer.
 type member struct {
+	ticket receipts.Ticket
 	points batch.Batch
 	answer func(*protocol.GatherReply)
 	// places has where each point is in the merged ones. Few waves need them.
@@ -39,8 +42,8 @@ type member struct {
 	unsaved []protocol.Stretch
 }
 
-// These stand for a point's place.
-const clashing, amongSaved = -1, -2
+// amongSaved stands for a point's place.
+const amongSaved = -1
 
 var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
@@ -59,38 +62,19 @@ func (m *member) returns() bool {
 }
 
 func (c *cargo) load(members []*member) {
-	all := cargoBuilders.Get().(*batch.Builder)
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.ticket.Number, b.ticket.Number) })
+	c.merged = cargoBuilders.Get().(*batch.Builder)
 	for _, m := range members {
-		m.each(all.Add)
+		c.tickets.Add(m.ticket)
+		m.each(c.merged.Add)
 	}
-	added := all.Len()
-	all.Sort()
-	if c.all, c.merged = all, all; all.Len() < added {
-		c.dropClashes(members)
-	}
+	c.merged.Sort()
 	c.fates, c.horizon = slices.Repeat([]protocol.Fate{pending}, c.merged.Len()), keys.MinTime
 }
 
-// dropClashes leaves out each key that has two values. The one that arrived last may have been given up first.
-func (c *cargo) dropClashes(members []*member) {
-	clashes := make([]bool, c.all.Len())
-	for _, m := range members {
-		at := 0
-		m.each(func(series []byte, time int64, value float64) {
-			at, _ = c.all.Find(at, series, time)
-			if _, _, kept := c.all.Point(at); math.Float64bits(kept) != math.Float64bits(value) {
-				clashes[at] = true
-			}
-		})
-	}
-	if slices.Contains(clashes, true) {
-		c.merged = c.all.Subset(func(i int) bool { return !clashes[i] })
-	}
-}
-
 func (c *cargo) unload() {
-	c.all.Reset()
-	cargoBuilders.Put(c.all)
+	c.merged.Reset()
+	cargoBuilders.Put(c.merged)
 	*c = cargo{}
 }
 
@@ -139,7 +123,7 @@ func (c *cargo) returnAllBut(from, to int, positions []uint32) {
 
 // judge reports whether all of a member's points have their fates, and if so lists those that are not saved.
 func (c *cargo) judge(m *member) bool {
-	if c.saved == c.all.Len() {
+	if c.saved == c.merged.Len() {
 		return true
 	}
 	if m.places == nil {
@@ -147,11 +131,9 @@ func (c *cargo) judge(m *member) bool {
 	}
 	var unsaved []protocol.Stretch
 	for i, at := range m.places {
-		fate := protocol.Alone
-		if at >= 0 {
+		fate := protocol.Saved
+		if at != amongSaved {
 			fate = c.fates[at]
-		} else if at == amongSaved {
-			fate = protocol.Saved
 		}
 		switch last := len(unsaved) - 1; {
 		case fate >= barred:
@@ -170,18 +152,17 @@ func (c *cargo) judge(m *member) bool {
 // place finds a member's points. Usually all but a few are saved, and those need no search.
 func (c *cargo) place(m *member) {
 	// The points from at up to unsaved are saved.
-	at, unsaved, found := 0, 0, false
+	at, unsaved := 0, 0
 	m.places = make([]int32, 0, m.points.Len())
 	m.each(func(series []byte, time int64, _ float64) {
 		for unsaved = max(unsaved, at); unsaved < len(c.fates) && c.fates[unsaved] == protocol.Saved; {
 			unsaved++
 		}
-		if c.merged == c.all && c.precedes(series, unsaved) {
+		if c.precedes(series, unsaved) {
 			m.places = append(m.places, amongSaved)
-		} else if at, found = c.merged.Find(at, series, time); found {
-			m.places = append(m.places, int32(at))
 		} else {
-			m.places = append(m.places, clashing)
+			at, _ = c.merged.Find(at, series, time)
+			m.places = append(m.places, int32(at))
 		}
 	})
 }

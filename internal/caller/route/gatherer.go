@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -21,8 +22,8 @@ const (
 	gatheredPointBytes = 96
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
-	// A writer rests after its wave, so that the retry tables still show that wave to a sender in doubt.
-	writerRest = 4 * time.Second
+	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
+	maxTickets = 64 * (receipts.MaxWords - 1)
 )
 
 // Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and collects each wave's offers.
@@ -34,11 +35,11 @@ type Gatherer struct {
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering
-	// waves has those that have not ended.
-	waves map[protocol.WaveID]*Wave
+	// waves has those that have not ended, by their dates.
+	waves map[int64]*Wave
 	bytes int
-	// resting is in order of readiness.
-	resting  []restingWriter
+	// last has the latest ticket's number, and the latest wave's date.
+	last     receipts.Ticket
 	stopping bool
 }
 
@@ -54,16 +55,13 @@ type gathering struct {
 	behind int
 }
 
-type restingWriter struct {
-	last    protocol.WaveID
-	readyAt time.Duration
-}
-
 // boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
 type boarding struct {
 	// It gives out tickets until sealAt, and then waits up to lead for the awaited holders.
 	sealAt, lead time.Duration
 	awaited      int
+	// Its tickets' numbers lie between these.
+	firstNumber, lastNumber uint64
 	// absent has the span's recent senders that have no ticket for it. If none is left, nobody is likely to come.
 	absent        map[uint64]time.Duration
 	members       []*member
@@ -74,12 +72,15 @@ type boarding struct {
 
 // NewGatherer returns one that passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
 func (r *Router) NewGatherer(clock func() time.Duration, run func(*Wave)) *Gatherer {
-	return &Gatherer{router: r, clock: clock, run: run, spans: map[keys.Span]*gathering{}, waves: map[protocol.WaveID]*Wave{}}
+	return &Gatherer{
+		router: r, clock: clock, run: run, spans: map[keys.Span]*gathering{}, waves: map[int64]*Wave{},
+		last: receipts.Ticket{Gatherer: r.newID()},
+	}
 }
 
 // Take calls answer once, at once or from a wave's Step. begun is false for MethodWave.
 func (g *Gatherer) Take(request *protocol.GatherRequest, begun bool, answer func(*protocol.GatherReply)) {
-	if request.Wave.Writer == 0 {
+	if request.Ticket.Gatherer == 0 {
 		answer(g.giveTicket(g.clock(), request, begun))
 	} else if refusal := g.board(request, answer); refusal != nil {
 		answer(refusal)
@@ -106,18 +107,24 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 	case max(len(g.waves), len(g.spans)) >= maxWaves, !begun && (at.behind > 0 || g.bytes > maxGatheredBytes/2):
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
-	if g.spans[at.span] = at; at.open == nil || at.open.left || now >= at.open.sealAt {
+	if g.spans[at.span] = at; at.open == nil || at.open.left || now >= at.open.sealAt || g.last.Number >= at.open.firstNumber+maxTickets {
 		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
 		at.open = g.newWave(now, at, boarding{sealAt: now + g.untilBeat(request.Pace), lead: flow.Late, absent: maps.Clone(at.senders)})
 	}
 	w := at.open
 	at.askedAt, at.senders[request.Sender] = now, now
-	w.awaited++
 	w.lead = max(w.lead, min(request.Lead, protocol.MaxWaveLead))
 	if delete(w.absent, request.Sender); len(w.absent) == 0 {
 		w.seal(now)
 	}
-	return &protocol.GatherReply{Wave: w.id}
+	return &protocol.GatherReply{Ticket: g.ticketFor(w)}
+}
+
+// ticketFor needs mu.
+func (g *Gatherer) ticketFor(w *Wave) receipts.Ticket {
+	g.last.Number++
+	w.awaited, w.lastNumber = w.awaited+1, g.last.Number
+	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: w.date}
 }
 
 // untilBeat has the waves of all gatherers leave together, so that their entries share envelopes and syncs.
@@ -135,13 +142,9 @@ func (b *boarding) seal(now time.Duration) {
 // newWave needs mu.
 func (g *Gatherer) newWave(now time.Duration, at *gathering, b boarding) *Wave {
 	w := &Wave{env: env{router: g.router}, gatherer: g, gathering: at, boarding: b, known: g.router.indexes(now, at.span)}
-	if len(g.resting) > 0 && g.resting[0].readyAt <= now {
-		w.id, g.resting = g.resting[0].last, g.resting[1:]
-	} else {
-		w.id.Writer = g.router.newWriterID()
-	}
-	w.id.Sequence++
-	g.waves[w.id] = w
+	g.last.Date = max(g.last.Date+1, min(g.router.timeOfDay(), keys.MaxTime/2))
+	w.date, w.firstNumber = g.last.Date, g.last.Number+1
+	g.waves[w.date] = w
 	g.run(w)
 	return w
 }
@@ -154,14 +157,15 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w, now := g.waves[request.Wave], g.clock()
-	if w == nil || w.left {
+	ticket := request.Ticket
+	w, now := g.waves[ticket.Date], g.clock()
+	if w == nil || w.left || ticket.Gatherer != g.last.Gatherer || ticket.Number < w.firstNumber || ticket.Number > w.lastNumber {
 		return refuseToGather(protocol.Overtaken, "the wave has left")
 	}
 	if w.awaited--; g.bytes+bytes > maxGatheredBytes {
 		refusal = refuseToGather(protocol.Overloaded, gathererBehind)
 	} else {
-		w.members = append(w.members, &member{points: points, answer: answer})
+		w.members = append(w.members, &member{ticket: ticket, points: points, answer: answer})
 		w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
 	}
 	if w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(w.known), defaultScattered) || w.awaited <= 0 && now >= w.sealAt {
@@ -194,16 +198,20 @@ func (g *Gatherer) depart(w *Wave) bool {
 	return w.left
 }
 
-// sequel returns the ticket for a wave of the points that so many members of w are to offer again.
-func (g *Gatherer) sequel(w *Wave, members int) protocol.WaveID {
+// sequel returns tickets for a wave of the points that so many members of w are to offer again.
+func (g *Gatherer) sequel(w *Wave, members int) []receipts.Ticket {
+	tickets := make([]receipts.Ticket, members)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.waves) >= maxWaves {
-		return protocol.WaveID{}
+	if members == 0 || len(g.waves) >= maxWaves {
+		return tickets
 	}
-	next := g.newWave(w.now, w.gathering, boarding{sealAt: w.now, lead: 2 * w.lead, awaited: members})
-	next.lead, next.vouched = min(next.lead, protocol.MaxWaveLead), slices.Clone(w.vouching)
-	return next.id
+	next := g.newWave(w.now, w.gathering, boarding{sealAt: w.now, lead: min(2*w.lead, protocol.MaxWaveLead)})
+	next.vouched = slices.Clone(w.vouching)
+	for i := range tickets {
+		tickets[i] = g.ticketFor(next)
+	}
+	return tickets
 }
 
 func (g *Gatherer) setBehind(w *Wave, behind bool) {
@@ -223,15 +231,10 @@ func (g *Gatherer) end(w *Wave) {
 	g.setBehind(w, false)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if delete(g.waves, w.id); w.gathering.open == w {
+	if delete(g.waves, w.date); w.gathering.open == w {
 		w.gathering.open = nil
 	}
 	w.left, g.bytes = true, g.bytes-w.bytes
-	g.resting = append(g.resting, restingWriter{w.id, w.now + writerRest})
-	// Quick waves must not crowd other writers out of the retry tables.
-	if len(g.resting) > maxIdleWriters/8 {
-		g.resting[0].readyAt = 0
-	}
 }
 
 // Stop gives out no more tickets, and reports whether all waves have ended.

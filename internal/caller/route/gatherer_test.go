@@ -31,25 +31,25 @@ func batchOf(series []byte, points int64) []byte {
 func TestAGathererLendsItsRightsOnlyToReadings(t *testing.T) {
 	_, call := idleGatherer()
 	reading := keys.AppendSeries(nil, "1", "2", "kw")
-	ticket := call(protocol.GatherRequest{}).Wave
+	ticket := call(protocol.GatherRequest{}).Ticket
 	for name, points := range map[string][]byte{
 		"nothing":           nil,
 		"a cut batch":       batchOf(reading, 3)[:9],
 		"a directory entry": batchOf(keys.AppendDirectoryEntry(nil, reading), 1),
 		"an exchange":       batchOf(keys.AppendSeries(nil, "1", "2", keys.ExchangeChannel("kw")), 1),
 	} {
-		if reply := call(protocol.GatherRequest{Wave: ticket, Batch: points}); reply == nil || reply.Fault.Code != protocol.Invalid {
+		if reply := call(protocol.GatherRequest{Ticket: ticket, Batch: points}); reply == nil || reply.Fault.Code != protocol.Invalid {
 			t.Errorf("%s: %+v", name, reply)
 		}
 	}
-	if reply := call(protocol.GatherRequest{Wave: ticket, Batch: batchOf(reading, 1)}); reply != nil {
+	if reply := call(protocol.GatherRequest{Ticket: ticket, Batch: batchOf(reading, 1)}); reply != nil {
 		t.Errorf("a reading: %+v", reply)
 	}
 }
 
 func TestAFullGathererRefusesNewWritesBeforeBegunOnes(t *testing.T) {
 	g, call := idleGatherer()
-	offer := protocol.GatherRequest{Wave: call(protocol.GatherRequest{}).Wave, Batch: batchOf(keys.AppendSeries(nil, "1", "2", "kw"), 50_000)}
+	offer := protocol.GatherRequest{Ticket: call(protocol.GatherRequest{}).Ticket, Batch: batchOf(keys.AppendSeries(nil, "1", "2", "kw"), 50_000)}
 	takenWhileShut := 0
 	for call(offer) == nil {
 		if call(protocol.GatherRequest{}).Fault.Code == protocol.Overloaded {

@@ -82,7 +82,7 @@ func (r *rounds) putOff(p *piece, at place) bool {
 // reach returns how far a range that saves a piece may extend. If an accepted loss has taken back a bound, the range
 // may hold the keys of another piece of the round. After a new split, that one would pass for a repeat of this one.
 func (r *rounds) reach(p *piece, at place) keys.Key {
-	if p.ceiling.Less(at.span.End) {
+	if r.wave == nil && p.ceiling.Less(at.span.End) { // a wave's receipts would stand for the pieces that it has given back
 		p.ceiling = keys.Everything.End
 		for _, other := range r.pieces {
 			if !other.settled && other.from > p.from && other.first.Less(p.ceiling) {

@@ -86,7 +86,7 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 	case p.settled:
 	case passed:
 		p.proviso = c.allows
-	case p.maybeSaved() && !p.proviso.void, len(w.rounds.wavesOf(p)) > 0:
+	case p.maybeSaved() && !p.proviso.void:
 		w.rounds.fail(errDeletedInDoubt)
 	default:
 		p.search.close()

@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -36,9 +37,10 @@ type rounds struct {
 	writer *writer
 	// wave is set if the points are many senders'.
 	wave *Wave
-	// offered, if set, are all the points of a write, of which gatherers have left these. doubts are about some of them.
+	// offered, if set, are all the points of a write, of which gatherers have left these.
 	offered *batch.Builder
-	doubts  []doubt
+	// tickets are a wave's, or the one that is being recalled.
+	tickets *receipts.Tickets
 	// pieces are this round's and later the next round's.
 	pieces, later []*piece
 	attempts      []*attempt
@@ -90,14 +92,14 @@ func (r *rounds) init(env *env, points *batch.Builder) {
 
 func (r *rounds) setPoints(points *batch.Builder) {
 	if r.points, r.later = points, nil; points.Len() > 0 {
-		r.later = []*piece{{to: points.Len(), first: points.Key(0), floor: keys.Everything.Start}}
+		r.later = []*piece{{to: points.Len(), first: points.Key(0), floor: keys.Everything.Start, ceiling: keys.Everything.End}}
 	}
 }
 
 func (r *rounds) complete() bool { return len(r.pieces) == 0 && len(r.later) == 0 }
 
 func (r *rounds) maybeSaved() bool {
-	return r.saved || len(r.doubts) > 0 || slices.ContainsFunc(r.pieces, (*piece).maybeSaved)
+	return r.saved || slices.ContainsFunc(r.pieces, (*piece).maybeSaved)
 }
 
 func (r *rounds) fail(err error) { r.failure = cmp.Or(r.failure, err) }
@@ -176,7 +178,7 @@ func (r *rounds) send() {
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.repeatable, r.kind)
 		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
-		if next.Waves = r.wavesOf(p); r.wave != nil {
+		if next.Tickets = r.tickets; r.wave != nil {
 			r.wave.limit(p, &next)
 		}
 		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
@@ -277,6 +279,12 @@ func (r *rounds) encode(p *piece) bool {
 	}
 	encoded, next := r.points.Encode(nil, p.from, to, limit)
 	if next < p.to {
+		if r.wave != nil {
+			// Its receipts would stand for the rest too.
+			r.wave.bar(p.from, p.to)
+			p.returning = true
+			return false
+		}
 		if p.sized {
 			// In the next round the rest could be saved a second time, or share a range with another piece.
 			r.fail(fmt.Errorf("%w: the points from %s on no longer fit in one piece", ErrUnavailable, p.first))

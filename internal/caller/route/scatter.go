@@ -3,10 +3,12 @@ package route
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -35,6 +37,8 @@ type scatter struct {
 	// shares are those that have not ended. fates has one for each point, and Again for those that are yet to have an outcome.
 	shares []*share
 	fates  []protocol.Fate
+	// recalls are those that have not ended.
+	recalls []*rounds
 	// begun means that no gatherer is too busy. Until then nothing is offered, so that overload refuses whole writes.
 	begun bool
 }
@@ -45,7 +49,7 @@ type share struct {
 	span     keys.Span
 	// gatherers are those that have not failed it. The first has it now.
 	gatherers []string
-	ticket    protocol.WaveID
+	ticket    receipts.Ticket
 	ticketAt  time.Duration
 	// call offers the points if there is a ticket, and otherwise asks for one.
 	call             *Call
@@ -56,27 +60,10 @@ type share struct {
 	complaints   complaints
 }
 
-// doubt says that a wave may have saved a write's points within a span.
-type doubt struct {
-	span keys.Span
-	wave protocol.WaveID
-}
+func (sh *share) hasTicket() bool { return sh.ticket.Gatherer != 0 }
 
 func (r *rounds) spanOf(from, to int) keys.Span {
 	return keys.Span{Start: r.points.Key(from), End: r.points.Key(to - 1).Next()}
-}
-
-func (r *rounds) wavesOf(p *piece) (waves []protocol.WaveID) {
-	if len(r.doubts) == 0 {
-		return nil
-	}
-	span := r.spanOf(p.from, p.to)
-	for _, d := range r.doubts {
-		if d.span.Overlaps(span) && !slices.Contains(waves, d.wave) {
-			waves = append(waves, d.wave)
-		}
-	}
-	return waves
 }
 
 func (s *scatter) init(r *rounds, timeout time.Duration) {
@@ -95,7 +82,7 @@ func (s *scatter) step(maySend bool) (over bool) {
 	if s.planning != nil && s.planning.wantsPlan && maySend {
 		s.planning.ask()
 	}
-	if len(s.shares) == 0 {
+	if len(s.shares) == 0 && len(s.recalls) == 0 {
 		return !s.undecided
 	}
 	for _, sh := range s.shares {
@@ -107,7 +94,8 @@ func (s *scatter) step(maySend bool) (over bool) {
 			s.send(sh)
 		}
 	}
-	if s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.ended }); len(s.shares) > 0 {
+	s.stepRecalls(maySend)
+	if s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.ended }); len(s.shares) > 0 || len(s.recalls) > 0 {
 		return false
 	}
 	r := s.rounds
@@ -139,24 +127,24 @@ func (s *scatter) decide() {
 }
 
 func (s *scatter) holdsUp(sh *share) bool {
-	if sh.ended || sh.ticket.Writer != 0 {
+	if sh.ended || sh.hasTicket() {
 		return false
 	}
 	return sh.call == nil || sh.refusals > 0 || !s.due(sh.call.started+ticketPatience) || s.router.heldBack(sh.call)
 }
 
 func (s *scatter) send(sh *share) {
-	if sh.ticket.Writer != 0 && !s.begun {
+	if sh.hasTicket() && !s.begun {
 		return
 	}
-	if sh.ticket.Writer != 0 && s.now <= sh.ticketAt+flow.Late {
+	if sh.hasTicket() && s.now <= sh.ticketAt+flow.Late {
 		s.offer(sh)
 		return
 	}
 	for len(sh.gatherers) > 0 && s.router.avoids(s.now, sh.gatherers[0]) {
 		sh.gatherers = sh.gatherers[1:]
 	}
-	if sh.ticket, sh.ended = (protocol.WaveID{}), len(sh.gatherers) == 0; sh.ended {
+	if sh.ticket, sh.ended = (receipts.Ticket{}), len(sh.gatherers) == 0; sh.ended {
 		s.stepAgain()
 		return
 	}
@@ -186,7 +174,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Wave: sh.ticket, Batch: encoded})
+	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Ticket: sh.ticket, Batch: encoded})
 }
 
 var errSilent = errors.New("no answer")
@@ -209,20 +197,20 @@ func (s *scatter) listen(sh *share, maySend bool) {
 	call.decode(&reply)
 	s.end(call)
 	offeredTo := sh.ticket
-	sh.call, sh.ticket, sh.ticketAt = nil, protocol.WaveID{}, s.now
+	sh.call, sh.ticket, sh.ticketAt = nil, receipts.Ticket{}, s.now
 	switch code := reply.Fault.Code; {
-	case call.err != nil && call.failure == Broken && offeredTo.Writer != 0:
-		s.rounds.doubts, sh.ended = append(s.rounds.doubts, doubt{sh.span, offeredTo}), true
+	case call.err != nil && call.failure == Broken && offeredTo.Gatherer != 0:
+		s.takeOutcome(sh, offeredTo, &allDoubted)
 	case call.err != nil && call.failure == Busy:
 		sh.complaints.failed(call)
 		s.backOff(sh)
 	case call.err != nil:
 		sh.complaints.failed(call)
 		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
-	case code == protocol.OK && offeredTo.Writer != 0:
+	case code == protocol.OK && offeredTo.Gatherer != 0:
 		s.takeOutcome(sh, offeredTo, &reply)
 	case code == protocol.OK:
-		sh.ticket, sh.ended = reply.Wave, reply.Wave.Writer == 0
+		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
 	case code == protocol.Overtaken:
 		sh.lead = max(2*sh.lead, s.now-call.started, flow.Late)
 	case code == protocol.Overloaded:
@@ -240,7 +228,7 @@ func (s *scatter) listen(sh *share, maySend bool) {
 // To pass over one that has only been asked for a ticket costs nothing, so that is done sooner.
 func (s *scatter) silent(sh *share) bool {
 	call, expected, patience := sh.call, sh.call.started, s.router.leaderPatience()
-	if sh.ticket.Writer != 0 {
+	if sh.hasTicket() {
 		expected, patience = expected+s.pace, flow.Memory
 	}
 	if !s.due(expected + flow.Silence) {
@@ -249,7 +237,7 @@ func (s *scatter) silent(sh *share) bool {
 	s.router.probe(s.now, call)
 	sentAt, _ := s.router.progress(call)
 	lost := sentAt + flow.Memory
-	if sh.ticket.Writer != 0 {
+	if sh.hasTicket() {
 		lost += WaveLife
 	}
 	return s.due(max(call.started, sentAt, s.router.aliveAt(call))+patience) || sentAt != 0 && s.due(lost)
@@ -261,9 +249,10 @@ func (s *scatter) backOff(sh *share) {
 }
 
 // takeOutcome goes through the points that were offered.
-func (s *scatter) takeOutcome(sh *share, wave protocol.WaveID, reply *protocol.GatherReply) {
+func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol.GatherReply) {
 	r, unsaved, position := s.rounds, reply.Unsaved, uint32(0)
-	sh.ticket, sh.ended = reply.Wave, true
+	sh.ticket, sh.ended = reply.Ticket, true
+	var doubted []int
 	for i := sh.from; i < sh.to; i++ {
 		if s.fates[i] != protocol.Again {
 			continue
@@ -274,7 +263,7 @@ func (s *scatter) takeOutcome(sh *share, wave protocol.WaveID, reply *protocol.G
 		if s.fates[i] = protocol.Saved; len(unsaved) > 0 && unsaved[0].From <= position {
 			s.fates[i] = unsaved[0].Fate
 		}
-		switch s.fates[i] {
+		switch position++; s.fates[i] {
 		case protocol.Saved:
 			r.saved = true
 		case protocol.Expired:
@@ -283,25 +272,33 @@ func (s *scatter) takeOutcome(sh *share, wave protocol.WaveID, reply *protocol.G
 			sh.ended = false
 		case protocol.Alone:
 		default:
-			if span := r.spanOf(i, i+1); position == unsaved[0].From || len(r.doubts) == 0 {
-				r.doubts = append(r.doubts, doubt{span, wave})
-			} else {
-				r.doubts[len(r.doubts)-1].span.End = span.End
-			}
+			doubted = append(doubted, i)
 		}
-		position++
+	}
+	if len(doubted) > 0 {
+		s.recall(ticket, doubted)
 	}
 }
 
-// awaitsOutcome reports whether a gatherer may have some of the points.
+// allDoubted stands for the reply of a gatherer that has given none.
+var allDoubted = protocol.GatherReply{Unsaved: []protocol.Stretch{{To: math.MaxUint32, Fate: protocol.Doubted}}}
+
+// awaitsOutcome reports whether a call is out that may tell what has become of some of the points.
 func (s *scatter) awaitsOutcome() bool {
-	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && sh.ticket.Writer != 0 })
+	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && sh.hasTicket() }) ||
+		slices.ContainsFunc(s.recalls, func(recall *rounds) bool { return len(recall.attempts) > 0 })
 }
+
+// maybeSaved reports whether a wave may have saved points that have no outcome yet, or still can.
+func (s *scatter) maybeSaved() bool { return len(s.recalls) > 0 || s.awaitsOutcome() }
 
 // explain adds to cause what the stage is waiting for, if anything.
 func (s *scatter) explain(cause error) error {
 	if s.undecided && s.planning != nil {
 		return fmt.Errorf("%w: %s", cause, s.planning.describe())
+	}
+	if len(s.recalls) > 0 {
+		return fmt.Errorf("asking what became of points that a gatherer has not answered for: %w", s.recalls[0].explain(cause))
 	}
 	if len(s.shares) == 0 {
 		return cause
@@ -317,6 +314,9 @@ func (s *scatter) explain(cause error) error {
 
 func (s *scatter) close() {
 	s.planning.close()
+	for _, recall := range s.recalls {
+		recall.close()
+	}
 	for _, sh := range s.shares {
 		if sh.call != nil {
 			s.end(sh.call)

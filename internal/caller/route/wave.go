@@ -17,9 +17,10 @@ import (
 //   - It names only the entries that were known before its first ticket was given. Each sender wanted its points after those.
 //   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
 //     to a sequel that begins after that answer or registration.
-//   - It takes no turns, and chooses between no two values. Such points are left to their senders.
+//   - It takes no turns. Points that need one are left to their senders.
+//   - Of two values for a key, it keeps that of the later ticket. A write that began after another was given up has the later one.
 //
-// A sender that hears nothing knows the one writer and sequence under which its points may be saved: see WritePiece.Waves.
+// Each piece has all that its members have in the range, and names their tickets. A sender that hears nothing recalls its own.
 // experiments/gathering has the model, and journal/gathered-writes.md the reasons.
 
 const (
@@ -38,7 +39,7 @@ type Wave struct {
 	cargo
 	gatherer  *Gatherer
 	gathering *gathering
-	id        protocol.WaveID
+	date      int64
 	// known has a committed entry of each range of which one was known when it began.
 	known map[cluster.RangeID]whereabouts.Stamp
 	// vouched are the registrations that the wave before made for these points, and vouching those for the sequel.
@@ -84,8 +85,8 @@ func (w *Wave) Step(now time.Duration) {
 		}
 		w.load(w.members)
 		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+flow.Late
-		r.env, r.wave, r.writer, r.onSaved = &w.env, w, &writer{w.id.Writer, w.id.Sequence - 1}, w.noteSaved
-		r.setPoints(w.merged)
+		r.wave, r.onSaved, r.tickets = w, w.noteSaved, &w.tickets
+		r.init(&w.env, w.merged)
 		r.beginRound()
 	}
 	r.collect(true)
@@ -220,12 +221,13 @@ func (w *Wave) answer() {
 		}
 		return true
 	})
-	var sequel protocol.WaveID
-	if returning > 0 {
-		sequel = w.gatherer.sequel(w, returning)
-	}
+	sequel := w.gatherer.sequel(w, returning)
 	for _, m := range ready {
-		m.answer(&protocol.GatherReply{Wave: sequel, Unsaved: m.unsaved, Horizon: w.horizon})
+		reply := &protocol.GatherReply{Unsaved: m.unsaved, Horizon: w.horizon}
+		if m.returns() {
+			reply.Ticket, sequel = sequel[0], sequel[1:]
+		}
+		m.answer(reply)
 	}
 	w.news, w.answerAt = false, w.now+flow.Late
 }
@@ -251,7 +253,7 @@ func (w *Wave) Close(error) {
 	for _, p := range w.rounds.pieces {
 		w.giveBack(p, protocol.Alone)
 	}
-	w.rounds.hangUp()
+	w.rounds.close()
 	w.answer()
 	w.unload()
 }

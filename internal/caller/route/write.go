@@ -116,7 +116,7 @@ func (w *Write) Close(cause error) {
 	}
 	if !w.rounds.complete() {
 		outcome := ErrRefused
-		if w.rounds.maybeSaved() || w.scatter.awaitsOutcome() {
+		if w.rounds.maybeSaved() || w.scatter.maybeSaved() {
 			outcome = ErrUnknown
 		}
 		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))

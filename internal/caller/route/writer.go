@@ -22,7 +22,7 @@ func (r *Router) borrowWriter() *writer {
 	return w
 }
 
-func (r *Router) newWriterID() uint64 {
+func (r *Router) newID() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return max(1, r.rand.Uint64())

@@ -31,6 +31,8 @@ const (
 	ShutOut
 	// Amend pays a debt: it gives readings the values that they have been written with under another feeder, and needs no turn.
 	Amend
+	// Recall settles a ticket: see package receipts. Its points only lead it to the range, and no log has them.
+	Recall
 
 	endOfKinds
 )

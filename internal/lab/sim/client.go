@@ -328,7 +328,10 @@ func (c *client) write(points []point, then func(error)) {
 			w.counts["writes refused"]++
 			w.complain(w.ledger.refuse(attempt))
 		default:
-			w.counts["writes unknown"]++
+			// No run is long enough for a range to forget a receipt.
+			if w.counts["writes unknown"]++; strings.Contains(err.Error(), "no longer knows") {
+				w.failf("a gathered write has no outcome: %v", err)
+			}
 		}
 		then(err)
 	})

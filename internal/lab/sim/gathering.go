@@ -25,7 +25,7 @@ func carriesPoints(method protocol.Method, request []byte) bool {
 	}
 	var offer protocol.GatherRequest
 	_, err := offer.UnmarshalMsg(request)
-	return err == nil && offer.Wave.Writer != 0
+	return err == nil && offer.Ticket.Gatherer != 0
 }
 
 func (m *machine) takeGather(x *exchange) {
@@ -38,8 +38,8 @@ func (m *machine) takeGather(x *exchange) {
 		var request protocol.GatherRequest
 		m.decode(x, &request)
 		gatherer.Take(&request, x.method == protocol.MethodGather, func(reply *protocol.GatherReply) {
-			w.logf("%s gathers %d bytes for wave %x: %+v", m, len(request.Batch), request.Wave, *reply)
-			if request.Wave.Writer != 0 {
+			w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply)
+			if request.Ticket.Gatherer != 0 {
 				w.countOffer(reply)
 			}
 			x.answer(reply)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -46,16 +48,20 @@ var gatheringBugs = []plantedBug{
 		new: "known := w.known[next.Range]\nif BUG {\nknown = next.Seen\n}", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
 	},
 	{
-		name: "let the last offer of a wave win", file: "caller/route/cargo.go", old: "all.Len() < added",
-		new: "!BUG && all.Len() < added", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
+		name: "let the last offer of a wave to arrive win", file: "caller/route/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
+		new: "if BUG {\nreturn 0\n}\nreturn cmp.Compare(a.ticket.Number, b.ticket.Number)", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
 	},
 	{
-		name: "save again what a wave may have saved", file: "node/replica/gathered.go", old: "if len(w.Waves) == 0 {",
-		new: "if BUG || len(w.Waves) == 0 {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
+		name: "save again what a wave has saved", file: "caller/route/recall.go", old: "if result.Recalled {",
+		new: "if BUG || result.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
 	},
 	{
-		name: "take an evicted wave for an unsaved one", file: "node/replica/gathered.go", old: "verdict == rangestate.Saved",
-		new: "verdict == rangestate.Saved || BUG && verdict == rangestate.Forgotten", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
+		name: "take a recalled ticket for a saved one", file: "node/replica/gathered.go", old: "result.Recalled = true",
+		new: "result.Recalled = !BUG", story: "TestAnOfferThatMissesItsWaveIsSavedByItsSender",
+	},
+	{
+		name: "save a wave whose ticket has been recalled", file: "node/replica/rangestate/apply.go", old: "w.Tickets != nil && !s.isOpen(w.Tickets)",
+		new: "!BUG && w.Tickets != nil && !s.isOpen(w.Tickets)", story: "TestAWaveSavesNothingOnceItsTicketIsRecalled",
 	},
 	{
 		name: "answer no member of a wave before all", file: "caller/route/wave.go", old: "if w.news &&",
@@ -137,6 +143,15 @@ func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 		"other points": func(w *world, _ []point) { w.complain(w.write(w.newClient(), w.spread())) },
 		"a correction": func(w *world, points []point) { w.complain(w.write(w.newClient(), points)) },
 		"a delete":     func(w *world, _ []point) { w.hireAdmin(); w.deleteAll() },
+		"a correction and a new leader": func(w *world, points []point) {
+			w.complain(w.write(w.newClient(), points))
+			w.settled(pointsRange).leader.stop(true)
+		},
+		"a correction and many waves": func(w *world, points []point) {
+			for range 20 {
+				w.complain(w.write(w.newClient(), points))
+			}
+		},
 		"a correction and a crowd": func(w *world, points []point) {
 			w.scattered = 0
 			for range w.shape.tuning.RetryWriters + 1 {
@@ -162,12 +177,60 @@ func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 				offer.broken(route.Broken)
 				w.until("the write ends", func() bool { return !c.busy })
 				w.readOften()
-				if undisturbed := name == "nothing" || name == "other points"; undisturbed && outcome != nil || errors.Is(outcome, route.ErrRefused) {
-					w.failf("the write ended with: %v", outcome)
-				}
+				w.complain(outcome)
 			})
 		})
 	}
+}
+
+// The wave saves another's points in the same range, and a new leader knows nothing of what came after.
+func TestAnOfferThatMissesItsWaveIsSavedByItsSender(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		var lost *exchange
+		c := w.newClient()
+		c.timeout, c.carry = time.Minute, func(_ string, x *exchange) { lost, c.carry, c.detains = x, nil, func(*route.Call) bool { return true } }
+		c.write(w.spread(), w.complain)
+		w.until("the offer is lost", func() bool { return lost != nil })
+		for range 2 {
+			w.complain(w.write(w.newClient(), w.spread()))
+		}
+		w.settled(pointsRange).leader.stop(true)
+		c.detains = nil
+		lost.broken(route.Broken)
+		w.until("the write ends", func() bool { return !c.busy })
+		w.readOften()
+	})
+}
+
+func TestAWaveSavesNothingOnceItsTicketIsRecalled(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		var offer *exchange
+		var pieces []*exchange
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if x.method != protocol.MethodWrite {
+				return false
+			}
+			piece := routetest.Decode[protocol.WriteRequest](x.request).Pieces[0]
+			ofWave := piece.Tickets != nil && piece.Kind == whereabouts.Points
+			if ofWave {
+				pieces = append(pieces, x)
+				offer.broken(route.Broken)
+			}
+			return ofWave
+		}
+		c := w.newClient()
+		c.carry = func(addr string, x *exchange) { offer = cmp.Or(offer, x); w.call(addr, x) }
+		c.detains = func(call *route.Call) bool {
+			return call.Method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Tickets == nil
+		}
+		if err := w.write(c, w.spread()); !errors.Is(err, route.ErrRefused) || len(pieces) == 0 {
+			w.failf("the story is stuck before the write is refused: %v", err)
+		}
+		w.weather.intercept = nil
+		w.deliverLate(pieces[0])
+		w.runFor(time.Second)
+		w.readOften()
+	})
 }
 
 func TestAGathererThatFailsIsPassedOver(t *testing.T) {

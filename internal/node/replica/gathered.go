@@ -1,48 +1,69 @@
 package replica
 
 import (
+	"slices"
+
+	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
-// maxWaves is far more than a write offers any point to.
-const maxWaves = 64
+// This is the leader's side of package receipts.
 
-// limitByWaves is for a piece whose sender has offered it to a gatherer, and not heard the outcome.
-//
-// The retry table says at which entry, if any, the range saved a piece of that wave, but not whether these points were in it.
-// So they may change nothing that was written or deleted beyond that entry, and are then right either way.
-// A wave that is saved later lies beyond what the sender has seen, which has the same effect.
-func (s *seat) limitByWaves(w *Write) protocol.Fault {
-	if len(w.Waves) == 0 {
-		return protocol.Fault{}
+// NoPoints stands in the log for the batch of a piece whose keys only lead it to the range.
+var NoPoints = func() batch.Batch {
+	var b batch.Builder
+	b.Add(keys.AppendSeries(nil, "", "", ""), 0, 0)
+	encoded, _ := b.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+	return encoded
+}()
+
+// forLog leaves out a recall's points. They may never be saved here, and no delete would then clear them from the log.
+func (w *Write) forLog() rangestate.Write {
+	if w.Kind == whereabouts.Recall {
+		return rangestate.Write{Kind: w.Kind, Tickets: w.Tickets, Batch: NoPoints}
 	}
-	if len(w.Waves) > maxWaves {
-		return s.fault(protocol.Invalid, "a piece names too many waves")
+	return w.Write
+}
+
+// receipt answers a recall whose ticket is no longer open. A split may have come before its entry.
+func (s *seat) receipt(w *Write) protocol.WriteResult {
+	result := protocol.WriteResult{Index: s.state.Stamp()}
+	switch status, horizon := s.state.Receipts.Status(w.Tickets); {
+	case !batch.Batch(w.Batch).Within(s.state.Descriptor.Span):
+		return s.result(w, rangestate.Outside)
+	case status == receipts.Recalled:
+		result.Recalled = true
+	case status != receipts.Saved:
+		result.Fault = s.fault(protocol.Undecided, "a gatherer that has not answered may have saved the points, and the range no longer knows")
+	case horizon != keys.MinTime:
+		result.Horizon = &horizon
 	}
-	seen := s.indexOf(w.Seen)
-	if max(seen, w.Since) > s.state.Applied.Index {
-		return s.fault(protocol.Overloaded, "it has yet to apply what the sender has seen")
+	return result
+}
+
+// debtsOfRecall returns all that the wave may have left for these points. A receipt does not name its entry.
+func (s *seat) debtsOfRecall(w *Write) (debts []uint64) {
+	if status, _ := s.state.Receipts.Status(w.Tickets); status != receipts.Saved {
+		return nil
 	}
-	undecided := s.fault(protocol.Undecided, "a gatherer that has not answered may have saved the points, and later writes or deletes may have reached them")
-	for _, wave := range w.Waves {
-		verdict := s.state.Retries.Judge(&rangestate.Write{Writer: wave.Writer, Sequence: wave.Sequence})
-		if verdict == rangestate.Saved {
-			continue
-		} else if verdict != rangestate.Repeated {
-			return undecided
+	for _, debt := range s.state.Turns.Debts {
+		if !slices.Contains(debts, debt.Index) && meets(debt, w.Batch) {
+			debts = append(debts, debt.Index)
 		}
-		savedAt, _ := s.state.Retries.IndexOf(wave.Writer)
-		limited, done := seen >= savedAt, w.Done
-		if w.Since = min(w.Since, savedAt); limited {
-			seen, w.Seen, w.BeganBy = savedAt, s.stampAt(savedAt), 0
-		}
-		w.Done = func(result protocol.WriteResult) {
-			if code := result.Fault.Code; code == protocol.Overtaken && limited || code == protocol.Outdated && result.Index.Index() > savedAt {
-				result.Fault = undecided
-			}
-			done(result)
+	}
+	return debts
+}
+
+func meets(debt turns.Debt, points batch.Batch) bool {
+	for reader := points.Reader(); reader.Next(); {
+		if debt.Meets(keys.All(keys.Under(string(reader.Series())))) {
+			return true
 		}
 	}
-	return protocol.Fault{}
+	return false
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/rangestate"
-	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -144,15 +144,16 @@ func (s *seat) debtsOf(w *Write, verdict rangestate.Verdict) []uint64 {
 	if len(s.state.Turns.Debts) == 0 || verdict != rangestate.Saved && verdict != rangestate.Repeated {
 		return nil
 	}
+	if w.Kind == whereabouts.Recall {
+		return s.debtsOfRecall(w)
+	}
 	index, known := s.state.Retries.IndexOf(w.Writer)
 	if !known {
 		index = s.state.Applied.Index // this very entry has evicted it
 	}
 	for _, debt := range s.state.Turns.Debts {
-		for reader := batch.Batch(w.Batch).Reader(); debt.Index == index && reader.Next(); {
-			if debt.Meets(keys.All(keys.Under(string(reader.Series())))) {
-				return []uint64{index}
-			}
+		if debt.Index == index && meets(debt, w.Batch) {
+			return []uint64{index}
 		}
 	}
 	return nil

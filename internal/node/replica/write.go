@@ -29,8 +29,6 @@ type Write struct {
 	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
 	SinceStamp, Seen, BeganBy whereabouts.Stamp
 	Asks                      bool
-	// Waves are those that may have saved some of its points.
-	Waves []protocol.WaveID
 	// Tries is that of the request.
 	Tries uint32
 	// Unregistered lists the series whose directory entries nobody has vouched for.
@@ -88,10 +86,6 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	if debts := s.debtsOfRepeat(&w); debts != nil {
 		s.oncePaid(debts, s.result(&w, rangestate.Repeated), w.Done)
-		return
-	}
-	if fault := s.limitByWaves(&w); fault.Code != protocol.OK {
-		w.Done(protocol.WriteResult{Fault: fault})
 		return
 	}
 	q := &s.leader.writeQueue
@@ -215,10 +209,16 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 		if result.Fault = s.fault(protocol.Fenced, restoring.ErrOver.Error()); w.OfSettings() {
 			result.Fault = s.fault(protocol.Fenced, "a later version of the setting has been claimed")
 		}
+	case rangestate.Recalled:
+		result.Fault = s.fault(protocol.Overtaken, "a sender may have recalled its points")
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
 	default:
-		result.Horizon = s.horizonFor(w, verdict)
+		if w.Kind == whereabouts.Recall {
+			result = s.receipt(w)
+		} else {
+			result.Horizon = s.horizonFor(w, verdict)
+		}
 		// A client that only ever reached the leader would know no live seat when that fails.
 		if w.Generation < s.state.Descriptor.Generation() {
 			result.Fault.Routes = []cluster.Route{s.route()}
@@ -256,7 +256,7 @@ func (s *seat) proposeWrites() {
 		bytes := 0
 		for _, w := range entry {
 			if bytes += w.Weight; w.logged() {
-				command.Writes = append(command.Writes, w.Write)
+				command.Writes = append(command.Writes, w.forLog())
 			}
 		}
 		if s.raft.Propose(command.Encode()) != nil {

@@ -3,11 +3,12 @@ package protocol
 import (
 	"time"
 
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple GatherPlan GatherSpan WaveID GatherRequest GatherReply Stretch
+//msgp:tuple GatherPlan GatherSpan GatherRequest GatherReply Stretch
 //msgp:limit arrays:1048576
 
 // Bounds on how long a wave gives out tickets, and on how long it then waits for their holders.
@@ -31,12 +32,7 @@ type GatherSpan struct {
 	Gatherers []string
 }
 
-// WaveID is the Writer and Sequence under which a gatherer saves one wave. The zero value is none.
-type WaveID struct {
-	Writer, Sequence uint64
-}
-
-// GatherRequest asks for a ticket if it has no Wave, and otherwise offers points.
+// GatherRequest asks for a ticket if it has none, and otherwise offers points.
 type GatherRequest struct {
 	// Span and Pace are from the plan. Sender is the write's own writer.
 	Span   keys.Span
@@ -45,16 +41,16 @@ type GatherRequest struct {
 	// Lead is how long the sender may need to come back with its points.
 	Lead time.Duration
 
-	// Wave is the ticket. The sender still wanted the points saved after it got that, and they go in no other wave.
-	Wave  WaveID
-	Batch []byte
+	// The sender still wanted the points saved after it got the Ticket, and they go in no other wave.
+	Ticket receipts.Ticket
+	Batch  []byte
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the wave had left.
 type GatherReply struct {
 	Fault Fault
-	// Wave is the ticket that was asked for, or the one for the points that are to come Again.
-	Wave WaveID
+	// Ticket is the one that was asked for, or the one for the points that are to come Again.
+	Ticket receipts.Ticket
 	// Unsaved ascend. All other points are saved.
 	Unsaved []Stretch
 	// Horizon is a time that all Expired points lie before.
@@ -79,6 +75,6 @@ const (
 	Again
 	// Alone: it is not saved, and its sender must take it to its range.
 	Alone
-	// Doubted is like Alone, but the wave may have saved it, or may yet. See WritePiece.Waves.
+	// Doubted: the wave may have saved it, or may yet. Its sender must recall the ticket.
 	Doubted
 )

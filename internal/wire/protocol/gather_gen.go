@@ -166,10 +166,11 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fault")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Wave.Writer)
-	o = msgp.AppendUint64(o, z.Wave.Sequence)
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
 	for za0001 := range z.Unsaved {
 		o, err = z.Unsaved[za0001].MarshalMsg(o)
@@ -199,40 +200,25 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fault")
 		return
 	}
+	bts, err = z.Ticket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Wave.Writer, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave", "Writer")
-		return
-	}
-	z.Wave.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave", "Sequence")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unsaved")
 		return
 	}
-	if zb0003 > z346cb9e2limitArrays {
+	if zb0002 > z346cb9e2limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Unsaved) >= int(zb0003) {
-		z.Unsaved = (z.Unsaved)[:zb0003]
+	if cap(z.Unsaved) >= int(zb0002) {
+		z.Unsaved = (z.Unsaved)[:zb0002]
 	} else {
-		z.Unsaved = make([]Stretch, zb0003)
+		z.Unsaved = make([]Stretch, zb0002)
 	}
 	for za0001 := range z.Unsaved {
 		bts, err = z.Unsaved[za0001].UnmarshalMsg(bts)
@@ -252,7 +238,7 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherReply) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Fault.Msgsize() + z.Ticket.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
@@ -273,10 +259,11 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Pace)
 	o = msgp.AppendUint64(o, z.Sender)
 	o = msgp.AppendDuration(o, z.Lead)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Wave.Writer)
-	o = msgp.AppendUint64(o, z.Wave.Sequence)
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	o = msgp.AppendBytes(o, z.Batch)
 	return
 }
@@ -313,54 +300,39 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lead")
 		return
 	}
+	bts, err = z.Ticket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Wave.Writer, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave", "Writer")
-		return
-	}
-	z.Wave.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wave", "Sequence")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadBytesHeader(bts)
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batch")
 		return
 	}
-	if zb0003 > z346cb9e2limitArrays {
+	if zb0002 > z346cb9e2limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0003 {
-		z.Batch = make([]byte, zb0003)
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0002 {
+		z.Batch = make([]byte, zb0002)
 	} else {
-		z.Batch = z.Batch[:zb0003]
+		z.Batch = z.Batch[:zb0002]
 	}
-	if uint32(len(bts)) < zb0003 {
+	if uint32(len(bts)) < zb0002 {
 		err = msgp.ErrShortBytes
 		return
 	}
-	copy(z.Batch, bts[:zb0003])
-	bts = bts[zb0003:]
+	copy(z.Batch, bts[:zb0002])
+	bts = bts[zb0002:]
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + z.Ticket.Msgsize() + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 
@@ -482,47 +454,5 @@ func (z *Stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Stretch) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z WaveID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Writer)
-	o = msgp.AppendUint64(o, z.Sequence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WaveID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writer")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z WaveID) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

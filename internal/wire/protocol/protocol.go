@@ -77,7 +77,7 @@ const (
 	Restoring
 	// Fenced: the restore, or the change of a setting, that sent it may not go on.
 	Fenced
-	// Undecided: a wave may have saved the points, and saving them again might undo what came after. See WritePiece.Waves.
+	// Undecided: a wave may have saved the points, and the range has forgotten its receipts.
 	Undecided
 	// Behind: the scan would wait for this keeper's slow disk. See ScanRequest.Elsewhere.
 	Behind

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -72,8 +73,8 @@ type WritePiece struct {
 	Batch  []byte
 	// Restore, unless zero, is the run of a restore that sends it.
 	Restore uint64
-	// Waves may have saved some of the points. If the range has saved a piece of one, neither Seen nor Since counts beyond that entry.
-	Waves []WaveID
+	// Tickets are those of a wave's offers, of which the piece has every point in the range. A Recall has the one that it settles.
+	Tickets *receipts.Tickets
 }
 
 // WriteReply has one result for each piece, in order.
@@ -106,4 +107,6 @@ type WriteResult struct {
 	Restores restoring.Marks
 	// BeganBy comes with Overtaken. No seat had committed a later entry.
 	BeganBy whereabouts.Stamp
+	// Recalled answers a Recall, if its wave has not saved the points and never will. Otherwise OK says that it has.
+	Recalled bool
 }

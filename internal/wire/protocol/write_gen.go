@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 
@@ -42,11 +43,12 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
 	o = msgp.AppendUint64(o, z.Restore)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waves)))
-	for za0002 := range z.Waves {
-		o, err = z.Waves[za0002].MarshalMsg(o)
+	if z.Tickets == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tickets.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Waves", za0002)
+			err = msgp.WrapError(err, "Tickets")
 			return
 		}
 	}
@@ -178,25 +180,19 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Restore")
 		return
 	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Waves")
-		return
-	}
-	if zb0009 > z1ada6268limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Waves) >= int(zb0009) {
-		z.Waves = (z.Waves)[:zb0009]
-	} else {
-		z.Waves = make([]WaveID, zb0009)
-	}
-	for za0002 := range z.Waves {
-		bts, err = z.Waves[za0002].UnmarshalMsg(bts)
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Waves", za0002)
+			return
+		}
+		z.Tickets = nil
+	} else {
+		if z.Tickets == nil {
+			z.Tickets = new(receipts.Tickets)
+		}
+		bts, err = z.Tickets.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
 			return
 		}
 	}
@@ -210,9 +206,11 @@ func (z *WritePiece) Msgsize() (s int) {
 	for za0001 := range z.Joined {
 		s += msgp.StringPrefixSize + len(z.Joined[za0001])
 	}
-	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Waves {
-		s += z.Waves[za0002].Msgsize()
+	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	if z.Tickets == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tickets.Msgsize()
 	}
 	return
 }
@@ -376,8 +374,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -408,6 +406,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.BeganBy))
+	o = msgp.AppendBool(o, z.Recalled)
 	return
 }
 
@@ -419,8 +418,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -544,6 +543,11 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.BeganBy = whereabouts.Stamp(zb0007)
 	}
+	z.Recalled, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recalled")
+		return
+	}
 	o = bts
 	return
 }
@@ -556,6 +560,6 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size
+	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }

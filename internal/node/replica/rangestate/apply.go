@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -57,7 +58,14 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	verdicts := make([]Verdict, len(command.Writes))
 	for i := range command.Writes {
 		w := &command.Writes[i]
-		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
+		if w.Kind == whereabouts.Recall {
+			if verdicts[i] = Repeated; s.isOpen(w.Tickets) {
+				s.Receipts.Recall(w.Tickets, s.Erased.Retention.Oldest())
+			}
+		} else if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
+			if w.Tickets != nil {
+				s.Receipts.Save(w.Tickets, s.Erased.Retention.Oldest())
+			}
 			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
 				s.note(w)
 			}
@@ -79,7 +87,16 @@ func (s *State) Judge(w *Write) Verdict {
 	if w.Kind != whereabouts.Doubt && !batch.Batch(w.Batch).Within(s.Descriptor.Span) {
 		return Outside
 	}
+	if w.Kind == whereabouts.Recall {
+		if s.isOpen(w.Tickets) {
+			return Saved
+		}
+		return Repeated
+	}
 	verdict := s.Retries.Judge(w)
+	if verdict == Saved && w.Tickets != nil && !s.isOpen(w.Tickets) {
+		return Recalled
+	}
 	if verdict == Saved {
 		verdict = s.judgeByRestores(w)
 	}
@@ -99,6 +116,11 @@ func (s *State) Judge(w *Write) Verdict {
 		return OutOfTurn
 	}
 	return verdict
+}
+
+func (s *State) isOpen(tickets *receipts.Tickets) bool {
+	status, _ := s.Receipts.Status(tickets)
+	return status == receipts.Open
 }
 
 // edit starts a new version of the descriptor, with slices of its own.
@@ -241,7 +263,7 @@ func (s *State) split(c *Change) *State {
 		right.editSeat(turned.ID, func(seat *cluster.Seat) { seat.Order = turned.Order })
 	}
 	s.Restores, right.Restores = s.Restores.Within(s.Descriptor.Span), s.Restores.Within(right.Descriptor.Span)
-	right.Retries.Writers = slices.Clone(s.Retries.Writers)
+	right.Retries.Writers, right.Receipts = slices.Clone(s.Retries.Writers), s.Receipts.Clone()
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	s.Turns, right.Turns = s.Turns.Half(s.Descriptor.Span), s.Turns.Half(right.Descriptor.Span)
 	return &right

@@ -3,6 +3,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -38,6 +39,8 @@ type Write struct {
 	// Both are absent before format 4.
 	Registered bool
 	Joined     []string
+	// Tickets are those of the offers whose points a gatherer sends, or the one that is recalled. They too are absent before format 4.
+	Tickets *receipts.Tickets
 }
 
 // Action is the kind of a Change. The numbers are stored.

@@ -5,6 +5,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -491,8 +492,8 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Since)
@@ -504,6 +505,15 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
 	for za0001 := range z.Joined {
 		o = msgp.AppendString(o, z.Joined[za0001])
+	}
+	if z.Tickets == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tickets.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
 	}
 	return
 }
@@ -625,6 +635,25 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tickets = nil
+		} else {
+			if z.Tickets == nil {
+				z.Tickets = new(receipts.Tickets)
+			}
+			bts, err = z.Tickets.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tickets")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -642,6 +671,11 @@ func (z *Write) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Joined {
 		s += msgp.StringPrefixSize + len(z.Joined[za0001])
+	}
+	if z.Tickets == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tickets.Msgsize()
 	}
 	return
 }

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 )
 
@@ -110,6 +111,9 @@ func (c *Command) checkKnown(stored []byte) error {
 	for i := range c.Writes {
 		if err := checkValue("kind of write", c.Writes[i].Kind); err != nil {
 			return err
+		}
+		if c.Writes[i].Kind == whereabouts.Recall && c.Writes[i].Tickets == nil {
+			return errors.New("a recall names no ticket")
 		}
 	}
 	if change := c.Change; change != nil {

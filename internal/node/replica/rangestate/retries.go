@@ -37,6 +37,8 @@ const (
 	OutOfTurn
 	// Indebted: it would add to debts that have reached their bound.
 	Indebted
+	// Recalled: it is a wave's, and one of its senders has taken its points back, or may have.
+	Recalled
 )
 
 // Final reports whether the piece is not to be sent to the same range again. If it is, only the leader says how.

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -71,6 +72,8 @@ type State struct {
 	Salvaged, Offered uint64
 	// Turns is absent before format 4, and never nil once decoded.
 	Turns *turns.Record
+	// Receipts is absent before format 4.
+	Receipts receipts.Record
 }
 
 // Genesis returns the first state of a founding range.

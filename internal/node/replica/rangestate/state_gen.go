@@ -20,8 +20,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -139,6 +139,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Turns")
 			return
 		}
+	}
+	o, err = z.Receipts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipts")
+		return
 	}
 	return
 }
@@ -479,6 +484,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Receipts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -520,5 +533,6 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Turns.Msgsize()
 	}
+	s += z.Receipts.Msgsize()
 	return
 }
