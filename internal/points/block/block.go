@@ -77,10 +77,25 @@ func seal(dst []byte, start int) []byte {
 
 // Cut splits off the block at the front of b. It checks framing, not the checksum.
 func Cut(b []byte) (blk Block, rest []byte, err error) {
-	if len(b) > 2 && b[0]>>versionShift == version && b[0] != tagOrigin && b[1] > checksumSize && b[1] < 0x80 && int(b[1])+2 <= len(b) {
-		return b[:b[1]+2], b[b[1]+2:], nil
+	if size := UsualSize(b); size > 0 {
+		return b[:size], b[size:], nil
 	}
 	return cutLong(b)
+}
+
+// UsualSize returns the bytes of the block at the front of b, or 0 if only Cut can tell.
+func UsualSize(b []byte) int {
+	if len(b) < 3 || b[0]>>versionShift != version || b[0] == tagOrigin {
+		return 0
+	}
+	length, head := int(b[1]), 2
+	if length >= 0x80 {
+		length, head = length&0x7f|int(b[2])<<7, 3
+	}
+	if length <= checksumSize || length >= 1<<14 || head+length > len(b) {
+		return 0
+	}
+	return head + length
 }
 
 func cutLong(b []byte) (blk Block, rest []byte, err error) {

@@ -52,11 +52,52 @@ func (r *Reader) Next() bool {
 	} else if r.series == nil {
 		return r.fail(errors.New("the first record names no series"))
 	}
+	if size := block.UsualSize(r.rest[end:]); size > 0 {
+		r.block, r.rest = r.rest[end:end+size], r.rest[end+size:]
+		return true
+	}
 	var err error
 	if r.block, r.rest, err = block.Cut(r.rest[end:]); err != nil {
 		return r.fail(err)
 	}
 	return true
+}
+
+// Endings is a set of bytes, with which the series that are wanted end.
+type Endings [4]uint64
+
+// EndingsOf returns those of some channels. It reports false if a series may end with any byte.
+func EndingsOf(channels []string) (e Endings, ok bool) {
+	for _, channel := range channels {
+		if channel == "" {
+			return e, false
+		}
+		last := channel[len(channel)-1]
+		e[last>>6] |= 1 << (last & 63)
+	}
+	return e, len(channels) > 0
+}
+
+// PassOver goes quickly past the next series that have none of the endings, but never past the chunk's last. Next must follow.
+func (r *Reader) PassOver(wanted *Endings) {
+	rest, from := r.rest, 0
+	for at := 0; at < len(rest) && rest[at] < 0x80; {
+		end := at + 1 + int(rest[at])
+		if end > len(rest) || end == 1 {
+			break
+		}
+		if last := rest[end-1]; end > at+1 {
+			if from = at; wanted[last>>6]>>(last&63)&1 != 0 {
+				break
+			}
+		}
+		size := block.UsualSize(rest[end:])
+		if size == 0 {
+			break
+		}
+		at = end + size
+	}
+	r.rest = rest[from:]
 }
 
 func (r *Reader) fail(cause error) bool {

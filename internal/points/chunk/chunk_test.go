@@ -67,3 +67,29 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestPassingOverLeavesEveryWantedRecordAndEveryFault(t *testing.T) {
+	chunk, _, _ := sample()
+	read := func(chunk []byte, wanted string, passes bool) (rests []int, err error) {
+		endings, _ := EndingsOf([]string{wanted})
+		for r := NewReader(chunk); ; {
+			if passes {
+				r.PassOver(&endings)
+			}
+			if !r.Next() {
+				return rests, r.Err()
+			}
+			if bytes.HasSuffix(r.Series(), []byte(wanted)) {
+				rests = append(rests, len(r.Rest()))
+			}
+		}
+	}
+	for size := range len(chunk) + 1 {
+		for _, wanted := range []string{"a", "b", "c", "d"} {
+			want, wantErr := read(chunk[:size], wanted, false)
+			if got, err := read(chunk[:size], wanted, true); !slices.Equal(got, want) || (err == nil) != (wantErr == nil) {
+				t.Fatalf("of %d bytes, %q has records before %v and %v, want %v and %v", size, wanted, got, err, want, wantErr)
+			}
+		}
+	}
+}

@@ -127,7 +127,7 @@ func All(span Span) Selection { return Selection{Span: span, From: MinTime, To: 
 // and empty if the series is not selected.
 func (s *Selection) Window(series []byte) (from, to int64) {
 	start, end := s.Span.Start, s.Span.End
-	if string(series) < start.Series || string(series) > end.Series || !s.hasChannel(series) {
+	if string(series) < start.Series || string(series) > end.Series || !s.HasChannel(series) {
 		return 0, 0
 	}
 	from, to = s.From, s.To
@@ -158,14 +158,14 @@ func (s *Selection) Empty() bool {
 		!slices.ContainsFunc(s.Channels, func(channel string) bool { return selects(meter, channel) })
 }
 
-func (s *Selection) hasChannel(series []byte) bool {
-	if len(s.Channels) == 0 {
-		return true
-	}
-	if only := s.Channels[0]; len(s.Channels) == 1 && string(series[max(len(series)-len(only), 0):]) != only {
-		return false
-	}
+// HasChannel reports whether a series is of a selected channel.
+func (s *Selection) HasChannel(series []byte) bool { return len(s.Channels) == 0 || s.lists(series) }
+
+func (s *Selection) lists(series []byte) bool {
 	_, _, channel, _ := Cut(series)
+	if len(s.Channels) == 1 {
+		return string(channel) == s.Channels[0]
+	}
 	if s.listed != nil {
 		return s.listed[string(channel)]
 	}

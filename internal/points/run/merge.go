@@ -2,6 +2,7 @@ package run
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"meterline/internal/points/block"
@@ -19,8 +20,9 @@ type Merger struct {
 	// Only times in [from, to) matter. Others may be dropped or be out of date.
 	from, to int64
 
-	queue []input // by the key of their current run
-	work  []int   // by rank
+	// queue is by the key of their current run. It slides along room, since an input mostly goes from its front to its back.
+	queue, room []input
+	work        []int // by rank
 	// The run of queue[0] has been given out or absorbed. The input moves on
 	// only at the next call, so that the caller may use the run until then.
 	spent bool
@@ -37,6 +39,10 @@ type input struct {
 	cursor Cursor
 	run    *Run
 	rank   int32
+	// follows says that its run is of the same series as that of the input before it in the queue.
+	follows bool
+	// stayed says that its last run was followed by another of its own.
+	stayed bool
 }
 
 type rankedPoints struct {
@@ -46,32 +52,40 @@ type rankedPoints struct {
 
 // Reset starts a merge of cursors, oldest first, and keeps m's memory.
 func (m *Merger) Reset(cursors []Cursor, from, to int64) {
-	clear(m.queue[:cap(m.queue)])
-	m.from, m.to, m.queue, m.spent, m.err = from, to, m.queue[:0], false, nil
+	clear(m.room)
+	m.room = slices.Grow(m.room[:0], slideRoom*len(cursors))[:slideRoom*len(cursors)]
+	m.from, m.to, m.queue, m.spent, m.err = from, to, m.room[:0:len(m.room)], false, nil
 	m.series, m.out, m.given = nil, Run{}, 0
 	m.pending.reset()
 	m.work = append(m.work[:0], make([]int, len(cursors))...)
 	for rank, c := range cursors {
 		if r := c.Next(); r != nil {
-			m.queue = append(m.queue, input{c, r, int32(rank)})
+			m.queue = append(m.queue, input{cursor: c, run: r, rank: int32(rank)})
 		} else if m.err = c.Err(); m.err != nil {
 			return
 		}
 	}
 	slices.SortStableFunc(m.queue, func(a, b input) int { return compare(a.run, b.run) })
+	for i := range m.queue {
+		m.link(i)
+	}
 }
+
+// slideRoom is how many times its length the queue has to slide along.
+const slideRoom = 3
 
 func compare(a, b *Run) int {
 	if order := bytes.Compare(a.Series, b.Series); order != 0 {
 		return order
 	}
-	switch {
-	case a.First < b.First:
-		return -1
-	case a.First > b.First:
-		return 1
+	return cmp.Compare(a.First, b.First)
+}
+
+// link sets follows, if there is an input at that place.
+func (m *Merger) link(i int) {
+	if q := m.queue; 0 < i && i < len(q) {
+		q[i].follows = bytes.Equal(q[i-1].run.Series, q[i].run.Series)
 	}
-	return 0
 }
 
 // runWork is what it costs to handle one more run, in points decoded and encoded again.
@@ -92,7 +106,7 @@ func (m *Merger) Next() *Run {
 		}
 		waiting := m.pending.Times[m.given:]
 		if len(waiting) > 0 {
-			if final, _ := slices.BinarySearch(waiting, m.firstTime(0, m.series)); final > 0 {
+			if final, _ := slices.BinarySearch(waiting, m.firstPending()); final > 0 {
 				return m.givePending(min(final, block.MaxPoints))
 			}
 		}
@@ -101,7 +115,7 @@ func (m *Merger) Next() *Run {
 		}
 		front := m.queue[0].run
 		m.spent = true
-		if front.Last < m.firstTime(1, front.Series) && (len(waiting) == 0 || front.Last < waiting[0]) {
+		if front.Last < m.secondTime() && (len(waiting) == 0 || front.Last < waiting[0]) {
 			return front
 		}
 		if !m.replacePoint() {
@@ -119,37 +133,71 @@ func (m *Merger) replacePoint() bool {
 	}
 	if q[0].rank > q[1].rank {
 		q[0], q[1] = q[1], q[0]
+		q[1].follows = true
 	}
 	return true
 }
 
-// firstTime returns the least time that the inputs from queue[i] on may hold in series.
-func (m *Merger) firstTime(i int, series []byte) int64 {
-	if i < len(m.queue) && bytes.Equal(m.queue[i].run.Series, series) {
-		return m.queue[i].run.First
+// firstPending returns the least time that the inputs may hold in the series of the pending points.
+func (m *Merger) firstPending() int64 {
+	if len(m.queue) > 0 && bytes.Equal(m.queue[0].run.Series, m.series) {
+		return m.queue[0].run.First
 	}
 	return keys.MaxTime
 }
 
+// secondTime returns the least time that the other inputs may hold in the series of the first.
+func (m *Merger) secondTime() int64 {
+	if q := m.queue; len(q) > 1 && q[1].follows {
+		return q[1].run.First
+	}
+	return keys.MaxTime
+}
+
+// advance takes one comparison where the inputs are hours of the same series, or one has many runs in a row.
 func (m *Merger) advance() {
 	m.spent = false
-	queue := m.queue
-	front := queue[0]
+	front, last := &m.queue[0], len(m.queue)-1
 	m.work[front.rank] += runWork
 	if front.run = front.cursor.Next(); front.run == nil {
-		m.err = front.cursor.Err()
-		m.queue = slices.Delete(queue, 0, 1)
+		m.err, m.queue = front.cursor.Err(), m.queue[1:]
 		return
 	}
-	place := 0
-	if len(queue) > 1 && compare(queue[1].run, front.run) < 0 {
-		place = len(queue) - 1
-		if compare(queue[place].run, front.run) > 0 {
-			place, _ = slices.BinarySearchFunc(queue[1:], front.run, func(in input, r *Run) int { return compare(in.run, r) })
-		}
-		copy(queue, queue[1:place+1])
+	if last == 0 {
+		return
 	}
-	queue[place] = front
+	if !front.stayed {
+		if before, same := precedes(m.queue[last].run, front.run); before {
+			front.follows = same
+			m.rotate()
+			return
+		}
+	}
+	before, same := precedes(m.queue[1].run, front.run)
+	if front.stayed = !before; front.stayed {
+		m.queue[1].follows = same
+		return
+	}
+	moved := *front
+	place, _ := slices.BinarySearchFunc(m.queue[1:], moved.run, func(in input, r *Run) int { return compare(in.run, r) })
+	copy(m.queue, m.queue[1:place+1])
+	m.queue[place] = moved
+	m.link(place)
+	m.link(place + 1)
+}
+
+// precedes reports whether a's key is before b's, and whether they are of one series.
+func precedes(a, b *Run) (before, same bool) {
+	order := bytes.Compare(a.Series, b.Series)
+	return order < 0 || order == 0 && a.First < b.First, order == 0
+}
+
+// rotate moves the first input to the back.
+func (m *Merger) rotate() {
+	if len(m.queue) == cap(m.queue) {
+		m.queue = m.room[:copy(m.room, m.queue):len(m.room)]
+	}
+	m.queue = append(m.queue[1:], m.queue[0])
 }
 
 func (m *Merger) givePending(n int) *Run {

@@ -11,6 +11,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/points/run"
 )
 
@@ -19,7 +20,8 @@ func eachPiece(t tester, s *Store, sel keys.Selection, spec *digest.Spec, use fu
 	sc, err := s.Scan(sel)
 	must(t, err)
 	defer sc.Close()
-	b := digest.NewBuilder(spec, sel)
+	b, err := plan.NewBuilder(spec, sel)
+	must(t, err)
 	defer b.Close()
 	for piece := (Piece{}); !piece.Last; points += piece.Points {
 		piece, err = sc.NextDigest(b)

@@ -20,6 +20,9 @@ type Cursor struct {
 	file  Mapping
 	sel   keys.Selection
 	start keys.Key
+	// endings are those of the selected channels, if sifts is set.
+	endings chunk.Endings
+	sifts   bool
 
 	leaf           table
 	leafBytes      []byte
@@ -54,6 +57,7 @@ type Cursor struct {
 func (c *Cursor) Reset(x *Index, file Mapping, sel keys.Selection) {
 	start := startOf(sel)
 	*c = Cursor{index: x, file: file, sel: sel, start: start, nextLeaf: x.root.search(start)}
+	c.endings, c.sifts = chunk.EndingsOf(sel.Channels)
 }
 
 // Err implements run.Cursor. Bad bytes give a *DamageError.
@@ -95,6 +99,10 @@ func (c *Cursor) nextRun() *run.Run {
 			}
 			continue
 		}
+		left := len(c.records.Rest())
+		if c.sifts && len(c.hours) == 0 {
+			c.records.PassOver(&c.endings)
+		}
 		at := len(c.page) - len(c.records.Rest())
 		if !c.records.Next() {
 			if c.records.Err() != nil {
@@ -111,9 +119,11 @@ func (c *Cursor) nextRun() *run.Run {
 			if !c.inside {
 				c.from, c.to = c.sel.Window(c.run.Series)
 				c.done = c.from == c.to && string(c.run.Series) > c.sel.Span.End.Series
+			} else if c.from, c.to = c.sel.From, c.sel.To; !c.sel.HasChannel(c.run.Series) {
+				c.to = c.from
 			}
 		}
-		if c.Lead.Ends(c.run.Series, len(record)) {
+		if c.Lead.Ends(c.run.Series, left-len(c.records.Rest())) {
 			c.done = true
 			break
 		}
@@ -182,9 +192,7 @@ func (c *Cursor) openPage(i int) {
 	c.unread, c.ahead = 0, nil
 	c.page = c.leaf.extent(i, c.file.Bytes)
 	c.records, c.hours = chunk.NewReader(c.page), c.leaf.hours(i)
-	c.inside = len(c.sel.Channels) == 0 &&
-		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
-	c.from, c.to = c.sel.From, c.sel.To
+	c.inside = string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
 	// A checksum waits for memory most of the time, unless that was asked for a page earlier.
 	if i != c.fetched {
 		prefetch.Slice(c.page)
