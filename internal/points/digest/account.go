@@ -44,18 +44,36 @@ const (
 // account is a register's true readings, and what each step after one counts as.
 type account struct {
 	run.Points
-	// verdicts is nil if every step is use.
+	// verdicts is nil if every step is use, or if the series is no register.
 	verdicts []verdict
+	// asRead is set for a series that is no register, such as a voltage. It has the values before any dip was raised.
+	asRead []float64
 	// stops counts the places where others were weighed.
 	stops int
 }
 
+// newAccount has room for so many readings.
+func newAccount(readings, stops int) account {
+	p := run.Points{Times: make([]int64, 0, readings), Values: make([]float64, 0, readings)}
+	return account{Points: p, verdicts: make([]verdict, 0, readings), stops: stops}
+}
+
 func (a *account) verdict(i int) verdict {
-	if a.verdicts == nil {
+	switch {
+	case a.verdicts != nil:
+		return a.verdicts[i]
+	case a.asRead == nil:
 		return verdict{growth: a.Values[i+1] - a.Values[i]}
 	}
-	return a.verdicts[i]
+	v := unknownGrowth
+	if rise := a.Values[i+1] - a.Values[i]; rise >= 0 && finite(rise) {
+		v = verdict{growth: rise, doubtful: true}
+	}
+	v.estimated = isBesideAFall(a.asRead, a.Values, i)
+	return v
 }
+
+func (a *account) isAllUse() bool { return a.verdicts == nil && a.asRead == nil }
 
 func (a *account) everyVerdict() []verdict {
 	if a.verdicts != nil {
@@ -69,7 +87,7 @@ func (a *account) everyVerdict() []verdict {
 }
 
 func (a *account) surelyUse(i int) bool {
-	return a.verdicts == nil || a.verdicts[i].kind == used && !a.verdicts[i].doubtful && !a.verdicts[i].estimated
+	return a.isAllUse() || a.verdicts != nil && a.verdicts[i].kind == used && !a.verdicts[i].doubtful && !a.verdicts[i].estimated
 }
 
 type stop struct {
@@ -98,9 +116,6 @@ type accounts struct {
 // likeliestAccount is accountOf for readings with no dips. It leaves their falls to be marked.
 func likeliestAccount(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
 	a := accounts{levels: levelsOf(p), settled: settled}
-	if a.slips > maxSlips && a.slips*slipShare > a.count() {
-		return noRegister(p)
-	}
 	jumps := a.findStops()
 	if a.stops == nil {
 		return account{Points: p}
@@ -159,15 +174,22 @@ func (a *accounts) eachSharedPassage(inOneBucket func(from, to int64) bool, take
 	}
 }
 
-// noRegister is the account of a series such as a voltage. Weighing others would take long, and decide nothing.
-func noRegister(p run.Points) account {
-	verdicts := make([]verdict, len(p.Times)-1)
-	for i := range verdicts {
-		if verdicts[i] = unknownGrowth; p.Values[i+1] >= p.Values[i] && finite(p.Values[i+1]-p.Values[i]) {
-			verdicts[i] = verdict{growth: p.Values[i+1] - p.Values[i], doubtful: true}
-		}
+// isNoRegister reports whether a series often falls by half or less. Weighing its accounts would take long, and decide nothing.
+func isNoRegister(values []float64) bool {
+	levels, slips := 1, 0
+	for i := 1; i < len(values); i++ {
+		last, value := values[i-1], values[i]
+		levels, slips = levels+oneIf(value != last), slips+oneIf(value < last)&oneIf(value >= last/2)
 	}
-	return account{Points: p, verdicts: verdicts}
+	return slips > maxSlips && slips*slipShare > levels
+}
+
+// oneIf takes no branch, which readings would mispredict.
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // findStops finds none if there is no break. It returns the changes that are too steep for use, and not yet suspect.
@@ -360,7 +382,7 @@ func (a *accounts) costOfFreezing(k int, pace pace) (cost int, could bool) {
 // cheapest returns the account of least cost.
 func (a *accounts) cheapest() account {
 	n := len(a.Times)
-	best := account{run.Points{Times: make([]int64, 0, n), Values: make([]float64, 0, n)}, make([]verdict, 0, n), len(a.stops)}
+	best := newAccount(n, len(a.stops))
 	next := 0
 	believe := func(last int, v verdict) {
 		for ; next <= last; next++ {

@@ -47,8 +47,8 @@ func TestASeriesThatIsNoRegisterIsInDoubtAtOnce(t *testing.T) {
 		p.Times, p.Values = append(p.Times, i*10e9), append(p.Values, 2*r.Float64())
 	}
 	a := accountOf(p, 0, func(int64, int64) bool { return true })
-	if a.stops > 0 || len(a.verdicts) != 999 || slices.ContainsFunc(a.verdicts, func(v verdict) bool { return !v.doubtful }) {
-		t.Errorf("%d stops were weighed, for %+v", a.stops, a.verdicts)
+	if a.stops > 0 || len(a.everyVerdict()) != 999 || slices.ContainsFunc(a.everyVerdict(), func(v verdict) bool { return !v.doubtful }) {
+		t.Errorf("%d stops were weighed, for %+v", a.stops, a.everyVerdict())
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // account is accountOf, with what is declared.
 func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
-	if d.Kind == declared.Load || d.Kind == "" && len(d.exchanges) == 0 {
+	if d.Kind == declared.Load || d.saysNothing() {
 		a := accountOf(p, settled, inOneBucket)
 		if d.Kind == declared.Load {
 			a.verdicts = a.everyVerdict()
@@ -40,6 +40,9 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 	}
 	return d.mended(&own, accountOf(own.Points, settled, inOneBucket))
 }
+
+// saysNothing reports whether a register's steps are all left to the estimator.
+func (d *declaration) saysNothing() bool { return d.Kind == "" && len(d.exchanges) == 0 }
 
 // readable counts as missed a lone value that a register cannot show, if it moves on as usual across it.
 func (d *declaration) readable(p run.Points, settled int) run.Points {
@@ -149,7 +152,7 @@ func (a *account) guessSigned(sizes *levels) {
 // of no exchange or reset, so a step with the first always stays, and one with the second unless it is beside a doubt.
 func (d *declaration) mended(own *account, guess account) account {
 	n := len(own.Times)
-	both := account{run.Points{Times: make([]int64, 0, n), Values: make([]float64, 0, n)}, make([]verdict, 0, n), guess.stops}
+	both := newAccount(n, guess.stops)
 	add := func(i int, v verdict) {
 		both.Times, both.Values, both.verdicts = append(both.Times, own.Times[i]), append(both.Values, own.Values[i]), append(both.verdicts, v)
 	}

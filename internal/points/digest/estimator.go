@@ -22,6 +22,9 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 		return likeliestAccount(p, settled, inOneBucket)
 	}
 	level := withoutDips(p)
+	if isNoRegister(level.Values) {
+		return account{Points: level, asRead: p.Values}
+	}
 	a := likeliestAccount(level, settled, inOneBucket)
 	a.verdicts = a.everyVerdict()
 	// Either reading of a fall may be false, so the step on each side is a guess too.
@@ -42,6 +45,16 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 		}
 	}
 	return a
+}
+
+// isBesideAFall reports whether accountOf marks step i of an account that leaves out no reading.
+func isBesideAFall(read, raised []float64, i int) bool {
+	for k := max(i, 1); k < min(i+3, len(read)); k++ {
+		if read[k] < read[k-1] || k < i+2 && read[k] != raised[k] {
+			return true
+		}
+	}
+	return false
 }
 
 const (

@@ -130,6 +130,19 @@ func isSurelyFollowed(times []int64, i, unseen int) bool {
 	return uint64(times[i+1]-times[i]) <= holdFor(least)
 }
 
+// areSurelyFollowed is isSurelyFollowed for all but the first reach of some readings, whatever comes after the next. If they begin their series, it is for those too.
+func areSurelyFollowed(times []int64, next int64) bool {
+	last := len(times) - 1
+	if last < context || uint64(next-times[0]) > longestInterval {
+		return false
+	}
+	least, most := uint64(next-times[last]), uint64(next-times[last])
+	for i, t := range times[1:] {
+		least, most = min(least, uint64(t-times[i])), max(most, uint64(t-times[i]))
+	}
+	return most <= holdFor(least)
+}
+
 // appendNearGaps appends those that give the usual interval of reading i, and sorts the result.
 func appendNearGaps(gaps []uint64, times []int64, i int) []uint64 {
 	for k := max(i-reach, 0); k < min(i+lead, len(times)-1); k++ {

@@ -88,8 +88,26 @@ func (g *Integrator) addRun(r *run.Run, from, to int64) error {
 	if err := g.settle(from, to); err != nil {
 		return err
 	}
-	return g.decode(r, from, to)
+	w, p := &g.spec.Window, &g.recent
+	switch plain := r.Block != nil && !g.wantsHead() && from <= r.First && r.Last < to && r.Block.HasOnlyDecimals(); {
+	case plain && w.From <= r.First && r.Last < w.To:
+		if err := p.Append(r); err != nil || len(p.Times) < heldReadings {
+			return err
+		}
+		g.advance()
+	case plain && w.To <= r.First && !g.cut && areSurelyFollowed(p.Times[max(len(p.Times)-pauseLead-reach, 0):], r.First):
+		// Its value counts for nothing, and no reading after it can change a hold.
+		p.Times, p.Values, g.beyond = append(p.Times, r.First), append(p.Values, 0), pauseLead
+	default:
+		return g.decode(r, from, to)
+	}
+	return nil
 }
+
+// heldReadings fit the processor's nearest cache.
+const heldReadings = 1536
+
+func (g *Integrator) wantsHead() bool { return g.cut && len(g.head.Times) < pauseContext }
 
 func (g *Integrator) decode(r *run.Run, from, to int64) error {
 	g.decoded.Reset()
@@ -178,10 +196,17 @@ func (g *Integrator) Add(times []int64, values []float64) {
 	if n := min(pauseContext-len(g.head.Times), len(r.Times)-had); g.cut {
 		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
 	}
-	if n := len(r.Times); n-pauseLead > g.done {
+	if len(r.Times) >= heldReadings {
+		g.advance()
+	}
+}
+
+// advance adds the holds that no later reading can change, and drops the readings that no other hold depends on.
+func (g *Integrator) advance() {
+	if n := len(g.recent.Times); n-pauseLead > g.done {
 		g.addHolds(n - pauseLead)
 		spent := max(n-pauseContext, 0)
-		r.Discard(spent)
+		g.recent.Discard(spent)
 		g.done -= spent
 	}
 }
@@ -243,7 +268,7 @@ func (g *Integrator) part() Part {
 	if g.spec.Increase {
 		return Part{blocks: g.register.blocks}
 	}
-	if g.cut && len(g.head.Times) < pauseContext {
+	if g.advance(); g.wantsHead() {
 		return Part{Head: g.head}
 	}
 	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
@@ -271,12 +296,13 @@ func (g *Integrator) AddPart(p *Part) {
 			r.addBlock(b)
 		}
 		if r.bytes > maxStoredBytes {
-			g.err = cmp.Or(g.err, r.decode(&g.shares))
+			g.err = cmp.Or(g.err, r.decode(r.blocks, &g.shares))
 			r.dropBlocks()
 		}
 		return
 	}
 	g.Add(p.Head.Times, p.Head.Values)
+	g.advance()
 	if g.join(p.Shares); len(p.Tail.Times) > 0 {
 		r := &g.recent
 		r.Times, r.Values = append(r.Times[:0], p.Tail.Times...), append(r.Values[:0], p.Tail.Values...)

@@ -35,8 +35,6 @@ type levels struct {
 	// suspect changes show no pace: they are jumps, or near a fall, so that false readings may have made them.
 	suspect  []bool
 	everFell bool
-	// slips counts the falls by half or less.
-	slips int
 }
 
 func levelsOf(p run.Points) *levels {
@@ -51,9 +49,7 @@ func levelsOf(p run.Points) *levels {
 		if !l.falls(k) {
 			continue
 		}
-		if l.everFell = true; l.value(k+1) >= l.value(k)/2 {
-			l.slips++
-		}
+		l.everFell = true
 		// Zeros that it comes straight back from say nothing against the rises near them.
 		if l.value(k+1) != 0 || k+2 == l.count() || l.value(k+2) < l.value(k) {
 			for near := max(k-reach, 0); near <= k+reach; near++ {

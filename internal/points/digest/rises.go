@@ -65,28 +65,40 @@ func onlyRises(p run.Points) bool {
 	for next := 0; next < last; next += paceReach {
 		// The last stretch reaches back, or it might have too few changes.
 		first := max(min(next, last-paceReach), 0)
-		end := min(first+paceReach, last)
-		steepest, flat, previous := 0.0, 0.0, p.Values[first]
-		for i, value := range p.Values[first+1 : end+1] {
-			// One test finds a fall too, whose sign makes its bits the greater.
-			if rise := value - previous; math.Float64bits(rise) > math.Float64bits(flat) {
-				if rise < 0 {
-					return false
-				}
-				// Twice what is needed spares most of the later looks.
-				steepest = max(steepest, 2*steeper(0, rise, p.Times[first+i], p.Times[first+i+1]))
-				flat = steepest * shortestStep
-			}
-			previous = value
+		stretch := cut(p, first, min(first+paceReach, last)+1)
+		rise := greatestRise(stretch.Values)
+		if math.Signbit(rise) {
+			return false
 		}
 		// The first level may have begun earlier, so that its rise is slower than it looks.
-		begins := first + 1
-		for begins < end && p.Values[begins] == p.Values[first] {
+		begins := 1
+		for begins+1 < len(stretch.Values) && stretch.Values[begins] == stretch.Values[0] {
 			begins++
 		}
-		if !vouchFor(cut(p, begins, end+1), steepest/heavyPace) {
+		// Taking every step for the shortest spares a look at their times.
+		if later := cut(stretch, begins, len(stretch.Values)); !vouchFor(later, rise/shortestStep/heavyPace) && !vouchFor(later, steepestIn(stretch)/heavyPace) {
 			return false
 		}
 	}
 	return true
+}
+
+// greatestRise has a sign if there is a fall, which makes its bits the greatest.
+func greatestRise(values []float64) float64 {
+	var a, b uint64
+	for ; len(values) > 4; values = values[4:] {
+		a = max(a, math.Float64bits(values[1]-values[0]), math.Float64bits(values[2]-values[1]))
+		b = max(b, math.Float64bits(values[3]-values[2]), math.Float64bits(values[4]-values[3]))
+	}
+	for ; len(values) > 1; values = values[1:] {
+		a = max(a, math.Float64bits(values[1]-values[0]))
+	}
+	return math.Float64frombits(max(a, b))
+}
+
+func steepestIn(p run.Points) (rate float64) {
+	for i := 1; i < len(p.Values); i++ {
+		rate = steeper(rate, p.Values[i]-p.Values[i-1], p.Times[i-1], p.Times[i])
+	}
+	return rate
 }

@@ -1,7 +1,10 @@
 package digest
 
 import (
+	"math"
 	"sort"
+
+	"meterline/internal/points/run"
 )
 
 // MaxRows bounds a total, which is held in memory until its last meter has been read.
@@ -118,6 +121,18 @@ func (s *shares) spread(time, next int64, v verdict, silent bool) {
 		}
 		t = b.end
 	}
+}
+
+// addRises is spread for each step of a series that is no register, between readings in one bucket.
+func (s *shares) addRises(p run.Points) {
+	share := s.of(s.bucketOf(p.Times[0]))
+	area, last := share.Area, p.Values[0]
+	for _, value := range p.Values[1:] {
+		// The bits of a fall, or of a rise that overflows, are no less than those of infinity.
+		rise := math.Float64bits(value - last)
+		area, last = area+math.Float64frombits(rise&-uint64(oneIf(rise < math.Float64bits(math.Inf(1))))), value
+	}
+	share.Area, share.Covered, share.Reported, share.Doubtful = area, share.Covered+between(p.Times[0], p.Times[len(p.Times)-1]), true, true
 }
 
 // guesses reports whether a step says little about the part of it that is inside the bucket. It says enough if that is nearly

@@ -20,12 +20,15 @@ type Load struct {
 
 // Total holds a Load for each channel and bucket. The zero value is ready.
 type Total struct {
-	channels map[string]*channelTotal
-	rows     int
+	// Most have one channel, and there may be a total for each meter.
+	first  *channelTotal
+	others map[string]*channelTotal
+	rows   int
 }
 
 type channelTotal struct {
-	// loads is in order of arrival, and index finds one by its Start.
+	name string
+	// loads is in order of arrival. Unless they ascend, index finds one by its Start.
 	loads []Load
 	index map[int64]int
 }
@@ -42,20 +45,20 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		if at++; at >= len(c.loads) || c.loads[at].Start != s.Start {
 			at = t.find(c, s.Start)
 		}
-		mean := s.Area / s.Covered
-		load := Load{Min: mean, Max: mean, Sum: mean, Held: 1}
-		if spec.Increase {
-			load.Min, load.Max, load.Sum = s.Area, s.Area, s.Area
-		} else if s.Covered != s.Length {
-			load.Sum, load.Held = s.Area/s.Length, s.Covered/s.Length
+		l, figure, sum, held := &c.loads[at], s.Area, s.Area, 1.0
+		if !spec.Increase {
+			figure /= s.Covered
+			if sum = figure; s.Covered != s.Length {
+				sum, held = s.Area/s.Length, s.Covered/s.Length
+			}
 		}
 		if s.counts() {
-			load.Count = 1
+			l.Count++
 		}
 		if spec.Unsure || s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
-			load.Estimated = 1
+			l.Estimated++
 		}
-		c.loads[at].include(&load)
+		l.add(figure, figure, sum, held)
 	}
 }
 
@@ -63,42 +66,60 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 func (t *Total) AddLoads(channel []byte, loads []Load) {
 	c := t.channel(channel)
 	for i := range loads {
-		at := t.find(c, loads[i].Start)
-		c.loads[at].include(&loads[i])
+		other := &loads[i]
+		at := t.find(c, other.Start)
+		l := &c.loads[at]
+		l.Count, l.Estimated = l.Count+other.Count, l.Estimated+other.Estimated
+		l.add(other.Min, other.Max, other.Sum, other.Held)
 	}
 }
 
-func (l *Load) include(other *Load) {
-	l.Count, l.Estimated, l.Sum, l.Held = l.Count+other.Count, l.Estimated+other.Estimated, l.Sum+other.Sum, l.Held+other.Held
-	if other.Min < l.Min {
-		l.Min = other.Min
+func (l *Load) add(least, greatest, sum, held float64) {
+	if l.Sum, l.Held = l.Sum+sum, l.Held+held; least < l.Min {
+		l.Min = least
 	}
-	if other.Max > l.Max {
-		l.Max = other.Max
+	if greatest > l.Max {
+		l.Max = greatest
 	}
 }
 
 func (t *Total) channel(name []byte) *channelTotal {
-	c := t.channels[string(name)]
-	if c == nil {
-		if t.channels == nil {
-			t.channels = map[string]*channelTotal{}
+	if t.first != nil && t.first.name == string(name) {
+		return t.first
+	}
+	c := t.others[string(name)]
+	switch {
+	case c != nil:
+	case t.first == nil:
+		c = &channelTotal{name: string(name)}
+		t.first = c
+	default:
+		if t.others == nil {
+			t.others = map[string]*channelTotal{}
 		}
-		c = &channelTotal{index: map[int64]int{}}
-		t.channels[string(name)] = c
+		c = &channelTotal{name: string(name)}
+		t.others[c.name] = c
 	}
 	return c
 }
 
 // find returns the place of a bucket's load, which it adds if need be.
 func (t *Total) find(c *channelTotal, start int64) int {
-	at, known := c.index[start]
-	if !known {
-		at = len(c.loads)
-		c.index[start], c.loads = at, append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)})
-		t.rows++
+	n := len(c.loads)
+	if c.index == nil && n > 0 && start <= c.loads[n-1].Start {
+		c.index = make(map[int64]int, n)
+		for at := range c.loads {
+			c.index[c.loads[at].Start] = at
+		}
 	}
-	return at
+	if c.index != nil {
+		if at, known := c.index[start]; known {
+			return at
+		}
+		c.index[start] = n
+	}
+	c.loads, t.rows = append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
+	return n
 }
 
 // ChannelLoads is one channel's totals, in time order.
@@ -109,12 +130,17 @@ type ChannelLoads struct {
 
 // Take empties t, and returns what it held in order of channel.
 func (t *Total) Take() (all []ChannelLoads) {
-	for _, name := range slices.Sorted(maps.Keys(t.channels)) {
-		if loads := t.channels[name].loads; len(loads) > 0 {
-			slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
-			all = append(all, ChannelLoads{name, loads})
+	take := func(c *channelTotal) {
+		if c != nil && len(c.loads) > 0 {
+			slices.SortFunc(c.loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
+			all = append(all, ChannelLoads{c.name, c.loads})
 		}
 	}
+	take(t.first)
+	for _, name := range slices.Sorted(maps.Keys(t.others)) {
+		take(t.others[name])
+	}
+	slices.SortFunc(all, func(a, b ChannelLoads) int { return cmp.Compare(a.Channel, b.Channel) })
 	*t = Total{}
 	return all
 }

@@ -1,0 +1,172 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// maxStoredBytes bounds the blocks of a series that wait to be decoded.
+const maxStoredBytes = 1 << 20
+
+// clippedBlock is the points of a block with from <= time < to.
+type clippedBlock struct {
+	block.Block
+	from, to int64
+}
+
+// storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
+type storedRegister struct {
+	register
+	blocks []clippedBlock
+	bytes  int
+	// aside is a block that is looked at by itself.
+	aside run.Points
+}
+
+func (r *storedRegister) reset(spec *Spec) {
+	r.dropBlocks()
+	r.readings.Reset()
+	if r.register = (register{readings: r.readings}); spec.Absences {
+		r.elsewhere = &unknownWhereabouts
+	}
+}
+
+func (r *storedRegister) dropBlocks() {
+	clear(r.blocks)
+	r.blocks, r.bytes = r.blocks[:0], 0
+}
+
+func (r *storedRegister) addBlock(b clippedBlock) {
+	r.blocks, r.bytes = append(r.blocks, b), r.bytes+len(b.Block)+8*clipWords
+}
+
+// decode gives some blocks' readings to the register.
+func (r *storedRegister) decode(blocks []clippedBlock, s *shares) error {
+	for _, b := range blocks {
+		if _, err := r.take(b); err != nil || len(s.list) > MaxRows {
+			return err
+		}
+		r.bookSome(s, registerSight)
+	}
+	return nil
+}
+
+// take adds a block's readings, which it mostly decodes in place. It returns their values, which are valid until the next call.
+func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
+	own, had := &r.readings, len(r.readings.Times)
+	if own.Times, own.Values, err = b.Decode(own.Times, own.Values); err != nil {
+		return nil, err
+	}
+	fresh := cut(*own, had, len(own.Times))
+	if first, last := fresh.Times[0], fresh.Times[len(fresh.Times)-1]; b.from <= first && last < b.to && (had == 0 || own.Times[had-1] < first) && b.HasOnlyDecimals() {
+		return fresh.Values, nil
+	}
+	*own = cut(*own, 0, had)
+	r.addAll(fresh.Between(b.from, b.to)) // which only moves them down
+	return own.Values[had:], nil
+}
+
+// finish leaves the margins' blocks undecoded if they cannot change a verdict in the window. That is so if the rest
+// shows a pace and is all use, and every earlier reading is below all the rest, and every later one above.
+func (r *storedRegister) finish(s *shares) error {
+	rest := r.blocks
+	if len(r.readings.Times) == 0 {
+		first, end, sound := r.takeMiddle(&s.spec.Window)
+		switch {
+		case !sound:
+			r.readings.Reset()
+		case first == 0 && end == len(r.blocks):
+			rest = nil
+		case !onlyUse(r.readings) || !r.liesBetween(r.blocks[:first], r.blocks[end:]):
+			if rest = r.blocks[end:]; first > 0 {
+				r.readings.Reset()
+				rest = r.blocks
+			}
+		case r.declared.saysNothing():
+			r.bookBy(account{Points: r.readings}, s, keys.MaxTime)
+			return nil
+		default:
+			rest = nil
+		}
+	}
+	err := r.decode(rest, s)
+	r.book(s, keys.MaxTime)
+	return err
+}
+
+// takeMiddle takes the blocks from the last before a window to the first after it, and on to one on each side that shows a pace.
+// It gives up if they are too long to judge at once, or one cannot be decoded.
+func (r *storedRegister) takeMiddle(w *Window) (first, end int, sound bool) {
+	end = len(r.blocks)
+	for i, b := range r.blocks {
+		if begins, ends := b.Times(); ends < w.From {
+			first = i
+		} else if begins >= w.To {
+			end = i + 1
+			break
+		}
+	}
+	for i := first; i < end; i++ {
+		values, err := r.take(r.blocks[i])
+		switch {
+		case err != nil || len(r.readings.Times) > 4*registerSight:
+			return first, end, false
+		case i == first && first > 0 && !showsPace(values):
+			for first--; first > 0 && !r.showsPace(r.blocks[first]); {
+				first--
+			}
+			r.readings.Reset()
+			i = first - 1
+		case i+1 == end && end < len(r.blocks) && !showsPace(values):
+			end++
+		}
+	}
+	return first, end, true
+}
+
+func (r *storedRegister) showsPace(b clippedBlock) bool {
+	r.aside.Reset()
+	return r.aside.Append(&run.Run{Block: b.Block}) == nil && showsPace(r.aside.Between(b.from, b.to).Values)
+}
+
+func showsPace(values []float64) bool {
+	changes := 0
+	for i := 1; i < len(values) && changes < lead; i++ {
+		changes += oneIf(values[i] != values[i-1])
+	}
+	return changes == lead
+}
+
+// onlyUse reports whether there are readings, and every step between them is surely use, as it then is with more in sight too.
+func onlyUse(p run.Points) bool {
+	if onlyRises(p) {
+		return true
+	}
+	if len(p.Values) == 0 || !slices.IsSorted(p.Values) {
+		return false
+	}
+	a := accounts{levels: levelsOf(p)}
+	a.findStops()
+	return a.stops == nil
+}
+
+// liesBetween reports whether the readings, which never fall, are above all of some blocks and below all of others.
+func (r *storedRegister) liesBetween(earlier, later []clippedBlock) bool {
+	_, below := extremes(earlier)
+	above, _ := extremes(later)
+	return below <= r.readings.Values[0] && r.readings.Values[len(r.readings.Values)-1] <= above
+}
+
+// extremes are NaN if any value is.
+func extremes(blocks []clippedBlock) (low, high float64) {
+	low, high = math.Inf(1), math.Inf(-1)
+	for _, b := range blocks {
+		summary := b.Summary()
+		low, high = min(low, summary.Min), max(high, summary.Max)
+	}
+	return low, high
+}
