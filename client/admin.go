@@ -24,6 +24,8 @@ type (
 	Loss          = admin.Loss
 	Aside         = admin.Aside
 	Unpurged      = admin.Unpurged
+	Upgrade       = admin.Upgrade
+	FinishOptions = admin.FinishOptions
 )
 
 // Ranges and the tree.
@@ -68,11 +70,12 @@ type (
 
 // The states of a node.
 const (
-	NodeUp      = admin.NodeUp
-	NodeJoining = admin.NodeJoining
-	NodeLeaving = admin.NodeLeaving
-	NodeFull    = admin.NodeFull
-	NodeSilent  = admin.NodeSilent
+	NodeUp       = admin.NodeUp
+	NodeJoining  = admin.NodeJoining
+	NodeLeaving  = admin.NodeLeaving
+	NodeFull     = admin.NodeFull
+	NodeOutdated = admin.NodeOutdated
+	NodeSilent   = admin.NodeSilent
 )
 
 // DefaultBackupRate is the default for BackupOptions.Rate.

@@ -26,7 +26,7 @@ import (
 
 const (
 	upgradeAdvice = "from a newer version of Meterline; upgrade"
-	newerIdentity = `{"format": 4, "name": {"first": "n0"}}`
+	newerIdentity = `{"format": 5, "name": {"first": "n0"}}`
 )
 
 // folder is a node's folder that no node has open.
@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the folder": "4", "a seat's record": "3", "the manifest": "5", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
+	next := cmp.Or(map[string]string{"the folder": "5", "a seat's record": "3", "the manifest": "5", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"meterline/internal/base/format"
 	"meterline/internal/node/replica"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/storage/wal"
@@ -89,7 +90,7 @@ func (n *Node) RenewStamps() error {
 }
 
 func readJoined(disk vfs.FS) (identity, error) {
-	stored, err := readIdentity(disk)
+	stored, err := readIdentity(disk, format.Latest)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("it is not the folder of a node that has joined a cluster: %w", err)
 	}

@@ -15,12 +15,15 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Envelope
 //msgp:ignore Packet
+//msgp:replace format.Version with:uint8
 //msgp:limit arrays:262144
-
-const envelopeVersion = 4
 
 // Envelope is all that one node has for another at one moment.
 type Envelope struct {
+	// Version is the cluster's, as the sender knows it. It is the first byte, so that an earlier program reads no further.
+	Version format.Version `msg:"-"`
+	// Latest is the latest that the sender's program speaks.
+	Latest format.Version
 	Header peers.Header
 	// Cluster is empty if the sender belongs to none.
 	Cluster string
@@ -73,19 +76,19 @@ type Packet struct {
 }
 
 func (e *Envelope) encode() []byte {
-	data, _ := e.MarshalMsg(append(make([]byte, 0, 1+e.Msgsize()), envelopeVersion)) // cannot fail: all fields are plain
+	data, _ := e.MarshalMsg(append(make([]byte, 0, 1+e.Msgsize()), byte(e.Version))) // cannot fail: all fields are plain
 	return data
 }
 
 // DecodeEnvelope decodes a Packet's data, which the envelope goes on using.
-func DecodeEnvelope(data []byte) (*Envelope, error) {
+func DecodeEnvelope(data []byte, spoken format.Span) (*Envelope, error) {
 	if len(data) == 0 {
 		return nil, errors.New("empty peer message")
 	}
-	if err := format.Check("a peer's message", data[0], envelopeVersion); err != nil {
+	e := &Envelope{Version: format.Version(data[0])}
+	if err := spoken.Check("a peer's message", e.Version); err != nil {
 		return nil, err
 	}
-	e := new(Envelope)
 	if _, err := e.UnmarshalMsg(data[1:]); err != nil {
 		return nil, fmt.Errorf("peer message: %w", err)
 	}

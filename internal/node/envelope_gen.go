@@ -3,6 +3,7 @@
 package node
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica"
@@ -135,8 +136,9 @@ func (z *Charter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendUint8(o, uint8(z.Latest))
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -195,9 +197,18 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		z.Latest = format.Version(zb0002)
 	}
 	bts, err = z.Header.UnmarshalMsg(bts)
 	if err != nil {
@@ -224,20 +235,20 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Alone")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Seats")
 		return
 	}
-	if zb0002 > zd663989dlimitArrays {
+	if zb0003 > zd663989dlimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Seats) >= int(zb0002) {
-		z.Seats = (z.Seats)[:zb0002]
+	if cap(z.Seats) >= int(zb0003) {
+		z.Seats = (z.Seats)[:zb0003]
 	} else {
-		z.Seats = make([]replica.Message, zb0002)
+		z.Seats = make([]replica.Message, zb0003)
 	}
 	for za0001 := range z.Seats {
 		bts, err = z.Seats[za0001].UnmarshalMsg(bts)
@@ -246,20 +257,20 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Tree")
 		return
 	}
-	if zb0003 > zd663989dlimitArrays {
+	if zb0004 > zd663989dlimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Tree) >= int(zb0003) {
-		z.Tree = (z.Tree)[:zb0003]
+	if cap(z.Tree) >= int(zb0004) {
+		z.Tree = (z.Tree)[:zb0004]
 	} else {
-		z.Tree = make([]*tree.Message, zb0003)
+		z.Tree = make([]*tree.Message, zb0004)
 	}
 	for za0002 := range z.Tree {
 		if msgp.IsNil(bts) {
@@ -306,7 +317,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}

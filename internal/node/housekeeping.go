@@ -198,6 +198,7 @@ func (n *Node) describe() {
 	n.machine = m
 	n.peers.SetSelf(m, n.gauges.Stalled)
 	n.index.SetMachine(m)
+	n.index.SetUpgrade(n.versions.spoken.Latest > n.Version(), n.Seats.RangesBehind())
 	n.index.SetPartners(partners)
 }
 

@@ -24,20 +24,21 @@ const (
 	logDir       = "log"
 	storeDir     = "points"
 
-	// identityVersion stands for the whole folder. Every release reads it first, so an earlier one names it, whatever else has changed.
-	identityVersion = 3
+	// firstStamped is the first format whose folders have stamps.
+	firstStamped = 3
 )
 
-// identity ties a folder to one name in one cluster. It is written on joining, and by Separate.
+// identity ties a folder to one name in one cluster. It is written on joining, when the version rises, and by Separate.
 type identity struct {
-	Format         int    `json:"format"`
-	Name           string `json:"name"`
-	Cluster        string `json:"cluster"`
-	FeederTag      string `json:"feeder_tag"`
-	MeterTag       string `json:"meter_tag"`
-	SkipsDirectory bool   `json:"skips_directory,omitzero"`
-	GuardsBuckets  bool   `json:"guards_buckets,omitzero"`
-	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
+	// Format is the cluster's version, and stands for the whole folder. Every release reads it first, so an earlier one names it, whatever else has changed.
+	Format         format.Version `json:"format"`
+	Name           string         `json:"name"`
+	Cluster        string         `json:"cluster"`
+	FeederTag      string         `json:"feeder_tag"`
+	MeterTag       string         `json:"meter_tag"`
+	SkipsDirectory bool           `json:"skips_directory,omitzero"`
+	GuardsBuckets  bool           `json:"guards_buckets,omitzero"`
+	GuardsOrgs     bool           `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
 	// SeparatedAt is only in format 2, whose checksum covers it.
@@ -52,14 +53,14 @@ func (id identity) checksum() uint32 {
 		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs, id.SeparatedAt))
 }
 
-func readIdentity(disk vfs.FS) (id identity, err error) {
+func readIdentity(disk vfs.FS, latest format.Version) (id identity, err error) {
 	data, err := vfs.ReadFile(disk, identityFile)
 	if err == nil {
 		err = json.Unmarshal(data, &id)
 	}
 	// A newer format may not decode as this one, so its number comes first.
 	if id.Format != 0 || err == nil {
-		err = cmp.Or(format.CheckUpTo("the folder", id.Format, identityVersion), err)
+		err = cmp.Or(format.CheckUpTo("the folder", id.Format, latest), err)
 	}
 	if err == nil && (id.Checksum == nil && id.Format > 1 || id.Checksum != nil && *id.Checksum != id.checksum()) {
 		err = errors.New("it is damaged or was edited; put back a copy of this node's own, or empty the folder to join as a new disk")
@@ -68,24 +69,31 @@ func readIdentity(disk vfs.FS) (id identity, err error) {
 }
 
 // UnconvertedError says that the folder is as an earlier release left it, and that Config.KeepFormat is set.
-type UnconvertedError struct{ Placement }
+type UnconvertedError struct {
+	Placement
+	// Separated means that the folder was once given to a cluster of its own.
+	Separated bool
+}
 
 func (UnconvertedError) Error() string { return "the folder is that of an earlier release" }
 
 // convert marks the folder as this release's, before anything is written that an earlier one might misread, and stamps it unless it is a copy.
 func (n *Node) convert(keepFormat bool) error {
-	id, err := readIdentity(n.disk)
+	id, err := readIdentity(n.disk, n.versions.spoken.Latest)
+	earliest := n.versions.spoken.Earliest
 	switch {
 	case err != nil:
-		return err
-	case id.Format != identityVersion && keepFormat:
-		return UnconvertedError{n.Placement()}
+	case id.Format < earliest && keepFormat:
+		err = UnconvertedError{n.Placement(), id.SeparatedAs != ""}
 	case n.OwnsFolder():
-		return id.saveStamped(n.disk)
-	case id.Format != identityVersion:
-		return id.save(n.disk)
+		err = stampDirs(n.disk, id.Cluster)
+	default:
+		err = claimDirs(n.disk, id.Cluster)
 	}
-	return claimDirs(n.disk, id.Cluster)
+	if err != nil {
+		return err
+	}
+	return n.storeVersion(earliest)
 }
 
 // inspectFolder returns the folder's copyID, once no other folder shares a file that the node appends to.
@@ -93,10 +101,11 @@ func (n *Node) inspectFolder() (uint64, error) {
 	if n.settings.ID == "" {
 		return 0, nil
 	}
-	id, err := readIdentity(n.disk)
+	id, err := readIdentity(n.disk, n.versions.spoken.Latest)
 	if err != nil {
 		return 0, err
 	}
+	n.versions.stored.set(id.Format)
 	copied, err := copyID(n.disk, id)
 	if err != nil {
 		return 0, err
@@ -109,8 +118,8 @@ func (n *Node) inspectFolder() (uint64, error) {
 }
 
 // loadIdentity settles the node's name: the stored one, else the one given, else its address.
-func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
-	id, err := readIdentity(disk)
+func loadIdentity(disk vfs.FS, self *cluster.Node, latest format.Version) (cluster.Settings, error) {
+	id, err := readIdentity(disk, latest)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		self.Name = cmp.Or(self.Name, self.Addr)
@@ -142,30 +151,29 @@ func (n *Node) checkOwnership() error {
 	return nil
 }
 
-func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
+// saveIdentity makes the stamps first, so that no crash leaves this format without them.
+func saveIdentity(disk vfs.FS, name string, settings cluster.Settings, version format.Version) error {
+	if err := stampDirs(disk, settings.ID); err != nil {
+		return err
+	}
 	return identity{
-		Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
+		Format: version, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
 		SkipsDirectory: settings.SkipsDirectory,
 		GuardsBuckets:  settings.GuardsBuckets,
 		GuardsOrgs:     settings.GuardsOrgs,
-	}.saveStamped(disk)
+	}.save(disk)
 }
 
-// saveStamped makes the stamps first, so that no crash leaves this format without them.
-func (id identity) saveStamped(disk vfs.FS) error {
-	err := claimDirs(disk, id.Cluster)
-	if err == nil {
-		err = renewStamps(disk)
-	}
-	if err != nil || id.Format == identityVersion {
+func stampDirs(disk vfs.FS, cluster string) error {
+	if err := claimDirs(disk, cluster); err != nil {
 		return err
 	}
-	return id.save(disk)
+	return renewStamps(disk)
 }
 
 func (id identity) save(disk vfs.FS) error {
 	id.SeparatedAt = ""
-	id.Format, id.Checksum = identityVersion, new(id.checksum())
+	id.Format, id.Checksum = max(id.Format, format.First), new(id.checksum())
 	data, err := json.MarshalIndent(id, "", "  ")
 	if err == nil {
 		err = claimDirs(disk, id.Cluster)

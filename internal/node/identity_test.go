@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/storage/vfs"
@@ -18,14 +19,14 @@ func FuzzIdentity(f *testing.F) {
 			t.Fatal(err)
 		}
 		var self, again cluster.Node
-		settings, err := loadIdentity(disk, &self)
+		settings, err := loadIdentity(disk, &self, format.Latest)
 		if err != nil {
 			return
 		}
-		if err := saveIdentity(disk, self.Name, settings); err != nil {
+		if err := saveIdentity(disk, self.Name, settings, format.Latest); err != nil {
 			t.Fatal(err)
 		}
-		if stored, err := loadIdentity(disk, &again); err != nil || stored != settings || again != self {
+		if stored, err := loadIdentity(disk, &again, format.Latest); err != nil || stored != settings || again != self {
 			t.Errorf("%v of %v came back as %v of %v: %v", self, settings, again, stored, err)
 		}
 	})

@@ -89,6 +89,7 @@ func (n *Node) Settings() cluster.Settings { return n.settings }
 func (n *Node) Status() protocol.StatusReply {
 	status, ok := n.index.Status()
 	status.Cluster, status.BalancePaused = n.settings.ID, n.balancer.Paused()
+	status.Version = int(n.Version())
 	if n.now < n.startedAt+statusLag {
 		status.RangesUnderReplicated = max(status.RangesUnderReplicated, min(n.Seats.Recovering(), status.Ranges))
 		status.OnlyChecking = status.OnlyChecking && status.RangesUnderReplicated == 0

@@ -49,7 +49,8 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total, Unsound: n.unsound(),
 		},
-		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), CopyProblem: n.CopyProblem(),
+		Upgrade: n.upgradeProgress(),
+		Seats:   seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), CopyProblem: n.CopyProblem(),
 	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil

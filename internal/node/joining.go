@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/balance"
@@ -91,7 +92,7 @@ func (n *Node) admit(e *Envelope) bool {
 		return false
 	case ours == "":
 		if e.Greeting != nil && e.Greeting.Settings.ID == e.Cluster {
-			n.join(e.Greeting.Settings)
+			n.join(e.Greeting.Settings, e.Version)
 			n.index.AddContact(from.Addr) // a seed's own seeds may have no seats either
 		} else {
 			n.greet(from, Greeting{Asking: true})
@@ -158,13 +159,13 @@ func (n *Node) announce() {
 	}
 }
 
-func (n *Node) join(settings cluster.Settings) {
+func (n *Node) join(settings cluster.Settings, version format.Version) {
 	if !n.mayBelongTo(settings.ID) {
 		return
 	}
 	// Any that are left are of the folder's former cluster.
 	_, _ = n.disk.Remove(hintsFile), n.disk.Remove(lineageFile)
-	if err := saveIdentity(n.disk, n.Self.Name, settings); err != nil {
+	if err := saveIdentity(n.disk, n.Self.Name, settings, version); err != nil {
 		n.logger.Error("cannot join the cluster", "error", err)
 		return
 	}
@@ -173,6 +174,8 @@ func (n *Node) join(settings cluster.Settings) {
 		n.index.AddContact(node.Addr)
 	}
 	n.settings, n.met, n.copiedAt, n.partnersStale = settings, nil, "", true
+	n.versions.stored.set(version)
+	n.Seats.RaiseVersion(version)
 	n.announce()
 	n.logger.Info("joined", "cluster", settings.ID)
 }
@@ -352,7 +355,7 @@ func (n *Node) draftCharter(founders []cluster.Node) Charter {
 func (n *Node) tickFounding() {
 	f := n.founding
 	if len(f.unclaimed) == 0 && n.settings.ID == "" && n.now < f.deadline {
-		if n.join(f.settings); n.settings.ID != "" {
+		if n.join(f.settings, n.commonVersion()); n.settings.ID != "" {
 			n.acceptCharter(&f.charter)
 			f.deadline = n.now + foundingPatience
 		}

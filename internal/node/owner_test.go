@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -37,7 +38,7 @@ func folderWithPoints(t *testing.T, clusterID string) *vfs.Memory {
 	if err == nil {
 		stores.Create(cluster.RootRange, keys.Everything)
 		_, err = stores.Flush()
-		err = errors.Join(err, stores.Close(), saveIdentity(disk, "a", cluster.Settings{ID: clusterID}), openFolder(disk))
+		err = errors.Join(err, stores.Close(), saveIdentity(disk, "a", cluster.Settings{ID: clusterID}, format.Latest), openFolder(disk))
 	}
 	if err != nil {
 		t.Fatal(err)

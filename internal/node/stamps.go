@@ -76,7 +76,7 @@ func copyID(disk vfs.FS, id identity) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		copied = copied || len(stamps) == 0 && id.Format == identityVersion
+		copied = copied || len(stamps) == 0 && id.Format >= firstStamped
 		_, _ = fmt.Fprint(sum, folder.Origin) // a hash takes all
 		for _, name := range stamps {
 			file, err := disk.Stat(path.Join(dir, name))

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/storage/vfs"
 )
@@ -61,7 +62,7 @@ func TestToolsThatCopyAFolderAreNoticedAndOthersAreNot(t *testing.T) {
 			}
 			data := filepath.Join(root, "data")
 			inFolder(t, data, func(disk vfs.FS) {
-				must(t, errors.Join(saveIdentity(disk, "a", cluster.Settings{ID: "one"}), vfs.Touch(disk, "log/0.wal"), vfs.Touch(disk, "points/manifest")))
+				must(t, errors.Join(saveIdentity(disk, "a", cluster.Settings{ID: "one"}, format.Latest), vfs.Touch(disk, "log/0.wal"), vfs.Touch(disk, "points/manifest")))
 				shell("cp -pR data backup")
 				must(t, renewStamps(disk))
 			})

@@ -43,18 +43,24 @@ func setBalanceCommand(paused bool, cmd *cobra.Command) *cobra.Command {
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		ctx, cancel := withinExplicitTimeout(cmd)
 		defer cancel()
-		var said string
-		err := c.SetBalance(ctx, paused, func(b client.Balance) {
-			if reason := safetext.Line(strings.Join(b.Waiting, "; ")); reason != said {
-				sayf(cmd.ErrOrStderr(), "waiting: %s", reason)
-				said = reason
-			}
-		})
+		report := waitingReporter(cmd.ErrOrStderr())
+		err := c.SetBalance(ctx, paused, func(b client.Balance) { report(b.Waiting) })
 		if err == nil {
 			printBalance(cmd.OutOrStdout(), client.Balance{Paused: paused})
 		}
 		return err
 	})
+}
+
+// waitingReporter says what a command waits for, each time that changes.
+func waitingReporter(out io.Writer) func(waiting []string) {
+	var said string
+	return func(waiting []string) {
+		if reason := safetext.Line(strings.Join(waiting, "; ")); reason != said {
+			sayf(out, "waiting: %s", reason)
+			said = reason
+		}
+	}
 }
 
 // withinExplicitTimeout is for waits that may rightly be long, which the default of --timeout must not end.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -24,13 +25,17 @@ func nodeListCommand() *cobra.Command {
 
 func printNodes(out io.Writer, nodes []client.NodeStatus) {
 	cell := func(text string) string { return cmp.Or(safetext.Line(text), "-") }
-	sayf(out, "NAME\tADDRESS\tZONE\tVERSION\tSTATE\tSEATS\tSTORED\tDISK FREE")
+	sayf(out, "NAME\tADDRESS\tZONE\tVERSION\tSTATE\tSEATS\tSTORED\tDISK FREE\tSPEAKS")
 	for _, n := range nodes {
 		known := cell(n.Name) + "\t" + cell(n.Addr) + "\t" + cell(n.Zone) + "\t" + cell(n.Version) + "\t" + string(n.State)
-		if n.State == client.NodeSilent {
-			sayf(out, "%s\t-\t-\t-", known)
+		speaks := "-"
+		if n.Speaks != 0 {
+			speaks = strconv.Itoa(n.Speaks)
+		}
+		if n.State == client.NodeSilent || n.State == client.NodeOutdated {
+			sayf(out, "%s\t-\t-\t-\t%s", known, speaks)
 		} else {
-			sayf(out, "%s\t%d\t%s\t%s of %s", known, n.Seats, size(n.StoredBytes), size(n.FreeBytes), size(n.TotalBytes))
+			sayf(out, "%s\t%d\t%s\t%s of %s\t%s", known, n.Seats, size(n.StoredBytes), size(n.FreeBytes), size(n.TotalBytes), speaks)
 		}
 	}
 }

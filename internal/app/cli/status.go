@@ -88,6 +88,7 @@ func printStatus(out io.Writer, s client.Status) {
 		health = "DEGRADED, but serving"
 	}
 	sayf(out, "cluster\t%s (%s)", health, s.Cluster)
+	sayf(out, "version\t%s", describeVersion(s))
 	sayf(out, "nodes\t%d", s.Nodes)
 	sayf(out, "ranges\t%d (%d under-replicated, %d unavailable)", s.Ranges, s.RangesUnderReplicated, s.RangesUnavailable)
 	if s.RangesUnchecked > 0 {

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"meterline/internal/base/format"
 )
 
 // version is what the Go tool recorded: a tag, or a date and a commit.
@@ -22,6 +24,7 @@ func versionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
 			sayf(cmd.OutOrStdout(), "meterline %s %s %s/%s", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			sayf(cmd.OutOrStdout(), "it runs clusters of version %d through %d", format.Earliest, format.Latest)
 		},
 	}
 }

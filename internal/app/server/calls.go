@@ -77,6 +77,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		roster := new(protocol.RosterRequest)
 		request, run = roster, func(_ time.Duration, deliver func(msgp.Marshaler)) {
 			reply := n.Roster(roster)
+			reply.Upgrade.OlderClients = r.port.OlderClients()
 			if reply.Condition.Version = r.Version; roster.Settings {
 				reply.Settings, reply.Retention = r.gateway.SettingsRead(), n.Seats.LatestRetention()
 			}
@@ -90,6 +91,9 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		}
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
 		return r.erase(ctx, method, data)
+	case protocol.MethodUpgrade:
+		raise := new(protocol.UpgradeRequest)
+		request, run = raise, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.FinishUpgrade(raise))) }
 	case protocol.MethodPurge:
 		return r.purge(ctx)
 	case protocol.MethodAside:

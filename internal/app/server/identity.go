@@ -83,7 +83,7 @@ func checkNotCopied(ctx context.Context, security transport.Security, own node.P
 	return group.Wait()
 }
 
-// keepIdentity stores the node's lineage as it advances, and once more at the end. It fails if the node proves to be a copy.
+// keepIdentity stores the node's version and lineage as they advance, and the lineage once more at the end. It fails if the node proves to be a copy.
 func (r *runner) keepIdentity(ctx context.Context) error {
 	var stored lineage.Line
 	var dueAt time.Duration
@@ -97,6 +97,7 @@ func (r *runner) keepIdentity(ctx context.Context) error {
 	defer save(true)
 	return r.every(ctx, time.Second, func() error {
 		save(false)
+		_ = r.node.SaveVersion() // `upgrade finish` waits for it, and names the node
 		refusal, _ := ask(ctx, r, r.node.Refusal)
 		if refusal == nil && !r.node.OwnsFolder() && !r.ready.Load() {
 			// A copy may deal with no peer that could tell it of its original's return.

@@ -106,6 +106,8 @@ func nodeGauges(n *node.Node) []prometheus.Metric {
 	add("log_bytes", "Bytes of log files on this node.", n.Log.DiskBytes())
 	if reply := n.Status(); reply.Fault.Code == 0 {
 		add("cluster_nodes", "Live nodes in the cluster.", int64(reply.Status.Nodes))
+		add("cluster_version", "The cluster's version.", int64(reply.Status.Version))
+		add("cluster_nodes_upgraded", "Nodes whose program speaks a later version than the cluster's.", int64(reply.Status.NodesUpgraded))
 		add("cluster_ranges", "Ranges in the cluster.", int64(reply.Status.Ranges))
 		add("cluster_ranges_under_replicated", "Ranges short of live seats or whole keepers.", int64(reply.Status.RangesUnderReplicated))
 		add("cluster_ranges_unchecked", "Ranges that lack only the check of some files.", int64(reply.Status.RangesUnchecked))

@@ -70,7 +70,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
-		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
+		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {
 		r.node.FollowPause(r.askForPause)

@@ -181,7 +181,7 @@ func (s *server) openFirst(ctx context.Context, security transport.Security) (*r
 		first, err = s.open(true)
 	}
 	if old, unconverted := errors.AsType[node.UnconvertedError](err); unconverted {
-		u := newUpgrade(security, old.Placement, s.Advertise, s.Join)
+		u := newUpgrade(security, old, s.Advertise, s.Join)
 		s.upgrade.Store(u)
 		s.member.Set(old.Cluster, lineage.Line{})
 		return nil, old.Placement, cmp.Or(u.checkFormerAddresses(ctx), checkNotCopied(ctx, security, old.Placement))
@@ -301,7 +301,7 @@ func (s *server) cleared() bool {
 }
 
 func (s *server) receive(message []byte) {
-	envelope, err := node.DecodeEnvelope(message)
+	envelope, err := node.DecodeEnvelope(message, format.Spoken())
 	if err != nil {
 		s.metrics.badMessage.Do(func() { s.Logger.Error("dropping a message", "error", err) })
 		return

@@ -25,7 +25,8 @@ const (
 
 var errUpgrading = errors.New("the node is waiting to upgrade until its peers run this release too")
 
-// upgrade holds a node back from converting its folder until its peers run this release too, so that until then there is a way back.
+// upgrade is for a folder that is older than any version which this program speaks, and so takes a full stop.
+// It holds the node back from converting the folder until its peers run this release too, so that until then there is a way back.
 type upgrade struct {
 	security transport.Security
 	own      node.Placement
@@ -36,7 +37,11 @@ type upgrade struct {
 	called atomic.Bool
 }
 
-func newUpgrade(security transport.Security, own node.Placement, self string, seeds []string) *upgrade {
+func newUpgrade(security transport.Security, old node.UnconvertedError, self string, seeds []string) *upgrade {
+	own := old.Placement
+	if old.Separated && len(own.Former) > 0 {
+		own.Former, own.Partners = nil, nil // those addresses are its original's, which may go on with any release
+	}
 	others := func(addrs []string) []string {
 		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return addr == self })
 	}
@@ -59,10 +64,8 @@ func (u *upgrade) probe(ctx context.Context, addrs []string) (same int, other []
 			security.Member = transport.NewMember(nil)
 			if outcomes[i] = security.Probe(ctx, addr); outcomes[i] == nil && security.Member.Cluster() != u.own.Cluster {
 				outcomes[i] = transport.ErrForeign
-			} else if errors.Is(outcomes[i], transport.ErrOtherRelease) {
-				if theirs := security.ClusterOfEarlier(ctx, addr); theirs != "" && theirs != u.own.Cluster {
-					outcomes[i] = transport.ErrForeign
-				}
+			} else if theirs := security.Member.Cluster(); theirs != "" && theirs != u.own.Cluster {
+				outcomes[i] = transport.ErrForeign
 			}
 		})
 	}

@@ -1,4 +1,5 @@
-// Package format refuses what a newer release has written or sent, in the same words everywhere.
+// Package format has the versions that this program speaks, and the gate for fields that a version adds.
+// It refuses what a newer release has written or sent, in the same words everywhere.
 package format
 
 import (

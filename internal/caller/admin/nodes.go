@@ -20,16 +20,20 @@ const (
 	NodeLeaving NodeState = "leaving"
 	// NodeFull has too little disk space to take writes.
 	NodeFull NodeState = "full"
+	// NodeOutdated runs a program that is too old for the cluster's version, and takes no part.
+	NodeOutdated NodeState = "outdated"
 	// NodeSilent is known to other nodes, and did not answer this client.
 	NodeSilent NodeState = "silent"
 )
 
-// NodeStatus is one node's account of itself. A silent node has no figures.
+// NodeStatus is one node's account of itself. A silent or outdated node has no figures.
 type NodeStatus struct {
 	Node
 	State   NodeState `json:"state"`
 	Version string    `json:"version"`
-	Seats   int       `json:"seats"`
+	// Speaks is the latest version of the cluster that its program can run at, or zero if that is not known.
+	Speaks int `json:"speaks"`
+	Seats  int `json:"seats"`
 	// StoredBytes is the size of the points it keeps. The other two are those of its file system.
 	StoredBytes int64 `json:"stored_bytes"`
 	FreeBytes   int64 `json:"disk_free_bytes"`
@@ -61,6 +65,17 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 	}
 	for _, reply := range replies {
 		nodes[reply.Node.Name] = statusOf(reply)
+	}
+	reached, _ := replies.versions()
+	for name, program := range replies.programs() {
+		status := nodes[name]
+		status.Name, status.Addr, status.Speaks = name, program.Addr, int(program.Latest)
+		if program.Latest < reached {
+			status = NodeStatus{Node: status.Node, State: NodeOutdated, Speaks: status.Speaks, Unsound: "its program is too old for the cluster"}
+		} else if status.State == "" {
+			continue // it only calls, and has no seat
+		}
+		nodes[name] = status
 	}
 	return slices.SortedFunc(maps.Values(nodes), func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) }), nil
 }

@@ -33,6 +33,10 @@ type Status struct {
 	RangesUnchecked int `json:"ranges_unchecked"`
 	// OnlyChecking means that there are such ranges, and no other problem.
 	OnlyChecking bool `json:"only_checking"`
+	// Version is the cluster's. NodesUpgraded run a program that speaks a later one, and RangesUpgrading have yet to log this one.
+	Version         int `json:"version"`
+	NodesUpgraded   int `json:"nodes_upgraded"`
+	RangesUpgrading int `json:"ranges_upgrading"`
 }
 
 // Status returns the cluster's health, from the first node that knows it.

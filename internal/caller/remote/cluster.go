@@ -51,6 +51,7 @@ func New(routing route.Config, pool *transport.Pool, timeout time.Duration) *Clu
 		epoch:   time.Now().Add(-time.Second), // a time of zero means none
 	}
 	routing.Rand, routing.IndexLife, routing.TimeOfDay = rand.New(rand.NewChaCha8(seed)), indexLife, c.TimeOfDay
+	routing.Cluster = pool
 	c.router = route.New(routing)
 	c.Closed, c.close = context.WithCancel(context.Background())
 	return c

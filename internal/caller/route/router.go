@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/follow"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
@@ -34,6 +35,8 @@ type Config struct {
 	Scattered int
 	// TimeOfDay, if set, gives nanoseconds since 1970. It tells recent windows from old ones, which affects only speed.
 	TimeOfDay func() int64
+	// Cluster, if set, knows the cluster's version.
+	Cluster format.Speaker
 }
 
 // Router is all that a client remembers between operations. All of it but the
@@ -46,6 +49,7 @@ type Router struct {
 	// shelf is nil unless the router follows.
 	shelf     *follow.Shelf
 	timeOfDay func() int64
+	cluster   format.Speaker
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
@@ -78,6 +82,14 @@ type Router struct {
 	writers []*writer
 }
 
+// Version is the cluster's as far as the client has heard. Before its first call, that is the earliest.
+func (r *Router) Version() format.Version {
+	if r.cluster == nil {
+		return format.Earliest
+	}
+	return r.cluster.Version()
+}
+
 // published is a time that is written under a lock, and may be read without it.
 type published struct{ value atomic.Int64 }
 
@@ -88,6 +100,7 @@ func (p *published) set(t time.Duration) { p.value.Store(int64(t)) }
 func New(config Config) *Router {
 	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
+		cluster:   config.Cluster,
 		patience:  min(cmp.Or(config.Patience, defaultPatience), Forever),
 		indexLife: config.IndexLife,
 		rand:      config.Rand,

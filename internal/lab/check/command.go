@@ -50,6 +50,7 @@ Faults: ` + strings.Join(append(possible, impossible...), " "),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&run.cluster.Binary, "binary", "", "the meterline program (default: build it)")
+	flags.StringVar(&run.cluster.Next, "next-binary", "", "the program that the fault "+testbed.Upgrade+" goes to, which must be of this one's release")
 	flags.StringVar(&run.cluster.Dir, "dir", "", "an empty folder for the nodes, their logs and the record (default: a temporary one, kept on failure)")
 	flags.IntVar(&run.cluster.Nodes, "nodes", 9, "how many nodes")
 	flags.StringSliceVar(&run.faults, "faults", nil, "these faults in this order (default: all, shuffled)")

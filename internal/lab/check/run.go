@@ -82,7 +82,7 @@ func (l localRun) schedule(rng *rand.Rand, log io.Writer) ([]string, error) {
 	}
 	possible, impossible := testbed.Faults()
 	for _, name := range l.faults {
-		if !slices.Contains(possible, name) {
+		if !slices.Contains(possible, name) && (name != testbed.Upgrade || l.cluster.Next == "") {
 			return nil, fmt.Errorf("fault %q is not one of those that can run here: %v", name, possible)
 		}
 	}

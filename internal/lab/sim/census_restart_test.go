@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -21,7 +22,7 @@ func (m *machine) delay(kind replica.Kind, to *machine) (release func() []*node.
 	p := m.process
 	p.divert = func(packets []node.Packet) {
 		for _, packet := range packets {
-			e, _ := node.DecodeEnvelope(packet.Data)
+			e, _ := node.DecodeEnvelope(packet.Data, format.Spoken())
 			if packet.Addr == to.self.Addr && carries(e, kind) {
 				held = append(held, e)
 			} else {

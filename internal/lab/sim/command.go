@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, gather, plans bool
+	var trace, erase, join, gather, plans, upgrade bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -30,6 +30,8 @@ func Command() *cobra.Command {
 				run, flags = RunJoining, " --join"
 			} else if plans {
 				run, flags = RunAnalysing, " --plans"
+			} else if upgrade {
+				run, flags = RunUpgrading, " --upgrade"
 			}
 			if gather {
 				first |= GatheringSeeds
@@ -48,7 +50,8 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
 	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
-	command.MarkFlagsMutuallyExclusive("erase", "join", "plans")
+	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
+	command.MarkFlagsMutuallyExclusive("erase", "join", "plans", "upgrade")
 	return command
 }
 

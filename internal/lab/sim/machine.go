@@ -41,6 +41,8 @@ type machine struct {
 	mistaken bool
 	gone     bool
 	leaving  bool
+	// upgraded means that its program speaks nextVersion.
+	upgraded bool
 	// hasHeld is the ranges that it has been seen to have a seat in.
 	hasHeld map[cluster.RangeID]bool
 	// stores is what its disk held when it was last looked at.
@@ -161,7 +163,7 @@ func (m *machine) start() {
 	m.node, err = node.Open(node.Config{
 		Self: m.self, Seeds: seeds, Cluster: m.cluster, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
-		WallClock: m.wallClock,
+		WallClock: m.wallClock, Spoken: m.spoken(),
 	}, m.clock())
 	if err != nil {
 		m.process = nil
@@ -194,6 +196,10 @@ func (m *machine) stop(powerLoss bool) {
 var errInjected = errors.New("injected disk error")
 
 func (m *machine) diskFailed(err error) {
+	if m.refusedAsNewer(err) {
+		m.w.later(m.w.upTo(2*time.Second), m.start)
+		return
+	}
 	if !errors.Is(err, errInjected) && !errors.Is(err, syscall.ENOSPC) && !m.lost {
 		m.w.failf("%s: a healthy disk gave an error: %v", m, err)
 	}
@@ -366,6 +372,7 @@ func (m *machine) keepHouse() {
 	if !m.stamped && n.OwnsFolder() {
 		m.stamped = n.RenewStamps() == nil
 	}
+	_ = n.SaveVersion() // the next time may do better
 	m.startRepairs()
 	m.prove()
 	m.followRetention()

@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -68,8 +69,11 @@ func (w *world) carry(from *machine, packet node.Packet) {
 }
 
 func (m *machine) receive(from *machine, data []byte) {
-	envelope, err := node.DecodeEnvelope(data)
-	if err != nil {
+	envelope, err := node.DecodeEnvelope(data, m.spoken())
+	if errors.Is(err, format.ErrNewer) && m.mayBeOutdated() {
+		m.w.counts["envelopes refused as newer"]++
+		return
+	} else if err != nil {
 		m.w.failf("%s cannot decode a packet: %v", m, err)
 	}
 	if withhold := m.w.weather.withhold; withhold == nil || !withhold(from, m, envelope) {

@@ -101,7 +101,7 @@ func says(err error, words string) bool { return err != nil && strings.Contains(
 
 // sound reports whether no fault is acting on the machine.
 func (m *machine) sound() bool {
-	return m.process != nil && !m.paused && !m.full && !m.failing && m.trap == nil && !m.unscrubbed && !m.mistaken && m.stalledUntil <= m.w.now
+	return m.process != nil && !m.mayBeOutdated() && !m.paused && !m.full && !m.failing && m.trap == nil && !m.unscrubbed && !m.mistaken && m.stalledUntil <= m.w.now
 }
 
 // serves reports whether a machine is sound and has been cleared in a range.

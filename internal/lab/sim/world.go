@@ -85,6 +85,8 @@ type world struct {
 	scattered int
 	// heals counts the times that all faults were ended.
 	heals int
+	// finishOrdered means that the cluster may have gone on to nextVersion.
+	finishOrdered bool
 	// lossAccepted lifts the checks that need three copies.
 	lossAccepted bool
 }

@@ -20,9 +20,13 @@ type checkpoint struct {
 // restore sets the state to the snapshot at the log's base.
 func (s *seat) restore(snapshot []byte) error {
 	state, err := rangestate.Restore(snapshot)
+	if err == nil {
+		err = s.host.checkSpoken(state.Raised)
+	}
 	if err != nil {
 		return err
 	}
+	s.host.RaiseVersion(state.Version())
 	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
@@ -33,6 +37,7 @@ func (s *seat) restore(snapshot []byte) error {
 
 // install replaces the whole log by a snapshot of committed state.
 func (s *seat) install(state *rangestate.State) {
+	s.host.mustSpeak(state.Raised)
 	snapshot, had, base := state.Snapshot(), s.state != nil, s.log.Base()
 	s.log.Reset(state.Applied, snapshot)
 	s.raiseCommit(state.Applied)
@@ -69,8 +74,10 @@ func (s *seat) applyCommitted() {
 func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
+	s.host.mustSpeak(command.Raises())
 	deleted := s.state.Erased.Deleted
 	effect := s.state.Apply(at, &command)
+	s.host.RaiseVersion(s.state.Version())
 	s.showToScans()
 
 	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see Write.logged

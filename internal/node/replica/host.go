@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
@@ -32,6 +33,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Copy is zero unless the folder is a copy, and then tells it from any other. See copied.go.
 	Copy uint64
+	// Latest is the latest version that the program speaks.
+	Latest format.Version
 	// WallClock is the time of day in nanoseconds. Only retention reads it.
 	WallClock func() int64
 }
@@ -65,7 +68,8 @@ func (e DiskError) Unwrap() error { return e.Err }
 // Host is all of one machine's seats.
 type Host struct {
 	Config
-	now time.Duration
+	now     time.Duration
+	version format.Version
 
 	seats      map[cluster.RangeID]*seat
 	ordered    []*seat // by range id, so that map order decides nothing
@@ -171,7 +175,8 @@ func (s *seat) checkUnapplied() {
 	}
 	for next, last := s.state.Applied.Index+1, s.log.Last().Index; next <= last; {
 		for _, e := range s.entries(next, last+1, s.host.Tuning.MessageBytes) {
-			decodeEntry(e)
+			command, _ := decodeEntry(e)
+			s.host.mustSpeak(command.Raises())
 			next++
 		}
 	}

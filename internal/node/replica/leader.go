@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica/ordering"
@@ -129,6 +130,7 @@ func (s *seat) tickLeader() {
 		l.changing = 0
 	}
 	s.yieldIfUnfit()
+	s.logVersion(s.host.version)
 	s.continueMove()
 	s.recordAddresses()
 	s.raiseFloor()
@@ -313,6 +315,9 @@ func (s *seat) proposeChange(change *rangestate.Change) bool {
 }
 
 func (s *seat) proposeCommand(command *rangestate.Command) bool {
+	if format.Require(s.state, command.Change.Action.Since()) != nil {
+		return false
+	}
 	s.leader.changeAt = s.host.now
 	var declined error
 	if command.Change.AltersVoters() {

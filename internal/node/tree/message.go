@@ -113,6 +113,8 @@ type Totals struct {
 	Unchecked           int
 	Bytes               int64
 	ReadRate, WriteRate float64
+	// Upgraded nodes speak a later version than the cluster's. Behind ranges have yet to log the cluster's.
+	Upgraded, Behind int
 	// Height is that of the tree of ranges; Relays, of the tree of machines.
 	Height, Relays uint8
 }

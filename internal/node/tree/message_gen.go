@@ -2590,8 +2590,8 @@ func (z *TopEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt(o, z.Nodes)
 	o = msgp.AppendInt(o, z.Leavers)
 	o = msgp.AppendInt(o, z.Seats)
@@ -2606,6 +2606,8 @@ func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.WriteRate)
+	o = msgp.AppendInt(o, z.Upgraded)
+	o = msgp.AppendInt(o, z.Behind)
 	o = msgp.AppendUint8(o, z.Height)
 	o = msgp.AppendUint8(o, z.Relays)
 	return
@@ -2619,8 +2621,8 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	z.Nodes, bts, err = msgp.ReadIntBytes(bts)
@@ -2693,6 +2695,16 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WriteRate")
 		return
 	}
+	z.Upgraded, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Upgraded")
+		return
+	}
+	z.Behind, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Behind")
+		return
+	}
 	z.Height, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Height")
@@ -2709,6 +2721,6 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Totals) Msgsize() (s int) {
-	s = 3 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
+	s = 3 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size
 	return
 }

@@ -234,6 +234,7 @@ func (t *Tree) Status() (protocol.Status, bool) {
 		RangesUnderReplicated: o.Totals.UnderReplicated, RangesUnavailable: o.Totals.Unavailable, RangesPartial: o.Totals.Partial,
 		RangesUnchecked: o.Totals.Unchecked, OnlyChecking: o.Totals.Unchecked > 0 && o.Totals.UnderReplicated+o.Totals.Unavailable+len(o.Silent) == 0,
 		Bytes: o.Totals.Bytes, PointsWrittenRate: o.Totals.WriteRate, PointsReadRate: o.Totals.ReadRate,
+		NodesUpgraded: min(o.Totals.Upgraded, o.Totals.Nodes), RangesUpgrading: min(o.Totals.Behind, o.Totals.Ranges),
 		SilentNodes: append([]string{}, o.Silent...), Problems: []string{}, Warnings: o.warnings(),
 	}
 	for _, p := range o.Problems {
@@ -277,5 +278,8 @@ func (t *Tree) Mean() (fill, load, seats float64) {
 }
 
 func (t *Tree) ownTotals() Totals {
-	return Totals{Nodes: 1, Seats: t.machine.Seats, Fill: fill(&t.machine), Load: t.machine.Load}
+	return Totals{Nodes: 1, Seats: t.machine.Seats, Fill: fill(&t.machine), Load: t.machine.Load, Upgraded: count(t.upgraded), Behind: t.behind}
 }
+
+// SetUpgrade gives this machine's part of Totals.Upgraded and Totals.Behind.
+func (t *Tree) SetUpgrade(upgraded bool, behind int) { t.upgraded, t.behind = upgraded, behind }

@@ -122,6 +122,8 @@ func count(b bool) int {
 func (a *Totals) add(b Totals) {
 	a.Nodes += b.Nodes
 	a.Leavers += b.Leavers
+	a.Upgraded += b.Upgraded
+	a.Behind += b.Behind
 	a.Seats += b.Seats
 	a.Fill += b.Fill
 	a.Load += b.Load

@@ -72,6 +72,9 @@ type Tree struct {
 	// contacts are the seeds and the peers remembered from the last run.
 	contacts []string
 	hintsErr error
+	// See SetUpgrade.
+	upgraded bool
+	behind   int
 
 	table     table
 	forwards  []forward // oldest first

@@ -59,6 +59,7 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodScrap:   "scrap",
 	protocol.MethodMark:    "mark",
 	protocol.MethodJoin:    "ids",
+	protocol.MethodUpgrade: "upgrade",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.
@@ -91,7 +92,7 @@ type poll struct {
 }
 
 func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool {
-	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge {
+	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge && method != protocol.MethodUpgrade {
 		return false
 	}
 	c, _ := by.(caller)

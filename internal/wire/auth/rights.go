@@ -56,7 +56,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)
-	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap,
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade,
 		protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin:
 		return r.check(Admin)
 	}

@@ -47,6 +47,10 @@ type Status struct {
 	RangesUnchecked int `json:"ranges_unchecked"`
 	// OnlyChecking means that there are such ranges, and no other problem.
 	OnlyChecking bool `json:"only_checking"`
+	// Version is the cluster's. NodesUpgraded run a program that speaks a later one, and RangesUpgrading have yet to log this one.
+	Version         int `json:"version"`
+	NodesUpgraded   int `json:"nodes_upgraded"`
+	RangesUpgrading int `json:"ranges_upgrading"`
 }
 
 // LeaveRequest names the node that is to leave, since another may have come to its address between two calls.
@@ -136,6 +140,7 @@ type RosterReply struct {
 	Retention Retention
 	Condition Condition
 	Balancing Balancing
+	Upgrade   UpgradeProgress
 	KeptApart []KeptApart
 	// Start is drawn anew each time that the node opens its folder.
 	Start uint64
@@ -145,7 +150,7 @@ type RosterReply struct {
 	CopyProblem string
 }
 
-// KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone. Problem says what to do.
+// KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone, or its program is too old. Problem says what to do.
 type KeptApart struct{ Name, Problem string }
 
 // KeptApartLasts is how long after its last call a node is still reported so. It outlasts the pauses between a partner's calls.

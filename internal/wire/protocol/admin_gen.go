@@ -1375,9 +1375,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "Node"
-	o = append(o, 0x8e, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8f, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1484,6 +1484,13 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Balancing.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Balancing")
+		return
+	}
+	// string "Upgrade"
+	o = append(o, 0xa7, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x65)
+	o, err = z.Upgrade.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upgrade")
 		return
 	}
 	// string "KeptApart"
@@ -1764,6 +1771,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Balancing")
 				return
 			}
+		case "Upgrade":
+			bts, err = z.Upgrade.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upgrade")
+				return
+			}
 		case "KeptApart":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1872,7 +1885,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0006 := range z.Settings {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0006].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0006].Value) + 8 + msgp.Int64Size
 	}
-	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 10 + msgp.ArrayHeaderSize
+	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 8 + z.Upgrade.Msgsize() + 10 + msgp.ArrayHeaderSize
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
@@ -2065,9 +2078,9 @@ func (z Setting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 19
 	// string "Cluster"
-	o = append(o, 0xde, 0x0, 0x10, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x13, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
@@ -2123,6 +2136,15 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "OnlyChecking"
 	o = append(o, 0xac, 0x4f, 0x6e, 0x6c, 0x79, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.OnlyChecking)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt(o, z.Version)
+	// string "NodesUpgraded"
+	o = append(o, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x73, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.NodesUpgraded)
+	// string "RangesUpgrading"
+	o = append(o, 0xaf, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x69, 0x6e, 0x67)
+	o = msgp.AppendInt(o, z.RangesUpgrading)
 	return
 }
 
@@ -2291,6 +2313,24 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OnlyChecking")
 				return
 			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "NodesUpgraded":
+			z.NodesUpgraded, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodesUpgraded")
+				return
+			}
+		case "RangesUpgrading":
+			z.RangesUpgrading, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RangesUpgrading")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2317,7 +2357,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0003 := range z.Warnings {
 		s += msgp.StringPrefixSize + len(z.Warnings[za0003])
 	}
-	s += 14 + msgp.BoolSize + 16 + msgp.IntSize + 13 + msgp.BoolSize
+	s += 14 + msgp.BoolSize + 16 + msgp.IntSize + 13 + msgp.BoolSize + 8 + msgp.IntSize + 14 + msgp.IntSize + 16 + msgp.IntSize
 	return
 }
 

@@ -44,6 +44,7 @@ const (
 	MethodScrap                     // ScrapRequest: ScrapReply
 	MethodWave                      // GatherRequest that begins a write, and asks for a ticket: GatherReply
 	MethodGather                    // any later GatherRequest: GatherReply
+	MethodUpgrade                   // UpgradeRequest: Fault
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

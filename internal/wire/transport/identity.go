@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/lineage"
 )
 
@@ -41,6 +43,10 @@ type Member struct {
 	// refused hears of each stranger. It is nil in a client, which takes its cluster from the nodes that it meets.
 	refused func(error)
 
+	spoken format.Span
+	// reached is a format.Version: the cluster's, or zero.
+	reached atomic.Uint32
+
 	mu   sync.Mutex
 	self identity
 	line lineage.Line
@@ -51,7 +57,7 @@ type Member struct {
 
 // NewMember returns the Member of a node, which changes only by Set, or with nil that of a client.
 func NewMember(refused func(error)) *Member {
-	m := &Member{refused: refused}
+	m := &Member{refused: refused, spoken: format.Spoken()}
 	m.era, m.endEra = context.WithCancel(context.Background())
 	return m
 }

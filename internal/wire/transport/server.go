@@ -65,6 +65,7 @@ type Server struct {
 	shunned               shunned
 	idle                  idleSockets
 	holders               holders
+	older                 olderClients
 	// writeMemory is the part of memory that writes hold.
 	memory, writeMemory atomic.Int64
 
@@ -178,17 +179,20 @@ func (s *Server) connectionsFor(r *http.Request) int64 {
 
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close") // if refused
-	if asked := r.Header.Get("Upgrade"); asked != upgradeProtocol {
-		w.Header().Set("Upgrade", upgradeProtocol)
-		Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks %s, not %q; use the same release of Meterline on every node and client", upgradeProtocol, asked))
+	member := s.config.Security.Member
+	access, err := s.admit(r)
+	offered, asked := member.offer(r.URL.Path), offerIn(r.Header)
+	if !asked.Overlaps(offered) {
+		if w.Header().Set("Upgrade", protocols(offered)); err == nil {
+			member.identity().addTo(w.Header()) // a stranger's version is no concern of the caller's
+		}
+		Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks %s, not %q; use the same release of Meterline as the cluster does", protocols(offered), r.Header.Get("Upgrade")))
 		return
 	}
-	access, err := s.admit(r)
 	if err != nil {
 		Refuse(w, http.StatusForbidden, err.Error())
 		return
 	}
-	member := s.config.Security.Member
 	era, err := member.recognize(identityIn(r.Header))
 	self := member.identity()
 	if err != nil {
@@ -196,12 +200,14 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, http.StatusMisdirectedRequest, err.Error())
 		return
 	}
-	conn, err := acceptUpgrade(w, self)
+	conn, err := acceptUpgrade(w, self, offered)
 	if err != nil {
 		return
 	}
-	// A node that did not yet know its cluster or its lineage has told the caller too little.
-	conn.outdated = func() bool { return era.Err() != nil || self.lineage == "" && self != member.identity() }
+	// A node that did not yet know its cluster or its lineage has told the caller too little. A caller may also be left behind by an upgrade.
+	conn.outdated = func() bool {
+		return era.Err() != nil || self.lineage == "" && self != member.identity() || member.Version() > asked.Latest
+	}
 	if r.URL.Path == messagesPath {
 		s.holders.remove(r.Context().Value(socketKey{}).(*socket))
 		s.adopt(conn, access, false, func(ctx context.Context) {
@@ -211,7 +217,12 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 			})
 		})
 	} else {
-		s.adopt(conn, access, true, func(ctx context.Context) { serveCalls(ctx, s, conn, access) })
+		s.adopt(conn, access, true, func(ctx context.Context) {
+			if asked.Latest < offered.Latest {
+				defer s.older.add(r.RemoteAddr, asked.Latest)()
+			}
+			serveCalls(ctx, s, conn, access)
+		})
 	}
 }
 

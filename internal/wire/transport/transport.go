@@ -39,8 +39,6 @@ type Security struct {
 	Admit func(*http.Request) (Access, error)
 	// Member says which cluster this side belongs to. A Pool with none keeps to the first cluster that it meets.
 	Member *Member
-
-	earlierProtocol string
 }
 
 // Access is what an admitted connection may do. The other side is shown the errors.

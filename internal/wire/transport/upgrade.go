@@ -14,13 +14,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"meterline/internal/base/format"
 )
 
 const (
-	upgradeProtocol = "meterline/4"
-	callsPath       = "/wire/calls"
-	messagesPath    = "/wire/messages"
-	clockHeader     = "Meterline-Clock"
+	callsPath    = "/wire/calls"
+	messagesPath = "/wire/messages"
+	clockHeader  = "Meterline-Clock"
 
 	// connectTimeout covers two SYNs, a second apart. Dialling afresh then beats TCP's doubling waits.
 	connectTimeout    = 2 * time.Second
@@ -32,26 +33,26 @@ const (
 
 var errIncompatible = errors.New("incompatible server")
 
-// ErrOtherRelease marks a node that speaks another version of the protocol.
+// ErrOtherRelease marks a node that has no version in common with this side.
 var ErrOtherRelease = fmt.Errorf("%w", errIncompatible)
 
 // ErrGateway marks an address that is a gateway's, where a node's is needed.
 var ErrGateway = fmt.Errorf("%w", errIncompatible)
 
-func upgradeHeader(self identity) http.Header {
-	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
+func upgradeHeader(self identity, offered format.Span) http.Header {
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocols(offered)}}
 	self.addTo(header)
 	return header
 }
 
 // acceptUpgrade takes the connection over from net/http.
-func acceptUpgrade(w http.ResponseWriter, self identity) (*wire, error) {
+func acceptUpgrade(w http.ResponseWriter, self identity, offered format.Span) (*wire, error) {
 	// A client sends nothing more until it has the answer, so the buffers are empty.
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	header := upgradeHeader(self)
+	header := upgradeHeader(self, offered)
 	header.Set(clockHeader, strconv.FormatInt(int64(now()), 10))
 	var fields strings.Builder
 	_ = header.Write(&fields) // a Builder never fails
@@ -105,15 +106,6 @@ func (s Security) Probe(ctx context.Context, addr string) error {
 	return err
 }
 
-// ClusterOfEarlier returns the cluster of a node of an earlier release, or nothing if it does not say.
-func (s Security) ClusterOfEarlier(ctx context.Context, addr string) string {
-	s.Member = NewMember(nil)
-	for _, s.earlierProtocol = range []string{"meterline/3", "meterline/2"} { // the handshake of the first names no cluster
-		_ = s.Probe(ctx, addr) // it fails, but only after the node has named its cluster
-	}
-	return s.Member.Cluster()
-}
-
 func (s Security) secure(conn net.Conn, addr, path string) net.Conn {
 	if s.DialTLS == nil {
 		return conn
@@ -130,13 +122,11 @@ func (s Security) secure(conn net.Conn, addr, path string) net.Conn {
 }
 
 func (s Security) requestUpgrade(conn net.Conn, addr, path string) (welcome, error) {
+	offered := s.Member.offer(path)
 	request := &http.Request{
 		Method: http.MethodGet,
 		URL:    &url.URL{Host: addr, Path: path},
-		Header: upgradeHeader(s.Member.identity()),
-	}
-	if s.earlierProtocol != "" {
-		request.Header.Set("Upgrade", s.earlierProtocol)
+		Header: upgradeHeader(s.Member.identity(), offered),
 	}
 	if s.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Token)
@@ -167,8 +157,14 @@ func (s Security) requestUpgrade(conn net.Conn, addr, path string) (welcome, err
 		return welcome{}, ErrBehind
 	}
 	stamp, err := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64)
-	if err != nil || response.Header.Get("Upgrade") != upgradeProtocol {
-		return welcome{}, fmt.Errorf("%w: it does not speak %s", errIncompatible, upgradeProtocol)
+	theirs := offerIn(response.Header)
+	if err != nil || !theirs.Overlaps(offered) {
+		return welcome{}, fmt.Errorf("%w: it does not speak %s", errIncompatible, protocols(offered))
+	}
+	if path == callsPath {
+		if err := s.Member.follow(identityIn(response.Header), theirs.Earliest); err != nil {
+			return welcome{}, err
+		}
 	}
 	return welcome{newRemoteClock(time.Duration(stamp), now()), era}, nil
 }

@@ -35,7 +35,9 @@ const (
 // Config describes a new cluster.
 type Config struct {
 	Binary, Dir string
-	Nodes       int
+	// Next, if set, is the program to upgrade to. This one must speak its version too.
+	Next  string
+	Nodes int
 	// Args are extra flags for every node.
 	Args []string
 	Init client.InitOptions
@@ -117,7 +119,7 @@ func (c *Cluster) add() (n *node, err error) {
 	}
 	flags := c.config.Args
 	if Sandboxed() {
-		n.addr, n.argv, err = attach(c.made)
+		n.addr, n.wrapper, err = attach(c.made)
 		flags = append([]string{"--credentials", filepath.Join(c.Credentials(), "..", "node")}, flags...)
 	} else {
 		n.addr, err = freeLoopbackAddr(c.Addrs())
@@ -130,7 +132,7 @@ func (c *Cluster) add() (n *node, err error) {
 	}
 	c.made++
 	c.nodes = append(c.nodes, n)
-	n.argv = slices.Concat(n.argv, []string{c.config.Binary, "node", "--dir", n.data(), "--listen", n.addr, "--stop-wait", stopWait}, flags)
+	n.program, n.args = c.config.Binary, slices.Concat([]string{"node", "--dir", n.data(), "--listen", n.addr, "--stop-wait", stopWait}, flags)
 	return n, c.start([]*node{n})
 }
 

@@ -64,6 +64,9 @@ func Faults() (possible, impossible []string) {
 }
 
 func find(name string) (scenario, error) {
+	if name == Upgrade {
+		return scenario{name: name, run: (*Driver).upgrade, atRoot: true}, nil
+	}
 	i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name && (!s.sandboxed || Sandboxed()) })
 	if i < 0 {
 		return scenario{}, fmt.Errorf("fault %q cannot run here", name)

@@ -20,7 +20,9 @@ type node struct {
 	// disk holds the data folder. If small, it is a file system of its own, which can be filled.
 	disk  string
 	small bool
-	argv  []string
+	// The command line is the wrapper, if any, the program and its arguments.
+	wrapper, args []string
+	program       string
 	// process is nil while the node is down.
 	process *localcluster.Program
 }
@@ -28,7 +30,7 @@ type node struct {
 func (n *node) data() string { return filepath.Join(n.disk, "data") }
 
 func (n *node) start(flags ...string) (err error) {
-	n.process, err = localcluster.StartProgram(slices.Concat(n.argv, flags), n.disk+".log")
+	n.process, err = localcluster.StartProgram(slices.Concat(n.wrapper, []string{n.program}, n.args, flags), n.disk+".log")
 	return err
 }
 

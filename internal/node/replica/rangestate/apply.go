@@ -3,6 +3,7 @@ package rangestate
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
@@ -145,6 +146,8 @@ func (s *State) change(c *Change) {
 		s.Branches = lineage.Extend(lineage.Rewind(s.Branches, c.Branches), lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
 	}
 	switch c.Action {
+	case SetVersion:
+		s.Raised = max(s.Raised, format.Version(c.Number))
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
@@ -96,9 +97,17 @@ const (
 	Drop
 	// Release takes the node of Seat off the list of those that have left, as its disk has none of the range's points.
 	Release
+	// SetVersion raises the range's version to Number.
+	SetVersion
 
 	endOfActions
 )
+
+// addedIn has the version of each action that came after the first. No leader proposes one sooner.
+var addedIn = map[Action]format.Version{}
+
+// Since returns the version that a range must have logged before it takes the action.
+func (a Action) Since() format.Version { return max(addedIn[a], format.First) }
 
 // Known reports whether this program can apply the action.
 func (a Action) Known() bool { return a >= Checkpoint && a < endOfActions }
@@ -135,6 +144,14 @@ type Change struct {
 	Unused uint64
 	// Turns is absent before format 4.
 	Turns *turns.Change
+}
+
+// Raises returns the version that a SetVersion names, and zero for any other command.
+func (c *Command) Raises() format.Version {
+	if c.Change == nil || c.Change.Action != SetVersion {
+		return 0
+	}
+	return format.Version(c.Change.Number)
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

@@ -18,7 +18,7 @@ import (
 // only the part of an entry that it understood would silently differ from the others.
 
 // formatVersion is the first byte of every snapshot and command. Each format has only added fields at the ends of tuples, so one decoder reads all.
-// Apply never sees it: a new rule needs a new action or field, so that older entries replay as they did.
+// Later versions of the cluster keep it, and add a format.Field or an action. Apply never sees it, so older entries replay as they did.
 const formatVersion = 4
 
 // Snapshot encodes the state.

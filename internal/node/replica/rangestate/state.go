@@ -6,6 +6,7 @@ package rangestate
 import (
 	"github.com/tinylib/msgp/msgp"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
@@ -18,6 +19,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple State
 //msgp:replace whereabouts.Stamp with:uint64
+//msgp:replace format.Version with:uint8
 //msgp:limit arrays:1048576
 
 // State is a range's replicated state after the entry at Applied.
@@ -74,6 +76,8 @@ type State struct {
 	Turns *turns.Record
 	// Receipts is absent before format 4.
 	Receipts receipts.Record
+	// Raised is that of the latest SetVersion, or zero.
+	Raised format.Version
 }
 
 // Genesis returns the first state of a founding range.
@@ -81,6 +85,9 @@ func Genesis(descriptor cluster.Descriptor) *State {
 	at := descriptor.Changed
 	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index, Turns: new(turns.Record)}
 }
+
+// Version is the cluster's as far as the range has logged it. A rule of Apply that changes must go by this, and never by the program.
+func (s *State) Version() format.Version { return max(s.Raised, format.First) }
 
 // Settled reports whether no move, split or change of keepers is still under way.
 func (s *State) Settled() bool {

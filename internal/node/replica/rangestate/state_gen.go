@@ -3,6 +3,7 @@
 package rangestate
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
@@ -20,8 +21,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -145,6 +146,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Receipts")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Raised))
 	return
 }
 
@@ -492,6 +494,18 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Raised")
+				return
+			}
+			z.Raised = format.Version(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -533,6 +547,6 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Turns.Msgsize()
 	}
-	s += z.Receipts.Msgsize()
+	s += z.Receipts.Msgsize() + msgp.Uint8Size
 	return
 }

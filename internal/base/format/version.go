@@ -1,0 +1,53 @@
+package format
+
+import "fmt"
+
+// Version is a cluster's. It stands for all that is stored or sent, and rises only at `meterline upgrade finish`.
+// docs/internals/formats.md says how to add one.
+type Version uint8
+
+const (
+	// First is the earliest version that could run beside another.
+	First Version = 4
+	// Earliest is the first that this program can run at.
+	Earliest Version = 4
+	// Latest is the last.
+	Latest Version = 4
+)
+
+// Span is the versions from Earliest through Latest.
+type Span struct{ Earliest, Latest Version }
+
+// Spoken returns this program's span.
+func Spoken() Span { return Span{Earliest, Latest} }
+
+// Overlaps reports whether the two have a version in common.
+func (s Span) Overlaps(other Span) bool {
+	return max(s.Earliest, other.Earliest) <= min(s.Latest, other.Latest)
+}
+
+// Check refuses a version outside the span.
+func (s Span) Check(what string, found Version) error {
+	if found < s.Earliest {
+		return fmt.Errorf("%s has format %d, and this program needs %d at least; upgrade the program that made it", what, found, s.Earliest)
+	}
+	return CheckUpTo(what, found, s.Latest)
+}
+
+// Speaker knows a version that its cluster has reached. Nodes, ranges and clients are speakers.
+type Speaker interface{ Version() Version }
+
+// NotYetError is the version that something needs, and that the cluster has yet to reach.
+type NotYetError Version
+
+func (e NotYetError) Error() string {
+	return fmt.Sprintf("this needs version %d of the cluster; upgrade every node, and run `meterline upgrade finish`", uint8(e))
+}
+
+// Require fails until the cluster has reached a version.
+func Require(s Speaker, needed Version) error {
+	if s.Version() < needed {
+		return NotYetError(needed)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/base/format"
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+var upgradingSeeds = &seedSet{RunUpgrading, 20}
+
+var upgradeBugs = []plantedBug{
+	{
+		name: "log the program's version before the cluster has it", file: "node/replica/leader.go", old: "s.logVersion(s.host.version)",
+		new: "if s.logVersion(s.host.version); BUG {\ns.logVersion(s.host.Latest)\n}", seeds: upgradingSeeds,
+	},
+	{
+		name: "let no envelope spread the version", file: "node/node.go", old: "n.Seats.RaiseVersion(e.Version)",
+		new: "if !BUG {\nn.Seats.RaiseVersion(e.Version)\n}", seeds: upgradingSeeds, sign: "never finished",
+	},
+	{
+		name: "finish an upgrade beside an earlier program", file: "node/version.go", old: "case request.Version > n.commonVersion():",
+		new: "case !BUG && request.Version > n.commonVersion():", story: "TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns",
+	},
+}
+
+func TestUpgradingSeeds(t *testing.T) {
+	t.Parallel()
+	total := Counts{}
+	for seed := uint64(1); seed <= upgradingSeeds.count; seed++ {
+		counts, err := upgradingSeeds.run(seed, nil)
+		if err != nil {
+			t.Errorf("%v\nreplay: %s --upgrade", err, ReplayCommand(seed, false))
+		}
+		for what, n := range counts {
+			total[what] += n
+		}
+	}
+	for _, what := range []string{"swap programs", "upgrades finished in a storm", "envelopes refused as newer"} {
+		if total[what] == 0 {
+			t.Errorf("no seed had any %s", what)
+		}
+	}
+}
+
+func (w *world) restartAs(m *machine, upgraded bool) {
+	m.stop(false)
+	m.upgraded = upgraded
+	m.start()
+}
+
+func (w *world) rollForward(machines []*machine) {
+	for _, m := range machines {
+		w.restartAs(m, true)
+		w.requireHealth()
+	}
+}
+
+func (w *world) requireStatus(version format.Version, upgraded int) {
+	var status protocol.Status
+	if !w.runUntil(30*time.Second, func() bool {
+		status = w.machines[len(w.machines)-1].node.Status().Status
+		return status.Version == int(version) && status.NodesUpgraded == upgraded && status.RangesUpgrading == 0
+	}) {
+		w.failf("status should have version %d and %d upgraded nodes, but is %+v", version, upgraded, status)
+	}
+}
+
+func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
+	script(t, func(w *world) {
+		straggler := w.machines[0]
+		w.rollForward(w.machines[1:])
+		w.requireStatus(format.Latest, cluster.Voters-1)
+		w.runUntil(3*time.Second, func() bool { w.orderFinish(); return false })
+		if w.finishOrdered {
+			w.failf("the upgrade went on beside an earlier program")
+		}
+
+		straggler.stop(true)
+		w.finishUpgrade()
+		w.requireStatus(nextVersion, 0)
+		w.requireService("without the straggler")
+
+		straggler.start()
+		w.underLoad(func() { w.runFor(8 * time.Second) })
+		if straggler.node.Cleared() {
+			w.failf("an earlier program takes part after the upgrade")
+		}
+		problems := w.machines[1].node.Status().Status.Problems
+		if !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "m0 runs a program that is too old") }) {
+			w.failf("status does not say what is wrong with the straggler: %q", problems)
+		}
+		w.rollForward(w.machines[:1])
+		w.finishUpgrade()
+		w.requireService("with the straggler")
+	})
+}
+
+func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
+	script(t, func(w *world) {
+		restored := w.machines[0]
+		image := restored.disk.Clone()
+		w.rollForward(w.machines)
+		w.finishUpgrade()
+
+		restored.stop(true)
+		restored.restore(image)
+		restored.start()
+		// The early one may join through the old disk, before that has heard the version.
+		early := w.addMachine()
+		early.start()
+		w.runFor(3 * time.Second)
+		late := w.addMachine()
+		late.start()
+		w.runFor(6 * time.Second)
+		if early.node.Ready() && !early.node.CutOff() || late.node.Settings().ID != "" {
+			w.failf("an earlier program has come in")
+		}
+		for _, m := range []*machine{early, late} {
+			w.restartAs(m, true)
+			w.until("a newcomer joins", m.node.Ready)
+		}
+		w.requireHealth()
+		// Nobody orders it again.
+		w.runFor(time.Second)
+		for _, m := range []*machine{restored, early, late} {
+			if own := m.upgradeProgress(); own.Stored != nextVersion {
+				w.failf("%s stands at %+v", m, own)
+			}
+		}
+		w.requireService("afterwards")
+	})
+}
+
+func TestAClusterIsFoundedAtTheLatestVersionThatAllSpeak(t *testing.T) {
+	for earlier, want := range []format.Version{nextVersion, format.Latest} {
+		t.Run(fmt.Sprint(earlier, " earlier"), func(t *testing.T) {
+			t.Parallel()
+			playSeeds(t, func(w *world) {
+				calm(w)
+				for i := range cluster.Voters {
+					w.addMachine().upgraded = i < cluster.Voters-earlier
+				}
+				w.shape.machines = 0
+				w.found()
+				w.requireHealth()
+				w.runFor(time.Second)
+				for _, m := range w.machines {
+					if own := m.upgradeProgress(); own.Stored != want || own.RangesBehind > 0 {
+						w.failf("%s stands at %+v", m, own)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"meterline/internal/base/format"
+	"meterline/internal/wire/protocol"
+)
+
+// A connection has no version of its own, since a message has the same bytes in all that know its fields.
+// Each side offers the versions that it could go on at, and a handshake needs one in common.
+
+const protocolPrefix = "meterline/"
+
+// protocols returns the value of the header Upgrade.
+func protocols(offered format.Span) string {
+	var list []string
+	for v := int(offered.Earliest); v <= int(offered.Latest); v++ {
+		list = append(list, protocolPrefix+strconv.Itoa(v))
+	}
+	return strings.Join(list, ", ")
+}
+
+// offerIn returns the zero span if the header names no version.
+func offerIn(h http.Header) (offered format.Span) {
+	for name := range strings.SplitSeq(h.Get("Upgrade"), ",") {
+		number, ours := strings.CutPrefix(strings.TrimSpace(name), protocolPrefix)
+		if n, err := strconv.ParseUint(number, 10, 8); ours && err == nil {
+			v := format.Version(n)
+			offered = format.Span{Earliest: min(cmp.Or(offered.Earliest, v), v), Latest: max(offered.Latest, v)}
+		}
+	}
+	return offered
+}
+
+// Version is the cluster's as far as this side has heard, which a client does when it dials, and every 10 s.
+func (m *Member) Version() format.Version {
+	if m == nil {
+		return format.Earliest
+	}
+	return max(format.Version(m.reached.Load()), m.spoken.Earliest)
+}
+
+// RaiseVersion takes the news that the cluster has reached a version. Sessions of clients that do not speak it go stale.
+func (m *Member) RaiseVersion(reached format.Version) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reached.Store(uint32(max(m.Version(), reached)))
+}
+
+// offer lets the messages of an outdated node pass, so that its peers can say what is wrong with it.
+func (m *Member) offer(path string) format.Span {
+	switch {
+	case m == nil:
+		return format.Spoken()
+	case path == messagesPath:
+		return m.spoken
+	}
+	return format.Span{Earliest: m.Version(), Latest: m.spoken.Latest}
+}
+
+// follow takes the version that a node has given. One with no lineage may not know its cluster's yet.
+func (m *Member) follow(node identity, reached format.Version) error {
+	if needed := m.offer(messagesPath).Earliest; reached < needed {
+		return fmt.Errorf("%w: the cluster is at version %d, and this program needs %d at least; finish its upgrade, or use the earlier program", ErrOtherRelease, reached, needed)
+	}
+	if m != nil && m.isClient() && node.lineage != "" {
+		m.RaiseVersion(reached)
+	}
+	return nil
+}
+
+// Version is that of the pool's Member.
+func (p *Pool) Version() format.Version { return p.security.Member.Version() }
+
+// olderClients counts the sessions of programs that speak less than this one.
+type olderClients struct {
+	mu       sync.Mutex
+	sessions map[protocol.OlderProgram]int
+}
+
+func (o *olderClients) add(remoteAddr string, latest format.Version) (remove func()) {
+	host, _, _ := net.SplitHostPort(remoteAddr)
+	client := protocol.OlderProgram{Addr: host, Latest: latest}
+	o.count(client, 1)
+	return func() { o.count(client, -1) }
+}
+
+func (o *olderClients) count(client protocol.OlderProgram, change int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sessions == nil {
+		o.sessions = map[protocol.OlderProgram]int{}
+	}
+	if o.sessions[client] += change; o.sessions[client] == 0 {
+		delete(o.sessions, client)
+	}
+}
+
+// OlderClients returns the first few machines that have a session from a program which speaks less than this one.
+func (s *Server) OlderClients() []protocol.OlderProgram {
+	const most = 16
+	s.older.mu.Lock()
+	defer s.older.mu.Unlock()
+	clients := slices.SortedFunc(maps.Keys(s.older.sessions), func(a, b protocol.OlderProgram) int { return cmp.Compare(a.Addr, b.Addr) })
+	return clients[:min(len(clients), most)]
+}

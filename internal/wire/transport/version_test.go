@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"testing"
+
+	"meterline/internal/base/format"
+)
+
+const nextVersion = format.Latest + 1
+
+func speaking(member *Member, earliest, latest format.Version) *Member {
+	member.spoken = format.Span{Earliest: earliest, Latest: latest}
+	return member
+}
+
+func TestOlderAndNewerClientsAreServedWhileTheySpeakTheClustersVersion(t *testing.T) {
+	member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
+	member.Set("ours", lineOf(1))
+	upgraded := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}})
+	outdated, _ := startMember(t, "ours", 1)
+	older := newPool(t, Security{})
+	same := newPool(t, Security{Member: speaking(NewMember(nil), format.Latest, nextVersion)})
+	newer := newPool(t, Security{Member: speaking(NewMember(nil), nextVersion, nextVersion+1)})
+
+	mustEcho(t, same, outdated, write)
+	mustEcho(t, same, upgraded.addr, write)
+	mustBeRefused(t, newer, upgraded.addr, "finish its upgrade")
+	mustBeRefused(t, newer, outdated, "use the same release")
+	if clients := upgraded.OlderClients(); len(clients) != 0 || same.Version() != format.Latest {
+		t.Errorf("older clients are %v, and a client is at version %d", clients, same.Version())
+	}
+	mustEcho(t, older, upgraded.addr, write)
+	if clients := upgraded.OlderClients(); len(clients) != 1 || clients[0].Latest != format.Latest {
+		t.Errorf("older clients are %v", clients)
+	}
+
+	member.RaiseVersion(nextVersion)
+	mustBeRefused(t, older, upgraded.addr, "use the same release") // though its session was open
+	mustEcho(t, same, upgraded.addr, write)
+	mustEcho(t, newer, upgraded.addr, write)
+	if err := same.security.Probe(t.Context(), upgraded.addr); err != nil || same.Version() != nextVersion {
+		t.Errorf("a client is at version %d: %v", same.Version(), err)
+	}
+	if err := same.security.Probe(t.Context(), outdated); err == nil {
+		t.Error("a client that may use the new version dials a node that cannot")
+	}
+}
