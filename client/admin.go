@@ -21,6 +21,7 @@ type (
 	NodeStatus    = admin.NodeStatus
 	LeaveProgress = admin.LeaveProgress
 	ForgetOptions = admin.ForgetOptions
+	Vouching      = admin.Vouching
 	Loss          = admin.Loss
 	Aside         = admin.Aside
 	Unpurged      = admin.Unpurged

@@ -20,7 +20,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Three copies](three-copies.md) | When may a node delete a file, and what does a salvage keep? |
 | | [Identity and lineage](identity-and-lineage.md) | How is a stranger, or a copy of the cluster, told from an old disk? |
 | | [Moves and copies](moves-and-copies.md) | Which one rule lets machines move, and keeps copies out? |
-| | [Stamps](stamps.md) | How does a node know its own files from a copy? |
+| | [Stamps](stamps.md), [odometers](odometers.md) | How is a copied folder known, or a disk that was rolled back or cloned? |
 | | [Planned stops](planned-stops.md) | How can a stopped node prove that its disk is current? Readiness, leaving, and the simulator's excuses |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
 | | [The calm wait](calm-wait.md) | Where do a small query's round trips and CPU go? |

@@ -44,3 +44,4 @@ The branches stay, with the wait for the root range and the rule that a later hi
 
 Such a clone is worse off than before. At a new address it was kept out by `--join`, and now it is a move, since honest movers have the very same disks.
 Run with clones in place of copies, twelve of the simulator's stories of drills fail, all at a point before the clone has a history of its own. The manual says to separate a clone first.
+[Odometers](odometers.md) have since narrowed that.

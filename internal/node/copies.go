@@ -17,7 +17,7 @@ import (
 // A folder whose stamps show it to be a copy may be old, and its original may still run. So it counts as a lost disk,
 // and serves nobody, until its peers clear it or an operator says what it is. replica/copied.go has the seats' part.
 type custody struct {
-	// alone means a copy that has heard from no node but such copies. It then only greets, so copies start nothing among themselves.
+	// alone means a copy, or an exposed clone, that has heard from no node but such copies. It then only greets, so copies start nothing among themselves.
 	alone bool
 	// own means that the files are those that the node wrote, or that its peers have cleared them all.
 	own      atomic.Bool
@@ -32,6 +32,8 @@ func (n *Node) isCopy() bool { return n.alone || n.Seats.HasCopies() && !n.Seats
 // CopyProblem says what is wrong with a folder that has yet to be cleared in full, and what to do. Otherwise it is empty.
 func (n *Node) CopyProblem() string {
 	switch {
+	case n.exposure != nil:
+		return n.exposure.problem()
 	case n.alone:
 		return "runs on a copied or restored folder, and serves nobody until its peers clear it; if they have their own folders, start them, and name one in --join. Otherwise " + replica.CopyAdvice
 	case n.Seats.HasCopies():
@@ -42,8 +44,11 @@ func (n *Node) CopyProblem() string {
 
 // noteCompany ends a copy's isolation, if a welcome envelope comes from its cluster and is meant for it.
 func (n *Node) noteCompany(e *Envelope) {
+	if n.exposure != nil && e.Untried {
+		return // it may be a clone too, and not know yet
+	}
 	if n.alone && !e.Alone && e.Cluster == n.settings.ID && (!n.relocated || n.isIntroduced(e.Header.From)) {
-		n.alone = false
+		n.alone, n.led = false, true
 	}
 }
 
@@ -55,7 +60,7 @@ func (n *Node) mayCall(p *parcel) bool {
 
 func (n *Node) tickCustody() {
 	switch {
-	case n.own.Load():
+	case n.own.Load() && !n.alone:
 	case !n.alone && n.Seats.Adopt():
 		n.own.Store(true)
 		n.logger.Info("its peers have cleared this node's copied folder")

@@ -10,9 +10,10 @@ import (
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica"
 	"meterline/internal/node/tree"
+	"meterline/internal/wire/protocol"
 )
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:tuple Envelope
 //msgp:ignore Packet
 //msgp:replace format.Version with:uint8
@@ -31,7 +32,11 @@ type Envelope struct {
 	// Rooted passes on replica.Host.Rooted.
 	Rooted bool
 	// Alone means that the sender runs on a copied folder, and has heard only from others that do.
-	Alone    bool
+	Alone bool
+	// Untried means that it has a new address, at which no seat of it has been cleared.
+	Untried bool
+	// Odometer says how far the sender's disk has got. See sightings.go.
+	Odometer uint64
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting
@@ -51,6 +56,8 @@ type Greeting struct {
 	Original *cluster.Node
 	// Over is a start under the receiver's name that must start again, as another process has had its place meanwhile.
 	Over peers.Incarnation
+	// Seen, unless zero, is a reading of the receiver's odometer above the one that it has shown.
+	Seen uint64
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string
@@ -66,6 +73,12 @@ type Charter struct {
 	Ranges []cluster.Descriptor
 	// Founders are the starts that were claimed. A later start must not act on it.
 	Founders []peers.Incarnation
+}
+
+// storedSightings is in the log, as the snapshot of replica.MachineGroup.
+type storedSightings struct {
+	Cluster string
+	Seen    []protocol.Sighting
 }
 
 // Packet is an encoded envelope on its way out.

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica"
 	"meterline/internal/node/tree"
+	"meterline/internal/wire/protocol"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -136,8 +137,8 @@ func (z *Charter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Latest))
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
@@ -152,6 +153,8 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Rooted)
 	o = msgp.AppendBool(o, z.Alone)
+	o = msgp.AppendBool(o, z.Untried)
+	o = msgp.AppendUint64(o, z.Odometer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		o, err = z.Seats[za0001].MarshalMsg(o)
@@ -197,8 +200,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	{
@@ -233,6 +236,16 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Alone, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Alone")
+		return
+	}
+	z.Untried, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Untried")
+		return
+	}
+	z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Odometer")
 		return
 	}
 	var zb0003 uint32
@@ -317,7 +330,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}
@@ -341,9 +354,9 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Asking"
-	o = append(o, 0x8d, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+	o = append(o, 0x8e, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Asking)
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -379,6 +392,9 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Over")
 		return
 	}
+	// string "Seen"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+	o = msgp.AppendUint64(o, z.Seen)
 	// string "Seeking"
 	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
@@ -489,6 +505,12 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Over")
 				return
 			}
+		case "Seen":
+			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
 		case "Seeking":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -590,7 +612,7 @@ func (z *Greeting) Msgsize() (s int) {
 	} else {
 		s += z.Original.Msgsize()
 	}
-	s += 5 + z.Over.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 5 + z.Over.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}
@@ -603,6 +625,94 @@ func (z *Greeting) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Charter.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *storedSightings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Cluster"
+	o = append(o, 0x82, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Cluster)
+	// string "Seen"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seen)))
+	for za0001 := range z.Seen {
+		o, err = z.Seen[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedSightings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Cluster":
+			z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
+		case "Seen":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
+			if zb0002 > zd663989dlimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seen) >= int(zb0002) {
+				z.Seen = (z.Seen)[:zb0002]
+			} else {
+				z.Seen = make([]protocol.Sighting, zb0002)
+			}
+			for za0001 := range z.Seen {
+				bts, err = z.Seen[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seen", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedSightings) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Seen {
+		s += z.Seen[za0001].Msgsize()
 	}
 	return
 }

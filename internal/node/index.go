@@ -64,7 +64,7 @@ func (x *index) hold(held *replica.Held) {
 
 // Locate is one hop of a client's search.
 func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
-	if n.isCopy() || n.copiedAt != "" {
+	if n.isCopy() || n.awaitsExposure() || n.copiedAt != "" {
 		return protocol.LocateReply{}
 	}
 	n.index.publish()
@@ -77,7 +77,9 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 }
 
 // Ready reports whether the node can route requests.
-func (n *Node) Ready() bool { return n.settings.ID != "" && !n.isCopy() && n.index.Ready() }
+func (n *Node) Ready() bool {
+	return n.settings.ID != "" && !n.isCopy() && !n.awaitsExposure() && n.index.Ready()
+}
 
 // Hints returns what the tree wants stored for the next start.
 func (n *Node) Hints() []byte { return n.index.Hints() }

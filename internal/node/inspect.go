@@ -52,6 +52,11 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 		Upgrade: n.upgradeProgress(),
 		Seats:   seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), CopyProblem: n.CopyProblem(),
 	}
+	if request.Disk {
+		reply.Disk = protocol.DiskState{
+			Odometer: n.Seats.Odometer(), Old: n.Seats.IsOld(), Partners: len(reply.Heard) + len(n.peers.Missing()), Seen: n.listSightings(),
+		}
+	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil
 		for i := range seats {
@@ -67,6 +72,9 @@ func (n *Node) start() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) 
 func (n *Node) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	if n.alone {
 		return // it would take the order to its original
+	}
+	if n.now = now; n.Seats.Lacks(request.Seen) {
+		n.Seats.WriteOffUncleared(request.Seen)
 	}
 	if n.Seats.Forget(now, request); request.Refound != nil && request.Refound.Start == n.start() {
 		n.Seats.RefoundRoot(request.Refound, n.settings.SkipsDirectory)

@@ -199,7 +199,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	// Only an answer to this start can bring the lineage.
 	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.relocated}
 	for _, name := range g.Seeking {
-		if node, ok := n.peers.Heard(name); ok {
+		if n.exposure != nil {
+			break // it would lead a fellow clone to those that it heard before it knew
+		} else if node, ok := n.peers.Heard(name); ok {
 			reply.Met = append(reply.Met, node)
 		} else if n.relocated && len(n.Seats.Ranges()) == 0 {
 			// It has no partners to hear, but may be the only link between those who have.

@@ -79,7 +79,7 @@ func forgetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "forget {NAME... | --missing}",
 		Short: "Declare nodes gone for good",
-		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers.\n\nWith --accept-loss: " + cutOffWarning,
+		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers. A remaining disk that its partners show to be old counts as lost too.\n\nWith --accept-loss: " + cutOffWarning,
 		Args: func(_ *cobra.Command, names []string) error {
 			if options.Names = names; len(names) == 0 && !options.Missing {
 				return errors.New("name a node, or give --missing")
@@ -94,6 +94,7 @@ func forgetCommand() *cobra.Command {
 			sayf(cmd.ErrOrStderr(), "warning: %s", cutOffWarning)
 			printUnavailable(ctx, cmd.OutOrStdout(), c, "may lose points")
 		}
+		options.OnVouching = func(v client.Vouching) { printVouching(cmd.ErrOrStderr(), v) }
 		names, err := c.ForgetNodes(ctx, options)
 		if err != nil && options.AcceptLoss && !errors.Is(err, client.ErrInvalid) {
 			// The error says only which call failed last, and may have used up the time.
@@ -118,6 +119,22 @@ func forgetCommand() *cobra.Command {
 		}
 		return strings.Join(names, ", ") + " are forgotten; `meterline status` shows the repair", nil
 	})
+}
+
+func printVouching(w io.Writer, v client.Vouching) {
+	for _, name := range v.Old {
+		sayf(w, "refusing the disk of %s: it is older than its partners have seen it, so it counts as lost until it has caught up", name)
+	}
+	if len(v.Vouched) > 0 {
+		sayf(w, "partners vouch for %d of the %d disks that remain", len(v.Vouched), len(v.Vouched)+len(v.Old)+len(v.Unvouched))
+	}
+	if names := v.Unvouched; len(names) > 0 {
+		const most = 10
+		if len(names) > most {
+			names = append(names[:most:most], fmt.Sprintf("and %d more", len(names)-most))
+		}
+		sayf(w, "too few partners answer to vouch for %s; those disks are taken to be current, so mark any that was rolled back with `meterline node moved --old`", strings.Join(names, ", "))
+	}
 }
 
 const diagnosisPatience = 5 * time.Second

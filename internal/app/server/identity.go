@@ -99,7 +99,7 @@ func (r *runner) keepIdentity(ctx context.Context) error {
 		save(false)
 		_ = r.node.SaveVersion() // `upgrade finish` waits for it, and names the node
 		refusal, _ := ask(ctx, r, r.node.Refusal)
-		if refusal == nil && !r.node.OwnsFolder() && !r.ready.Load() {
+		if problem, _ := ask(ctx, r, r.node.CopyProblem); refusal == nil && problem != "" && !r.ready.Load() {
 			// A copy may deal with no peer that could tell it of its original's return.
 			own, _ := ask(ctx, r, r.node.Placement)
 			return checkNotCopied(ctx, r.security, own)

@@ -22,6 +22,8 @@ type ForgetOptions struct {
 	// may be lost. A named node may then be one that runs with an empty disk. Any other must be
 	// switched off: three seats that are only cut off go on serving, and the writes that they take are lost.
 	AcceptLoss bool
+	// OnVouching, if set, is told what is known of the disks that remain, before anything is forgotten.
+	OnVouching func(Vouching)
 }
 
 // Forget is ForgetNodes for one node.
@@ -33,6 +35,8 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // ForgetNodes declares nodes gone for good, so that ranges that are waiting to hear from them
 // count them as empty disks, and returns their names in order. It refuses if a named node answers, or calls another node.
 //
+// The disks that remain are first compared with what their partners have seen of them, and one that is old counts as lost too.
+//
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
 // What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off, or that one runs on a copied folder.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
@@ -43,6 +47,14 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(forgotten) > 0 {
+		vouching, err := c.vouch(ctx)
+		if err != nil {
+			return nil, err
+		} else if options.OnVouching != nil {
+			options.OnVouching(vouching)
+		}
 	}
 	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
 	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -58,12 +57,7 @@ func (h *Host) Adopt() bool {
 				s.saveMeta()
 			}
 		}
-		for _, id := range slices.Sorted(maps.Keys(h.tombstones)) {
-			tombstone := h.tombstones[id]
-			tombstone.disown()
-			h.tombstones[id] = tombstone
-			h.Log.Group(id).SetMeta(tombstone.encode())
-		}
+		h.disownTombstones()
 		h.adopted, h.adoptedTicket = true, h.Log.Seal()
 		h.needed = max(h.needed, h.adoptedTicket)
 	}

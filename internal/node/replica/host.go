@@ -103,6 +103,7 @@ type Host struct {
 	expunging expunging
 	cleaning  cleaning
 	counter   counter
+	odometer  odometer
 
 	ticking []*seat // for its memory
 	// No seat sleeps before awakeUntil.
@@ -146,6 +147,7 @@ func Open(config Config, now time.Duration) (*Host, error) {
 		orphans:     map[cluster.RangeID]*orphanAudit{},
 		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
 		ordersUntil: map[string]time.Duration{},
+		odometer:    openOdometer(config.Log),
 	}
 	for _, group := range h.Log.Groups() {
 		if len(group.Meta()) == 0 {
@@ -277,7 +279,8 @@ func (h *Host) Flush(now time.Duration) {
 	h.dirty = h.dirty[:0]
 	h.readWave.Advance(now)
 	h.hurryWitnesses()
-	if ticket := h.Log.Seal(); h.syncSoon {
+	ticket := h.Log.Seal()
+	if h.odometer.note(ticket, h.synced); h.syncSoon {
 		h.needed, h.syncSoon = ticket, false
 	}
 }

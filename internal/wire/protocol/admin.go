@@ -86,6 +86,8 @@ type ForgetRequest struct {
 	Living []Extent
 	// Refound accepts the loss of a range that has no log left.
 	Refound *Refounding
+	// Seen is a reading of the receiver's odometer that a partner has stored. A disk that is below it counts as lost.
+	Seen uint64
 }
 
 // Refounding has the Sponsor make an empty range, unless its own descriptor has changed.
@@ -121,8 +123,8 @@ type RosterRequest struct {
 	// Names, and with Silent all nodes that do not answer this one, are those whose seats to list.
 	Names  []string
 	Silent bool
-	// Extents and Settings ask for those.
-	Extents, Settings bool
+	// Extents, Settings and Disk ask for those.
+	Extents, Settings, Disk bool
 	// BalanceVersion, unless zero, asks for Balancing. A node that has not read that version of the setting `balance` does so next.
 	BalanceVersion int64
 }
@@ -148,6 +150,24 @@ type RosterReply struct {
 	Lineage lineage.Mark
 	// CopyProblem is empty unless the node runs on a copied folder that has yet to be cleared. It follows the node's name.
 	CopyProblem string
+	Disk        DiskState
+}
+
+// DiskState is what a node knows of how far its own disk has got, and its partners' disks.
+type DiskState struct {
+	// Odometer only rises, unless the disk is rolled back.
+	Odometer uint64
+	// Old means that it was, and that the disk still counts as lost.
+	Old bool
+	// Partners counts the nodes that share a range with this one, whether they answer or not.
+	Partners int
+	Seen     []Sighting
+}
+
+// Sighting is the highest reading that a partner's odometer has shown.
+type Sighting struct {
+	Name     string
+	Odometer uint64
 }
 
 // KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone, or its program is too old. Problem says what to do.

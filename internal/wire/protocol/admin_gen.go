@@ -264,6 +264,143 @@ func (z *Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DiskState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Odometer"
+	o = append(o, 0x84, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Odometer)
+	// string "Old"
+	o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
+	o = msgp.AppendBool(o, z.Old)
+	// string "Partners"
+	o = append(o, 0xa8, 0x50, 0x61, 0x72, 0x74, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendInt(o, z.Partners)
+	// string "Seen"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seen)))
+	for za0001 := range z.Seen {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Seen[za0001].Name)
+		// string "Odometer"
+		o = append(o, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Seen[za0001].Odometer)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Odometer":
+			z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Odometer")
+				return
+			}
+		case "Old":
+			z.Old, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old")
+				return
+			}
+		case "Partners":
+			z.Partners, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partners")
+				return
+			}
+		case "Seen":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seen) >= int(zb0002) {
+				z.Seen = (z.Seen)[:zb0002]
+			} else {
+				z.Seen = make([]Sighting, zb0002)
+			}
+			for za0001 := range z.Seen {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seen", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Seen", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Seen[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001, "Name")
+							return
+						}
+					case "Odometer":
+						z.Seen[za0001].Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001, "Odometer")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiskState) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size + 4 + msgp.BoolSize + 9 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Seen {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Seen[za0001].Name) + 9 + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -362,9 +499,9 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Seats"
-	o = append(o, 0x85, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = append(o, 0x86, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		// map header, size 2
@@ -413,6 +550,9 @@ func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Seen"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+	o = msgp.AppendUint64(o, z.Seen)
 	return
 }
 
@@ -555,6 +695,12 @@ func (z *ForgetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Seen":
+			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -587,6 +733,7 @@ func (z *ForgetRequest) Msgsize() (s int) {
 	} else {
 		s += z.Refound.Msgsize()
 	}
+	s += 5 + msgp.Uint64Size
 	return
 }
 
@@ -1375,9 +1522,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 16
 	// string "Node"
-	o = append(o, 0x8f, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1518,6 +1665,13 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CopyProblem"
 	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x79, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
 	o = msgp.AppendString(o, z.CopyProblem)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
 	return
 }
 
@@ -1847,6 +2001,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopyProblem")
 				return
 			}
+		case "Disk":
+			bts, err = z.Disk.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1861,7 +2021,7 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RosterReply) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.ArrayHeaderSize
+	s = 3 + 5 + z.Node.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Heard {
 		s += z.Heard[za0001].Msgsize()
 	}
@@ -1889,16 +2049,16 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
-	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem)
+	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem) + 5 + z.Disk.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Names"
-	o = append(o, 0x85, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = append(o, 0x86, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o = msgp.AppendString(o, z.Names[za0001])
@@ -1912,6 +2072,9 @@ func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 	o = msgp.AppendBool(o, z.Settings)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o = msgp.AppendBool(o, z.Disk)
 	// string "BalanceVersion"
 	o = append(o, 0xae, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendInt64(o, z.BalanceVersion)
@@ -1977,6 +2140,12 @@ func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settings")
 				return
 			}
+		case "Disk":
+			z.Disk, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
 		case "BalanceVersion":
 			z.BalanceVersion, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -2001,7 +2170,7 @@ func (z *RosterRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 15 + msgp.Int64Size
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 15 + msgp.Int64Size
 	return
 }
 
@@ -2072,6 +2241,67 @@ func (z *Setting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Setting) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.StringPrefixSize + len(z.Value) + 8 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Sighting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Odometer"
+	o = append(o, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Odometer)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Odometer":
+			z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Odometer")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Sighting) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size
 	return
 }
 

@@ -1,0 +1,55 @@
+package tests
+
+import (
+	"net/http"
+	"os"
+	"testing"
+)
+
+// leaveSnapshot stops the first node for good, after it has saved writes that the returned folder lacks.
+// That folder has stamps of its own, like a snapshot of a whole device. The last two nodes have seen those writes' acknowledgements.
+func leaveSnapshot(live *diary) (snapshot string) {
+	c := live.c
+	old := c.nodes[0]
+	live.write("before")
+	kill(old)
+	snapshot = old.dir + ".snapshot"
+	check(c.t, os.CopyFS(snapshot, os.DirFS(old.dir)))
+	check(c.t, meterline(c.t, "node", "moved", "--dir", snapshot).is(0))
+	old.start()
+	eventually(c.t, "the seats to be cleared", func() error { return old.get("/ready").is(http.StatusOK) })
+	kill(c.nodes[1:3]...)
+	live.write("later")
+	live.write("last")
+	kill(old)
+	return snapshot
+}
+
+func TestForgetRefusesADiskThatWasRolledBack(t *testing.T) {
+	live := &diary{c: startCluster(t, setup{})}
+	c, old := live.c, live.c.nodes[0]
+	old.dir = leaveSnapshot(live)
+	old.start()
+	old.awaitLogged("has had a later disk")
+	c.awaitSilent(c.nodes[1:3]...)
+	check(t, c.command("node", "forget", c.nodes[1].name, c.nodes[2].name).is(0, "refusing the disk of "+old.name, "too few partners answer to vouch for "+c.nodes[3].name))
+	c.awaitProblem("UNAVAILABLE", old.name, "--accept-loss")
+	start(c.nodes[1:3]...)
+	live.verify()
+}
+
+func TestACloneOfANodeThatRanOnServesNobodyUnlessJoinLeadsToItsCluster(t *testing.T) {
+	live := &diary{c: startCluster(t, setup{})}
+	c, clone := live.c, live.c.nodes[0]
+	clone.dir, clone.addr, clone.join = leaveSnapshot(live), freeAddr(t), nil
+	start(c.nodes[:3]...)
+	clone.awaitLogged("an earlier snapshot or a clone", "--join", separateAdvice)
+	eventually(t, "the others to be cleared", func() error { return c.nodes[1].get("/ready").is(http.StatusOK) })
+	check(t, clone.post("power,feeder=diary,meter=clone kw=1").is(http.StatusServiceUnavailable))
+	check(t, meterline(t, "delete", "--feeder", "diary", "--yes", "--addr", clone.addr, "--timeout", "1s").is(1))
+
+	kill(clone)
+	clone.join = addrs(c.nodes[3:])
+	clone.start()
+	live.verify()
+}
