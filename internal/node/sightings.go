@@ -98,9 +98,10 @@ func (n *Node) compareOdometers(e *Envelope) bool {
 	if isExposure {
 		n.exposed(exposure{from, e.Greeting.Seen})
 	}
-	seen := n.seen[from.Name]
+	// The current start's envelopes may only be late. An empty disk claims nothing, so it is told without being held up.
+	seen, heeded := n.seen[from.Name], e.Odometer == 0 || e.Header.Incarnation == n.peers.Incarnation(from.Name)
 	// A second process beside a live one is told of that instead.
-	if e.Odometer >= seen || n.alone || e.Header.Incarnation == n.peers.Incarnation(from.Name) || n.peers.Ignores(&e.Header) {
+	if e.Odometer >= seen || n.alone || heeded && e.Odometer != 0 || n.peers.Ignores(&e.Header) {
 		return !isExposure
 	}
 	if !isExposure {
@@ -110,7 +111,7 @@ func (n *Node) compareOdometers(e *Envelope) bool {
 		}
 		n.greet(cluster.Node{Addr: from.Addr}, reply)
 	}
-	return false
+	return heeded && !isExposure
 }
 
 func (n *Node) exposed(e exposure) {
