@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-// leaveSnapshot stops the first node for good, after it has saved writes that the returned folder lacks.
-// That folder has stamps of its own, like a snapshot of a whole device. The last two nodes have seen those writes' acknowledgements.
+// leaveSnapshot has the first node save writes that the returned folder lacks. That folder has stamps of its own, like
+// a snapshot of a whole device. The next two nodes are left stopped, so the last two have needed the first's acknowledgements.
 func leaveSnapshot(live *diary) (snapshot string) {
 	c := live.c
 	old := c.nodes[0]
@@ -21,7 +21,6 @@ func leaveSnapshot(live *diary) (snapshot string) {
 	kill(c.nodes[1:3]...)
 	live.write("later")
 	live.write("last")
-	kill(old)
 	return snapshot
 }
 
@@ -29,6 +28,7 @@ func TestForgetRefusesADiskThatWasRolledBack(t *testing.T) {
 	live := &diary{c: startCluster(t, setup{})}
 	c, old := live.c, live.c.nodes[0]
 	old.dir = leaveSnapshot(live)
+	kill(old)
 	old.start()
 	old.awaitLogged("has had a later disk")
 	c.awaitSilent(c.nodes[1:3]...)
@@ -41,10 +41,17 @@ func TestForgetRefusesADiskThatWasRolledBack(t *testing.T) {
 func TestACloneOfANodeThatRanOnServesNobodyUnlessJoinLeadsToItsCluster(t *testing.T) {
 	live := &diary{c: startCluster(t, setup{})}
 	c, clone := live.c, live.c.nodes[0]
-	clone.dir, clone.addr, clone.join = leaveSnapshot(live), freeAddr(t), nil
-	start(c.nodes[:3]...)
+	snapshot := leaveSnapshot(live)
+	start(c.nodes[1:3]...)
+	for _, n := range c.nodes[1:3] {
+		eventually(t, "the seats to be cleared", func() error { return n.get("/ready").is(http.StatusOK) })
+	}
+	live.write("again")
+	kill(clone)
+	c.awaitSilent(clone)
+	clone.dir, clone.addr, clone.join = snapshot, freeAddr(t), nil
+	clone.start()
 	clone.awaitLogged("an earlier snapshot or a clone", "--join", separateAdvice)
-	eventually(t, "the others to be cleared", func() error { return c.nodes[1].get("/ready").is(http.StatusOK) })
 	check(t, clone.post("power,feeder=diary,meter=clone kw=1").is(http.StatusServiceUnavailable))
 	check(t, meterline(t, "delete", "--feeder", "diary", "--yes", "--addr", clone.addr, "--timeout", "1s").is(1))
 

@@ -76,6 +76,9 @@ func (m *machine) receive(from *machine, data []byte) {
 	} else if err != nil {
 		m.w.failf("%s cannot decode a packet: %v", m, err)
 	}
+	if m.w.hidesRollbacks {
+		envelope.Odometer = 0
+	}
 	if withhold := m.w.weather.withhold; withhold == nil || !withhold(from, m, envelope) {
 		m.post(node.ClassOf(envelope), len(data), func() {
 			m.spend(m.w.shape.prices.packet)

@@ -34,11 +34,16 @@ var sightingBugs = []plantedBug{
 // sightedWithin is how long it takes until a node's partners have stored its latest reading.
 const sightedWithin = 2500 * time.Millisecond
 
+func scriptWithSightings(t *testing.T, story func(*world)) {
+	t.Helper()
+	tellShaped(t, func(w *world) { calm(w); w.hidesRollbacks = false }, story)
+}
+
 func (m *machine) isOld() bool { return m.node.Roster(&protocol.RosterRequest{Disk: true}).Disk.Old }
 
 // The write is on the old disk and the two that are gone. The range's other two seats have not seen that disk since its snapshot.
 func TestAPartnerInAnotherRangeExposesARollback(t *testing.T) {
-	script(t, func(w *world) {
+	scriptWithSightings(t, func(w *world) {
 		stranger := w.spare()
 		w.holdDice(true)
 		r := w.settled(pointsRange)
@@ -83,7 +88,7 @@ func TestAPartnerInAnotherRangeExposesARollback(t *testing.T) {
 }
 
 func TestAnExposedDiskBesideOneForgottenNodeNeedsNoMore(t *testing.T) {
-	script(t, func(w *world) {
+	scriptWithSightings(t, func(w *world) {
 		w.holdDice(true)
 		r := w.settled(pointsRange)
 		snapshot := r.leader.disk.Clone()
@@ -101,7 +106,7 @@ func TestAnExposedDiskBesideOneForgottenNodeNeedsNoMore(t *testing.T) {
 }
 
 func TestABlackoutMakesNoDiskOld(t *testing.T) {
-	script(t, func(w *world) {
+	scriptWithSightings(t, func(w *world) {
 		stalled := w.settled(pointsRange).keepers[0]
 		w.underLoad(func() {
 			stalled.stalledUntil = w.now + time.Hour
@@ -128,7 +133,7 @@ func (w *world) clonesOfStopped() []*machine {
 }
 
 func TestClonesOfNodesThatRanOnLeadNobodyToTheirCluster(t *testing.T) {
-	script(t, func(w *world) {
+	scriptWithSightings(t, func(w *world) {
 		clones := w.clonesOfStopped()
 		for range 2 { // a restart changes nothing
 			for i, m := range clones {
@@ -170,13 +175,13 @@ func TestARestoredSnapshotAtANewAddressNeedsOnlyALiveNodeInJoin(t *testing.T) {
 		w.requireHealth()
 		w.requireService("after a restore")
 	}
-	t.Run("a partner", func(t *testing.T) { script(t, func(w *world) { restore(w, w.machines[0], false) }) })
-	t.Run("a spare", func(t *testing.T) { script(t, func(w *world) { restore(w, w.spare(), false) }) })
-	t.Run("as all move", func(t *testing.T) { script(t, func(w *world) { restore(w, w.machines[0], true) }) })
+	t.Run("a partner", func(t *testing.T) { scriptWithSightings(t, func(w *world) { restore(w, w.machines[0], false) }) })
+	t.Run("a spare", func(t *testing.T) { scriptWithSightings(t, func(w *world) { restore(w, w.spare(), false) }) })
+	t.Run("as all move", func(t *testing.T) { scriptWithSightings(t, func(w *world) { restore(w, w.machines[0], true) }) })
 }
 
 func TestSeparatedFoldersOfDifferentMomentsExposeNoneOfEachOther(t *testing.T) {
-	script(t, func(w *world) {
+	scriptWithSightings(t, func(w *world) {
 		var images []*vfs.Memory
 		for _, m := range w.machines {
 			images = append(images, m.disk.Copy())

@@ -46,6 +46,8 @@ func (a *agenda) Pop() any {
 type world struct {
 	// skipping founds a cluster that skips the directory.
 	skipping bool
+	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
+	hidesRollbacks bool
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
@@ -96,7 +98,7 @@ type Counts map[string]int
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, skipping: seed%2 == 1,
+		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, skipping: seed%2 == 1, hidesRollbacks: seed%4 != 0,
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
