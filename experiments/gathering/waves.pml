@@ -9,17 +9,17 @@
 
 /* The range. Stored values are 0 for none, a writer's number plus one, or OTHER. */
 byte index, stored, writtenAt, deletedAt, forgotten;
-/* Its receipts: for each wave, a bit for each writer. */
-byte receipted[WAVES], recalled[WAVES];
+/* Its receipts: a bit for each writer, whose earlier tickets have all been turned back. */
+byte receipted, recalled;
 bool dropped;
 
 /* The gatherer. A wave is open, and then sent, and its call may arrive at any time after that. */
-byte known, waves, seen[WAVES], holds[WAVES] = NONE, arrived[WAVES], lastTicket[WAVES];
+byte known, tickets, lastTicket, waves, seen[WAVES], holds[WAVES] = NONE, arrived[WAVES];
 bool open[WAVES], sent[WAVES], saved[WAVES], turned[WAVES];
 
-/* Each writer. call is the wave for which its points are on their way. */
-byte call[2] = NONE;
-bool begun[2], ended[2];
+/* Each writer. call means that its points are on their way, dated is what the gatherer knew at its ticket, and joined is its wave. */
+byte dated[2], joined[2] = NONE;
+bool call[2], begun[2], ended[2];
 
 /* What the promises need. spent: it has had its effect. passed: something that began after its end has had one.
    refused: it was told that nothing is saved. */
@@ -42,42 +42,40 @@ inline save(who) {
 #ifdef NO_FENCE
 #define fenced(n) false
 #else
-#define fenced(n) (lost || (arrived[n] & recalled[n]) != 0)
+#define fenced(n) (lost || (arrived[n] & recalled) != 0)
 #endif
 
 #ifdef ONE_RECEIPT
-#define receipt(n, who) (receipted[n] != 0)
+#define receipt(who) (receipted != 0)
 #else
-#define receipt(n, who) has(receipted[n], who)
+#define receipt(who) has(receipted, who)
 #endif
 
 active [2] proctype writer() {
-	byte me = _pid, ticket, own;
+	byte me = _pid, own;
 	atomic { begun[me] = true; follows[me] = ended[1 - me] }
 ask:
 	atomic {
 		if
-		:: waves > 0 && open[waves - 1] -> ticket = waves - 1
-		:: waves < WAVES -> ticket = waves; waves++; open[ticket] = true; seen[ticket] = known
+		:: tickets < 3 -> tickets++; dated[me] = known; lastTicket = me; joined[me] = NONE
 		:: goto over
-		fi;
-		lastTicket[ticket] = me
+		fi
 	}
 	if
-	:: call[me] = ticket
+	:: call[me] = true
 	:: skip /* the call is lost */
 	fi;
 	if
-	:: has(arrived[ticket], me) && saved[ticket] -> goto acknowledged
-	:: has(arrived[ticket], me) && turned[ticket] -> goto ask
+	:: joined[me] != NONE && saved[joined[me]] -> goto acknowledged
+	:: joined[me] != NONE && turned[joined[me]] -> goto ask
 	:: skip /* it hears nothing, and recalls its ticket */
 	:: goto over
 	fi;
 	atomic {
 		if
-		:: receipt(ticket, me) -> goto acknowledged
-		:: !receipt(ticket, me) && lost -> goto over /* the one way in which a sender that is still there has no outcome */
-		:: else -> recalled[ticket] = recalled[ticket] | 1 << me; ticket = 0
+		:: receipt(me) -> goto acknowledged
+		:: !receipt(me) && lost -> goto over /* the one way in which a sender that is still there has no outcome */
+		:: else -> recalled = recalled | 1 << me
 		fi
 	}
 alone:
@@ -92,25 +90,30 @@ alone:
 acknowledged:
 	assert(spent[me]);
 over:
-	atomic { ended[me] = true; ticket = 0; own = 0 }
+	atomic { ended[me] = true; own = 0 }
 }
 
 inline arrive(who) {
-	w = call[who]; call[who] = NONE;
-#ifdef ANY_WAVE
-	w = waves - 1;
-#endif
+	call[who] = false;
 	if
-	:: open[w] ->
+	:: waves > 0 && open[waves - 1] ->
+		w = waves - 1;
 #ifdef LAST_WINS
 		holds[w] = who;
 #else
-		holds[w] = (holds[w] == NONE -> who : lastTicket[w]);
+		holds[w] = lastTicket;
 #endif
-		arrived[w] = arrived[w] | 1 << who
+#ifndef FIRST_TICKET
+		seen[w] = (dated[who] < seen[w] -> dated[who] : seen[w])
+#endif
+	:: waves < WAVES -> w = waves; waves++; open[w] = true; holds[w] = who; seen[w] = dated[who]
+	:: else -> w = NONE
+	fi;
+	if
+	:: w != NONE -> arrived[w] = arrived[w] | 1 << who; joined[who] = w
 	:: else
 	fi;
-	w = 0
+	w = 0; dated[who] = 0
 }
 
 #define savable(n) (allowed(holds[n], seen[n]) && !fenced(n))
@@ -118,7 +121,7 @@ inline arrive(who) {
 inline advance(n) {
 	if
 	:: open[n] ->
-		open[n] = false; sent[n] = holds[n] != NONE; lastTicket[n] = 0
+		open[n] = false; sent[n] = holds[n] != NONE
 #ifdef SEEN_AT_CLOSE
 		; seen[n] = known
 #endif
@@ -127,7 +130,7 @@ inline advance(n) {
 		:: arrived[n] == 3 -> w = 1 - holds[n]; save(w); w = 0
 		:: else
 		fi;
-		sent[n] = false; save(holds[n]); receipted[n] = arrived[n]; saved[n] = true; seen[n] = 0; holds[n] = NONE
+		sent[n] = false; save(holds[n]); receipted = receipted | arrived[n]; saved[n] = true; seen[n] = 0; holds[n] = NONE
 	:: sent[n] && !savable(n) ->
 #ifdef RESENDS_UNASKED
 		seen[n] = index
@@ -141,13 +144,13 @@ active proctype rest() {
 	byte w, others;
 end:
 	do
-	:: atomic { call[0] != NONE -> arrive(0) }
-	:: atomic { call[1] != NONE -> arrive(1) }
+	:: atomic { call[0] -> arrive(0) }
+	:: atomic { call[1] -> arrive(1) }
 	:: atomic { advance(0) }
 	:: atomic { advance(1) }
-	:: atomic { open[0] || open[1] || waves < WAVES -> known = index }
+	:: atomic { tickets < 3 || open[0] || open[1] -> known = index }
 	:: forgotten = writtenAt
-	:: atomic { !dropped -> receipted[0] = 0; receipted[1] = 0; recalled[0] = 0; recalled[1] = 0; dropped = true }
+	:: atomic { !dropped -> receipted = 0; recalled = 0; dropped = true }
 	:: atomic {
 		others < 2 -> others++; index++;
 		if

@@ -63,5 +63,8 @@ func (b Budget) GatewayCopies() int64 { return b.Copies() + b.Heads() + b.KnownS
 // HTTPWrites is the part for bodies and their points.
 func (b Budget) HTTPWrites() int { return int(b / 16) }
 
+// Gathered is the part for the scattered writes that meet at the node. It has 128 MiB at least.
+func (b Budget) Gathered() int { return int(b / 16) }
+
 // Connections is how many may be open. One takes about 32 KiB, with TLS.
 func (b Budget) Connections() int { return int(b / 8 / (32 << 10)) }

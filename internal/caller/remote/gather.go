@@ -7,8 +7,8 @@ import (
 )
 
 // NewGatherer returns a node's gatherer, each of whose waves has a goroutine.
-func (c *Cluster) NewGatherer() *route.Gatherer {
-	return c.router.NewGatherer(c.Now, func(wave *route.Wave) {
+func (c *Cluster) NewGatherer(maxBytes int) *route.Gatherer {
+	return c.router.NewGatherer(c.Now, maxBytes, func(wave *route.Wave) {
 		c.Spawn(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), route.WaveLife)
 			defer cancel()

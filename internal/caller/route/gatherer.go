@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -8,37 +9,44 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
 const (
-	// maxWaves and maxGatheredBytes bound what a node holds for others. A point counts as gatheredPointBytes, besides its key.
-	maxWaves           = 1024
-	maxGatheredBytes   = 128 << 20
-	maxWaveBytes       = maxGatheredBytes / 8
-	gatheredPointBytes = 96
+	// These bound what a node holds for others. A point counts as gatheredPointBytes, besides its key.
+	maxWaves, maxIssues = 1024, 4096
+	maxWaveBytes        = 16 << 20
+	gatheredPointBytes  = 96
+	// leastGatheredBytes has room for a few whole waves.
+	leastGatheredBytes = 8 * maxWaveBytes
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
+	// A ticket is good for ticketLife. After freshFor it has a wave apart, or its age would be all members'.
+	ticketLife, freshFor = 3 * time.Second, flow.MaxPause + flow.Late
 	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
 	maxTickets = 64 * (receipts.MaxWords - 1)
 )
 
-// Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and collects each wave's offers.
-// It stores nothing that outlasts a wave. Any goroutine may use it.
+// Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and puts the offers that come with them in waves.
+// It stores nothing. Any goroutine may use it.
 type Gatherer struct {
-	router *Router
-	clock  func() time.Duration
-	run    func(*Wave)
+	router   *Router
+	clock    func() time.Duration
+	run      func(*Wave)
+	maxBytes int
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering
-	// waves has those that have not ended, by their dates.
-	waves map[int64]*Wave
-	bytes int
-	// last has the latest ticket's number, and the latest wave's date.
+	// issues ascend by date.
+	issues []*issue
+	// waves counts those that have not ended, and bytes what they hold.
+	waves, bytes int
+	// last has the latest ticket's number, and the latest issue's date.
 	last     receipts.Ticket
 	stopping bool
 }
@@ -46,35 +54,50 @@ type Gatherer struct {
 // gathering is what a Gatherer knows of one span.
 type gathering struct {
 	span keys.Span
-	// open is the latest wave to give out tickets.
-	open *Wave
-	// senders says when each last asked for one.
-	senders map[uint64]time.Duration
-	askedAt time.Duration
-	// behind counts the waves that are mostly unsaved, though their ranges have had time.
-	behind int
+	pace time.Duration
+	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
+	current *issue
+	open    *Wave
+	// senders says when each last asked for a ticket.
+	senders         map[uint64]time.Duration
+	askedAt, leftAt time.Duration
+	// underWay counts the waves that have left and are mostly unsaved, and behind those of them whose ranges have had time.
+	underWay, behind int
+}
+
+// issue is the tickets of one date. Their holders still wanted their points after all that it knows.
+type issue struct {
+	*gathering
+	date int64
+	at   time.Duration
+	// known has a committed entry of each range of which one was known when it began.
+	known map[cluster.RangeID]whereabouts.Stamp
+	// A sequel's tickets are for points that a wave has given back. vouched are the registrations which that made for them.
+	sequel  bool
+	vouched []voucher
+	// awaited counts the holders that have not come. apart is the latest wave to take only these.
+	awaited int
+	apart   *Wave
 }
 
 // boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
 type boarding struct {
-	// It gives out tickets until sealAt, and then waits up to lead for the awaited holders.
-	sealAt, lead time.Duration
-	awaited      int
-	// Its tickets' numbers lie between these.
+	// oldest is the earliest issue of any member's ticket. Their numbers lie from firstNumber to lastNumber.
+	oldest                  *issue
 	firstNumber, lastNumber uint64
-	// absent has the span's recent senders that have no ticket for it. If none is left, nobody is likely to come.
-	absent        map[uint64]time.Duration
-	members       []*member
-	points, bytes int
-	left          bool
-	wakeUp        func()
+	members                 []*member
+	points, bytes           int
+	// It leaves at leaveAt, or up to heldUntil while the span has another under way.
+	leaveAt, heldUntil time.Duration
+	closed             bool
+	wakeUp             func()
 }
 
-// NewGatherer returns one that passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
-func (r *Router) NewGatherer(clock func() time.Duration, run func(*Wave)) *Gatherer {
+// NewGatherer returns one that holds up to maxBytes, and passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
+func (r *Router) NewGatherer(clock func() time.Duration, maxBytes int, run func(*Wave)) *Gatherer {
 	return &Gatherer{
-		router: r, clock: clock, run: run, spans: map[keys.Span]*gathering{}, waves: map[int64]*Wave{},
-		last: receipts.Ticket{Gatherer: r.newID()},
+		router: r, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
+		spans: map[keys.Span]*gathering{}, last: receipts.Ticket{Gatherer: r.newID()},
 	}
 }
 
@@ -98,80 +121,113 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 	defer g.mu.Unlock()
 	at := g.spans[request.Span]
 	if at == nil {
-		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+WaveLife })
+		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+WaveLife })
 		at = &gathering{span: request.Span, senders: map[uint64]time.Duration{}}
 	}
 	switch {
 	case g.stopping:
 		return refuseToGather(protocol.Unavailable, "it is stopping")
-	case max(len(g.waves), len(g.spans)) >= maxWaves, !begun && (at.behind > 0 || g.bytes > maxGatheredBytes/2):
+	case max(g.waves, len(g.spans)) >= maxWaves, !begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
-	if g.spans[at.span] = at; at.open == nil || at.open.left || now >= at.open.sealAt || g.last.Number >= at.open.firstNumber+maxTickets {
+	if g.spans[at.span] = at; at.current == nil || now >= at.current.at+flow.Late {
 		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
-		at.open = g.newWave(now, at, boarding{sealAt: now + g.untilBeat(request.Pace), lead: flow.Late, absent: maps.Clone(at.senders)})
+		at.current = g.newIssue(now, at)
 	}
-	w := at.open
 	at.askedAt, at.senders[request.Sender] = now, now
-	w.lead = max(w.lead, min(request.Lead, protocol.MaxWaveLead))
-	if delete(w.absent, request.Sender); len(w.absent) == 0 {
-		w.seal(now)
+	at.pace = min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+	return &protocol.GatherReply{Ticket: g.ticketOf(at.current)}
+}
+
+// newIssue needs mu.
+func (g *Gatherer) newIssue(now time.Duration, at *gathering) *issue {
+	for len(g.issues) >= maxIssues || len(g.issues) > 0 && now > g.issues[0].at+ticketLife {
+		g.issues[0], g.issues = nil, g.issues[1:]
 	}
-	return &protocol.GatherReply{Ticket: g.ticketFor(w)}
-}
-
-// ticketFor needs mu.
-func (g *Gatherer) ticketFor(w *Wave) receipts.Ticket {
-	g.last.Number++
-	w.awaited, w.lastNumber = w.awaited+1, g.last.Number
-	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: w.date}
-}
-
-// untilBeat has the waves of all gatherers leave together, so that their entries share envelopes and syncs.
-func (g *Gatherer) untilBeat(pace time.Duration) time.Duration {
-	pace = min(max(pace, time.Millisecond), protocol.MaxWavePace)
-	return pace - (time.Duration(g.router.timeOfDay()) % pace).Abs()
-}
-
-func (b *boarding) seal(now time.Duration) {
-	if b.sealAt = min(b.sealAt, now); b.wakeUp != nil {
-		b.wakeUp()
-	}
-}
-
-// newWave needs mu.
-func (g *Gatherer) newWave(now time.Duration, at *gathering, b boarding) *Wave {
-	w := &Wave{env: env{router: g.router}, gatherer: g, gathering: at, boarding: b, known: g.router.indexes(now, at.span)}
 	g.last.Date = max(g.last.Date+1, min(g.router.timeOfDay(), keys.MaxTime/2))
-	w.date, w.firstNumber = g.last.Date, g.last.Number+1
-	g.waves[w.date] = w
-	g.run(w)
-	return w
+	next := &issue{gathering: at, date: g.last.Date, at: now, known: g.router.indexes(now, at.span)}
+	g.issues = append(g.issues, next)
+	return next
+}
+
+// ticketOf needs mu.
+func (g *Gatherer) ticketOf(i *issue) receipts.Ticket {
+	g.last.Number++
+	i.awaited++
+	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: i.date}
 }
 
 func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.GatherReply)) (refusal *protocol.GatherReply) {
-	points := batch.Batch(request.Batch)
+	points, ticket := batch.Batch(request.Batch), request.Ticket
 	bytes, err := weighOffer(points)
 	if err != nil {
 		return refuseToGather(protocol.Invalid, err.Error())
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	ticket := request.Ticket
-	w, now := g.waves[ticket.Date], g.clock()
-	if w == nil || w.left || ticket.Gatherer != g.last.Gatherer || ticket.Number < w.firstNumber || ticket.Number > w.lastNumber {
-		return refuseToGather(protocol.Overtaken, "the wave has left")
+	place, found := slices.BinarySearchFunc(g.issues, ticket.Date, func(i *issue, date int64) int { return cmp.Compare(i.date, date) })
+	switch {
+	case !found || ticket.Gatherer != g.last.Gatherer || ticket.Number > g.last.Number:
+		return refuseToGather(protocol.Overtaken, "the ticket is too old")
+	case g.stopping:
+		return refuseToGather(protocol.Unavailable, "it is stopping")
+	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves:
+		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
-	if w.awaited--; g.bytes+bytes > maxGatheredBytes {
-		refusal = refuseToGather(protocol.Overloaded, gathererBehind)
-	} else {
-		w.members = append(w.members, &member{ticket: ticket, points: points, answer: answer})
-		w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
+	of, now := g.issues[place], g.clock()
+	apart := of.sequel || now > of.at+freshFor
+	w := g.waveFor(now, of, apart, ticket.Number)
+	if of.awaited--; of.date < w.oldest.date {
+		w.oldest = of
 	}
-	if w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(w.known), defaultScattered) || w.awaited <= 0 && now >= w.sealAt {
-		w.seal(now)
+	w.firstNumber, w.lastNumber = min(w.firstNumber, ticket.Number), max(w.lastNumber, ticket.Number)
+	w.members = append(w.members, &member{ticket: ticket, points: points, answer: answer})
+	w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
+	switch {
+	case w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(of.known), defaultScattered):
+		w.closed = true
+		fallthrough
+	case apart && of.awaited <= 0, !apart && len(w.members) >= len(of.senders): // nobody else is likely to come
+		w.leaveNow(now)
 	}
-	return refusal
+	return nil
+}
+
+// waveFor returns the wave that a ticket is to join. It needs mu.
+func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint64) *Wave {
+	open := &of.open
+	if apart {
+		open = &of.apart
+	}
+	if w := *open; w != nil && !w.closed && max(w.lastNumber, number)-min(w.firstNumber, number) < maxTickets {
+		return w
+	}
+	b := boarding{oldest: of, firstNumber: number, leaveAt: now}
+	switch {
+	case apart:
+		b.leaveAt += min(of.pace, flow.Late)
+	case now < of.leftAt+2*of.pace:
+		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
+		b.leaveAt += of.pace - (time.Duration(g.router.timeOfDay()) % of.pace).Abs()
+		fallthrough
+	default:
+		b.heldUntil = now + longestHold
+	}
+	g.waves++
+	*open = &Wave{env: env{router: g.router}, gatherer: g, gathering: of.gathering, boarding: b}
+	g.run(*open)
+	return *open
+}
+
+func (b *boarding) leaveNow(now time.Duration) {
+	b.leaveAt, b.heldUntil = now, 0
+	b.lookAgain()
+}
+
+func (b *boarding) lookAgain() {
+	if b.wakeUp != nil {
+		b.wakeUp()
+	}
 }
 
 // weighOffer returns the memory that an offer will take. It refuses all but readings, since the gatherer writes with a node's rights.
@@ -190,57 +246,82 @@ func weighOffer(points batch.Batch) (bytes int, err error) {
 }
 
 // depart reports whether a wave is to leave, and if so closes it to offers.
+//
+// A wave costs each of its ranges an entry, however few its points. While the last is still being paid for, a second would add only to that cost.
 func (g *Gatherer) depart(w *Wave) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w.wakeUp = w.net.Wake
-	w.left = w.due(w.sealAt) && (w.awaited <= 0 || w.due(w.sealAt+w.lead))
-	return w.left
+	at := w.gathering
+	if w.wakeUp = w.net.Wake; !w.due(w.leaveAt) || at.underWay > 0 && !w.due(w.heldUntil) {
+		return false
+	}
+	w.closed, w.wakeUp, at.leftAt = true, nil, w.now
+	w.forget()
+	return true
 }
 
-// sequel returns tickets for a wave of the points that so many members of w are to offer again.
+// forget lets go of a wave that takes no more offers. It needs mu.
+func (w *Wave) forget() {
+	if w.gathering.open == w {
+		w.gathering.open = nil
+	}
+	if w.oldest.apart == w {
+		w.oldest.apart = nil
+	}
+}
+
+// sequel returns tickets for the points that so many members of w are to offer again. It also has later tickets know of what w has saved.
 func (g *Gatherer) sequel(w *Wave, members int) []receipts.Ticket {
 	tickets := make([]receipts.Ticket, members)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if members == 0 || len(g.waves) >= maxWaves {
-		return tickets
+	if w.gathering.current = nil; members == 0 {
+		return nil
 	}
-	next := g.newWave(w.now, w.gathering, boarding{sealAt: w.now, lead: min(2*w.lead, protocol.MaxWaveLead)})
-	next.vouched = slices.Clone(w.vouching)
+	next := g.newIssue(w.now, w.gathering)
+	next.sequel, next.vouched = true, slices.Clone(w.vouching)
 	for i := range tickets {
-		tickets[i] = g.ticketFor(next)
+		tickets[i] = g.ticketOf(next)
 	}
 	return tickets
 }
 
-func (g *Gatherer) setBehind(w *Wave, behind bool) {
-	if behind == w.behind {
+// headway is how far a wave has come. Only the mostly unsaved ones count, so that a stuck range holds up no other.
+type headway struct{ underWay, behind bool }
+
+func (g *Gatherer) note(w *Wave, next headway) {
+	if next == w.headway {
 		return
+	}
+	count := func(counter *int, was, is bool) {
+		if is && !was {
+			*counter++
+		} else if was && !is {
+			*counter--
+		}
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if w.behind = behind; behind {
-		w.gathering.behind++
-	} else {
-		w.gathering.behind--
+	at := w.gathering
+	count(&at.underWay, w.headway.underWay, next.underWay)
+	count(&at.behind, w.headway.behind, next.behind)
+	if w.headway = next; at.underWay == 0 && at.open != nil {
+		at.open.lookAgain()
 	}
 }
 
 func (g *Gatherer) end(w *Wave) {
-	g.setBehind(w, false)
+	g.note(w, headway{})
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if delete(g.waves, w.date); w.gathering.open == w {
-		w.gathering.open = nil
-	}
-	w.left, g.bytes = true, g.bytes-w.bytes
+	w.forget()
+	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
 }
 
-// Stop gives out no more tickets, and reports whether all waves have ended.
+// Stop takes no more offers, and reports whether all waves have ended.
 func (g *Gatherer) Stop() (idle bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stopping = true
-	return len(g.waves) == 0
+	return g.waves == 0
 }

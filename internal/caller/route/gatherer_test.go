@@ -12,7 +12,7 @@ import (
 
 // idleGatherer returns a way to call one whose waves never leave. The reply is nil if the call waits for its wave.
 func idleGatherer() (*Gatherer, func(protocol.GatherRequest) *protocol.GatherReply) {
-	g := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}).NewGatherer(func() time.Duration { return time.Second }, func(*Wave) {})
+	g := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}).NewGatherer(func() time.Duration { return time.Second }, 0, func(*Wave) {})
 	return g, func(request protocol.GatherRequest) (reply *protocol.GatherReply) {
 		g.Take(&request, false, func(answer *protocol.GatherReply) { reply = answer })
 		return reply
@@ -55,7 +55,7 @@ func TestAFullGathererRefusesNewWritesBeforeBegunOnes(t *testing.T) {
 		if call(protocol.GatherRequest{}).Fault.Code == protocol.Overloaded {
 			takenWhileShut++
 		}
-		if g.bytes > maxGatheredBytes {
+		if g.bytes > g.maxBytes {
 			t.Fatalf("it holds %d bytes", g.bytes)
 		}
 	}

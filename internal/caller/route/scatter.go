@@ -54,10 +54,9 @@ type share struct {
 	// call offers the points if there is a ticket, and otherwise asks for one.
 	call             *Call
 	offers, refusals int
-	// lead is how long it took to come back with its points, when that was too long.
-	lead, nextAt time.Duration
-	ended        bool
-	complaints   complaints
+	nextAt           time.Duration
+	ended            bool
+	complaints       complaints
 }
 
 func (sh *share) hasTicket() bool { return sh.ticket.Gatherer != 0 }
@@ -137,7 +136,7 @@ func (s *scatter) send(sh *share) {
 	if sh.hasTicket() && !s.begun {
 		return
 	}
-	if sh.hasTicket() && s.now <= sh.ticketAt+flow.Late {
+	if sh.hasTicket() && s.now <= sh.ticketAt+flow.MaxPause/2 {
 		s.offer(sh)
 		return
 	}
@@ -152,8 +151,7 @@ func (s *scatter) send(sh *share) {
 	if s.begun {
 		call.Method = protocol.MethodGather
 	}
-	lead := 2 * max(sh.lead, s.router.distanceTo(call.Addr))
-	sh.call = s.env.send(call, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id, Lead: lead})
+	sh.call = s.env.send(call, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id})
 }
 
 func (s *scatter) offer(sh *share) {
@@ -212,7 +210,6 @@ func (s *scatter) listen(sh *share, maySend bool) {
 	case code == protocol.OK:
 		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
 	case code == protocol.Overtaken:
-		sh.lead = max(2*sh.lead, s.now-call.started, flow.Late)
 	case code == protocol.Overloaded:
 		sh.complaints.note(call.Addr, FaultText(reply.Fault))
 		s.backOff(sh)
@@ -322,10 +319,4 @@ func (s *scatter) close() {
 			s.end(sh.call)
 		}
 	}
-}
-
-func (r *Router) distanceTo(addr string) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.health.node(addr).distance
 }

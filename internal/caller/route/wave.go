@@ -14,7 +14,7 @@ import (
 // A wave saves the points of many writes with one piece for each range. It cannot tell whether their senders are still there,
 // so it does only what a late call of theirs could:
 //
-//   - It names only the entries that were known before its first ticket was given. Each sender wanted its points after those.
+//   - It names only the entries that were known before its oldest ticket was given. Each sender wanted its points after those.
 //   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
 //     to a sequel that begins after that answer or registration.
 //   - It takes no turns. Points that need one are left to their senders.
@@ -28,8 +28,12 @@ const (
 	// One that is only busy is waited for up to longestWave, since they would add to its load.
 	wavePatience = flow.Memory
 	longestWave  = 3 * time.Second
-	// WaveLife bounds the time from a wave's first ticket to its last answer.
-	WaveLife = protocol.MaxWavePace + protocol.MaxWaveLead + longestWave
+	// A wave of manyPieces holds up the next. Fewer cost little, and may all wait for one dead node.
+	manyPieces = 16
+	// longestHold bounds a wave's wait for the one before.
+	longestHold = 2 * protocol.MaxWavePace
+	// WaveLife bounds the time from a wave's first offer to its last answer.
+	WaveLife = longestHold + longestWave
 )
 
 // Wave is an Operation that a Gatherer has begun.
@@ -39,15 +43,15 @@ type Wave struct {
 	cargo
 	gatherer  *Gatherer
 	gathering *gathering
-	date      int64
-	// known has a committed entry of each range of which one was known when it began.
-	known map[cluster.RangeID]whereabouts.Stamp
-	// vouched are the registrations that the wave before made for these points, and vouching those for the sequel.
-	vouched, vouching []voucher
+	// vouching are the registrations that it has made, for its sequel.
+	vouching []voucher
 
-	rounds       rounds
-	leftAt       time.Duration
-	behind, done bool
+	rounds rounds
+	// It had so many pieces left at the last step, and another number at movedAt.
+	pieces          int
+	movedAt, leftAt time.Duration
+	headway         headway
+	done            bool
 }
 
 // voucher is the WritePiece.Registered of any piece that has only points of an earlier one, whose keys span covers.
@@ -98,7 +102,11 @@ func (w *Wave) Step(now time.Duration) {
 		w.Close(nil)
 		return
 	}
-	w.gatherer.setBehind(w, 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.due(w.leftAt+wavePatience))
+	mostly := 2*unsettled > w.merged.Len()
+	w.gatherer.note(w, headway{
+		underWay: mostly && len(r.pieces) >= manyPieces && r.registration == nil,
+		behind:   mostly && unsettled > fullPiece && w.due(w.leftAt+wavePatience),
+	})
 	if w.news && w.due(w.answerAt) {
 		w.answer()
 	}
@@ -110,7 +118,12 @@ func (w *Wave) sweep() (unsettled int) {
 	for _, p := range r.later {
 		w.giveBack(p, protocol.Alone) // a second round would have another sequence number
 	}
-	impatient := w.due(w.leftAt + wavePatience)
+	// Each piece that is given back costs a call from every member, so many that are being answered, however slowly, are waited for.
+	if len(r.pieces) != w.pieces && len(r.pieces) >= manyPieces {
+		w.movedAt = w.now
+	}
+	w.pieces = len(r.pieces)
+	impatient := w.due(w.leftAt+wavePatience) && (len(r.pieces) < manyPieces || w.due(w.movedAt+wavePatience))
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		switch {
 		case p.settled:
@@ -162,20 +175,20 @@ func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, con
 
 // maySend reports whether a piece may go to a range, if only to ask for an index.
 func (w *Wave) maySend(p *piece, at place) bool {
-	_, known := w.known[at.route.ID]
+	_, known := w.oldest.known[at.route.ID]
 	p.returning = !known && !p.asksFirst(&w.env, at)
 	return !p.returning
 }
 
 // limit keeps an attempt to what the senders have vouched for.
 func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
-	known := w.known[next.Range]
-	if next.Seen, next.Since = known, min(next.Since, known); len(w.vouched) == 0 {
+	known, vouched := w.oldest.known[next.Range], w.oldest.vouched
+	if next.Seen, next.Since = known, min(next.Since, known); len(vouched) == 0 {
 		return
 	}
 	span := w.rounds.spanOf(p.from, p.to)
-	if at := slices.IndexFunc(w.vouched, func(v voucher) bool { return v.span.Covers(span) }); at >= 0 {
-		p.registered = w.vouched[at].registered
+	if at := slices.IndexFunc(vouched, func(v voucher) bool { return v.span.Covers(span) }); at >= 0 {
+		p.registered = vouched[at].registered
 		next.Registered = p.registered
 	}
 }

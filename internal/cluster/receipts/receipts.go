@@ -21,19 +21,20 @@ const (
 	maxBooks, maxPages = 64, 1024
 )
 
-// Ticket lets one offer join one wave. The zero value is none.
+// Ticket lets one offer join a wave. The zero value is none.
 type Ticket struct {
 	// Gatherer is a random id of one start of a node, which numbers its tickets in the order in which it gives them.
 	Gatherer, Number uint64
-	// Date is the wave's: positive, and by the gatherer's time of day. A wrong one can cost an answer, and never makes one wrong.
+	// Date is positive, and by the gatherer's time of day. A wrong one can cost an answer, and never makes one wrong.
 	Date int64
 }
 
 // Tickets are some of one wave's.
 type Tickets struct {
 	Gatherer uint64
-	Date     int64
-	Words    []Word
+	// Earliest and Latest bound their dates.
+	Earliest, Latest int64
+	Words            []Word
 }
 
 // Word has a bit for each of the 64 numbers from 64 * Index.
@@ -41,7 +42,7 @@ type Word struct{ Index, Bits uint64 }
 
 // Add takes a ticket whose number is no less than any before.
 func (t *Tickets) Add(ticket Ticket) {
-	t.Gatherer, t.Date = ticket.Gatherer, ticket.Date
+	t.Gatherer, t.Earliest, t.Latest = ticket.Gatherer, min(cmp.Or(t.Earliest, ticket.Date), ticket.Date), max(t.Latest, ticket.Date)
 	if last := len(t.Words) - 1; last < 0 || t.Words[last].Index != ticket.Number/64 {
 		t.Words = append(t.Words, Word{Index: ticket.Number / 64})
 	}
@@ -100,7 +101,7 @@ func (r *Record) Status(t *Tickets) (_ Status, horizon int64) {
 				return Recalled, 0
 			}
 		}
-		if word.Index < book.From || t.Date <= book.Forgotten {
+		if word.Index < book.From || t.Earliest <= book.Forgotten {
 			return Forgotten, 0
 		}
 	}
@@ -138,7 +139,7 @@ func (r *Record) decide(t *Tickets, horizon int64, mark func(*Page, uint64)) {
 		book = r.Books[at]
 		r.Books = slices.Delete(r.Books, at, at+1)
 	}
-	book.Date = max(book.Date, t.Date)
+	book.Date = max(book.Date, t.Latest)
 	for _, word := range t.Words {
 		from, at := book.search(word.Index)
 		if from == at || book.Pages[at-1].Horizon != horizon {

@@ -301,10 +301,11 @@ func (z Ticket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tickets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Gatherer)
-	o = msgp.AppendInt64(o, z.Date)
+	o = msgp.AppendInt64(o, z.Earliest)
+	o = msgp.AppendInt64(o, z.Latest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Words)))
 	for za0001 := range z.Words {
 		// array header, size 2
@@ -323,8 +324,8 @@ func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Gatherer, bts, err = msgp.ReadUint64Bytes(bts)
@@ -332,9 +333,14 @@ func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Gatherer")
 		return
 	}
-	z.Date, bts, err = msgp.ReadInt64Bytes(bts)
+	z.Earliest, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Date")
+		err = msgp.WrapError(err, "Earliest")
+		return
+	}
+	z.Latest, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Latest")
 		return
 	}
 	var zb0002 uint32
@@ -380,7 +386,7 @@ func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tickets) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Words) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Words) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -64,7 +64,7 @@ func (w *world) countOffer(reply *protocol.GatherReply) {
 func (m *machine) openGatherer() {
 	w, p := m.w, m.process
 	router := route.New(route.Config{Seeds: []string{m.self.Addr}, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
-	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, func(wave *route.Wave) {
+	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(wave *route.Wave) {
 		c := &client{w: w, router: router, within: func(step func()) {
 			switch {
 			case m.process != p:

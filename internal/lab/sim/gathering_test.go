@@ -44,8 +44,12 @@ func TestGatheringSeeds(t *testing.T) {
 
 var gatheringBugs = []plantedBug{
 	{
-		name: "have a wave name what it has seen since its tickets", file: "caller/route/wave.go", old: "known := w.known[next.Range]",
-		new: "known := w.known[next.Range]\nif BUG {\nknown = next.Seen\n}", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
+		name: "have a wave name what it has seen since its tickets", file: "caller/route/wave.go", old: "w.oldest.vouched\n",
+		new: "w.oldest.vouched\nif BUG {\nknown = next.Seen\n}\n", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
+	},
+	{
+		name: "have a wave go by the ticket of its first offer", file: "caller/route/gatherer.go", old: "of.date < w.oldest.date",
+		new: "!BUG && of.date < w.oldest.date", story: "TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers",
 	},
 	{
 		name: "let the last offer of a wave to arrive win", file: "caller/route/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
@@ -97,7 +101,7 @@ func tellGathered(t *testing.T, story func(*world)) {
 func slowWaves(_ *machine, x *exchange) bool {
 	if x.method == protocol.MethodWave {
 		request := routetest.Decode[protocol.GatherRequest](x.request)
-		request.Pace, request.Lead = protocol.MaxWavePace, protocol.MaxWaveLead
+		request.Pace = protocol.MaxWavePace
 		x.request = routetest.Encode(request)
 	}
 	return false
@@ -134,6 +138,40 @@ func TestAnAbandonedOfferUndoesNoCorrectionInALaterWave(t *testing.T) {
 		w.complain(w.write(w.newClient(), points))
 		w.deliverLate(held)
 		w.readOften()
+	})
+}
+
+func TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		w.weather.intercept = nil
+		points, corrector, other := w.spread(), w.newClient(), w.newClient()
+		held := w.abandonOffer(points)
+		w.complain(w.write(corrector, points))
+		w.weather.intercept = slowWaves
+		other.carry = func(addr string, x *exchange) {
+			other.carry = nil
+			w.call(addr, x)
+			w.after(5*time.Millisecond, func() { w.deliverLate(held) })
+		}
+		w.complain(w.write(other, w.spread()))
+		w.readOften()
+	})
+}
+
+// Senders that another gatherer has refused never use their tickets.
+func TestAWaveWaitsForNoTicket(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		w.weather.intercept = nil
+		c := w.newClient()
+		w.complain(w.write(c, w.spread()))
+		w.abandonOffer(w.spread())
+		began := w.now
+		c.write(w.spread(), func(err error) {
+			if w.complain(err); w.now-began > flow.Late*3/4 {
+				w.failf("the write took %v", w.now-began)
+			}
+		})
+		w.until("the write ends", func() bool { return !c.busy })
 	})
 }
 

@@ -7,17 +7,21 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
 // A wave costs each range an entry, and in a large cluster a call and envelopes of its own too. So waves slow down as the cluster grows.
 const (
-	minWavePace  = protocol.MaxWavePace / 4
+	minWavePace  = protocol.MaxWavePace / 16
 	pacePerNode  = 4 * time.Millisecond
 	pacePerRange = 400 * time.Microsecond
 )
 
-// GatherPlan cuts the keys at the ranges with the largest subtrees. Machines with the same copy of the top give the same plan.
+// leastSpan times the root of all ranges is the least that a span has. The mean is a third more.
+const leastSpan = 1.25
+
+// GatherPlan cuts the points' keys at ranges of the top. Machines with the same copy of that give the same plan.
 //
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
 func (t *Tree) GatherPlan() *protocol.GatherPlan {
@@ -26,12 +30,56 @@ func (t *Tree) GatherPlan() *protocol.GatherPlan {
 	for 2*plan.Pace <= min(max(time.Duration(totals.Nodes)*pacePerNode, time.Duration(totals.Ranges)*pacePerRange), protocol.MaxWavePace) {
 		plan.Pace *= 2
 	}
-	cuts := firstN(slices.SortedFunc(slices.Values(t.top.entries), heavierFirst), int(math.Ceil(math.Sqrt(float64(totals.Ranges))/2)))
-	for _, cut := range cuts {
-		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Route.Span.Start, Gatherers: gatherersOf(cut.Route, plan.Spans)})
+	for _, cut := range t.top.cuts(math.Sqrt(float64(totals.Ranges)) * leastSpan) {
+		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
 	return plan
+}
+
+// cuts returns the first range of each span, such that none has under about `least` ranges, and none that has twice as many could be cut again.
+//
+// They are tried in an order that never changes, and each depends only on its neighbours. So a split seldom moves a span, whose new gatherer would have its ranges to find.
+func (tp *top) cuts(least float64) []*cluster.Route {
+	first, found := tp.search(keys.Space(keys.SpacePoints).Start)
+	if !found {
+		first = max(first-1, 0)
+	}
+	entries := tp.entries[first:]
+	if len(entries) == 0 {
+		return nil
+	}
+	before, order := make([]float64, len(entries)+1), make([]int, len(entries))
+	for i := range entries {
+		before[i+1], order[i] = before[i]+rangesUntilNext(entries[i:]), i
+	}
+	slices.SortFunc(order[1:], func(i, j int) int {
+		a, b := entries[i].Route, entries[j].Route
+		return cmp.Or(cmp.Compare(b.Level, a.Level), cmp.Compare(a.ID, b.ID))
+	})
+	routes, taken := []*cluster.Route{entries[0].Route}, []int{0, len(entries)}
+	for _, i := range order[1:] {
+		if at, _ := slices.BinarySearch(taken, i); before[i]-before[taken[at-1]] >= least && before[taken[at]]-before[i] >= least {
+			routes, taken = append(routes, entries[i].Route), slices.Insert(taken, at, i)
+		}
+	}
+	return routes
+}
+
+// rangesUntilNext estimates the ranges from the first of some entries up to the second.
+func rangesUntilNext(entries []TopEntry) float64 {
+	e := entries[0]
+	switch {
+	case e.Route.Level == cluster.RootLevel || len(entries) > 1 && entries[1].Route.Span.Start.Less(e.Reach):
+		// Its Weight is mostly that of other entries. So many come before its first child of the next one's level.
+		if len(entries) == 1 {
+			return Branching
+		}
+		return math.Pow(Branching, float64(entries[1].Route.Level))
+	case len(entries) > 1 && e.Reach.Less(entries[1].Route.Span.Start):
+		return float64(e.Weight) + Branching/2 // light ones lie between
+	}
+	return float64(e.Weight)
 }
 
 // gatherersOf orders a range's nodes by how many other spans they gather, and then by chance.

@@ -11,11 +11,8 @@ import (
 //msgp:tuple GatherPlan GatherSpan GatherRequest GatherReply Stretch
 //msgp:limit arrays:1048576
 
-// Bounds on how long a wave gives out tickets, and on how long it then waits for their holders.
-const (
-	MaxWavePace = 400 * time.Millisecond
-	MaxWaveLead = time.Second
-)
+// MaxWavePace bounds GatherPlan.Pace.
+const MaxWavePace = 400 * time.Millisecond
 
 // GatherPlan says where the points of scattered writes are to meet. It is a hint: any node gathers any span.
 type GatherPlan struct {
@@ -38,15 +35,13 @@ type GatherRequest struct {
 	Span   keys.Span
 	Pace   time.Duration
 	Sender uint64
-	// Lead is how long the sender may need to come back with its points.
-	Lead time.Duration
 
-	// The sender still wanted the points saved after it got the Ticket, and they go in no other wave.
+	// The sender still wanted the points saved after it got the Ticket. It is good for one offer.
 	Ticket receipts.Ticket
 	Batch  []byte
 }
 
-// GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the wave had left.
+// GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.
 type GatherReply struct {
 	Fault Fault
 	// Ticket is the one that was asked for, or the one for the points that are to come Again.

@@ -249,8 +249,8 @@ func (z *GatherReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -258,7 +258,6 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Pace)
 	o = msgp.AppendUint64(o, z.Sender)
-	o = msgp.AppendDuration(o, z.Lead)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -276,8 +275,8 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -293,11 +292,6 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Sender, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	z.Lead, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lead")
 		return
 	}
 	bts, err = z.Ticket.UnmarshalMsg(bts)
@@ -332,7 +326,7 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + z.Ticket.Msgsize() + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 
