@@ -49,6 +49,8 @@ type Following struct {
 	Bytes   int64
 	// Answers counts the queries that a copy has answered, and Fills the copies fetched.
 	Answers, Fills int64
+	// Detours counts the queries that waited for a copy in vain, and Lapses the copies that could not be kept current.
+	Detours, Lapses int64
 }
 
 // Following is all zeros if Config.NoFollow is set.

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -54,8 +55,10 @@ const noAsk = math.MaxInt64
 
 // demand decides which feeders are worth a copy.
 type demand struct {
-	eager        bool
-	debt, credit int64
+	eager  bool
+	credit int64
+	// debt alone needs no lock.
+	debt atomic.Int64
 	// followed counts the feeders of each district that have a copy, or are getting one.
 	followed map[string]int
 	pages    [heatPages]*[pageSlots]heat
@@ -137,5 +140,12 @@ func earlier(from int64, by time.Duration) int64 {
 	return max(from, math.MinInt64+int64(by)) - int64(by)
 }
 
-func (d *demand) earn(bytes int64) { d.debt = max(d.debt-bytes, 0) }
-func (d *demand) affords() bool    { return d.debt < d.credit }
+func (d *demand) earn(bytes int64) {
+	for debt := d.debt.Load(); debt > 0 || bytes < 0; debt = d.debt.Load() {
+		if d.debt.CompareAndSwap(debt, max(debt-bytes, 0)) {
+			return
+		}
+	}
+}
+
+func (d *demand) affords() bool { return d.debt.Load() < d.credit }

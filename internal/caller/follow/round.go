@@ -25,6 +25,7 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.awaited = slices.DeleteFunc(s.awaited, func(f *feeder) bool {
+		f.waiters = slices.DeleteFunc(f.waiters, s.dismiss)
 		if f.copy != nil {
 			for _, p := range f.copy.Parts {
 				unasked := func(w *Waiter) bool { return f.serves(w.From) && w.lacks(p) && p.Asked <= w.after }
@@ -61,7 +62,7 @@ func (s *Shelf) Recall() {
 	s.crowd.again()
 }
 
-// Checked brings a part up to date by a round's result, whose batch is valid.
+// Checked brings a part up to date by a round's result, whose batch is valid. Settle must follow.
 func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *protocol.FollowResult) {
 	c, p := need.Copy, need.Part
 	var meters []string
@@ -80,47 +81,85 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 		}
 	}
 	p.Checked = max(p.Checked, round)
-	if s.answer(now, need, meters, result.Record) {
+	s.results = append(s.results, outcome{need: need, meters: meters, record: result.Record})
+}
+
+// LookedUp ends a look-up that found the given entries, or none if it failed. Settle must follow.
+func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
+	var room [64]byte
+	w, p := need.waiter, need.Part
+	p.Span = keys.Span{}
+	if len(entries) == 1 && entries[0] == string(keys.AppendDirectoryEntry(room[:0], w.span.Start.Series)) {
+		p.Checked = round
+	}
+	s.results = append(s.results, outcome{need: need, moved: p.Checked == 0 && len(entries) > 1})
+}
+
+// outcome is what is left to do for a need that has been met.
+type outcome struct {
+	need Need
+	// A check may bring new meters and a record, and a look-up may show that its meter has moved.
+	meters []string
+	record *whereabouts.Record
+	moved  bool
+}
+
+// Settle lets go the queries that the latest checks and look-ups were for. A reply has hundreds of those, and every query
+// takes the lock too. So if it were taken for each, a busy client's waves would fall ever further behind its queries.
+func (s *Shelf) Settle(now time.Duration) {
+	if len(s.results) == 0 {
+		return
+	}
+	var slid []*Copy
+	s.mu.Lock()
+	for _, o := range s.results {
+		f := s.take(o)
+		if f != nil && o.need.Copy != nil && now >= f.slideAt && f.slide(now) {
+			slid = append(slid, f.copy)
+		}
+		if f != nil && !f.unsettled {
+			f.unsettled, s.unsettled = true, append(s.unsettled, f)
+		}
+	}
+	for _, f := range s.unsettled {
+		f.unsettled = false
+		s.settle(f)
+		s.count(f)
+	}
+	s.trim(now)
+	s.unlock()
+	clear(s.results)
+	clear(s.unsettled)
+	s.results, s.unsettled = s.results[:0], s.unsettled[:0]
+	for _, c := range slid {
 		s.shed(c)
 	}
 }
 
-// answer follows a part's check, which brought some new meters and perhaps a record. It reports whether the copy has slid.
-func (s *Shelf) answer(now time.Duration, need Need, meters []string, record *whereabouts.Record) (slid bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f, p := s.holder(need.Copy), need.Part
-	if f == nil {
-		return false
+// take returns the feeder whose waiters an outcome may let go, if any.
+func (s *Shelf) take(o outcome) *feeder {
+	p := o.need.Part
+	if w := o.need.waiter; w != nil {
+		if o.moved {
+			s.index.remove(w.Meter, w.feeder)
+		}
+		if p.Checked == 0 {
+			s.decide(w, nil)
+		}
+		return w.feeder
 	}
-	for _, meter := range meters {
+	f := s.holder(o.need.Copy)
+	if f == nil {
+		return nil
+	}
+	for _, meter := range o.meters {
 		s.index.add(meter, f)
 	}
-	if record != nil {
-		s.unlist(f, record)
+	if o.record != nil {
+		s.unlist(f, o.record)
 	}
 	f.vouched = p.Record != nil && !p.Record.Proven.Empty()
-	slid = now >= f.slideAt && f.slide(now)
-	s.settle(f)
-	s.count(f)
-	s.trim(now)
-	return slid
-}
-
-// LookedUp ends a look-up that found the given entries, or none if it failed.
-func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	w, p := need.waiter, need.Part
-	if p.Span = (keys.Span{}); w.decided.Load() {
-		return
-	}
-	if len(entries) == 1 && entries[0] == string(keys.AppendDirectoryEntry(nil, w.span.Start.Series)) {
-		p.Checked = round
-	} else if s.decide(w, nil); len(entries) > 1 {
-		s.index.remove(w.Meter, w.feeder)
-	}
-	s.settle(w.feeder)
+	return f
 }
 
 // unlist spares the meters that have moved a wait for a copy that cannot answer them.
@@ -137,11 +176,12 @@ func (s *Shelf) Stale(c *Copy) { s.drop(c, true) }
 
 func (s *Shelf) drop(c *Copy, again bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	f := s.holder(c)
 	if f == nil {
 		return
 	}
+	s.stats.Lapses++
 	if s.replace(f, nil); again && f.fill == nil && len(f.waiters) > 0 && s.demand.affords() {
 		s.order(f, f.wanted())
 	}

@@ -3,6 +3,7 @@ package follow
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,8 +30,8 @@ type feeder struct {
 	waiters []*Waiter
 	// vouched means that its ranges can say where else its meters have been.
 	vouched bool
-	// awaited means that it is in Shelf.awaited.
-	awaited                    bool
+	// These mean that it is in the Shelf's lists of the same names.
+	awaited, unsettled         bool
 	usedAt, slideAt, restUntil time.Duration
 	// asked is the earliest From since the copy was made, or last slid.
 	asked int64
@@ -54,6 +55,12 @@ type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
 	wake func()
+	// These are that goroutine's own.
+	results   []outcome
+	unsettled []*feeder
+	woken     []*Waiter
+
+	answers atomic.Int64
 
 	mu      sync.Mutex
 	feeders map[string]*feeder
@@ -74,6 +81,8 @@ type Stats struct {
 	Bytes   int64
 	// Answers counts the queries that a copy answered, and Fills the copies made.
 	Answers, Fills int64
+	// Detours counts the queries that waited for a copy in vain, and Lapses the copies that could not be kept current.
+	Detours, Lapses int64
 }
 
 // NewShelf returns a shelf that keeps at most budget bytes. An eager one follows whatever it is asked for, which suits tests.
@@ -89,7 +98,7 @@ func NewShelf(budget int64, eager bool, wake func()) *Shelf {
 func (s *Shelf) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stats.Feeders = len(s.all)
+	s.stats.Feeders, s.stats.Answers = len(s.all), s.answers.Load()
 	return s.stats
 }
 
@@ -98,19 +107,19 @@ func (f *feeder) awaits(from int64) bool { return f != nil && f.fill != nil && f
 
 // Note hears of a query that went the plain way and took so many bytes. For a meter's, it names the feeder that had the points.
 func (s *Shelf) Note(now time.Duration, metersFeeder string, from, bytes int64) {
+	if s.demand.earn((queryBytes + bytes) / plainShare); metersFeeder == "" {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.demand.earn((queryBytes + bytes) / plainShare)
-	if f := s.feeders[metersFeeder]; metersFeeder != "" && !f.serves(from) && !f.awaits(from) {
+	if f := s.feeders[metersFeeder]; !f.serves(from) && !f.awaits(from) {
 		s.miss(now, metersFeeder, from, true)
 	}
 }
 
 // Served hears of a query that a copy answered.
 func (s *Shelf) Served(points int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stats.Answers++
+	s.answers.Add(1)
 	s.demand.earn(queryBytes/2 + points)
 }
 
@@ -130,6 +139,8 @@ func (s *Shelf) miss(now time.Duration, name string, from int64, byMeter bool) *
 		s.order(f, heat.from)
 	case f != nil && f.fill == nil && s.hasRoom(now, f.worth.now(now)):
 		s.order(f, heat.from)
+	case f != nil && f.fill != nil && f.fill.round == 0: // it has yet to begin
+		f.fill.From = min(f.fill.From, earlier(heat.from, margin))
 	}
 	return f
 }
@@ -171,7 +182,7 @@ func (s *Shelf) Grow(now time.Duration, fill *Fill, bytes int64) bool {
 		return true
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if bytes > s.largest() {
 		return false
 	}
@@ -202,7 +213,7 @@ func (s *Shelf) trim(now time.Duration) bool {
 // Filled ends a fill that fetched so many bytes. It has failed if c is nil. Chance, in [0, 1), spreads the times at which copies slide.
 func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, chance float64) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	f := s.feeders[fill.Feeder]
 	f.fill, f.slideAt = nil, now+slideAfter+time.Duration(chance*float64(slideAfter))
 	s.stats.Bytes -= fill.bytes
@@ -296,7 +307,7 @@ func (s *Shelf) holder(c *Copy) *feeder {
 // Age drops the copies that are no longer asked for, and reports whether any is left.
 func (s *Shelf) Age(now time.Duration) (some bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	for _, f := range slices.Clone(s.all) {
 		if now > f.usedAt+idleAfter {
 			s.replace(f, nil)

@@ -55,6 +55,7 @@ func (d *desk) serve(t *testing.T) {
 	needs, round := d.NextRound(nil, true)
 	for _, need := range needs {
 		d.Checked(d.now, need, round, &protocol.FollowResult{})
+		d.Settle(d.now)
 	}
 	if stats := d.Stats(); stats.Bytes > d.budget {
 		t.Fatalf("copies take %d bytes of %d", stats.Bytes, d.budget)

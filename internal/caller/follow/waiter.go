@@ -29,7 +29,11 @@ type Waiter struct {
 	feeder  *feeder
 	table   *Table
 	decided atomic.Bool
+	left    atomic.Bool
 }
+
+// Leave says that the query waits no longer, so that no call is made for it.
+func (w *Waiter) Leave() { w.left.Store(true) }
 
 // lacks reports whether the query needs a part, which has had no check since it came.
 func (w *Waiter) lacks(p *Part) bool {
@@ -78,6 +82,9 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 		return false
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
+	if !f.serves(w.From) {
+		f.fill.awaited++
+	}
 	if w.Meter != "" {
 		if w.span, w.feeder = keys.Meter(f.name, w.Meter), f; !f.vouched {
 			w.lookUp = &Part{Span: keys.Directory(w.Meter)}
@@ -99,7 +106,7 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 func (s *Shelf) settle(f *feeder) {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
 		switch {
-		case w.decided.Load():
+		case s.dismiss(w):
 		case f.serves(w.From) && !slices.ContainsFunc(f.copy.Parts, w.lacks):
 			if w.Meter == "" || w.lookUp != nil && w.lookUp.Checked > 0 || f.copy.hasAllOf(w.Meter, w.span) {
 				s.decide(w, f.copy)
@@ -118,17 +125,48 @@ func (s *Shelf) settle(f *feeder) {
 	}
 }
 
+// decide must be followed by unlock.
 func (s *Shelf) decide(w *Waiter, c *Copy) {
-	w.table = c.table()
+	if s.end(w, c) {
+		s.woken = append(s.woken, w)
+	}
+}
+
+// dismiss ends the wait of a query that has left, and reports whether the wait is over.
+func (s *Shelf) dismiss(w *Waiter) bool {
+	if w.left.Load() {
+		s.end(w, nil)
+	}
+	return w.decided.Load()
+}
+
+// end reports false if the wait had ended before.
+func (s *Shelf) end(w *Waiter, c *Copy) bool {
+	if w.decided.Load() {
+		return false
+	}
+	if w.table = c.table(); c == nil {
+		s.stats.Detours++
+	}
 	w.decided.Store(true)
 	s.crowd.leave()
-	w.Wake()
+	return true
+}
+
+// unlock releases mu, and then wakes the queries that have been decided. It is for the goroutine that makes the calls.
+func (s *Shelf) unlock() {
+	s.mu.Unlock()
+	for _, w := range s.woken {
+		w.Wake()
+	}
+	clear(s.woken)
+	s.woken = s.woken[:0]
 }
 
 // Rest sends a copy's queries the plain way for a while, since that can search, retry and explain.
 func (s *Shelf) Rest(now time.Duration, c *Copy) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if f := s.holder(c); f != nil {
 		for _, w := range f.waiters {
 			s.decide(w, nil)

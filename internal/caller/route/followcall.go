@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
+	"meterline/internal/cluster"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -21,6 +22,7 @@ type followCall struct {
 	round   follow.Round
 	needs   []follow.Need
 	request protocol.FollowRequest
+	ranges  []cluster.RangeID // each of the request's, once
 	alone   bool
 	// owedSince is when it was sent, plus the time for which this client has been held up since.
 	owedSince time.Duration

@@ -56,7 +56,9 @@ func (f *followed) step(q *Query) bool {
 	if f.reader != nil {
 		q.trace.Followed = true
 	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
-		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
+		if f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience()); f.joined {
+			f.waiter.Leave()
+		}
 	}
 	return !f.plain
 }
@@ -91,8 +93,10 @@ func (f *followed) next(q *Query) bool {
 
 // close must come before the query's columns are cleared.
 func (f *followed) close(q *Query) {
-	switch {
-	case f == nil:
+	if f == nil {
+		return
+	}
+	switch f.waiter.Leave(); {
 	case f.reader != nil:
 		f.reader.Close()
 		q.router.shelf.Served(q.trace.Points)

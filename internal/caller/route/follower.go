@@ -59,6 +59,7 @@ type Follower struct {
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
 	needs    []follow.Need
+	places   []place // of needs
 	done     bool
 }
 
@@ -83,6 +84,7 @@ func (f *Follower) Step(now time.Duration) {
 	f.noteLateness(now)
 	f.now, f.wake = now, math.MaxInt64
 	f.calls = slices.DeleteFunc(f.calls, f.collect)
+	f.shelf.Settle(now)
 	f.calls = slices.DeleteFunc(f.calls, f.outlived)
 	f.stepFills()
 	some, all := f.shelf.Crowd()
@@ -117,10 +119,14 @@ func (f *Follower) ask(wave bool) {
 	var round follow.Round
 	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
 	first := len(f.calls)
+	f.findPlaces()
 	for i := 0; i < len(f.needs); i++ {
 		need := f.needs[i]
 		c, p := need.Copy, need.Part
-		at := f.router.lookup(p.Span.Start)
+		if i == len(f.places) {
+			f.findPlaces()
+		}
+		at := f.places[i]
 		var call *followCall
 		cut := at.route != nil && at.span.End.Less(p.Span.End)
 		if !cut {
@@ -133,7 +139,9 @@ func (f *Follower) ask(wave bool) {
 			if c != nil {
 				ask.From, ask.Since, ask.Record = c.From, p.At, need.Record.Version()
 			}
-			call.request.Asks = append(call.request.Asks, ask)
+			if call.request.Asks = append(call.request.Asks, ask); !slices.Contains(call.ranges, ask.Range) {
+				call.ranges = append(call.ranges, ask.Range)
+			}
 		case cut && c != nil:
 			left, right := c.Split(p, at.span.End)
 			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
@@ -146,15 +154,28 @@ func (f *Follower) ask(wave bool) {
 		}
 	}
 	clear(f.needs)
+	clear(f.places)
+	f.places = f.places[:0]
 	for _, call := range f.calls[first:] {
 		call.request.Crowded, call.owedSince = crowded, f.now
 		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
 		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
 		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
 	}
+	f.shelf.Settle(f.now)
 	if f.troubled = false; wave {
 		f.waveAt = f.now
 		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores), min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
+	}
+}
+
+// findPlaces takes the cache's lock once for the whole wave, since queries contend for it.
+func (f *Follower) findPlaces() {
+	r := f.router
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
+	for _, need := range f.needs[len(f.places):] {
+		f.places = append(f.places, r.cache.lookup(need.Part.Span.Start))
 	}
 }
 
@@ -183,7 +204,7 @@ func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *f
 			continue
 		}
 		// A range's parts go together, and then share their read check.
-		if slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
+		if slices.Contains(call.ranges, at.route.ID) {
 			return call
 		}
 		if shared == nil && !alone {

@@ -48,6 +48,8 @@ type node struct {
 	windows  [flow.Handshake]flow.Window
 	// tickets and offers are for a gatherer. Those calls wait for others of their class, so they cannot share its window.
 	tickets, offers flow.Window
+	// follows stand for hundreds of queries each, so they do not wait behind the scans that they would spare.
+	follows flow.Window
 	// lagsUntil is while it is taken to have a slow disk.
 	lagsUntil time.Duration
 	// distance is the least time that a call has spent on its way.

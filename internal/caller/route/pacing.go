@@ -84,6 +84,8 @@ func (c *Call) window() *flow.Window {
 		return &c.node.tickets
 	case protocol.MethodGather:
 		return &c.node.offers
+	case protocol.MethodFollow:
+		return &c.node.follows
 	}
 	return &c.node.windows[c.Class]
 }
@@ -98,9 +100,9 @@ func (e *env) began() time.Duration {
 
 func (e *env) stage() flow.Stage {
 	switch {
-	case e.isWrite() || e.looksUp:
+	case e.isWrite() || e.looksUp || e.forCopy:
 		return flow.Owed
-	case e.entrance.onTheWay > 0 || e.forCopy:
+	case e.entrance.onTheWay > 0:
 		return flow.Begun
 	}
 	return flow.New
@@ -125,7 +127,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.sentAt-c.started+wait > flow.Late {
 		in.renew(now)
 	}
-	if c.Unhurried || c.Method == protocol.MethodGather {
+	if c.Unhurried || c.Method == protocol.MethodGather || c.Method == protocol.MethodFollow {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
 	c.window().Answered(now, c.sentAt, wait, report.Congested)

@@ -114,18 +114,20 @@ func (s *schedule) periodAt(due time.Duration) *report.Period {
 // markPeriods reads the servers' use at each bound, and sets off the fault.
 func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) error {
 	var ownBefore time.Duration
+	var followedBefore report.Following
 	for i, bound := range s.bounds {
 		if err := ctxtime.Sleep(ctx, bound-s.elapsed()); err != nil {
 			return err
 		}
-		own, used := usage.OwnCPU(), s.monitor.Cut(ctx)
+		own, followed, used := usage.OwnCPU(), s.store.following(), s.monitor.Cut(ctx)
 		if i > 0 {
 			ended := s.report.Periods[i-1]
 			ended.Server, ended.DriverCores = used, (own-ownBefore).Seconds()/ended.Seconds
+			ended.Following = followed.Since(followedBefore)
 			ended.DriverBusy = ended.DriverCores / float64(runtime.GOMAXPROCS(0))
 			s.report.Driver.Busy = max(s.report.Driver.Busy, ended.DriverBusy)
 		}
-		ownBefore = own
+		ownBefore, followedBefore = own, followed
 		if bound < s.end() && s.report.Periods[i].Name == failure {
 			streams.Go(func() error { return s.inflictFault(ctx, used) })
 		}

@@ -147,6 +147,18 @@ func (s *store) connectClients(c *Config) (err error) {
 	return nil
 }
 
+// following is zero unless queries go through the Go client.
+func (s *store) following() (all report.Following) {
+	readers, _ := s.reader.(target.Readers)
+	for _, reader := range readers {
+		if c, ok := reader.(target.Client); ok {
+			f := c.Client.Following()
+			all.Add(report.Following{Feeders: int64(f.Feeders), Bytes: f.Bytes, Answers: f.Answers, Fills: f.Fills, Detours: f.Detours, Lapses: f.Lapses})
+		}
+	}
+	return all
+}
+
 func (s *store) status(ctx context.Context) (status client.Status, err error) {
 	if s.direct != nil {
 		return s.direct.Status(ctx)

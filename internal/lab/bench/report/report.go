@@ -64,6 +64,28 @@ type Period struct {
 	DriverBusy float64 `json:"driver_busy,omitempty"`
 	// Lateness is the period's part of Driver.Lateness. It is nil for closed loops.
 	Lateness *Waits `json:"driver_lateness,omitempty"`
+	// Following is summed over the Go clients of all shards.
+	Following Following `json:"following,omitzero"`
+}
+
+// Following has the counts of client.Following: the first two at a period's end, and the rest during it.
+type Following struct {
+	Feeders int64 `json:"feeders"`
+	Bytes   int64 `json:"bytes"`
+	Answers int64 `json:"answers"`
+	Fills   int64 `json:"fills"`
+	Detours int64 `json:"detours"`
+	Lapses  int64 `json:"lapses"`
+}
+
+// Add takes in another client's counts.
+func (f *Following) Add(other Following) {
+	*f = Following{f.Feeders + other.Feeders, f.Bytes + other.Bytes, f.Answers + other.Answers, f.Fills + other.Fills, f.Detours + other.Detours, f.Lapses + other.Lapses}
+}
+
+// Since leaves out what had been counted earlier.
+func (f Following) Since(earlier Following) Following {
+	return Following{f.Feeders, f.Bytes, f.Answers - earlier.Answers, f.Fills - earlier.Fills, f.Detours - earlier.Detours, f.Lapses - earlier.Lapses}
 }
 
 // Row is one kind of request in one period.
@@ -232,6 +254,7 @@ func (r *Report) Merge(other *Report) error {
 func (p *Period) merge(other *Period) {
 	p.Server = cmp.Or(p.Server, other.Server)
 	p.DriverBusy = max(p.DriverBusy, other.DriverBusy)
+	p.Following.Add(other.Following)
 	if other.Lateness != nil {
 		p.lateness().merge(*other.Lateness)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -42,6 +43,7 @@ func (r *Report) WriteTable(out io.Writer) error {
 	r.writeService(&text, figures)
 	r.writeMisses(&text)
 	figures.writeServer(&text)
+	r.writeFollowing(&text)
 	r.writeDriver(&text)
 	fmt.Fprintln(&text)
 	r.writeSummary(&text, figures)
@@ -104,6 +106,18 @@ func (f Figures) writeServer(out io.Writer) {
 	for _, p := range f.Periods {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, Figure(p.Cores), Figure(p.CPUMillisPerQuery), Figure(p.DiskBytesPerQuery/1e3),
 			Figure(p.ReadPerCPUSecond/1e6), Figure(p.WrittenPerCPUSecond/1e6), Figure(p.BusiestOverMedian), p.Memory/1e6, p.LargestMemory/1e6)
+	}
+	table.Flush()
+}
+
+func (r *Report) writeFollowing(out io.Writer) {
+	if !slices.ContainsFunc(r.Periods, func(p *Period) bool { return p.Following != Following{} }) {
+		return
+	}
+	table := newTable(out, "period\tfeeders followed\ttheir MB\tanswers from copies\tfills\twaits in vain\tcopies lapsed")
+	for _, p := range r.Periods {
+		f := p.Following
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", p.Name, f.Feeders, f.Bytes/1e6, f.Answers, f.Fills, f.Detours, f.Lapses)
 	}
 	table.Flush()
 }
