@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -36,10 +35,9 @@ func TestALookUpOfManyMetersTakesNoScanForEach(t *testing.T) {
 			must(t, err)
 			mu.Lock()
 			defer mu.Unlock()
-			if len(scanned) >= meters {
-				err = fmt.Errorf("%d meters took %d scans", meters, len(scanned))
+			if len(scanned) >= meters/10 {
+				t.Errorf("%d meters took %d scans", meters, len(scanned))
 			}
-			knownbug.Shows(t, err)
 		})
 	}
 }

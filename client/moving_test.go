@@ -218,6 +218,7 @@ func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
 
 var (
 	emptyFeeder    = []client.FeederSpan{client.Feeder("")}
+	emptyAndNine   = []client.FeederSpan{client.Feeder(""), client.Feeder("9")}
 	growthByFeeder = client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true, Increase: true}
 )
 
@@ -292,5 +293,46 @@ func TestATotalThatOverlapsAReplacementAndItsDeleteHasTheGrowthOnce(t *testing.T
 	})
 	if each := sums(t, c, growthByFeeder); !deleted || !maps.Equal(each, map[string]float64{"": 10}) {
 		t.Errorf("got %v", each)
+	}
+}
+
+func TestALongAnswerOfPointsGivesAMovingReadingOnce(t *testing.T) {
+	const meters = 5000
+	f, c := start(t, 5)
+	for meter := range meters {
+		f.register("", fmt.Sprint(meter))
+	}
+	f.put("9", "1", "kwh", 20, 1)
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scan.Digest == nil && scan.Selection.Span.Covers(nine) {
+			f.register("9", "1")
+			f.put("9", "2", "kwh", 5, 7)
+		}
+	})
+	points, rows := map[string]int{}, c.Query(t.Context(), client.Query{Feeders: emptyAndNine})
+	for rows.Next() {
+		points[rows.Columns().Feeder] += len(rows.Columns().Times)
+	}
+	if must(t, rows.Err()); !maps.Equal(points, map[string]int{"": 11 * meters, "9": 1}) {
+		t.Errorf("the feeders have %v points", points)
+	}
+}
+
+func TestALongSummaryFailsOnlyIfABucketMayHaveAReadingTwice(t *testing.T) {
+	const meters = 5000
+	for movesTo, fails := range map[string]bool{"9": true, "1": false} {
+		f, c := start(t, 5)
+		for meter := range meters {
+			f.register("", fmt.Sprint(meter))
+		}
+		f.put("1", "other", "kwh", 0, 1)
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if digest.KindOf(scan.Digest) == digest.Summaries && scan.Selection.Span.Covers(nine) {
+				f.register(movesTo, "1")
+			}
+		})
+		if _, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{Feeders: emptyAndNine}}); errors.Is(err, client.ErrUnavailable) != fails {
+			t.Errorf("a move to feeder %s: %v", movesTo, err)
+		}
 	}
 }

@@ -153,15 +153,19 @@ func (l *leg) method() protocol.Method {
 	return protocol.MethodScan
 }
 
-// skipUnwanted moves the leg of a digest that picks meters on to the next meter that it is for, so that ranges with none need not even be up.
+// skipUnwanted moves the leg of a digest that picks meters or probes on to the next that it is for, so that ranges with none need not even be up.
 func (l *leg) skipUnwanted() {
-	if l.digest == nil || !l.digest.Picks() || len(l.calls) > 0 {
+	if l.digest == nil || !l.digest.Picks() && l.digest.Kind != digest.Probed || len(l.calls) > 0 {
 		return
 	}
 	span := &l.selection.Span
-	if meters := l.digest.Within(*span).Meters; len(meters) == 0 {
-		span.Start = span.End
-	} else if first := keys.First(meters[0]); span.Start.Less(first) {
+	first := span.End
+	if within := l.digest.Within(*span); len(within.Probes) > 0 {
+		first = within.Probes[0].Start
+	} else if len(within.Meters) > 0 {
+		first = keys.First(within.Meters[0])
+	}
+	if span.Start.Less(first) {
 		span.Start = first
 	}
 }

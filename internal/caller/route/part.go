@@ -79,6 +79,7 @@ func (q *Query) NextPart(out *Part) (given, ended bool) {
 		state := q.nextPart(out)
 		if given, q.partsEnded = q.settle(state), state == finished && q.err == nil; given {
 			q.trace.Points++
+			q.given.passRows(q, out)
 		}
 	}
 	return given, q.partsEnded

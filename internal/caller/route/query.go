@@ -104,6 +104,8 @@ type Query struct {
 	// watch is set if a reading could move between the keys that it reads. rereads says that one has, within a meter.
 	watch   *watch
 	rereads bool
+	// given, if set, may spare the watch its second look.
+	given *given
 
 	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
 	all    *cursor
@@ -153,6 +155,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 	}
 	if request.needsWatch() {
 		q.watch = &watch{request: request, spans: without(keys.Spans(q.spans).Within(keys.EmptyFeeder), q.holes)}
+		q.given = newGiven(&request)
 		q.watch.begin(q)
 	} else {
 		q.start(&request)
@@ -319,7 +322,7 @@ func (q *Query) settle(state progress) bool {
 		q.waiting = false
 		return true
 	}
-	if watched, _ := q.Watched(); watched && state == finished && q.err == nil {
+	if watched, _ := q.Watched(); watched && state == finished && q.err == nil && !q.given.sure(q) {
 		q.watch.beginLook(q)
 	} else if state == finished || q.err != nil {
 		q.Close(q.err)
@@ -338,12 +341,13 @@ func (q *Query) read() progress {
 }
 
 func (q *Query) readPoints() progress {
-	if q.all != nil {
-		state := q.all.fill()
-		if state == ready {
-			q.all.take(len(q.all.Times), &q.columns)
+	for q.all != nil {
+		if state := q.all.fill(); state != ready {
+			return state
 		}
-		return state
+		if q.all.take(len(q.all.Times), &q.columns); q.given.pass(q, &q.columns) {
+			return ready
+		}
 	}
 	return q.eachMeter(func(m *meterRead) progress { return m.next(&q.columns) })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
@@ -20,6 +21,8 @@ const (
 	crowd = 1024
 	// One scan of a meter is tried in place of manyChannels.
 	manyChannels = 4
+	// From manyProbes on, short stretches share scans, with up to probesPerScan in each.
+	manyProbes, probesPerScan = 2, 256
 	// spansPerRead bounds the memory of a look-up.
 	spansPerRead = 4096
 )
@@ -60,8 +63,7 @@ func (l *LookUp) readAround(readings []Reading, feeders map[string][]string, vis
 func (l *LookUp) readSorted(readings []Reading, feeders map[string][]string, narrow bool, visit func(*route.Columns)) (whole bool, err error) {
 	budget := pointsPerScan * (len(readings) + manyScans)
 	for request := range requestsFor(readings, feeders, narrow) {
-		_, err := l.read(request, func(q *route.Query) bool {
-			run := q.Columns()
+		err := l.readProbing(request, func(run *route.Columns) bool {
 			if budget -= len(run.Times); slices.Contains(feeders[run.Meter], run.Feeder) {
 				visit(run)
 			}
@@ -72,6 +74,40 @@ func (l *LookUp) readSorted(readings []Reading, feeders map[string][]string, nar
 		}
 	}
 	return true, nil
+}
+
+// readProbing reads the short stretches of single series many to a call, and then the request's other spans.
+func (l *LookUp) readProbing(request route.Request, each func(*route.Columns) (goOn bool)) error {
+	var probes, others keys.Spans
+	for _, span := range request.Spans {
+		if span.Start.Series == span.End.Series && withinAnHour(span.Start.Time, span.End.Time) {
+			probes = append(probes, span)
+		} else {
+			others = append(others, span)
+		}
+	}
+	goOn := true
+	if len(probes) >= manyProbes {
+		probing := request
+		probing.Spans, probing.Digest, request.Spans = nil, &digest.Spec{Kind: digest.Probed, Probes: probes.Disjoint()}, others
+		for some := range slices.Chunk(probing.Digest.Probes, probesPerScan) {
+			probing.Spans = append(probing.Spans, keys.Spans(some).Hull())
+		}
+		var run route.Columns
+		if _, err := l.read(probing, func(q *route.Query) bool {
+			found := q.Digested()
+			run = route.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
+			for _, row := range found.Rows {
+				run.Times, run.Values = append(run.Times, row.Start), append(run.Values, row.First)
+			}
+			goOn = each(&run)
+			return goOn
+		}); err != nil || !goOn || len(others) == 0 {
+			return err
+		}
+	}
+	_, err := l.read(request, func(q *route.Query) bool { return each(q.Columns()) })
+	return err
 }
 
 // byHour sets apart each crowd of readings that lie within an hour, so that a stray one does not widen its scans.

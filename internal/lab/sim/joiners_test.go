@@ -46,7 +46,15 @@ var turnBugs = []plantedBug{
 	},
 	{
 		name: "overlook a reading that moves during a query", file: "caller/route/watch.go", old: "case w.moved:",
-		new: "case !BUG && w.moved:", seeds: joiningSeeds,
+		new: "case !BUG && w.moved:", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
+	},
+	{
+		name: "give a reading again that moves during a query", file: "caller/route/given.go", old: "at); !repeats {",
+		new: "at); BUG || !repeats {", seeds: joiningSeeds,
+	},
+	{
+		name: "probe only the first of some readings", file: "storage/store/probe.go", old: "; !part.Last {",
+		new: "; BUG {\nbreak\n} else if !part.Last {", seeds: joiningSeeds,
 	},
 	{
 		name: "drop what lies between two copies", file: "caller/settle/drop.go", old: "if err == nil && !only {",

@@ -93,6 +93,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.body, b.work = b.sharer.add(b.body, r.Series), b.work+len(r.Series)
 		return nil, nil
 	}
+	if b.kind == Probed {
+		return nil, b.addProbed(r)
+	}
 	if b.kind == ExchangePoints {
 		return b.addExchangePoints(r)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/points/block"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -80,14 +79,7 @@ func (b *Builder) addExchangePoints(r *run.Run) (skipTo []byte, err error) {
 	if err := points.Append(r); err != nil {
 		return nil, err
 	}
-	points = points.Between(b.selection.Window(r.Series))
-	rows := make([]Row, len(points.Times))
-	for i, at := range points.Times {
-		rows[i] = Row{Start: at, Summary: block.Summary{Count: 1, First: points.Values[i]}}
-	}
-	if len(rows) > 0 {
-		b.body = appendRecord(b.body, r.Series, rows)
-	}
+	b.addRowOfEach(r.Series, points.Between(b.selection.Window(r.Series)))
 	return nil, nil
 }
 

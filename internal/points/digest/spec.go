@@ -4,6 +4,7 @@
 package digest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,11 +48,13 @@ const (
 	SharedEntries
 	// Stepped gives nothing but what Steps make of the readings.
 	Stepped
+	// Probed gives a row for each point within Probes.
+	Probed
 )
 
 var kindNames = [...]string{
 	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
-	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps",
+	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps", "probed points",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -97,6 +100,8 @@ type Spec struct {
 	Rules     []Rule
 	Resets    []Buckets
 	Exchanges Exchanges
+	// Probes ascend, and each lies within one series.
+	Probes []keys.Span
 }
 
 // Steps is the rest of a plan, which keepers take as far as one frame allows. Package plan makes and reads it.
@@ -207,11 +212,11 @@ const (
 
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
-	if err := s.checkRules(); err != nil {
+	if err := cmp.Or(s.checkRules(), s.checkProbes()); err != nil {
 		return err
 	}
 	switch {
-	case s.Kind < Summaries || s.Kind > Stepped:
+	case s.Kind < Summaries || s.Kind > Probed:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")

@@ -4,6 +4,7 @@ package digest
 
 import (
 	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -771,8 +772,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -839,6 +840,14 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Exchanges.LeftOutFrom)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
+	for za0006 := range z.Probes {
+		o, err = z.Probes[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -850,8 +859,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	{
@@ -1077,6 +1086,28 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Exchanges", "LeftOutFrom")
 		return
 	}
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Probes")
+		return
+	}
+	if zb0012 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Probes) >= int(zb0012) {
+		z.Probes = (z.Probes)[:zb0012]
+	} else {
+		z.Probes = make([]keys.Span, zb0012)
+	}
+	for za0006 := range z.Probes {
+		bts, err = z.Probes[za0006].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0006)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1109,7 +1140,10 @@ func (z *Spec) Msgsize() (s int) {
 	for za0005 := range z.Exchanges.List {
 		s += z.Exchanges.List[za0005].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom)
+	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom) + msgp.ArrayHeaderSize
+	for za0006 := range z.Probes {
+		s += z.Probes[za0006].Msgsize()
+	}
 	return
 }
 

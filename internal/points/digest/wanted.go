@@ -8,13 +8,14 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its Meters, Outages, Exchanges and shared meters that may have keys in a span.
+// Within returns the spec with only those of its Meters, Probes, Outages, Exchanges and shared meters that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List) == 0 {
+	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes) == 0 {
 		return s
 	}
 	within := *s
 	within.Meters = metersWithin(s.Meters, span)
+	within.Probes = s.ProbesWithin(span)
 	within.Steps = s.Steps.within(span)
 	within.Outages.cutTo(span)
 	within.Exchanges.cutTo(span)
