@@ -21,7 +21,9 @@ import (
 const (
 	// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
 	deletePause = 250 * time.Millisecond
-	ticketLife  = 10 * time.Minute
+	// dropPause is the least after dropping copies, if that has held up no write. Writers wait for drops, and send more only then.
+	dropPause  = 20 * time.Millisecond
+	ticketLife = 10 * time.Minute
 	// longestDelete is time enough for a ticket to come back, and then for the pause to end.
 	longestDelete = protocol.MaxHold + deletePause
 	// maxTickets bounds those that a leader remembers, and the calls that wait for one.
@@ -39,7 +41,8 @@ type deleting struct {
 	// asking wait for writes that the last delete held to get through.
 	asking   []eraseCall
 	proposal uint64
-	nextAt   time.Duration
+	// The pause ends at nextAt, or from hurriedAt on as soon as the last delete is in the leader's files.
+	nextAt, hurriedAt time.Duration
 	// heldSince outlasts an attempt, as each delete turns the write back, and it would wait anew for the next.
 	heldSince map[writeID]time.Duration
 	// putOffAt is when a split or a hand-over began to wait for the deletes under way, or zero.
@@ -218,7 +221,7 @@ func (s *seat) advanceDeletes() {
 		splitOff := t.state <= returned && !s.state.Descriptor.Span.Covers(t.hull())
 		return splitOff || len(t.waiting) == 0 && now >= t.askedAt+ticketLife
 	})
-	if d.proposal == 0 && now >= d.nextAt && d.anyReturned() {
+	if d.proposal == 0 && d.anyReturned() && s.deletePauseIsOver() {
 		s.proposeDeletes()
 	}
 	// Not at once, since whoever was put off may never ask in a gap between two deletes.
@@ -231,6 +234,11 @@ func (s *seat) advanceDeletes() {
 			answerAll(&t.askers, protocol.WriteResult{Index: s.state.Stamp(), Ticket: t.id})
 		}
 	}
+}
+
+func (s *seat) deletePauseIsOver() bool {
+	d, now := &s.leader.deleting, s.host.now
+	return now >= d.nextAt || now >= d.hurriedAt && s.store != nil && s.store.Status().Flushed >= s.state.Erased.Deleted
 }
 
 // isVoidingTickets reports whether a split or a hand-over has begun.
@@ -292,6 +300,10 @@ func (s *seat) proposeDeletes() {
 func (s *seat) deletesApplied(changed bool) {
 	d := &s.leader.deleting
 	d.proposal, d.nextAt = 0, s.host.now+deletePause
+	d.hurriedAt = s.host.now + dropPause
+	if slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == proposed && (t.heldWrites || !t.selects.Drop) }) {
+		d.hurriedAt = d.nextAt
+	}
 	// A split or a change of retention has come first.
 	s.dropTickets(func(t *ticket) bool { return t.state == proposed && !changed })
 	for _, t := range d.tickets {
