@@ -60,8 +60,6 @@ Each write is one reading of 5,000 meters over HTTP. The figures are medians of 
 The total was expected to get faster, and did not. Neither it nor the move has been profiled.
 
 - A move is a delete on the empty feeder, and so a checkpoint there.
-- A meter that has had a feeder and goes on reporting with none is looked up and registered at every write.
-- A long query of `all` fails if a reading moves meanwhile. The search could often carry on.
 - Retention still steps the empty feeder first. That is no search, and it covers the time for which a debt is unpaid.
 
 ## A correction during a restore
@@ -80,3 +78,30 @@ A restore into an empty cluster did not look at all. A test with a correction du
 Only meters that have been on several feeders are looked up, and only outside the restore's holds, since a copy inside them may be the very value that it is to overwrite.
 Two holes were found by argument. A correction could reach one restored copy and be deleted before the restore came to the other, so deletes of those times are refused.
 And a payer from before the restore could bring the overwritten value to another feeder, so the claim waits for debts.
+
+
+## Making it cheaper
+
+Each write is one reading of 5,000 meters over HTTP, on five nodes that shared four busy cores. The figures are medians of 5 to 40 writes in one run, so only large changes count.
+
+| change | case | before, ms | after |
+|---|---|---|---|
+| The pause after a drop ends once it is in the leader's files | The same readings again, with their feeder | 292 | 114 |
+| Probes | Corrections with no feeder, a few of each feeder | 326 | 100 |
+| | The same, at scattered times | 307 | 84 |
+| The empty feeder takes the turn | New readings with no feeder, of 60,000 meters that have had one | 138 | 15 |
+| Settled rows are merged first | Later readings of 60,000 meters that have come to a feeder | 55 | 11 |
+
+**The pause** of 250 ms was indeed most of a move. What is left is work, spread over four reads of the copies, the rows, and a flush. A move still costs twelve times a plain write.
+
+**Probes.** A digest that picked meters would have read each one's whole history between the batch's first and last time. So the keeper opens one small scan for each reading's stretch, and only the call is shared.
+
+**The empty feeder's turn** needed no new format: a debt whose payer only looks for the meter's last reading elsewhere. The model in `experiments/turns` does not have it; the simulator's joiners do.
+A restore takes no turn, and the survey after it comes only to meters with points there. So the order to survey now yields all of the empty feeder's rows.
+
+**Merged rows** were found by trying that with 60,000 meters, where it gained nothing. Past about 7,000 rows, those that awaited a payment were merged too, and so came to cover the keys between their meters.
+No payment ever lowered the time of those keys, and the next merge spread it again. So every later write of a large migration left a debt, for good. Rows that have yielded still have that trouble:
+many meters that come back to a feeder never regain its turn. Mending that needs the store's word that no other meter lies between two.
+
+**A long query** no longer fails for a moved point. Asking the ranges what had moved would have needed a log of moves on every keeper, and a call before each frame was given out.
+But the query has read the whole empty feeder first, so it can remember those times and leave out what repeats them. A summary cannot take a point out of a bucket, and still fails if it may have one twice.

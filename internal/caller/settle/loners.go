@@ -38,7 +38,7 @@ func (l *Loners) bitsOf(series []byte) (word *atomic.Uint64, bits uint64) {
 	return &l.words[hash>>(64-lonerWordBits)], 1<<(hash>>39&63) | 1<<(hash>>33&63) | 1<<(hash>>27&63) | 1<<(hash>>21&63)
 }
 
-// cover reports whether all of a batch's points have no feeder, and are likely to be those of loners.
+// cover reports whether all of a batch's points have no feeder, and are likely to be those of loners, or else new.
 func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 	var strangers []int
 	var last []byte
@@ -70,12 +70,12 @@ func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 			sample = append(sample, r)
 		}
 	}
-	holders, err := finder.Holders(sample, true)
-	if err != nil || !holders.Alone {
-		return false, err
+	holders, err := finder.Holders(sample, false)
+	if err == nil && holders.Alone {
+		l.note(points, 0, points.Len(), true)
 	}
-	l.note(points, 0, points.Len(), true)
-	return true, nil
+	// Meters that have had feeders are not noted, since their next batch may well be of corrections.
+	return err == nil && len(holders.Of) == 0, err
 }
 
 // note takes the outcome of a look-up of some points with no feeder. Forgetting one meter may forget others, which costs them a look-up.

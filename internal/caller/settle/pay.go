@@ -36,7 +36,7 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	for _, owed := range job.Owed {
 		name, _ := keys.ParseSeries(owed.Series) // checked when it was written
 		for _, at := range owed.Times {
-			if r := (Reading{name.Meter, name.Channel, at}); !keys.IsExchangeChannel(r.Channel) {
+			if r := (Reading{name.Meter, name.Channel, at}); name.Feeder != "" && !keys.IsExchangeChannel(r.Channel) {
 				p.readings, p.own[r] = append(p.readings, r), name.Feeder
 			}
 		}
@@ -71,22 +71,23 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	return payment, err
 }
 
-func (p *payer) findJoined() (err error) {
+func (p *payer) findJoined() error {
 	meters := slices.Sorted(maps.Keys(p.owing))
+	p.joined = onlyEmptyFeeder(meters)
 	if p.job.IDs != declared.IDsUnique {
-		p.joined = onlyEmptyFeeder(meters)
+		meters = slices.DeleteFunc(meters, func(meter string) bool { return !slices.Contains(p.owing[meter], "") })
+	}
+	if len(meters) == 0 {
 		return nil
 	}
-	if p.joined, err = p.FeedersOfMeters(meters); err != nil {
-		return err
-	}
+	feeders, err := p.FeedersOfMeters(meters)
 	for _, meter := range meters {
 		// Two owe at once only if the ids have been declared since.
-		if own := p.owing[meter]; len(own) == 1 {
-			p.joined[meter] = slices.DeleteFunc(p.joined[meter], func(feeder string) bool { return feeder == own[0] })
+		if p.joined[meter] = feeders[meter]; len(p.owing[meter]) == 1 {
+			p.joined[meter] = slices.DeleteFunc(feeders[meter], func(feeder string) bool { return feeder == p.owing[meter][0] })
 		}
 	}
-	return nil
+	return err
 }
 
 func onlyEmptyFeeder(meters []string) map[string][]string {

@@ -185,8 +185,10 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	for _, check := range checks {
 		if p.blind && err == nil && !others.Alone {
 			p.loners.note(check.Points, check.From, check.To, false)
-			p.loners.wary.Store(waryBatches)
 		}
+	}
+	if p.blind && len(others.Of) > 0 {
+		p.loners.wary.Store(waryBatches)
 	}
 	if others.IDs != declared.IDsPerFeeder {
 		maps.Copy(holders, others.Of)

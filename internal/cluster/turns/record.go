@@ -172,7 +172,11 @@ func (r *Record) Resurveying(at whereabouts.Stamp, span keys.Span) *Record {
 		return r
 	}
 	next := r.edit()
-	next.Unsurveyed, next.Resurveyed = r.Unsurveyed.Hull(span), at
+	next.Unsurveyed, next.Resurveyed, next.Rows = r.Unsurveyed.Hull(span), at, slices.Clone(r.Rows)
+	rows := next.rowsIn(span)
+	for i := range rows {
+		rows[i].Yielded, rows[i].Turn = true, at
+	}
 	return next
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxRowBytes bounds a record's rows, which are part of every snapshot of the range.
-	maxRowBytes = 512 << 10
+	// maxRowBytes bounds a record's rows, which are part of every snapshot of the range. Those that await a payment may take more for that moment.
+	maxRowBytes, maxUnpaidRowBytes = 512 << 10, 4 << 20
 	// A row takes rowBytes beside its keys.
 	rowBytes = 40
 )
@@ -56,22 +56,41 @@ func (r *Record) newRow(pair string) Row {
 	return Row{From: keys.MinTime, MovedBefore: keys.MinTime}
 }
 
-// fitted merges neighbours until the rows fit. At first it merges only those that agree on the turn, which then stays where it is.
+// fitted merges neighbours until the rows fit. A merged row also covers the keys between its meters, where no write ever takes the turn
+// and no payment lowers From. So rows that are settled go first, then those that have yielded, and those that await a payment last.
 func fitted(rows []Row, room int) []Row {
-	for force := false; len(rows) > 1 && bytesOf(rows) > room; force = true {
-		merged := rows[:0]
-		for i := 0; i < len(rows); i++ {
-			a := rows[i]
-			if i+1 < len(rows) && (force || a.Yielded == rows[i+1].Yielded) {
-				i++
-				b := rows[i]
-				a = Row{a.Start, b.End, a.Yielded || b.Yielded, max(a.Turn, b.Turn), max(a.From, b.From), max(a.Moved, b.Moved), max(a.MovedBefore, b.MovedBefore)}
-			}
-			merged = append(merged, a)
+	if bytesOf(rows) <= room {
+		return rows
+	}
+	unpaid := func(row *Row) bool { return !row.Yielded && row.From == keys.MaxTime }
+	room += min(bytesOf(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !unpaid(&row) })), maxUnpaidRowBytes)
+	for _, alike := range []func(a, b *Row) bool{
+		func(a, b *Row) bool {
+			return a.From != keys.MaxTime && b.From != keys.MaxTime && !a.Yielded && !b.Yielded
+		},
+		func(a, b *Row) bool { return a.Yielded && b.Yielded },
+		func(a, b *Row) bool { return !unpaid(a) && !unpaid(b) },
+		func(_, _ *Row) bool { return true },
+	} {
+		for before := 0; before != len(rows) && bytesOf(rows) > room; {
+			before, rows = len(rows), mergePairs(rows, alike)
 		}
-		rows = merged
 	}
 	return rows
+}
+
+func mergePairs(rows []Row, alike func(a, b *Row) bool) []Row {
+	merged := rows[:0]
+	for i := 0; i < len(rows); i++ {
+		a := rows[i]
+		if i+1 < len(rows) && alike(&a, &rows[i+1]) {
+			i++
+			b := rows[i]
+			a = Row{a.Start, b.End, a.Yielded || b.Yielded, max(a.Turn, b.Turn), max(a.From, b.From), max(a.Moved, b.Moved), max(a.MovedBefore, b.MovedBefore)}
+		}
+		merged = append(merged, a)
+	}
+	return merged
 }
 
 func bytesOf(rows []Row) (bytes int) {

@@ -27,8 +27,14 @@ func (r *Record) eachWithRow(points batch.Batch, visit func(position uint32, rea
 	}
 }
 
-// lacksTurn is always true on the empty feeder, where each write must look its readings up after the others have yielded.
-func (row *Row) lacksTurn(series []byte) bool { return row.Yielded || Unnamed(series) }
+// needsYields is also true of a point with no feeder that another may hold, since that must be looked up after the others have yielded.
+func (row *Row) needsYields(reader *batch.Reader) bool {
+	if row.Yielded || !Unnamed(reader.Series()) {
+		return row.Yielded
+	}
+	times, _ := reader.Points()
+	return times[0] < row.From
+}
 
 // MayLackRows reports whether a batch has points with no feeder, of which the record cannot tell that their meters have had none.
 func (r *Record) MayLackRows(points batch.Batch) bool {
@@ -52,8 +58,8 @@ type Needs struct {
 // Needs returns what a write of the points needs.
 func (r *Record) Needs(points batch.Batch) (needs Needs) {
 	r.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
-		if series := reader.Series(); row.lacksTurn(series) {
-			needs.Registered, needs.Debt = max(needs.Registered, row.Turn, 1), needs.Debt || !Unnamed(series)
+		if row.needsYields(reader) {
+			needs.Registered, needs.Debt = max(needs.Registered, row.Turn, 1), needs.Debt || row.Yielded
 		} else {
 			times, _ := reader.Points()
 			needs.Since, needs.Debt = max(needs.Since, row.Turn.Index()), needs.Debt || times[0] < row.From
@@ -62,7 +68,7 @@ func (r *Record) Needs(points batch.Batch) (needs Needs) {
 	return needs
 }
 
-// RestoreNeeds is Needs.Registered for a restore's points, if ids are unique. Like those with no feeder they never have
+// RestoreNeeds is Needs.Registered for a restore's points, if ids are unique. They never have
 // the turn and leave no debt: their readings are looked up after the others have yielded.
 func (r *Record) RestoreNeeds(points batch.Batch) (registered whereabouts.Stamp) {
 	r.eachWithRow(points, func(_ uint32, _ *batch.Reader, row *Row) { registered = max(registered, row.Turn, 1) })
@@ -72,8 +78,8 @@ func (r *Record) RestoreNeeds(points batch.Batch) (registered whereabouts.Stamp)
 // WithoutTurn returns the positions of the series whose joined feeders must yield, and their ascending pairs.
 func (r *Record) WithoutTurn(points batch.Batch, restored bool) (positions []uint32, pairs []string) {
 	r.eachWithRow(points, func(position uint32, reader *batch.Reader, row *Row) {
-		if series := reader.Series(); restored || row.lacksTurn(series) {
-			positions, pairs = append(positions, position), append(pairs, string(PairOf(series)))
+		if restored || row.needsYields(reader) {
+			positions, pairs = append(positions, position), append(pairs, string(PairOf(reader.Series())))
 		}
 	})
 	return positions, slices.Compact(pairs)
@@ -86,16 +92,24 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 		return r
 	}
 	_, taken := r.WithoutTurn(points, false)
-	taken = slices.DeleteFunc(append(taken, joined...), Unnamed)
+	taken = append(taken, joined...)
 	slices.Sort(taken)
-	unnamed := joined[:sort.Search(len(joined), func(i int) bool { return !Unnamed(joined[i]) })]
-	next := r.Joining(unnamed).turning(at, taken, false)
+	// The empty feeder keeps a turn that it has, or writers with no feeder would turn each other back.
+	taken = slices.DeleteFunc(taken, func(pair string) bool { return Unnamed(pair) && r.hasTurn(pair) })
+	next := r.turning(at, taken, false)
 
 	debt := Debt{Index: at.Index()}
 	next.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
 		times, _ := reader.Points()
 		from, _ := slices.BinarySearch(times, oldest)
-		if to, _ := slices.BinarySearch(times, row.From); from < to && !Unnamed(reader.Series()) {
+		to, _ := slices.BinarySearch(times, row.From)
+		// Points with no feeder have been looked up. One of them is owed when they take the turn, only so that a payer finds From.
+		if Unnamed(reader.Series()) {
+			if to = min(to, from+1); row.Turn != at {
+				return
+			}
+		}
+		if from < to {
 			debt.Series = append(debt.Series, Owed{string(reader.Series()), slices.Clone(times[from:to])})
 		}
 	})
@@ -106,8 +120,13 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 	return next
 }
 
-// Joining returns the record after a write that takes no turn has found joined feeders for some ascending pairs.
-// A row that is there already keeps its stamp, or such writers would turn each other back.
+func (r *Record) hasTurn(pair string) bool {
+	rows := r.rowsIn(keys.Under(pair))
+	return len(rows) > 0 && !rows[0].Yielded
+}
+
+// Joining returns the record after a restore has found joined feeders for some ascending pairs.
+// A row that is there already keeps its stamp, or its writes would turn each other back.
 func (r *Record) Joining(pairs []string) *Record {
 	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair string) bool { return len(r.rowsIn(keys.Under(pair))) > 0 })
 	return r.withRows(pairs, func(_ int, row *Row) { row.Yielded = true })

@@ -45,6 +45,14 @@ var turnBugs = []plantedBug{
 		new: "case !BUG && !w.registeredSince(needs.Registered):", seeds: joiningSeeds,
 	},
 	{
+		name: "look up no reading while the empty feeder has the turn", file: "cluster/turns/write.go", old: "return times[0] < row.From",
+		new: "return !BUG && times[0] < row.From", story: "TestAMeterThatHasLostItsFeederIsLookedUpOnlyForOldReadings",
+	},
+	{
+		name: "keep the empty feeder's turns through a restore", file: "cluster/turns/record.go", old: "rows := next.rowsIn(span)",
+		new: "rows := next.rowsIn(span)\nif BUG {\nrows = nil\n}", story: "TestARestoreEndsTheEmptyFeedersTurn",
+	},
+	{
 		name: "overlook a reading that moves during a query", file: "caller/route/watch.go", old: "case w.moved:",
 		new: "case !BUG && w.moved:", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
 	},

@@ -19,8 +19,10 @@ var restoredFeeder = keys.Feeders("20", "20")
 
 func (j *joiners) stepRestore(step restoring.Step) error {
 	c := j.clients[3]
-	order := restoring.Order{Step: step, Name: restoring.Name{Backup: "b"}, Run: 1, Strict: true, Holds: []restoring.Hold{{Span: restoredFeeder, From: keys.MinTime, To: keys.MaxTime}}}
-	return j.w.finish(c, c.router.Erase(c, protocol.EraseRequest{Spans: []keys.Span{restoredFeeder}, Mark: &order}, queryPatience))
+	order := restoring.Order{Step: step, Name: restoring.Name{Backup: "b"}, Run: 1, Strict: true, Holds: []restoring.Hold{
+		{Span: restoredFeeder, From: keys.MinTime, To: keys.MaxTime}, {Span: keys.EmptyFeeder, From: keys.MinTime, To: keys.MaxTime, Guard: true},
+	}}
+	return j.w.finish(c, c.router.Erase(c, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder, restoredFeeder}, Mark: &order}, queryPatience))
 }
 
 func onePoint(p point, value float64) *batch.Builder {
@@ -90,5 +92,28 @@ func TestARestoreClaimsNoReadingThatIsOwed(t *testing.T) {
 		}
 		resume()
 		w.complain(j.stepRestore(restoring.Claim))
+	})
+}
+
+// The survey that follows a restore comes only to the meters that have points with no feeder.
+func TestARestoreEndsTheEmptyFeedersTurn(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("20", 0, 0))
+		j.mustWrite(j.point("", 0, 1))
+		w.complain(w.await(func(then func(error)) { j.delete(j.clients[0], j.point("", 0, 1), then) }))
+		w.complain(j.stepRestore(restoring.Claim))
+		w.complain(j.stepRestore(restoring.Open))
+		var err error
+		w.complain(w.await(func(then func(error)) {
+			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = (&settle.Restore{Run: 1}).Write(c, onePoint(j.point("20", 0, 5), 0)) }, func() { then(err) })
+		}))
+		w.complain(j.stepRestore(restoring.Seal))
+		w.complain(j.stepRestore(restoring.Lift))
+		w.runFor(5 * time.Second)
+		// This brings the meter back, so that the next write has no need to register it.
+		j.mustWrite(j.point("", 0, 2))
+		if j.writeBlind(j.point("", 0, 5)) == 0 {
+			w.failf("a correction is saved beside its restored reading")
+		}
 	})
 }

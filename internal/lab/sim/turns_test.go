@@ -69,6 +69,36 @@ func TestAMeterThatHasHadNoFeederIsWrittenWithNoLookUp(t *testing.T) {
 	})
 }
 
+// writeBlind sends points with no feeder as a client does whose hint is wrong, and returns how many the range has made it look up.
+func (j *joiners) writeBlind(p point) (lookedUp int) {
+	var err error
+	j.w.complain(j.w.await(func(then func(error)) {
+		j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
+			err = c.Write(onePoint(p, 0), (*route.Write).AsBlind, func(write *route.Write, checks []route.Check) {
+				for _, check := range checks {
+					lookedUp++
+					write.Checked(check, false)
+				}
+			})
+		}, func() { then(err) })
+	}))
+	return lookedUp
+}
+
+func TestAMeterThatHasLostItsFeederIsLookedUpOnlyForOldReadings(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("20", 0, 1))
+		j.mustWrite(j.point("", 0, 2))
+		if live, old := j.writeBlind(j.point("", 0, 3)), j.writeBlind(j.point("", 0, 1)); live != 0 || old != 1 {
+			w.failf("a live reading took %d look-ups, and an old one %d", live, old)
+		}
+		j.mustWrite(j.point("20", 0, 5))
+		if j.writeBlind(j.point("", 0, 5)) == 0 {
+			w.failf("a correction is saved beside its reading")
+		}
+	})
+}
+
 func TestACorrectionThatASampleMissesStillReachesItsFeeder(t *testing.T) {
 	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
 		var loners []point
