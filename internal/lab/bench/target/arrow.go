@@ -2,6 +2,9 @@ package target
 
 import (
 	"io"
+	"math/bits"
+	"sync"
+	"unsafe"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -10,8 +13,36 @@ import (
 	"meterline/internal/lab/bench/workload"
 )
 
+// recycler is an Arrow allocator that clears nothing, since the reader fills every buffer. New memory for each batch took a third of a driver.
+// It has a pool for each power of two.
+type recycler [bits.UintSize]sync.Pool
+
+var arrowBuffers recycler
+
+func (r *recycler) Allocate(size int) []byte {
+	const alignment = 64
+	class := bits.Len(uint(max(size, alignment) - 1))
+	if first, ok := r[class].Get().(*byte); ok {
+		return unsafe.Slice(first, 1<<class)[:size]
+	}
+	return make([]byte, size, 1<<class)
+}
+
+func (r *recycler) Reallocate(size int, b []byte) []byte {
+	defer r.Free(b)
+	larger := r.Allocate(size)
+	copy(larger, b)
+	return larger
+}
+
+func (r *recycler) Free(b []byte) {
+	if cap(b) > 0 {
+		r[bits.Len(uint(cap(b)))-1].Put(unsafe.SliceData(b))
+	}
+}
+
 func decodeArrow(body io.Reader, sink workload.Sink) error {
-	stream, err := ipc.NewReader(body)
+	stream, err := ipc.NewReader(body, ipc.WithAllocator(&arrowBuffers))
 	if err != nil {
 		return err
 	}
