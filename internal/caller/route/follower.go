@@ -19,7 +19,7 @@ import (
 const (
 	// callGap is the time that a core earns a call in.
 	callGap    = 5 * time.Millisecond
-	maxWaveGap = 45 * time.Millisecond
+	maxWaveGap = 30 * time.Millisecond
 	// A client that is behind spaces its waves by gapPerLateness times its timers' lateness, if that is more.
 	gapPerLateness = 6
 	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
