@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -90,6 +91,32 @@ func TestAGatewayHeedsTokensAndTheirRevocation(t *testing.T) {
 	check(t, g.get(query, alice...).is(http.StatusUnauthorized))
 }
 
+func TestAGatewayServesAllWithCredentialsThatAreNoPeers(t *testing.T) {
+	c, visitor := startSecured(t)
+	const line, query = "power,feeder=1,meter=1 kw=1 1767225600", "/v1/points?meter=1"
+	own, admin := filepath.Join(c.secrets, "gateway"), []string{"Authorization", "Token " + secret(t, c.secrets, "admin", "token")}
+	g := c.startGateway(visitor, "--credentials", c.secrets)
+	eventually(t, "a write", func() error { return g.post(line, admin...).is(http.StatusNoContent) })
+	check(t, g.get(query, admin...).is(http.StatusOK, "power.kw"))
+	check(t, meterline(t, "sql", "--addr", g.addr, "--credentials", filepath.Join(c.secrets, "read"), "select 42 * count(*) from readings").is(0, "42"))
+	check(t, g.get("/v1/purge", admin...).is(http.StatusOK))
+	check(t, expect(!strings.Contains(g.logged(), "speak as a peer"), "it took the node's folder"))
+	hangUp([]*node{g}, reloaded)
+
+	as := func(args ...string) outcome {
+		return meterline(t, append(args, "--addr", c.nodes[0].addr, "--credentials", own)...)
+	}
+	check(t, as("node", "leave", c.nodes[1].name).is(1, "the token is a gateway's"))
+	check(t, as("delete", "--meter", "1", "--yes").is(0))
+	check(t, meterline(t, "node", "--dir", t.TempDir(), "--listen", freeAddr(t), "--credentials", own).is(1, "a node needs the folder named"))
+
+	check(t, os.WriteFile(filepath.Join(own, "token"), []byte(secret(t, c.secrets, "read", "token")), 0o600))
+	reading := c.startGateway(visitor, "--credentials", own)
+	eventually(t, "a query", func() error { return reading.get("/v1/status", admin...).is(http.StatusOK) })
+	refused := reading.post(line, admin...)
+	check(t, expect(refused.code >= 400 && strings.Contains(refused.text, "read right"), "a gateway with a read token answers a write with %v", refused))
+}
+
 func TestAGatewayRefusesToListenBeyondLoopbackWithoutCredentials(t *testing.T) {
 	t.Parallel()
 	addr := freeAddr(t)
@@ -99,7 +126,7 @@ func TestAGatewayRefusesToListenBeyondLoopbackWithoutCredentials(t *testing.T) {
 func TestAnAdminListsAndCancelsQueries(t *testing.T) {
 	c, visitor := startSecured(t)
 	c.fill(4)
-	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"))
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "gateway"))
 	token := secret(t, c.secrets, "read", "token")
 	for _, at := range []*node{g, visitor} {
 		var answer *http.Response

@@ -40,7 +40,7 @@ BUGS = [
     ("no-lock", "storage/vfs/dir.go", "unix.LOCK_NB); err != nil {", "unix.LOCK_NB); !BUG && err != nil {", "FolderServesOneProcess"),
     ("no-read-check", "node/replica/read.go", "s.reads.Add(read)", "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\nOLD", "EveryPairOfNodesKilled"),
     ("any-token-writes", "wire/auth/rights.go", "case r == needed,", "case BUG && needed == Write, r == needed,", "TokensGiveOnly"),
-    ("admin-is-peer", "wire/auth/rights.go", "r == Admin && needed != Peer,", "r == Admin && (BUG || needed != Peer),", "OnlyNodeCredentials"),
+    ("admin-is-peer", "wire/auth/rights.go", "r >= Gateway && needed != Peer,", "r >= Gateway && (BUG || needed != Peer),", "OnlyNodeCredentials"),
     ("any-origin", "wire/auth/guard.go", "if fromOtherOrigin(r) {", "if !BUG && fromOtherOrigin(r) {", "PageFromAnotherOrigin"),
     ("large-bodies", "app/httpapi/limits.go", "bodyBytes: 32 << 20,", "bodyBytes: map[bool]int{false: 32 << 20, true: 64 << 20}[BUG],", "OversizedRequests"),
     ("keep-slow-readers", "app/httpapi/limits.go", "slowPeer: 30 * time.Second,", "slowPeer: map[bool]time.Duration{false: 30 * time.Second, true: time.Hour}[BUG],", "SlowAndVanished"),

@@ -176,17 +176,18 @@ func credentialsCommand() *cobra.Command {
 			sayf(out, "Pass one of these folders as --credentials, and keep them secret:")
 			for _, folder := range [][2]string{
 				{auth.NodeFolder, "for every node"},
+				{auth.GatewayFolder, "for every gateway"},
 				{auth.Read.String(), "for analysts"},
 				{auth.Write.String(), forCollectors},
 				{auth.Admin.String(), "for operators"},
 			} {
-				sayf(out, "  %-*s  %s", len(args[0])+len("/admin"), filepath.Join(args[0], folder[0]), folder[1])
+				sayf(out, "  %-*s  %s", len(args[0])+len("/gateway"), filepath.Join(args[0], folder[0]), folder[1])
 			}
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&cluster, "cluster", "", "the `id` of a cluster that is already founded, for the write token to name")
 	fromEnvironment(cmd.Flags(), "cluster")
-	cmd.Flags().StringSliceVar(&hosts, "host", nil, "`names` and IP addresses by which HTTP clients will reach the nodes")
+	cmd.Flags().StringSliceVar(&hosts, "host", nil, "`names` and IP addresses by which HTTP clients will reach the nodes and gateways")
 	return cmd
 }

@@ -23,7 +23,7 @@ Beyond loopback it needs --credentials. SIGHUP reloads the tokens and certificat
 	flags.StringSliceVar(&config.Nodes, "addr", []string{client.DefaultAddr}, "any nodes, as `HOST:PORT,...`")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8419", "the `HOST:PORT` to listen on")
 	flags.StringVar(&config.Cluster, "cluster", "", "refuse any cluster but the one with this `id`")
-	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
+	flags.StringVar(&config.Credentials, "credentials", "", "the gateway `folder` made by 'meterline credentials'")
 	fromEnvironment(flags, "addr", "listen", "cluster", "credentials")
 	return serving(cmd, func(ctx context.Context, d daemon) error {
 		config.Logger, config.Memory, config.Reload = d.logger, d.memory, d.reload

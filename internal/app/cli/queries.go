@@ -82,7 +82,7 @@ func withQueries(cmd *cobra.Command, run func(transport.Security, []placedQuery,
 				gateways = append(gateways, reply.list.Gateways...)
 			}
 			slices.Sort(gateways)
-			addrs = slices.Compact(gateways)
+			addrs, security = slices.Compact(gateways), auth.OrGateway(security)
 		}
 		if !answered {
 			return cmp.Or(failures...)

@@ -66,7 +66,7 @@ func gatewayOf(ctx context.Context, flags *pflag.FlagSet) (_ sqlGateway, is bool
 	flag := func(name string) string { return flags.Lookup(name).Value.String() }
 	addrs, _ := flags.GetStringSlice("addr")
 	security, err := auth.ForClient(flag("credentials"), flag("token"), nil)
-	if err != nil || len(addrs) != 1 || !errors.Is(security.Probe(ctx, addrs[0]), transport.ErrGateway) {
+	if security = auth.OrGateway(security); err != nil || len(addrs) != 1 || !errors.Is(security.Probe(ctx, addrs[0]), transport.ErrGateway) {
 		return sqlGateway{}, false
 	}
 	if secret, _ := auth.SplitToken(security.Token); flag("cluster") != "" {

@@ -28,7 +28,7 @@ type Config struct {
 	Listen string
 	// Cluster, if set, is the id of the only cluster that it may serve.
 	Cluster string
-	// Credentials is a node's folder, since the gateway checks tokens itself and acts for all of them.
+	// Credentials is the gateway's folder. It checks its callers' tokens itself, and calls nodes with its own.
 	Credentials string
 	// Reload says when to read Credentials again.
 	Reload  <-chan os.Signal
@@ -45,16 +45,19 @@ func Run(ctx context.Context, config Config) error {
 	if err := auth.CheckListen(config.Listen, config.Credentials); err != nil {
 		return err
 	}
-	security, guard, err := auth.ForNode(config.Credentials)
+	security, guard, err := auth.ForGateway(config.Credentials)
 	if err != nil {
 		return err
+	}
+	if config.Credentials != "" && security.Token == "" {
+		config.Logger.Warn("these credentials are a node's, and could be used to speak as a peer; give a gateway the folder named " + auth.GatewayFolder)
 	}
 	member := transport.NewMember(nil)
 	member.Set(config.Cluster, lineage.Line{})
 	security.Member, guard.Member, guard.Logger = member, member, config.Logger
 	defer guard.ReloadOn(config.Reload)()
 
-	db, err := client.New(client.Config{Addrs: config.Nodes, Member: member, TLS: security.DialTLS, FollowBytes: config.Memory.GatewayCopies()})
+	db, err := client.New(client.Config{Addrs: config.Nodes, Member: member, TLS: security.DialTLS, Token: security.Token, FollowBytes: config.Memory.GatewayCopies()})
 	if err != nil {
 		return err
 	}

@@ -114,7 +114,7 @@ func (s *store) connect(c *Config, addrs []string) error {
 			return err
 		}
 	}
-	s.http = target.NewHTTP(s.fronts, security.Token, security.DialTLS)
+	s.http = target.NewHTTP(s.fronts, security.Token, auth.OrGateway(security).DialTLS)
 	s.closers = append(s.closers, s.http.Close)
 	if !c.HTTPOnly {
 		if err := s.connectClients(c); err != nil {

@@ -201,7 +201,7 @@ func TestCreateKeepsSecretsApart(t *testing.T) {
 			tokens = append(tokens, name)
 		}
 	}
-	if !slices.Equal(keys, []string{"node/node.key"}) || !slices.Equal(tokens, []string{"admin/token", "read/token", "write/token"}) {
+	if !slices.Equal(keys, []string{"gateway/gateway.key", "node/node.key"}) || !slices.Equal(tokens, []string{"admin/token", "gateway/token", "read/token", "write/token"}) {
 		t.Errorf("keys are in %v and tokens in %v", keys, tokens)
 	}
 }

@@ -19,22 +19,41 @@ import (
 	"time"
 )
 
-// NodeFolder is the folder, among those that Create makes, that every node gets.
+// Of the folders that Create makes, these are for every node and every gateway.
 // The others are named after a right, and are for clients.
-const NodeFolder = "node"
+const (
+	NodeFolder    = "node"
+	GatewayFolder = "gateway"
+)
 
 // Files in a credentials folder.
 const (
-	authorityFile   = "ca.crt"
-	certificateFile = "node.crt"
-	keyFile         = "node.key"
-	digestsFile     = "tokens.sha256"
-	tokenFile       = "token"
+	authorityFile = "ca.crt"
+	digestsFile   = "tokens.sha256"
+	tokenFile     = "token"
 )
 
 // NodeName is in every node's certificate. Checking it, and not the address,
 // lets one certificate serve on any machine.
 const NodeName = "node.meterline.internal"
+
+// GatewayName is in every gateway's certificate in place of NodeName, so that no node or Go client takes a gateway for a node.
+const GatewayName = "gateway.meterline.internal"
+
+// server is a kind of process that has a certificate.
+type server struct {
+	folder, name string
+	usages       []x509.ExtKeyUsage
+}
+
+var (
+	nodeServer = &server{NodeFolder, NodeName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
+	// A gateway calls nodes with a token, as any client does.
+	gatewayServer = &server{GatewayFolder, GatewayName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+)
+
+func (s *server) certificateFile() string { return s.folder + ".crt" }
+func (s *server) keyFile() string         { return s.folder + ".key" }
 
 const (
 	lifetime = 20 * 365 * 24 * time.Hour
@@ -45,8 +64,8 @@ const (
 var hostPattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
 // Create makes a cluster's credentials in dir, which must be new or empty:
-// NodeFolder, and the folders read, write and admin. Hosts are the names and
-// IP addresses by which other programs, such as curl, will reach the nodes.
+// NodeFolder, GatewayFolder, and the folders read, write and admin. Hosts are the names and
+// IP addresses by which other programs, such as curl, will reach the nodes and gateways.
 func Create(dir string, hosts ...string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -55,54 +74,77 @@ func Create(dir string, hosts ...string) error {
 	if len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and credentials are never overwritten: choose a new folder", dir)
 	}
-	files, err := newNodeFiles(hosts)
+	folders, authority, err := newServerFiles(hosts)
 	if err != nil {
 		return err
 	}
+	var digests []byte
 	for _, right := range tokenRights {
 		token := "mtl_" + rand.Text()
-		files[digestsFile] = fmt.Appendf(files[digestsFile], "%s %x\n", right, digestOf(token))
-		client := map[string][]byte{authorityFile: files[authorityFile], tokenFile: []byte(token + "\n")}
-		if err := writeFolder(filepath.Join(dir, right.String()), client); err != nil {
+		digests = fmt.Appendf(digests, "%s %x\n", right, digestOf(token))
+		if folders[right.String()] == nil {
+			folders[right.String()] = files{}
+		}
+		folders[right.String()][tokenFile] = []byte(token + "\n")
+	}
+	folders[NodeFolder][digestsFile], folders[GatewayFolder][digestsFile] = digests, digests
+	for _, name := range slices.Sorted(maps.Keys(folders)) {
+		folders[name][authorityFile] = authority
+		if err := writeFolder(filepath.Join(dir, name), folders[name]); err != nil {
 			return err
 		}
 	}
-	return writeFolder(filepath.Join(dir, NodeFolder), files)
+	return nil
 }
 
-// newNodeFiles signs one certificate with a new authority, and forgets the
+type files map[string][]byte
+
+// newServerFiles signs the servers' certificates with a new authority, and forgets the
 // authority's key: a browser that trusts it can then be fooled about no other name.
-func newNodeFiles(hosts []string) (map[string][]byte, error) {
-	node := newTemplate(NodeName)
-	node.KeyUsage = x509.KeyUsageDigitalSignature
-	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	for _, host := range append([]string{NodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
-		if ip := net.ParseIP(host); ip != nil {
-			node.IPAddresses = append(node.IPAddresses, ip)
-		} else if hostPattern.MatchString(host) {
-			node.DNSNames = append(node.DNSNames, host)
-		} else {
-			return nil, fmt.Errorf("%q is not a host name or an IP address; give it without a scheme or port", host)
-		}
-	}
+func newServerFiles(hosts []string) (folders map[string]files, authorityPEM []byte, err error) {
 	authority := newTemplate("Meterline cluster " + rand.Text()[:8])
 	authority.KeyUsage = x509.KeyUsageCertSign
 	authority.IsCA, authority.MaxPathLenZero = true, true
-	authority.SubjectKeyId = []byte(rand.Text()) // the node's certificate must repeat it for strict verifiers
-
-	authorityKey, err1 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	nodeKey, err2 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err := errors.Join(err1, err2); err != nil {
-		return nil, err
+	authority.SubjectKeyId = []byte(rand.Text()) // the others must repeat it for strict verifiers
+	authorityKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
 	}
-	authorityDER, err1 := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
-	nodeDER, err2 := x509.CreateCertificate(rand.Reader, node, authority, nodeKey.Public(), authorityKey)
-	keyDER, err3 := x509.MarshalPKCS8PrivateKey(nodeKey)
-	return map[string][]byte{
-		authorityFile:   pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authorityDER}),
-		certificateFile: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: nodeDER}),
-		keyFile:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-	}, errors.Join(err1, err2, err3)
+	folders = map[string]files{}
+	for _, s := range []*server{nodeServer, gatewayServer} {
+		template, err1 := s.template(hosts)
+		key, err2 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		if err := errors.Join(err1, err2); err != nil {
+			return nil, nil, err
+		}
+		certificateDER, err1 := x509.CreateCertificate(rand.Reader, template, authority, key.Public(), authorityKey)
+		keyDER, err2 := x509.MarshalPKCS8PrivateKey(key)
+		if err := errors.Join(err1, err2); err != nil {
+			return nil, nil, err
+		}
+		folders[s.folder] = files{s.certificateFile(): asPEM("CERTIFICATE", certificateDER), s.keyFile(): asPEM("PRIVATE KEY", keyDER)}
+	}
+	authorityDER, err := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
+	return folders, asPEM("CERTIFICATE", authorityDER), err
+}
+
+func asPEM(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+func (s *server) template(hosts []string) (*x509.Certificate, error) {
+	template := newTemplate(s.name)
+	template.KeyUsage, template.ExtKeyUsage, template.DNSNames = x509.KeyUsageDigitalSignature, s.usages, []string{s.name}
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if !hostPattern.MatchString(host) {
+			return nil, fmt.Errorf("%q is not a host name or an IP address; give it without a scheme or port", host)
+		} else if (&x509.Certificate{DNSNames: []string{host}}).VerifyHostname(NodeName) != nil { // that one is the nodes' alone
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template, nil
 }
 
 func newTemplate(name string) *x509.Certificate {
@@ -114,7 +156,7 @@ func newTemplate(name string) *x509.Certificate {
 	}
 }
 
-func writeFolder(dir string, files map[string][]byte) error {
+func writeFolder(dir string, files files) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}

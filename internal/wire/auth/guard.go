@@ -31,7 +31,8 @@ type Guard struct {
 	// Member is the node's, and says which cluster a token may name.
 	Member *transport.Member
 
-	dir string
+	dir    string
+	server *server
 	// current is nil on a plain node.
 	current  atomic.Pointer[credentials]
 	lastPoll atomic.Pointer[poll]

@@ -25,15 +25,34 @@ func ForNode(dir string) (transport.Security, *Guard, error) {
 		guard := &Guard{}
 		return transport.Security{Admit: guard.admit}, guard, nil
 	}
-	dir = descend(dir)
-	if !exists(dir, keyFile) && exists(dir, tokenFile) {
-		return transport.Security{}, nil, fmt.Errorf("%s holds a client's credentials; a node needs the folder named %q", dir, NodeFolder)
+	return nodeServer.load(descend(dir))
+}
+
+// ForGateway is ForNode for a gateway, which calls nodes with the token in its folder. It also
+// takes a node's folder, since credentials may have no other, and is then a peer: the result has no token.
+func ForGateway(dir string) (transport.Security, *Guard, error) {
+	if dir != "" && !exists(dir, authorityFile) && exists(dir, GatewayFolder) {
+		dir = filepath.Join(dir, GatewayFolder)
 	}
-	loaded, err := loadCredentials(dir)
+	if dir == "" || exists(descend(dir), nodeServer.keyFile()) {
+		return ForNode(dir)
+	}
+	security, guard, err := gatewayServer.load(dir)
+	if err == nil {
+		security.Token, err = readToken(dir)
+	}
+	return security, guard, err
+}
+
+func (s *server) load(dir string) (transport.Security, *Guard, error) {
+	if !exists(dir, s.keyFile()) && exists(dir, tokenFile) {
+		return transport.Security{}, nil, fmt.Errorf("%s holds a client's credentials; a %s needs the folder named %[2]q", dir, s.folder)
+	}
+	loaded, err := loadCredentials(dir, s)
 	if err != nil {
 		return transport.Security{}, nil, err
 	}
-	guard := &Guard{dir: dir}
+	guard := &Guard{dir: dir, server: s}
 	guard.current.Store(loaded)
 	listen := &tls.Config{
 		MinVersion:         tls.VersionTLS12,
@@ -49,18 +68,19 @@ func ForNode(dir string) (transport.Security, *Guard, error) {
 func ForClient(dir, token string, config *tls.Config) (transport.Security, error) {
 	if dir != "" {
 		dir = descend(dir)
-		peer := token == "" && exists(dir, keyFile)
-		loaded, err := loadTLS(dir, peer)
+		var as *server
+		if token == "" && exists(dir, nodeServer.keyFile()) {
+			as = nodeServer
+		}
+		loaded, err := loadTLS(dir, as)
 		if err != nil {
 			return transport.Security{}, err
 		}
 		config = cmp.Or(config, loaded)
-		if token == "" && !peer {
-			text, err := os.ReadFile(filepath.Join(dir, tokenFile))
-			if err != nil {
-				return transport.Security{}, fmt.Errorf("no token was given, and the credentials have none: %w", err)
+		if token == "" && as == nil {
+			if token, err = readToken(dir); err != nil {
+				return transport.Security{}, err
 			}
-			token = string(text)
 		}
 	}
 	token = strings.TrimSpace(token)
@@ -68,6 +88,31 @@ func ForClient(dir, token string, config *tls.Config) (transport.Security, error
 		config = &tls.Config{MinVersion: tls.VersionTLS12}
 	}
 	return transport.Security{DialTLS: config, Token: token}, nil
+}
+
+func readToken(dir string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, tokenFile))
+	if err != nil {
+		return "", fmt.Errorf("no token was given, and the credentials have none: %w", err)
+	}
+	return strings.TrimSpace(string(text)), nil
+}
+
+// OrGateway has a result of ForClient take a gateway's certificate as well as a node's.
+func OrGateway(security transport.Security) transport.Security {
+	if security.DialTLS == nil || security.DialTLS.ServerName != NodeName {
+		return security
+	}
+	config := security.DialTLS.Clone()
+	config.InsecureSkipVerify = true // the built-in check takes only one name
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if verify(state.PeerCertificates, config.RootCAs, GatewayName) == nil {
+			return nil
+		}
+		return verify(state.PeerCertificates, config.RootCAs, NodeName)
+	}
+	security.DialTLS = config
+	return security
 }
 
 // CheckListen refuses to let a node with no credentials folder listen beyond loopback.
@@ -102,8 +147,8 @@ func exists(dir, name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// loadTLS returns the configuration for dialling a node.
-func loadTLS(dir string, peer bool) (*tls.Config, error) {
+// loadTLS returns the configuration for dialling a node, with a server's certificate unless that is nil.
+func loadTLS(dir string, as *server) (*tls.Config, error) {
 	authorities, err := loadAuthorities(dir)
 	if err != nil {
 		return nil, err
@@ -117,18 +162,18 @@ func loadTLS(dir string, peer bool) (*tls.Config, error) {
 	for _, authority := range authorities {
 		config.RootCAs.AddCert(authority)
 	}
-	if !peer {
+	if as == nil {
 		return config, nil
 	}
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, as.certificateFile()), filepath.Join(dir, as.keyFile()))
 	if err != nil {
-		return nil, fmt.Errorf("reading the node's certificate in %s: %w", dir, err)
+		return nil, fmt.Errorf("reading the %s's certificate in %s: %w", as.folder, dir, err)
 	}
 	// Better to fail at the start than in every handshake.
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options := x509.VerifyOptions{Roots: config.RootCAs, DNSName: NodeName, KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, usage := range as.usages {
+		options := x509.VerifyOptions{Roots: config.RootCAs, DNSName: as.name, KeyUsages: []x509.ExtKeyUsage{usage}}
 		if _, err := pair.Leaf.Verify(options); err != nil {
-			return nil, fmt.Errorf("the node's certificate in %s is not usable: %w", dir, err)
+			return nil, fmt.Errorf("the %s's certificate in %s is not usable: %w", as.folder, dir, err)
 		}
 	}
 	config.Certificates = []tls.Certificate{pair}

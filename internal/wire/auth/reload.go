@@ -43,8 +43,8 @@ type credentials struct {
 	tokens, authorities map[digest]*grant
 }
 
-func loadCredentials(dir string) (*credentials, error) {
-	dial, err := loadTLS(dir, true)
+func loadCredentials(dir string, as *server) (*credentials, error) {
+	dial, err := loadTLS(dir, as)
 	if err != nil {
 		return nil, err
 	}
@@ -77,9 +77,9 @@ func loadCredentials(dir string) (*credentials, error) {
 
 func (c *credentials) certificate() *tls.Certificate { return &c.listen.Certificates[0] }
 
-// verifyNode checks a certificate that claims to be a node's.
-func (c *credentials) verifyNode(chain []*x509.Certificate) error {
-	options := x509.VerifyOptions{Roots: c.listen.ClientCAs, DNSName: NodeName, Intermediates: x509.NewCertPool()}
+// verify checks a server's certificate.
+func verify(chain []*x509.Certificate, authorities *x509.CertPool, name string) error {
+	options := x509.VerifyOptions{Roots: authorities, DNSName: name, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -96,11 +96,16 @@ func (g *Guard) dialTLS() *tls.Config {
 		ServerName:                  NodeName,
 		DynamicRecordSizingDisabled: true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			if g.server != nodeServer {
+				return new(tls.Certificate), nil // which is none
+			}
 			return g.current.Load().certificate(), nil
 		},
 		// The built-in check cannot change its authorities, so VerifyConnection takes its place.
 		InsecureSkipVerify: true, //nolint:gosec // see above
-		VerifyConnection:   func(state tls.ConnectionState) error { return g.current.Load().verifyNode(state.PeerCertificates) },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verify(state.PeerCertificates, g.current.Load().listen.ClientCAs, NodeName)
+		},
 	}
 }
 
@@ -137,7 +142,7 @@ func (g *Guard) reload() error {
 	if old == nil {
 		return errors.New("this node was started without --credentials")
 	}
-	next, err := loadCredentials(g.dir)
+	next, err := loadCredentials(g.dir, g.server)
 	if err != nil {
 		return err
 	}
@@ -145,7 +150,7 @@ func (g *Guard) reload() error {
 		return fmt.Errorf("%s lists no token", digestsFile)
 	}
 	// The other nodes still show that certificate, so this one would be cut off.
-	if err := next.verifyNode([]*x509.Certificate{old.certificate().Leaf}); err != nil {
+	if err := verify([]*x509.Certificate{old.certificate().Leaf}, next.listen.ClientCAs, g.server.name); err != nil {
 		return fmt.Errorf("%s does not trust the certificate in use; append the new authority first, and remove the old one last: %w", authorityFile, err)
 	}
 	gone := append(carryOver(old.tokens, next.tokens), carryOver(old.authorities, next.authorities)...)

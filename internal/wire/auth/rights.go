@@ -25,21 +25,23 @@ const (
 	Any
 	Read
 	Write
-	// Admin includes Read and Write.
+	// Gateway is Admin without the calls that found a cluster, change its nodes or its version, or deal with a loss. The HTTP API makes none of those.
+	Gateway
+	// Admin includes all of the above.
 	Admin
 	// Peer includes everything. No token has it.
 	Peer
 )
 
-var tokenRights = []Right{Read, Write, Admin}
+var tokenRights = []Right{Read, Write, Gateway, Admin}
 
 func (r Right) String() string {
-	return [...]string{"no", "any", "read", "write", "admin", "peer"}[r]
+	return [...]string{"no", "any", "read", "write", "gateway", "admin", "peer"}[r]
 }
 
 func (r Right) check(needed Right) error {
 	switch {
-	case r == needed, r == Peer, r == Admin && needed != Peer, needed == Any:
+	case r == needed, r == Peer, r >= Gateway && needed != Peer, needed == Any:
 		return nil
 	case needed == Peer:
 		return errors.New("only a node of the cluster may do this")
@@ -56,8 +58,12 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)
-	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade,
-		protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin:
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade:
+		if r == Gateway {
+			return errors.New("this needs the admin right, and the token is a gateway's")
+		}
+		return r.check(Admin)
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin:
 		return r.check(Admin)
 	}
 	return r.check(Peer)
@@ -88,7 +94,7 @@ func parseDigests(text string) (map[digest]*grant, error) {
 			}
 		}
 		if right < 0 || len(fields) < 2 {
-			return nil, fmt.Errorf("line %d: want read, write or admin, and then a token's SHA-256", i+1)
+			return nil, fmt.Errorf("line %d: want read, write, gateway or admin, and then a token's SHA-256", i+1)
 		}
 		sum, err := hex.DecodeString(fields[1])
 		if err != nil || len(sum) != sha256.Size {
