@@ -37,6 +37,8 @@ type Config struct {
 	// Args are extra flags for every node.
 	Args []string
 	Init client.InitOptions
+	// Credentials, if set, is the folder that every node and gateway is given.
+	Credentials string
 	// TuneFor, if above Nodes, gives each node only the Share that it would have among so many.
 	TuneFor int
 	// Cores, if set, confines node i to the core Cores[i], by way of taskset. GatewayCores does that for gateways.
@@ -153,8 +155,15 @@ func (c *Cluster) launch(i int) (*node, error) {
 	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(share.Cores))
 	}
-	p, err := c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))
+	p, err := c.supervisor.start(slices.Concat(argv, c.credentialsFlag(), c.config.Args), env, c.Log(i))
 	return &node{process: p}, err
+}
+
+func (c *Cluster) credentialsFlag() []string {
+	if c.config.Credentials == "" {
+		return nil
+	}
+	return []string{"--credentials", c.config.Credentials}
 }
 
 // pinned returns the command and the environment that confine a program to one core.

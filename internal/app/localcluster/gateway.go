@@ -3,7 +3,6 @@ package localcluster
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -36,19 +35,18 @@ func (c *Cluster) StartGateway(ctx context.Context, port int) (Gateway, error) {
 			return Gateway{}, err
 		}
 	}
-	p, err := c.supervisor.start(argv, env, g.Log)
+	p, err := c.supervisor.start(append(argv, c.credentialsFlag()...), env, g.Log)
 	if err != nil {
 		return Gateway{}, err
 	}
 	c.mu.Lock()
 	g.PID, c.gateways = p.pid, append(c.gateways, p)
 	c.mu.Unlock()
-	probe := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	err = c.poll(ctx, func(ctx context.Context) error {
 		if !p.alive() {
 			return nil
 		}
-		return checkHealth(ctx, probe, g.Addr)
+		return c.checkHealth(ctx, g.Addr)
 	})
 	if failure := p.failure(); failure != nil {
 		err = fmt.Errorf("the gateway %w", failure)

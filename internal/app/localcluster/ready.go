@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/cluster"
+	"meterline/internal/wire/auth"
 )
 
 const (
@@ -58,7 +60,7 @@ func (c *Cluster) cancelOnFailure(ctx context.Context, cancel func()) {
 }
 
 func (c *Cluster) found(ctx context.Context) error {
-	admin, err := client.New(client.Config{Addrs: c.addrs(cluster.Voters)})
+	admin, err := client.New(client.Config{Addrs: c.addrs(cluster.Voters), Credentials: c.config.Credentials})
 	if err != nil {
 		return err
 	}
@@ -85,11 +87,10 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		return errors.Join(errors.New("no node is running"), c.Failure())
 	}
 	// One probe at a time, each closed after use: a thousand nodes cost no more sockets than five.
-	probe := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	waiting := running
 	err := c.poll(ctx, func(ctx context.Context) error {
 		for ; len(waiting) > 0; waiting = waiting[1:] {
-			if err := checkHealth(ctx, probe, waiting[0]); err != nil {
+			if err := c.checkHealth(ctx, waiting[0]); err != nil {
 				return err
 			}
 		}
@@ -99,7 +100,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		return err
 	}
 
-	admin, err := client.New(client.Config{Addrs: running[:min(len(running), cluster.Voters)]})
+	admin, err := client.New(client.Config{Addrs: running[:min(len(running), cluster.Voters)], Credentials: c.config.Credentials})
 	if err != nil {
 		return err
 	}
@@ -113,18 +114,10 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	})
 }
 
-func checkHealth(ctx context.Context, probe *http.Client, addr string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/health", nil)
+func (c *Cluster) checkHealth(ctx context.Context, addr string) error {
+	security, err := auth.ForClient(c.config.Credentials, "", nil)
 	if err != nil {
 		return err
 	}
-	response, err := probe.Do(request)
-	if err != nil {
-		return err
-	}
-	response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the health of %s is %s", addr, response.Status)
-	}
-	return nil
+	return security.Request(ctx, http.MethodGet, addr, "/health", new(json.RawMessage))
 }

@@ -28,7 +28,7 @@ type config struct {
 
 	Feeders, OldMeters, Days int
 	Via, Load                string
-	Scattered                bool
+	Scattered, TLS           bool
 	Beside                   float64
 	Retries                  int
 	Times                    []float64
@@ -92,6 +92,7 @@ everything back. It fails if an answer is wrong or a target is missed. See docs/
 	f.StringVar(&c.Load, "load", "both", "a flood's requests: reads, writes or both")
 	f.IntVar(&c.Gateways, "gateways", 0, "send a flood or a burst to this many gateways, each on a core of its own unless nothing is pinned")
 	f.BoolVar(&c.Scattered, "scattered", false, "give each write meters of every feeder")
+	f.BoolVar(&c.TLS, "tls", false, "give the cluster credentials, for flood, burst and hot-range")
 	f.Float64Var(&c.Beside, "beside", 0, "writes a second beside a flood, none of which may fail")
 	f.IntVar(&c.Retries, "retries", 2, "times that HTTP users repeat a failed request, at once")
 	f.Float64SliceVar(&c.Times, "times", []float64{2, 5, 10}, "a flood's multiples of capacity")

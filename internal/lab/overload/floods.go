@@ -98,7 +98,7 @@ func (s *site) probeDoors(ctx context.Context) (stop func()) {
 	if s.Via == viaHTTP {
 		return func() {}
 	}
-	pool, addrs := transport.NewPool(transport.Security{}), s.cluster.Addrs()
+	pool, addrs := transport.NewPool(s.security), s.cluster.Addrs()
 	s.closers = append(s.closers, pool.Close)
 	return every(ctx, 10*time.Millisecond, func(context.Context) {
 		call := &transport.Call{Addr: addrs[rand.N(len(addrs))], Method: protocol.MethodScan, Class: rand.N(flow.Bulk), Receiver: probe{s, time.Now()}}

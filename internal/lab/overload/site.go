@@ -22,6 +22,8 @@ import (
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
 	"meterline/internal/points/meters"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
 )
 
 // site is a cluster with an hour of history, and all that a scenario learns of it.
@@ -34,7 +36,10 @@ type site struct {
 	// admin asks about the cluster and reads back, apart from the users' windows.
 	admin *client.Client
 	pages *target.HTTP
-	start time.Time
+	// secrets is the folder of credentials, if any, and security is an admin's.
+	secrets  string
+	security transport.Security
+	start    time.Time
 
 	requests sync.WaitGroup
 	ledger   ledger
@@ -90,14 +95,25 @@ func (s *site) open(ctx context.Context) (err error) {
 		}
 		cores, gatewayCores = cores[:s.NodeCores], cores[s.NodeCores:]
 	}
+	var forNodes string
+	if s.TLS {
+		dir := filepath.Join(s.Dir, "credentials")
+		forNodes, s.secrets = filepath.Join(dir, auth.NodeFolder), filepath.Join(dir, auth.Admin.String())
+		if err = auth.Create(dir, "127.0.0.1"); err == nil {
+			s.security, err = auth.ForClient(s.secrets, "", nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: s.Binary, Dir: filepath.Join(s.Dir, "cluster"), Nodes: s.Nodes, Port: s.Port, Args: s.NodeArgs, Cores: slices.Repeat(cores, s.Nodes),
-		GatewayCores: gatewayCores,
+		GatewayCores: gatewayCores, Credentials: forNodes,
 	})
 	if err != nil {
 		return err
 	}
-	s.pages = target.NewHTTP(s.cluster.Addrs(), "", nil)
+	s.pages = s.newHTTP(s.cluster.Addrs())
 	s.closers = append(s.closers, s.cluster.Stop, s.pages.Close)
 	for range s.Gateways {
 		gateway, err := s.cluster.StartGateway(ctx, 0)
@@ -119,17 +135,27 @@ func (s *site) open(ctx context.Context) (err error) {
 }
 
 func (s *site) newClient() (*client.Client, error) {
-	c, err := client.New(client.Config{Addrs: s.cluster.Addrs(), NoFollow: true}) // so that every query loads the nodes
+	c, err := client.New(client.Config{Addrs: s.cluster.Addrs(), Credentials: s.secrets, NoFollow: true}) // so that every query loads the nodes
 	if err == nil {
 		s.closers = append(s.closers, c.Close)
 	}
 	return c, err
 }
 
+// newHTTP names the host as curl would, and not as nodes and Go clients do.
+func (s *site) newHTTP(addrs []string) *target.HTTP {
+	config := s.security.DialTLS.Clone()
+	if config != nil {
+		config.ServerName = ""
+	}
+	return target.NewHTTP(addrs, s.security.Token, config)
+}
+
 // newUsers makes users of the Go client, or of HTTP on the given nodes.
 func (s *site) newUsers(via string, addrs []string) (*users, error) {
 	if via == viaHTTP {
-		h := target.NewHTTP(addrs, "", nil)
+		h := s.newHTTP(addrs)
+		h.LimitConnections(maxOutstanding) // a dial outlives its request, and those of a flood would take the files of other users
 		s.closers = append(s.closers, h.Close)
 		return &users{site: s, reader: target.Points{HTTP: h, Format: "arrow"}, writer: h, retries: s.Retries}, nil
 	}

@@ -44,6 +44,11 @@ func NewHTTP(addrs []string, token string, config *tls.Config) *HTTP {
 	return h
 }
 
+// LimitConnections makes requests wait while so many are open, or being opened.
+func (h *HTTP) LimitConnections(total int) {
+	h.client.Transport.(*http.Transport).MaxConnsPerHost = total / len(h.addrs)
+}
+
 // Close drops idle connections.
 func (h *HTTP) Close() { h.client.CloseIdleConnections() }
 
