@@ -52,14 +52,21 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 	door := a.doors[v.class]
 	l.pass.StandAside() // a long request has had a place for its parsing
 	l.class = v.class
-	if l.pass, err = door.Enter(ctx, flow.Lane{Sender: auth.NameIn(ctx), Part: v.part}, v.deadline); err == nil {
+	enter := door.Enter
+	if a.config.Gate.Crowded(flow.Handshake) {
+		enter = door.EnterSoon // each request that waits costs its sender a connection, and this process a handshake
+	}
+	if l.pass, err = enter(ctx, flow.Lane{Sender: auth.NameIn(ctx), Part: v.part}, v.deadline); err == nil {
 		if l.growSoon(v.memory) == nil {
 			return nil
 		}
 		l.pass.StandAside()
 		err = errors.New("its memory for requests is in use")
 	}
-	door.PaceRefusal(ctx, v.deadline, v.shun)
+	if v.shun != nil && errors.Is(err, admission.ErrNoTurn) {
+		v.shun(door.Respite())
+	}
+	door.PaceRefusal(ctx, v.deadline)
 	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
 }
 
@@ -100,8 +107,8 @@ func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *
 	work(admission.WithTurn(ctx, l.turn), l.turn)
 }
 
-func shunning(w http.ResponseWriter, r *http.Request, writes bool) func(time.Duration) {
-	return func(length time.Duration) { transport.Shun(w, r, writes, length) }
+func shunning(r *http.Request, writes bool) func(time.Duration) {
+	return func(length time.Duration) { transport.Shun(r, writes, length) }
 }
 
 // collectorOf stands in for a write's ranges, which are not known before its body is parsed.

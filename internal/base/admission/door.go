@@ -15,7 +15,7 @@ var ErrNoTurn = errors.New("it is behind with earlier requests")
 
 // RefusalGap spaces out refusals on each core. One costs a good part of what a small read does, and senders
 // who try again at once would spend the cores on nothing else. None is held back past its request's deadline.
-const RefusalGap = 4 * time.Millisecond
+const RefusalGap = 10 * time.Millisecond
 
 // Door is the flow.Entrance for one class of other programs' requests. Those that wait are parked, and
 // have cost only their headers. It is safe for concurrent use, and needs no closing.
@@ -35,11 +35,12 @@ type Door struct {
 func NewDoor(class flow.Class) *Door {
 	window := flow.Entrance(class)
 	window.Elastic = true
-	if class != flow.Bulk {
-		window.First = flow.Few / 2
+	// A flood makes all requests late, however few are let in. To narrow further would only leave more of the cores to refusals.
+	if window.Least = flow.Few / 2; class != flow.Bulk {
+		window.First = window.Least
 	}
-	if class == flow.Write {
-		window.Least = window.First // so that a flood of reads, which makes writes late too, leaves them their share
+	if class == flow.Small || class == flow.Scan {
+		window.Least /= 2
 	}
 	return &Door{class: class, epoch: time.Now().Add(-time.Second), window: window}
 }
@@ -61,8 +62,17 @@ type Pass struct {
 
 // Enter waits for a place until the deadline, or until ctx ends. The caller must End the pass.
 func (d *Door) Enter(ctx context.Context, lane flow.Lane, deadline time.Time) (*Pass, error) {
+	return d.enter(ctx, flow.Ticket{Lane: lane}, deadline)
+}
+
+// EnterSoon is Enter for a request that is refused unless its line is short.
+func (d *Door) EnterSoon(ctx context.Context, lane flow.Lane, deadline time.Time) (*Pass, error) {
+	return d.enter(ctx, flow.Ticket{Lane: lane, Hurried: true}, deadline)
+}
+
+func (d *Door) enter(ctx context.Context, ticket flow.Ticket, deadline time.Time) (*Pass, error) {
 	p := &Pass{door: d}
-	if err := p.await(ctx, flow.Ticket{Lane: lane}, deadline); err != nil {
+	if err := p.await(ctx, ticket, deadline); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -127,19 +137,25 @@ func (d *Door) keepTicking() {
 	})
 }
 
-// PaceRefusal returns when a request may be told that it is refused. If refusals are over a second
-// behind, it first tells swamped, unless that is nil, how long to keep more from coming.
-func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time, swamped func(time.Duration)) {
-	gap := RefusalGap / time.Duration(runtime.GOMAXPROCS(0))
+// Respite returns how long the requests that already wait will keep the places busy, so that more need not even be read.
+func (d *Door) Respite() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return min(d.window.Usual()/2, flow.Late)
+}
+
+// RefusalCost is the time that one takes to earn.
+func RefusalCost() time.Duration { return RefusalGap / time.Duration(runtime.GOMAXPROCS(0)) }
+
+// PaceRefusal returns when a request may be told that it is refused.
+func (d *Door) PaceRefusal(ctx context.Context, deadline time.Time) {
+	gap := RefusalCost()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	at := d.now()
 	left := d.at(deadline) - at
 	if d.refusals.Next()-at < left {
 		d.refusals.Spend(at, gap, left)
-	}
-	if excess := d.refusals.Next() - at - flow.Memory; excess > 0 && swamped != nil {
-		swamped(min(excess, flow.Silence))
 	}
 	if wait := min(d.refusals.Next()-at, left); wait > 0 {
 		d.park(ctx, wait, nil)

@@ -68,7 +68,7 @@ func (g *Gate) Load(class flow.Class) flow.Load {
 	return g.queue.Load(g.now(), class)
 }
 
-// Crowded is the door for handshakes, whose sender would take a refusal for a failure.
+// Crowded reports whether a class is behind, with many waiting.
 func (g *Gate) Crowded(class flow.Class) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

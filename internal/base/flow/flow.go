@@ -34,7 +34,7 @@ var classNames = [Classes]string{"write", "small", "scan", "bulk", "handshake"}
 func (c Class) String() string { return classNames[c] }
 
 // shares are the classes' parts of a node's cores, when all want more.
-var shares = [Classes]time.Duration{Write: 8, Small: 8, Scan: 4, Bulk: 1, Handshake: 2}
+var shares = [Classes]time.Duration{Write: 8, Small: 8, Scan: 4, Bulk: 1, Handshake: 8}
 
 const (
 	// QueueTarget is how long work may wait for a core before its clients are asked to slow down. At twice that, more is refused.

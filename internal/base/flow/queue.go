@@ -2,7 +2,7 @@ package flow
 
 import "time"
 
-// Queue holds a node's work that awaits a core. Each class is first in, first out, and
+// Queue holds a node's work that awaits a core. Each class but Handshake is first in, first out, and
 // the classes share the cores by the time that they have used (start-time fair queueing).
 // It goes by the wait and not by a count, as CoDel does, so it needs no tuning for a machine.
 type Queue[T any] struct {
@@ -87,12 +87,20 @@ func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
 			c, ok = i, true
 		}
 	}
-	if ok {
-		k := &q.classes[c]
-		work, k.jobs[k.first] = k.jobs[k.first].work, job[T]{}
-		k.first, q.size, q.clock = k.first+1, q.size-1, k.used
+	if !ok {
+		return work, c, false
 	}
-	return work, c, ok
+	k := &q.classes[c]
+	if last := len(k.jobs) - 1; c == Handshake {
+		// A sender who opens connections faster than they can be met soon has no need of them, and they must hold up nobody else's.
+		work, k.jobs[last] = k.jobs[last].work, job[T]{}
+		k.jobs = k.jobs[:last]
+	} else {
+		work, k.jobs[k.first] = k.jobs[k.first].work, job[T]{}
+		k.first++
+	}
+	q.size, q.clock = q.size-1, k.used
+	return work, c, true
 }
 
 // Charge notes time that a class has had a core.

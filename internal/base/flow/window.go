@@ -53,6 +53,8 @@ const (
 type Ticket struct {
 	Lane
 	Stage Stage
+	// Hurried means that waiting is dear, so it joins only a short line.
+	Hurried bool
 	// Its request was let in at Began, and gives up at Deadline.
 	Began, Deadline time.Duration
 	// Wake is called when a ticket that had to wait is granted.
@@ -109,6 +111,9 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		s.floodedUntil = now + Memory
 	}
 	flooded, room := s.behind > 0 && now < s.floodedUntil, max(int(w.width)/max(lanes, 1), 1)
+	if t.Hurried && s.waiting >= int(w.width) && l.waiting() >= room {
+		return false
+	}
 	if flooded && (l.express.size < room || t.Stage == Begun && l.express.size < 2*room) {
 		w.join(&l.express, t, l.express.last)
 		return true
@@ -229,6 +234,9 @@ func (w *Window) narrow(now time.Duration) {
 
 // Waiting returns how many tickets are in line.
 func (w *Window) Waiting() int { return w.waiting }
+
+// Usual returns how long a place is needed for.
+func (w *Window) Usual() time.Duration { return w.usual }
 
 // Width returns how many places there are.
 func (w *Window) Width() int { return int(w.width) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"syscall"
 	"time"
 
@@ -47,10 +46,10 @@ func (s *Server) diverting(listener net.Listener) net.Listener {
 
 func (l *divertingListener) sort(sock *socket) {
 	s := l.server
-	s.idle.note(sock, http.StateNew)
+	s.idle.note(sock, true)
 	keep := context.AfterFunc(l.closed, func() { _ = sock.Close() })
 	first, err := sock.firstByte()
-	s.idle.note(sock, http.StateActive)
+	s.idle.note(sock, false)
 	switch {
 	case !keep() || err != nil:
 	case first == 0:

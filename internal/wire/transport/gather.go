@@ -3,18 +3,11 @@ package transport
 import (
 	"cmp"
 	"context"
-	"net"
 	"net/http"
 )
 
 // httpBufferBytes is the size of net/http's own buffer, which may hold earlier output.
 const httpBufferBytes = 4 << 10
-
-type socketKey struct{}
-
-func withSocket(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, socketUnder(conn))
-}
 
 // gatherer sends each piece of an HTTP answer in one system call. Left alone, net/http sends
 // the piece's first 4 KB apart, and TLS each 16 KB, and every such packet may wake the reader.
@@ -28,7 +21,7 @@ func (g *gatherer) Write(p []byte) (int, error) {
 	if len(p) <= httpBufferBytes/2 {
 		return g.ResponseWriter.Write(p)
 	}
-	sock := g.request.Context().Value(socketKey{}).(*socket)
+	sock := socketOf(g.request.Context())
 	// TLS cannot see this write, so on closing it would wait behind a stalled reader to say goodbye.
 	defer context.AfterFunc(g.closing, func() { _ = sock.Close() })()
 	room := httpBufferBytes

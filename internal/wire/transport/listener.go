@@ -4,13 +4,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
-	"log"
-	"log/slog"
 	"net"
-	"net/http"
-	"runtime"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -38,9 +32,6 @@ func connectionLimit(wanted int) int {
 	return int(min(uint64(wanted), files.Cur/2))
 }
 
-// acceptsAtOnce new connections take a few milliseconds to reach a door. With fewer, a collector's waits too long behind them in the kernel.
-const acceptsAtOnce = 32
-
 // countingListener keeps the server's count of connections, and makes room for new ones.
 type countingListener struct {
 	net.Listener
@@ -60,10 +51,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 			l.server.holders.remove(sock)
 		})
 		l.server.holders.add(sock)
-		if open.Add(1); l.server.sheds(sock) {
-			admission.GiveWay()
-			continue
-		}
+		open.Add(1)
 		for open.Load() > limit && l.server.idle.closeOldest() {
 			continue
 		}
@@ -74,11 +62,6 @@ func (l countingListener) Accept() (net.Conn, error) {
 		if open.Load() > limit+limit/4+2 {
 			_ = sock.Close()
 			continue
-		}
-		// Each new connection makes a goroutine runnable, and thousands at once would stand in front of all other work.
-		if l.server.accepted.Add(1)%acceptsAtOnce == 0 || open.Load() > limit {
-			runtime.Gosched()
-			admission.GiveWay()
 		}
 		return sock, nil
 	}
@@ -113,24 +96,25 @@ type idleness struct {
 	since time.Duration
 }
 
-// note is the http.Server's ConnState.
-func (i *idleSockets) note(conn net.Conn, state http.ConnState) {
-	sock := socketUnder(conn)
+func (i *idleSockets) note(sock *socket, idle bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if sock.idle.place != nil {
 		i.sockets.Remove(sock.idle.place)
 	}
-	if sock.idle.place = nil; state == http.StateNew || state == http.StateIdle {
+	if sock.idle.place = nil; idle {
 		sock.idle = idleness{i.sockets.PushBack(sock), now()}
 	}
 }
 
-// putFirst makes a socket the next to be closed for room.
+// putFirst makes an idle socket the next to be closed for room.
 func (i *idleSockets) putFirst(sock *socket) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	sock.idle = idleness{i.sockets.PushFront(sock), now() - flow.Silence}
+	if sock.idle.place != nil {
+		i.sockets.MoveToFront(sock.idle.place)
+		sock.idle.since = now() - flow.Silence
+	}
 }
 
 // closeOldest spares a connection that has hardly had time to speak.
@@ -147,22 +131,20 @@ func (i *idleSockets) closeOldest() (closed bool) {
 	return true
 }
 
-// peerProtocol is offered in the handshakes of peers, and never chosen. It proves nothing, and gains only a place in line.
-const peerProtocol = "meterline-peer"
-
 // inTurns has TLS handshakes take turns at the cores, from the client's hello to the first answer.
 func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
 	config, choose := config.Clone(), config.GetConfigForClient
 	config.NextProtos = []string{"http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
-		sock := hello.Conn.(*socket)
-		if !slices.Contains(hello.SupportedProtos, peerProtocol) && gate.Crowded(flow.Handshake) {
+		sock, came := hello.Conn.(*socket), now()
+		sock.turn.Store(gate.Enter(flow.Handshake))
+		if waited := now() - came; waited > handshakeTimeout || waited > flow.Late && sock.readable() {
+			// Its sender has gone, or soon will. An alert would read as a verdict on the credentials, and the client would not try again.
 			gate.Refuse(flow.Handshake)
-			// An alert would read as a verdict on the credentials, and the client would not try again.
 			_ = sock.Close()
 			return nil, ErrOverloaded
 		}
-		if sock.turn.Store(gate.Enter(flow.Handshake)); choose != nil {
+		if choose != nil {
 			chosen, err = choose(hello)
 		}
 		return chosen, err
@@ -178,18 +160,4 @@ func (s *socket) leaveTurn() {
 	if turn := s.turn.Swap(nil); turn != nil {
 		turn.Leave()
 	}
-}
-
-// httpLog passes on what net/http logs. Any port scan fails handshakes, so those are only debug lines.
-type httpLog struct{ logger *slog.Logger }
-
-func newHTTPLog(logger *slog.Logger) *log.Logger { return log.New(httpLog{logger}, "", 0) }
-
-func (l httpLog) Write(line []byte) (int, error) {
-	text, level := strings.TrimSpace(string(line)), slog.LevelError
-	if strings.Contains(text, "TLS handshake error") {
-		level = slog.LevelDebug
-	}
-	l.logger.Log(context.Background(), level, text)
-	return len(line), nil
 }

@@ -16,7 +16,7 @@ type Sender struct {
 
 // SenderOf takes a request's context. It returns the zero Sender unless the request came to a Server.
 func SenderOf(ctx context.Context) (sender Sender) {
-	if sock, ok := ctx.Value(socketKey{}).(*socket); ok {
+	if sock := socketOf(ctx); sock != nil {
 		sock.control(func(fd int) { sender = senderOn(fd) })
 	}
 	return sender

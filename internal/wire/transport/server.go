@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,12 +59,12 @@ type Server struct {
 	// interrupt ends the contexts of HTTP requests.
 	interrupt context.CancelCauseFunc
 
-	tickets               tickets
-	connections, accepted atomic.Int64
-	shunned               shunned
-	idle                  idleSockets
-	holders               holders
-	older                 olderClients
+	tickets     tickets
+	connections atomic.Int64
+	shunned     shunned
+	idle        idleSockets
+	holders     holders
+	older       olderClients
 	// writeMemory is the part of memory that writes hold.
 	memory, writeMemory atomic.Int64
 
@@ -80,22 +79,22 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.MaxConnections = connectionLimit(cmp.Or(config.MaxConnections, admission.MinBudget.Connections()))
 	config.MaxCallMemory = cmp.Or(config.MaxCallMemory, admission.MinBudget.Calls())
-	config.Gate = cmp.Or(config.Gate, admission.NewGate())
+	config.Gate, config.Logger = cmp.Or(config.Gate, admission.NewGate()), cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, holders: holders{sockets: map[netip.Addr]*list.List{}}}
 	s.shunned.until = map[flooder]time.Duration{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.calls, s.dropCalls = context.WithCancel(s.ctx)
 	var requests context.Context
-	requests, s.interrupt = context.WithCancelCause(context.WithValue(s.ctx, serverKey{}, s))
+	requests, s.interrupt = context.WithCancelCause(s.ctx)
 	s.http = &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		Handler:           http.HandlerFunc(s.route),
 		ReadHeaderTimeout: handshakeTimeout,
-		ConnContext:       withSocket,
-		ConnState:         s.idle.note,
+		ConnContext:       withConn,
+		ConnState:         noteState,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
-		ErrorLog:          newHTTPLog(cmp.Or(config.Logger, slog.Default())),
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelError),
 	}
 	return s
 }
@@ -106,10 +105,11 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.config.Other != nil {
 		listener = s.diverting(listener)
 	}
+	web := &webListener{Listener: listener, server: s}
 	if config := s.config.Security.ListenTLS; config != nil {
-		listener = tls.NewListener(listener, inTurns(config, s.config.Gate))
+		web.tls = inTurns(config, s.config.Gate)
 	}
-	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(web); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -209,7 +209,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return era.Err() != nil || self.lineage == "" && self != member.identity() || member.Version() > asked.Latest
 	}
 	if r.URL.Path == messagesPath {
-		s.holders.remove(r.Context().Value(socketKey{}).(*socket))
+		s.holders.remove(socketOf(r.Context()))
 		s.adopt(conn, access, false, func(ctx context.Context) {
 			var ticketed sync.Once
 			receiveMessages(conn, s.config.Messages, func(ticket []byte) {

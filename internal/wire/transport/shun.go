@@ -2,132 +2,210 @@ package transport
 
 import (
 	"bytes"
-	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/cespare/xxhash/v2"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
 )
 
-// A refusal on a new connection costs net/http several times what the system calls do, and with TLS a handshake too. So an
-// address that floods is shunned for a moment: its new connections get no goroutine, and are refused by their first bytes.
+// A refusal through net/http costs a tenth of a small read, so at ten times capacity the cores would do little else. A sender whose
+// requests are being refused is therefore shunned until its door has room again: its requests are answered by their first bytes,
+// for little more than the system calls. The connection stays open, since a new one costs several refusals, and with TLS dozens.
 
 const (
-	// shunnedWait is how long such a connection is kept, which is all that slows a sender who tries again at once.
-	shunnedWait = 3 * time.Second
-	maxShunned  = 4096
+	// The only brake on a sender who tries again at once is to keep its request for shunnedWait. But one who does not wait for answers
+	// then opens more connections, which is dearer. So each of those earns promptPerConnection answers at once, up to mostPrompt.
+	shunnedWait, promptPerConnection, mostPrompt = time.Second, 1000, 100_000
+	// maxShunnedBody is the most that is read only to be dropped.
+	maxShunnedBody = 4 << 20
+	maxShunned     = 4096
 )
 
-// flooder is an address, and whether it is its writes or its reads that are too many.
+// flooder is an address and a token, and whether it is their writes or their reads that are too many.
 type flooder struct {
 	addr   netip.Addr
+	token  uint64
 	writes bool
 }
 
 type shunned struct {
 	mu    sync.Mutex
 	until map[flooder]time.Duration
+	// last is the latest of those.
+	last   time.Duration
+	prompt int
+	// refusals counts those of both kinds. While they are few, nobody is shunned.
+	refusals flow.Pace
 }
 
-type serverKey struct{}
-
-// Shun has the server refuse new connections like the request's for a while. The request's own ends with its answer, unless a new one would take a handshake.
-func Shun(w http.ResponseWriter, r *http.Request, writes bool, length time.Duration) {
-	s, served := r.Context().Value(serverKey{}).(*Server)
+// Shun has the server refuse requests like this one for a while, unread. A connection whose last request was let in is spared.
+func Shun(r *http.Request, writes bool, length time.Duration) {
+	c, served := r.Context().Value(connKey{}).(*webConn)
 	if !served {
 		return
 	}
-	if r.TLS == nil {
-		w.Header().Set("Connection", "close")
-	}
-	from := flooder{r.Context().Value(socketKey{}).(*socket).holding.addr, writes}
-	s.shunned.mu.Lock()
-	defer s.shunned.mu.Unlock()
-	if until, known := s.shunned.until[from]; known || len(s.shunned.until) < maxShunned {
-		s.shunned.until[from] = max(until, now()+length)
-	} else {
-		maps.DeleteFunc(s.shunned.until, func(_ flooder, until time.Duration) bool { return until <= now() })
-	}
-}
-
-func (s *shunned) has(addr netip.Addr) (reads, writes bool) {
+	c.spared = false
+	s, from := &c.server.shunned, flooder{c.sock.holding.addr, xxhash.Sum64String(r.Header.Get("Authorization")), writes}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return now() < s.until[flooder{addr, false}], now() < s.until[flooder{addr, true}]
+	if !s.tooMany() {
+		return
+	}
+	if until, known := s.until[from]; known || len(s.until) < maxShunned {
+		s.until[from] = max(until, now()+length)
+		s.last = max(s.last, s.until[from])
+	} else {
+		maps.DeleteFunc(s.until, func(_ flooder, until time.Duration) bool { return until <= now() })
+	}
 }
 
-// sheds reports whether it has taken a new connection in order to refuse it.
-func (s *Server) sheds(sock *socket) bool {
-	reads, writes := s.shunned.has(sock.holding.addr)
-	if !reads && !writes {
-		return false
+// tooMany notes a refusal.
+func (s *shunned) tooMany() bool {
+	at := now()
+	s.refusals.Spend(at, admission.RefusalCost(), flow.Late)
+	return s.refusals.Next() > at
+}
+
+func (s *shunned) any() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now() < s.last
+}
+
+// has also reports whether the answer is to be prompt.
+func (s *shunned) has(from flooder, newConnection bool) (has, prompt bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now() >= s.until[from] {
+		return false, false
 	}
-	var room [2 << 10]byte
-	start := sock.receiveNow(room[:], unix.MSG_PEEK)
-	begins := func(prefix string) bool { return bytes.HasPrefix(start, []byte(prefix)) }
-	has := func(text string) bool { return bytes.Contains(start, []byte(text)) }
-	var answer []byte
-	switch security := s.config.Security; {
-	case security.ListenTLS != nil:
-		// A hello does not tell a write from a read, so it is refused only while some must be. Peers and Go clients ask for the name that all nodes have.
-		if !s.config.Gate.Load(flow.Handshake).Congested || len(start) == 0 || security.DialTLS == nil || has(security.DialTLS.ServerName) {
-			return false
+	if s.tooMany(); newConnection {
+		s.prompt = min(s.prompt+promptPerConnection, mostPrompt)
+	}
+	prompt, s.prompt = s.prompt > 0, max(s.prompt-1, 0)
+	return true, prompt
+}
+
+// sheds reports whether start begins a request of a shunned sender, which it has then answered.
+func (c *webConn) sheds(start []byte) (shed bool, err error) {
+	if c.spared || !c.server.shunned.any() {
+		return false, nil
+	}
+	g, plain := glanceAt(start)
+	if !plain {
+		return false, nil
+	}
+	has, prompt := c.server.shunned.has(flooder{c.sock.holding.addr, g.token, g.writes}, !c.used)
+	if !has {
+		return false, nil
+	}
+	if c.server.idle.putFirst(c.sock); !prompt {
+		select {
+		case <-time.After(shunnedWait):
+		case <-c.server.ctx.Done():
 		}
-	case writes && slices.ContainsFunc(writeStarts, begins), reads && slices.ContainsFunc(readStarts, begins):
-		if answer = shunnedAnswer; slices.ContainsFunc(misreadRetryAfter, has) {
-			answer = bytes.Replace(answer, []byte(retryAfterLine), nil, 1)
+	}
+	if g.writes {
+		c.server.config.Gate.Refuse(flow.Write)
+	} else {
+		c.server.config.Gate.Refuse(flow.Small)
+	}
+	if err = c.SetDeadline(time.Now().Add(httpIdleTimeout)); err == nil && g.unread > 0 {
+		err = c.discard(g.unread)
+	}
+	if err == nil {
+		_, err = c.Write(shunnedAnswers[g.manner])
+	}
+	if err == nil && g.closes {
+		err = io.EOF
+	}
+	return true, err
+}
+
+func (c *webConn) discard(bytes int) error {
+	scratch := borrow(64 << 10)
+	defer scratch.release()
+	for bytes > 0 {
+		n, err := c.Conn.Read(scratch.bytes[:min(bytes, len(scratch.bytes))])
+		if bytes -= n; err != nil {
+			return err
 		}
-	default:
-		return false
 	}
-	if s.connections.Load() > int64(s.config.MaxConnections)/8*7 {
-		sock.refuse(answer)
-		return true
-	}
-	s.idle.putFirst(sock)
-	keep := context.AfterFunc(s.ctx, func() { _ = sock.Close() })
-	time.AfterFunc(shunnedWait, func() {
-		keep()
-		s.idle.note(sock, http.StateClosed)
-		sock.refuse(answer)
-	})
-	return true
+	return nil
 }
 
-func (s *socket) refuse(answer []byte) {
-	if answer != nil {
-		// Closing with bytes unread would reset the connection, and might take the answer with it.
-		scratch := borrow(512 << 10)
-		s.receiveNow(scratch.bytes, 0)
-		scratch.release()
-		_, _ = s.Conn.Write(answer) // it fits in any new socket's buffer, and the sender may have gone
-	}
-	_ = s.Close()
+// glance is all that a refusal needs of a request.
+type glance struct {
+	writes bool
+	token  uint64
+	// unread is the bytes of its body that have yet to be read.
+	unread int
+	manner
 }
 
-// receiveNow returns what has arrived, without waiting.
-func (s *socket) receiveNow(room []byte, flags int) []byte {
-	n := 0
-	s.control(func(fd int) { n, _, _ = unix.Recvfrom(fd, room, flags|unix.MSG_DONTWAIT) })
-	return room[:max(n, 0)]
-}
-
-const retryAfterLine = "Retry-After: 1\r\n"
+type manner struct{ closes, misreadsRetryAfter bool }
 
 var (
 	writeStarts = []string{"POST /write", "POST /api/v2/write", "POST /api/v3/write"}
 	readStarts  = []string{"GET /v1/points", "GET /v1/summary"}
-
-	shunnedAnswer = func() []byte {
-		const message = "this node is busy: it has far too many requests from this address; try again, or try another node"
-		body := fmt.Sprintf(`{"code":"unavailable","message":%q,"error":%[1]q}`+"\n", message)
-		return fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json; charset=utf-8\r\nContent-Length: %d\r\nConnection: close\r\n%s\r\n%s", len(body), retryAfterLine, body)
-	}()
+	lineEnd     = []byte("\r\n")
 )
+
+// glanceAt reports false unless start has the whole head of a read or a write, and nothing of a later
+// request. It leaves to net/http all that is unusual, since the two must agree on where a request ends.
+func glanceAt(start []byte) (g glance, plain bool) {
+	line, rest, whole := bytes.Cut(start, lineEnd)
+	begins := func(prefix string) bool { return bytes.HasPrefix(line, []byte(prefix)) }
+	g.writes, g.closes, g.token = slices.ContainsFunc(writeStarts, begins), bytes.HasSuffix(line, []byte(" HTTP/1.0")), xxhash.Sum64(nil)
+	if !g.writes && !slices.ContainsFunc(readStarts, begins) || !g.closes && !bytes.HasSuffix(line, []byte(" HTTP/1.1")) {
+		return g, false
+	}
+	for sized, named := false, false; whole && bytes.IndexByte(line, '\n') < 0; {
+		if line, rest, whole = bytes.Cut(rest, lineEnd); whole && len(line) == 0 {
+			g.unread -= len(rest)
+			return g, g.unread >= 0
+		}
+		name, value, isField := bytes.Cut(line, []byte(":"))
+		is := func(text string) bool { return len(name) == len(text) && bytes.EqualFold(name, []byte(text)) }
+		switch value = bytes.Trim(value, " \t"); {
+		case !isField, bytes.ContainsAny(name, " \t"), is("Transfer-Encoding"), is("Expect"):
+			return g, false
+		case is("Content-Length"):
+			length, err := strconv.ParseUint(string(value), 10, 32)
+			if err != nil || sized || length > maxShunnedBody {
+				return g, false
+			}
+			g.unread, sized = int(length), true
+		case is("Authorization") && !named:
+			g.token, named = xxhash.Sum64(value), true
+		case is("Connection"):
+			g.closes = g.closes || !bytes.EqualFold(value, []byte("keep-alive"))
+		case is("User-Agent"):
+			product, _, _ := bytes.Cut(value, []byte("/"))
+			g.misreadsRetryAfter = slices.Contains(misreadRetryAfter, string(product))
+		}
+	}
+	return g, false
+}
+
+var shunnedAnswers = func() map[manner][]byte {
+	const message = "this node is busy: it has too many requests from this sender; try again, or try another node"
+	body, answers := fmt.Sprintf(`{"code":"unavailable","message":%q,"error":%[1]q}`+"\n", message), map[manner][]byte{}
+	for closes, connection := range map[bool]string{false: "", true: "Connection: close\r\n"} {
+		for misreads, retryAfter := range map[bool]string{false: "Retry-After: 1\r\n", true: ""} {
+			answers[manner{closes, misreads}] = fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json; charset=utf-8\r\nCache-Control: no-store\r\nContent-Length: %d\r\n%s%s\r\n%s",
+				len(body), connection, retryAfter, body)
+		}
+	}
+	return answers
+}()

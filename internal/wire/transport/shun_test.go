@@ -2,62 +2,120 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// lateListener accepts a connection only once it has spoken, as a server that is behind would.
-type lateListener struct{ net.Listener }
-
-func (l lateListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		_, _ = newSocket(conn).firstByte()
-	}
-	return conn, err
+// webSender speaks HTTP on one connection.
+type webSender struct {
+	t    *testing.T
+	conn net.Conn
+	in   *bufio.Reader
 }
 
-func TestAShunnedReaderIsRefusedUnreadAndNobodyElse(t *testing.T) {
-	t.Parallel()
-	server := NewServer(ServerConfig{Calls: echo, HTTP: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/points" {
-			Shun(w, r, false, time.Hour)
-		}
-	})})
-	listener, err := Listen(t.Context(), "127.0.0.1:0")
+func newWebSender(t *testing.T, security Security, addr string) webSender {
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 	must(t, err)
-	go func() { _ = server.Serve(lateListener{listener}) }()
-	defer server.Close()
-	want := func(status int, request string) {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-		if err != nil {
-			t.Error(err)
-			return
+	t.Cleanup(func() { conn.Close() })
+	conn = security.secure(conn, addr)
+	return webSender{t, conn, bufio.NewReader(conn)}
+}
+
+func (s webSender) want(status int, request, headers, body string) (retryAfter string, closes bool) {
+	s.t.Helper()
+	_, err := fmt.Fprintf(s.conn, "%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s", request, headers, len(body), body)
+	must(s.t, err)
+	response, err := http.ReadResponse(s.in, nil)
+	must(s.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if refused := status != http.StatusOK; err != nil || response.StatusCode != status || refused != strings.Contains(string(text), "busy") {
+		s.t.Errorf("%s: %s %s %v", request, response.Status, text, err)
+	}
+	return response.Header.Get("Retry-After"), response.Close
+}
+
+func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, security Security) {
+		var handled atomic.Int64
+		n := startNode(t, ServerConfig{Security: security, Calls: echo, HTTP: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			for i := 0; i < 100_000 && r.URL.RawQuery == "flood"; i++ {
+				Shun(r, r.Method == http.MethodPost, time.Hour)
+			}
+			handled.Add(1)
+		})})
+		const ok, busy, alice, bob = http.StatusOK, http.StatusServiceUnavailable, "Authorization: Token a\r\n", "Authorization: Token b\r\n"
+		fresh := func() webSender { return newWebSender(t, security, n.addr) }
+		earlier := fresh()
+		earlier.want(ok, "GET /v1/points", alice, "")
+		fresh().want(ok, "GET /v1/points?flood", alice, "")
+		fresh().want(ok, "POST /write?flood", bob, "")
+
+		reader, writer, before := fresh(), fresh(), handled.Load()
+		for range 3 {
+			if retryAfter, _ := reader.want(busy, "GET /v1/points", alice, ""); retryAfter == "" {
+				t.Error("no time to try again")
+			}
+			// Its body looks like more requests.
+			if retryAfter, _ := writer.want(busy, "POST /write", bob+"User-Agent: influxdb-client-js/1\r\n", strings.Repeat("GET /health HTTP/1.1\r\n\r\n", 9000)); retryAfter != "" {
+				t.Error("a client that misreads the time to try again was given one")
+			}
 		}
-		defer conn.Close()
-		_, _ = io.WriteString(conn, request+" HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if err != nil {
-			t.Errorf("%s: %v", request, err)
-			return
+		if _, closes := fresh().want(busy, "GET /v1/summary", alice+"Connection: close\r\n", ""); !closes || handled.Load() != before {
+			t.Errorf("%d refusals reached the handler, or a connection was kept against its sender's wish", handled.Load()-before)
 		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		if refused := status != http.StatusOK; err != nil || response.StatusCode != status || refused != strings.Contains(string(body), "busy") || refused != (response.Header.Get("Retry-After") != "") {
-			t.Errorf("%s: %s %v %s %v", request, response.Status, response.Header, body, err)
+		reader.want(ok, "POST /write", alice, "x")
+		writer.want(ok, "GET /v1/points", bob, "")
+		earlier.want(ok, "GET /v1/points", alice, "")
+		fresh().want(ok, "GET /health", alice, "")
+		mustEcho(t, newPool(t, security), n.addr, read)
+	})
+}
+
+func TestOnlyNewConnectionsEarnPromptRefusals(t *testing.T) {
+	s := shunned{until: map[flooder]time.Duration{{}: now() + time.Hour}}
+	prompt := 0
+	for i := range 5 * promptPerConnection {
+		if _, is := s.has(flooder{}, i == 10 || i == 20); is {
+			prompt++
 		}
 	}
-	want(http.StatusOK, "GET /v1/points")
-	var shunned sync.WaitGroup
-	shunned.Go(func() { want(http.StatusServiceUnavailable, "GET /v1/points") })
-	want(http.StatusOK, "POST /write")
-	want(http.StatusOK, "GET /health")
-	shunned.Wait()
-	eventually(t, "no connection to be counted", func() bool { return server.connections.Load() == 0 })
-	mustEcho(t, newPool(t, Security{}), listener.Addr().String(), read)
+	if prompt != 2*promptPerConnection {
+		t.Errorf("%d refusals were prompt", prompt)
+	}
+}
+
+// If the two disagreed on where a request ends, a body could pass for a request.
+func FuzzAGlanceAgreesWithNetHTTP(f *testing.F) {
+	for _, headers := range []string{
+		"", "Content-Length: 3\r\n", "content-length:\t10 \r\nAuthorization: x\r\n", "Content-Length: 3\r\nContent-Length: 4\r\n", "Content-Length: +3\r\n",
+		"Transfer-Encoding: chunked\r\n", "A: b\nContent-Length: 9\r\n", "Content-Length: 3\r\n 4\r\n", "A: b\n\nContent-Length: 3\r\n", "Connection: close\r\nContent-Length: 3\r\n",
+		"Authorization: x\r\nAuthorization: y\r\nContent-Length: 3\r\n",
+	} {
+		f.Add([]byte("POST /write HTTP/1.1\r\nHost: h\r\n" + headers + "\r\nabc"))
+		f.Add([]byte("GET /v1/points?meter=1 HTTP/1.0\r\n" + headers + "\r\n"))
+	}
+	f.Fuzz(func(t *testing.T, start []byte) {
+		g, plain := glanceAt(start)
+		if !plain {
+			return
+		}
+		in := bufio.NewReaderSize(bytes.NewReader(start), len(start))
+		r, err := http.ReadRequest(in)
+		if err != nil {
+			return // it would have been refused too
+		}
+		if r.ContentLength != int64(in.Buffered()+g.unread) || r.Close && !g.closes || g.writes != (r.Method == http.MethodPost) || g.token != xxhash.Sum64String(r.Header.Get("Authorization")) {
+			t.Errorf("%+v, where net/http has %+v and %d bytes of its body", g, r, in.Buffered())
+		}
+	})
 }

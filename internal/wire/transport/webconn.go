@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"meterline/internal/base/admission"
+)
+
+// webConn is a connection as net/http sees it. It lies above TLS, so that it can look at a request before net/http does.
+type webConn struct {
+	net.Conn
+	sock    *socket
+	server  *Server
+	started func()
+	// between means that the next read begins a request, used that there has been one, and spared that it was not refused for load.
+	between, used, spared bool
+}
+
+// secureWebConn is a webConn with TLS.
+type secureWebConn struct{ *webConn }
+
+// acceptsAtOnce new connections take about 10 ms to reach a door. With fewer, a collector's waits too long behind them in the kernel.
+const acceptsAtOnce = 128
+
+type webListener struct {
+	net.Listener
+	server   *Server
+	tls      *tls.Config // may be nil
+	accepted int
+	// starting counts the connections whose goroutines have yet to run.
+	starting sync.WaitGroup
+}
+
+func (l *webListener) Accept() (net.Conn, error) {
+	// Go hardly looks at the network while goroutines are runnable, so a steady stream of new ones would shut out peers' messages.
+	if l.accepted++; l.accepted%acceptsAtOnce == 0 {
+		l.starting.Wait()
+		admission.GiveWay()
+	}
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.starting.Add(1)
+	c := &webConn{Conn: conn, sock: socketUnder(conn), server: l.server, started: sync.OnceFunc(l.starting.Done)}
+	if l.tls == nil {
+		return c, nil
+	}
+	c.Conn = tls.Server(conn, l.tls)
+	return secureWebConn{c}, nil
+}
+
+func asWebConn(conn net.Conn) *webConn {
+	if secure, ok := conn.(secureWebConn); ok {
+		return secure.webConn
+	}
+	return conn.(*webConn)
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, asWebConn(conn))
+}
+
+// socketOf takes a request's context, and returns nil unless the request came to a Server.
+func socketOf(ctx context.Context) *socket {
+	if c, ok := ctx.Value(connKey{}).(*webConn); ok {
+		return c.sock
+	}
+	return nil
+}
+
+// noteState is the http.Server's ConnState.
+func noteState(conn net.Conn, state http.ConnState) {
+	c := asWebConn(conn)
+	c.between = state == http.StateNew || state == http.StateIdle
+	c.server.idle.note(c.sock, c.between)
+}
+
+func (c *webConn) Read(p []byte) (int, error) {
+	if !c.between {
+		return c.Conn.Read(p)
+	}
+	c.between = false
+	c.started()
+	for again := false; ; again = true {
+		n, err := c.Conn.Read(p)
+		if err != nil {
+			return n, err
+		}
+		shed, err := c.sheds(p[:n])
+		if c.used = true; err != nil {
+			return 0, err
+		} else if !shed {
+			if c.spared = true; again {
+				err = errors.Join(c.SetReadDeadline(time.Now().Add(handshakeTimeout)), c.SetWriteDeadline(time.Time{}))
+			}
+			return n, err
+		}
+	}
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *webConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+// ConnectionState is the first thing that net/http asks for, so it shakes hands. If that fails, so does the first read.
+func (c secureWebConn) ConnectionState() tls.ConnectionState {
+	c.started()
+	secure := c.Conn.(*tls.Conn)
+	_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := secure.Handshake(); err != nil {
+		// Any port scan fails handshakes.
+		c.server.config.Logger.Debug("TLS handshake error", "from", c.RemoteAddr(), "error", err)
+		if wrong, ok := errors.AsType[tls.RecordHeaderError](err); ok && wrong.Conn != nil && 'A' <= wrong.RecordHeader[0] && wrong.RecordHeader[0] <= 'Z' {
+			_, _ = io.WriteString(wrong.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+		}
+		_ = c.sock.Close()
+	}
+	_ = c.SetDeadline(time.Time{})
+	return secure.ConnectionState()
+}
