@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"meterline/client"
@@ -22,10 +23,13 @@ func (f *fake) file(feeders string) {
 	}
 }
 
+// listingAll lists its meters as it goes, since an answer that may be partial does not rely on the directory.
+var listingAll = client.Query{All: true, Partial: true}
+
 // growthAround asks for the growth of all, again and again, with a change before each of its scans in turn.
 // It returns the first answer that has more than the 10 that meter 0 used, or less for a feeder than both before and after.
 // Other meters lie between meter 0's feeders. A hundred delay its second read, and thousands also its look-up.
-func growthAround(t *testing.T, crowd int, filed string, change func(*fake)) (symptom error) {
+func growthAround(t *testing.T, of client.Query, crowd int, filed string, change func(*fake)) (symptom error) {
 	t.Helper()
 	for turn, more := 0, true; more && symptom == nil; turn++ {
 		t.Run(fmt.Sprint(turn), func(t *testing.T) {
@@ -39,7 +43,7 @@ func growthAround(t *testing.T, crowd int, filed string, change func(*fake)) (sy
 				}
 			}
 			growth := func() map[string]float64 {
-				return sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true, ByFeeder: turn%2 == 0})
+				return sums(t, c, client.SummaryQuery{Query: of, Increase: true, ByFeeder: turn%2 == 0 || !of.Partial})
 			}
 			before, scans := growth(), 0
 			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
@@ -99,7 +103,12 @@ func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.
 		}
 		for _, crowd := range crowds {
 			t.Run(fmt.Sprint(name, crowd), func(t *testing.T) {
-				must(t, growthAround(t, crowd, c.filed, func(f *fake) { f.file(c.late) }))
+				must(t, growthAround(t, listingAll, crowd, c.filed, func(f *fake) { f.file(c.late) }))
+			})
+		}
+		for _, of := range []client.Query{{All: true}, {Feeders: []client.FeederSpan{{First: "", Last: "9"}}}} {
+			t.Run(fmt.Sprint(name, of.All), func(t *testing.T) {
+				must(t, growthAround(t, of, 10, c.filed, func(f *fake) { f.file(c.late) }))
 			})
 		}
 	}
@@ -161,12 +170,18 @@ func growthWithLate(t *testing.T, filed, late string) map[string]float64 {
 			f.Split(keys.Meter("5", fmt.Sprint(1+meter)).Start)
 		}
 	}
+	var came atomic.Bool
 	f.beforeScans(func(scan *protocol.ScanRequest) {
 		if scan.Digest != nil && scan.Digest.Kind == digest.Meters && scan.Selection.Span.Start == keys.Meter("5", "29001").Start {
 			f.file(late)
+			came.Store(true)
 		}
 	})
-	return sums(t, c, growthByFeeder)
+	each := sums(t, c, client.SummaryQuery{Query: listingAll, ByFeeder: true, Increase: true})
+	if !came.Load() {
+		t.Error("the late readings never came")
+	}
+	return each
 }
 
 // A named feeder does not look at the empty one.

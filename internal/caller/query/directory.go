@@ -9,7 +9,14 @@ import (
 )
 
 // sharedBytes bounds the list of meters that are on several feeders, each of whose keys takes sharedKeyBytes more. Past it, all count as that.
-const sharedBytes, sharedKeyBytes = 32 << 20, 16
+// That is two million meters with ids of digits.
+const sharedBytes, sharedKeyBytes = 128 << 20, 16
+
+// sharedMeters has the starts of the keys of meters that are on several feeders. crowded says that one is on more than an increase follows.
+type sharedMeters struct {
+	digest.SeriesSet
+	crowded bool
+}
 
 // findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt.
 func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found bool) {
@@ -54,15 +61,20 @@ func keysWithin(names []keys.Series, spans keys.Spans) (within []string) {
 }
 
 // sharedMeters returns those that the directory has on several feeders of some spans, or all if it cannot tell.
-func (r *run) sharedMeters(spans keys.Spans) (shared digest.SeriesSet) {
-	spans, size := spans.Disjoint(), 0
+func (r *run) sharedMeters(spans keys.Spans) (shared sharedMeters) {
+	spans, size, charged := spans.Disjoint(), 0, 0
 	if !r.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series) bool {
 		if on := keysWithin(names, spans); len(on) > 1 {
 			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
 		}
-		return size <= sharedBytes
+		if shared.crowded = shared.crowded || len(names) > route.MaxOtherFeeders; size <= charged+heldBytes {
+			return true
+		}
+		more := size - charged
+		charged = size
+		return size <= sharedBytes && r.host.Charge(r.ctx, more) == nil
 	}) {
-		return digest.SeriesSet{All: true}
+		return sharedMeters{SeriesSet: digest.SeriesSet{All: true}}
 	}
 	slices.Sort(shared.Keys)
 	return shared

@@ -17,8 +17,10 @@ var OutageBytes = 512 << 10
 const (
 	// A series takes outageNameBytes of that beside its key.
 	outageNameBytes = 16
-	// seriesPerLook fit in one call.
-	seriesPerLook = 2048
+	// seriesPerLook are looked into at a time.
+	seriesPerLook = 4 * seriesPerScan
+	// maxNamedBytes bounds the names of an increase's meters that are kept from its first read. Past it, they are listed again.
+	maxNamedBytes = 2 << 20
 )
 
 // outageSearch finds the registers with a step that reaches into an increase's window from beyond its margins.
@@ -46,7 +48,7 @@ const (
 	beyondMargin
 )
 
-// findOutages sets the Outages of an increase.
+// findOutages sets the Outages and Exchanges of an increase, and may set its Known.
 func (r *run) findOutages(increase *route.Request) error {
 	if increase.From >= increase.To {
 		return nil
@@ -62,51 +64,52 @@ func (r *run) findOutages(increase *route.Request) error {
 	}
 	s.earlier, s.later = []stretch{{from, increase.From}}, []stretch{{increase.To, to}}
 	// Most outages are short, and all the blocks of a stretch are loaded.
-	const week = int64(7 * 24 * time.Hour)
-	for _, length := range [...]int64{3 * week, 26 * week} {
-		earlier, later := stretch{max(from, keys.MinTime+length) - length, from}, stretch{to, min(to, all.to-length) + length}
-		s.earlier, s.later, from, to = append(s.earlier, earlier), append(s.later, later), earlier.from, later.to
-	}
-	s.earlier, s.later = append(s.earlier, stretch{all.from, from}), append(s.later, stretch{to, all.to})
-	err := s.findExchanges()
-	if err == nil {
-		err = s.findOpen()
-	}
+	const near = int64(3 * 7 * 24 * time.Hour)
+	earlier, later := stretch{max(from, keys.MinTime+near) - near, from}, stretch{to, min(to, all.to-near) + near}
+	s.earlier, s.later = append(s.earlier, earlier, stretch{all.from, earlier.from}), append(s.later, later, stretch{later.to, all.to})
+	err := s.scout()
 	for set := range s.bytes {
 		slices.Sort(set.Keys)
 	}
 	return err
 }
 
-// findOpen looks into the series that begin or end in the window, some at a time.
-func (s *outageSearch) findOpen() error {
-	r, window := s.increase, s.increase.Digest.Window
+// scout reads the margins once. It keeps their exchanges and their meters' names, and looks into the series that begin or end in the window, some at a time.
+func (s *outageSearch) scout() error {
+	r, spec := s.increase, s.increase.Digest
 	back, ahead := !s.earlier[1].empty(), !s.later[1].empty()
-	r.Digest.Outages.SoughtBefore, r.Digest.Outages.SoughtAfter = back, ahead
+	spec.Outages.SoughtBefore, spec.Outages.SoughtAfter = back, ahead
+	ends := &digest.Spec{Kind: digest.Ends, Window: spec.Window, Increase: true}
 	switch {
-	case !back && !ahead:
-		return nil
 	case !back:
-		window.From = window.To
+		ends.Window.From = ends.Window.To
 	case !ahead:
-		window.To = window.From // or every live meter would be named
+		ends.Window.To = ends.Window.From // or every live meter would be named
 	}
-	from, to := r.Digest.Margins()
+	var names *naming
+	if spec.Absences && len(r.Meters) == 0 && r.Known == nil && !readsAll(r) && !r.TakesCensus() {
+		names, ends.Group = new(naming), digest.EachMeter
+	}
+	from, to := spec.Margins()
 	rows := s.run.read(route.Request{
-		Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: from, To: to, Partial: r.Partial, Unwatched: true,
-		Digest: &digest.Spec{Kind: digest.Fringes, Window: window, Increase: true},
+		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends,
 	})
 	defer rows.Close()
 	var batch []openSeries
+	var exchanges []digest.Exchange
 	for more := rows.Next(); more; {
 		series, times := rows.Digested().Series, stretch{}
 		for ; more && rows.Digested().Series == series; more = rows.Next() {
 			for _, at := range rows.Digested().Edges {
 				times = times.hull(stretch{at, at + 1})
 			}
+			if len(exchanges) <= MaxExchanges {
+				exchanges = digest.AppendExchanges(exchanges, series, rows.Digested().Rows)
+			}
 		}
+		names.add(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
-		if open.begins || open.ends || s.mayBeSpanned(series) {
+		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
 			batch = append(batch, open)
 		}
 		if len(batch) == seriesPerLook || len(batch) > 0 && !more && rows.Query.Err() == nil {
@@ -116,7 +119,27 @@ func (s *outageSearch) findOpen() error {
 			batch = batch[:0]
 		}
 	}
+	spec.Unsure = spec.Unsure || len(exchanges) > MaxExchanges
+	if spec.Exchanges.Set(exchanges); names.isWhole() {
+		r.Known = &route.Known{Meters: names.keys}
+	}
 	return s.endRead(rows)
+}
+
+// naming gathers the starts of some meters' keys, unless it is nil.
+type naming struct {
+	keys  []string
+	last  keys.Series
+	bytes int
+}
+
+func (n *naming) isWhole() bool { return n != nil && n.bytes <= maxNamedBytes }
+
+func (n *naming) add(series keys.Series) {
+	if meter := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}); n.isWhole() && meter != n.last && !keys.IsExchangeChannel(series.Channel) {
+		key := meter.Key()
+		n.keys, n.last, n.bytes = append(n.keys, key), meter, n.bytes+outageNameBytes+len(key)
+	}
 }
 
 // mayBeSpanned reports whether a feeder that is not merged with the series could have its steps.
@@ -136,7 +159,14 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 		return err
 	}
 	var before, within, after []keys.Series
+	begin, end := map[keys.Series]bool{}, map[keys.Series]bool{}
 	for i, open := range batch {
+		if open.begins {
+			begin[open.Series] = true
+		}
+		if open.ends {
+			end[open.Series] = true
+		}
 		for _, lane := range lanes[i] {
 			apart := !s.merged(open.Series, lane.Feeder)
 			if apart || open.begins {
@@ -150,17 +180,17 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 			}
 		}
 	}
-	earlier, err := s.nearest(before, s.earlier...)
+	earlier, err := s.nearest(before, s.earlier, begin)
 	if err != nil {
 		return err
 	}
-	later, err := s.nearest(after, s.later...)
+	later, err := s.nearest(after, s.later, end)
 	if err != nil {
 		return err
 	}
 	reachesBeyond := func(lane keys.Series) bool { return earlier[lane] == beyondMargin || later[lane] == beyondMargin }
 	within = slices.DeleteFunc(within, func(lane keys.Series) bool { return !reachesBeyond(lane) })
-	inside, err := s.nearest(within, stretch{s.increase.From, s.increase.To})
+	inside, err := s.nearest(within, []stretch{{s.increase.From, s.increase.To}}, nil)
 	if err != nil {
 		return err
 	}
@@ -248,15 +278,20 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 	return lanes, nil
 }
 
-// nearest seeks a finite reading of each series in one stretch after another. Keys that cannot be read may hide one at any distance.
-func (s *outageSearch) nearest(sought []keys.Series, stretches ...stretch) (map[keys.Series]distance, error) {
+// nearest seeks a finite reading of each series in one stretch after another. Those in lackFirst are known to have none in the first.
+// Keys that cannot be read may hide one at any distance.
+func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFirst map[keys.Series]bool) (map[keys.Series]distance, error) {
 	found, d := map[keys.Series]distance{}, inMargin
 	sought = inKeyOrder(sought)
 	for _, times := range stretches {
 		if times.empty() {
 			break
 		}
-		for some := range slices.Chunk(sought, seriesPerLook) {
+		asked := sought
+		if d == inMargin {
+			asked = slices.DeleteFunc(slices.Clone(sought), func(series keys.Series) bool { return lackFirst[series] })
+		}
+		for some := range slices.Chunk(asked, seriesPerLook) {
 			rows := s.run.readWhatIsLeft(s.edgesOf(some, times))
 			for rows.Next() {
 				if at, wanted := slices.BinarySearchFunc(some, rows.Digested().Series, compareSeries); wanted {
@@ -284,7 +319,7 @@ func (s *outageSearch) edgesOf(some []keys.Series, times stretch) route.Request 
 	spec := &digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: times.from, To: times.to}, Group: digest.EachFeeder, Listed: true}
 	request := route.Request{From: times.from, To: times.to, Digest: spec}
 	for i, series := range some {
-		request.Spans = extendRuns(request.Spans, series.Span(), i > 0 && some[i-1].Feeder == series.Feeder && len(s.increase.Meters) == 0)
+		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && len(s.increase.Meters) == 0)
 		request.Channels = append(request.Channels, series.Channel)
 		spec.Meters = append(spec.Meters, keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key())
 	}

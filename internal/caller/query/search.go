@@ -43,6 +43,10 @@ func merges(r *route.Request) bool {
 	return r.Digest.JoinsFeeders() && (len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether)
 }
 
+func readsAll(r *route.Request) bool {
+	return len(r.Meters) == 0 && len(r.Spans) == 1 && r.Spans[0] == keys.Space(keys.SpacePoints)
+}
+
 func takesIn(r *route.Request, feeder string) bool {
 	return keys.Spans(r.Spans).Overlaps(keys.Feeders(feeder, feeder))
 }

@@ -36,6 +36,14 @@ type source struct {
 	stopped func() error
 	// streaming says that nothing more is held back.
 	streaming bool
+	// relied, if set, is what the read takes to be all the meters that are on several feeders. Nothing is given until that is confirmed.
+	relied *sharedMeters
+	// untrusted says that no later read is to rely on the directory.
+	untrusted bool
+	// mayYield says that the first read may end with route.ErrManyMeters, and manyMeters that it has.
+	mayYield, manyMeters bool
+	// charged is the memory that it has taken beyond heldBytes.
+	charged int
 	// ready is what is held back. It follows current, which is nil while the read's own run is current.
 	ready   []piece
 	current *piece
@@ -93,13 +101,13 @@ func (s *source) begin() {
 	for ; !known; watched, known = s.rows.Watched() {
 		s.rows.driver.Advance(s.rows.Query)
 	}
-	if s.streaming = !watched; watched || s.steps != nil {
+	if s.streaming = !watched && s.relied == nil && !s.mayYield; !s.streaming || s.steps != nil {
 		s.stopped = s.rows.driver.Stopped
 	}
 }
 
 func (s *source) read() {
-	s.reads++
+	s.reads, s.relied = s.reads+1, nil
 	if s.search == nil && s.steps == nil {
 		s.rows = s.run.read(s.request)
 		return
@@ -122,7 +130,27 @@ func (s *source) complete(request *route.Request) error {
 		return request.Looked.Err()
 	}
 	request.Digest = new(*request.Digest)
+	s.spareListing(request)
+	s.mayYield = request.YieldsCensus
 	return s.search(request)
+}
+
+// outcome is that of a read that has no more to give.
+func (s *source) outcome() error {
+	if err := s.rows.Query.Err(); err != nil || s.relied == nil {
+		return err
+	}
+	return s.confirm()
+}
+
+// charge takes the memory that is held now.
+func (s *source) charge(bytes int) error {
+	more := bytes - s.charged
+	if more <= heldBytes {
+		return nil
+	}
+	s.charged = bytes
+	return s.run.host.Charge(s.run.ctx, more)
 }
 
 // endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
@@ -130,6 +158,8 @@ func (s *source) endRead(err error) (again bool) {
 	switch s.gaps, s.rows = s.rows.Gaps(), nil; {
 	case err == nil:
 		return false
+	case errors.Is(err, route.ErrManyMeters):
+		s.manyMeters = true
 	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads == maxReads && !s.request.Partial:
 		s.stop(err)
 		return false
@@ -146,7 +176,7 @@ func (s *source) next() bool {
 		if s.streaming && s.rows.Next() {
 			return true
 		}
-		if ended := s.streaming || s.holdBack(); ended && s.endRead(s.rows.Query.Err()) {
+		if ended := s.streaming || s.holdBack(); ended && s.endRead(s.outcome()) {
 			s.read()
 		}
 	}
@@ -161,14 +191,19 @@ func (s *source) next() bool {
 	return true
 }
 
-// holdBack reports whether the read has ended within heldBytes.
+// holdBack reports whether the read has ended before it held too much.
 func (s *source) holdBack() (ended bool) {
 	for held := 0; s.rows.Next(); {
 		c, d := *s.columns(), *s.digested()
 		c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
 		s.ready = append(s.ready, piece{c, d})
 		held += pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
-		if s.streaming = held > heldBytes; s.streaming {
+		if s.relied == nil {
+			if s.streaming = held > heldBytes; s.streaming {
+				return false
+			}
+		} else if held > reliedBytes || s.charge(held) != nil {
+			s.giveUpRelying()
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"meterline/internal/points/digest"
@@ -13,17 +14,24 @@ var censusBytes = 40 << 20
 
 const nameBytes = 24
 
+// ErrManyMeters ends a request that has YieldsCensus, before it has given anything.
+var ErrManyMeters = fmt.Errorf("%w: the meters are too many to list", ErrUnavailable)
+
 // census lists the meters of a total over several feeders, and the total then reads those and no others. Keepers would count a
 // meter once for each feeder that it is on, so they add up only those that were listed on one. The rest are read one by one.
 //
 // A meter that comes to a feeder after the listing is left out there. All its points on that feeder were written during the
 // query, so none is owed. No move or delete can therefore count a meter twice, and nothing is read again.
 //
-// If the meters are too many to hold, it lists the directory instead, where a meter's feeders lie side by side. That can go a part at a time.
+// If the meters are too many to hold, its caller may ask again with those that are Known to be on several feeders. It then lists only those, and keepers
+// add up all others. Or else it lists the directory, where a meter's feeders lie side by side. That can go a part at a time.
 type census struct {
 	// cursor has no scan while the total is being read.
 	cursor
 	query *Query
+	// known and yields are the Request's Known and YieldsCensus.
+	known  *Known
+	yields bool
 	// names are the starts of the listed meters' keys, each under a feeder.
 	names []string
 	bytes int
@@ -37,7 +45,7 @@ type census struct {
 	sequelBytes int
 }
 
-func newCensus(q *Query) *census {
+func newCensus(q *Query, request *Request) *census {
 	// What a partial answer has given up is not waited for again.
 	var gaps []keys.Span
 	for _, gap := range q.gaps {
@@ -45,8 +53,15 @@ func newCensus(q *Query) *census {
 			gaps = append(gaps, gap.Span)
 		}
 	}
-	return &census{query: q, cursor: cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))...)}}
+	c, spec, spans := &census{query: q, known: request.Known, yields: request.YieldsCensus}, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))
+	if c.onlyShared() {
+		spec, spans = onlyOf(spec, c.known.Meters), partsWith(spans, c.known.Meters)
+	}
+	c.scan = newScan(q, q.selection, spec, spans...)
+	return c
 }
+
+func (c *census) onlyShared() bool { return c.known != nil && c.known.OnlyShared }
 
 func (c *census) listDirectory() {
 	c.cursor = cursor{scan: newScan(c.query, keys.All(directory), &digest.Spec{Kind: digest.Meters}, c.entries)}
@@ -70,8 +85,10 @@ func (c *census) step() {
 			c.end()
 		case c.inDirectory:
 			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
-		case c.bytes < censusBytes:
+		case c.bytes < censusBytes || c.onlyShared():
 			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
+		case c.yields:
+			c.query.fail(ErrManyMeters)
 		default:
 			c.close()
 			c.entries = directory
@@ -125,7 +142,9 @@ func (c *census) end() {
 	if !c.inDirectory {
 		// The listing was of the margins, in which these may have no reading.
 		for _, series := range c.query.far.Series {
-			c.count(keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key())
+			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); !c.onlyShared() || c.known.has(name) {
+				c.count(name)
+			}
 		}
 	}
 	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
@@ -145,10 +164,19 @@ func (c *census) end() {
 	q := c.query
 	spans := without(q.spans, q.holes)
 	if c.names = nil; q.unsurveyed != nil {
-		q.survey = newSurveyOf(q, spans, single)
+		q.survey = newSurvey(q, spans, &Known{Meters: single, counted: true})
 		return
 	}
-	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single))}
+	spec, parts := onlyOf(q.digest, single), partsWith(spans, single)
+	if c.onlyShared() {
+		spec = new(*q.digest)
+		spec.Aside = slices.DeleteFunc(slices.Clone(c.known.Meters), func(name string) bool {
+			_, alone := slices.BinarySearch(single, name)
+			return alone
+		})
+		parts = cutAmong(spans, spec.Aside)
+	}
+	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, spec, false, parts)}
 	if len(c.moved) > 0 && q.far.Sequels {
 		spec, from, to := q.digest.Sequels()
 		moved := slices.Sorted(slices.Values(c.moved))
@@ -162,6 +190,18 @@ func (c *census) end() {
 func partsWith(spans keys.Spans, meters []string) (parts []keys.Span) {
 	for _, few := range spansOfFew(meters) {
 		parts = append(parts, spans.Near(few).Within(few)...)
+	}
+	return parts
+}
+
+// cutAmong is partsWith that leaves out no key.
+func cutAmong(spans keys.Spans, meters []string) (parts []keys.Span) {
+	for from, i := keys.Everything.Start, metersPerLookUp; from != keys.Everything.End; i += metersPerLookUp {
+		few := keys.Span{Start: from, End: keys.Everything.End}
+		if i < len(meters) {
+			few.End = keys.First(meters[i])
+		}
+		parts, from = append(parts, spans.Near(few).Within(few)...), few.End
 	}
 	return parts
 }

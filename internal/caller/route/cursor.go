@@ -137,6 +137,13 @@ func (c *cursor) nextPart(out *Part) progress {
 		record.ReadPart(&out.Stretch) // checked with its frame
 	case digest.Fringes:
 		out.Edges, out.Adjoins = record.AppendEdges(out.Edges[:0]), record.Adjoins()
+	case digest.Courses:
+		out.Course = record.Course()
+	case digest.Ends:
+		out.Edges, out.Rows = record.AppendEdges(out.Edges[:0]), out.Rows[:0]
+		if len(out.Edges) == 0 {
+			out.Rows = record.AppendRows(out.Rows)
+		}
 	default:
 		out.Rows = record.AppendRows(out.Rows[:0])
 	}

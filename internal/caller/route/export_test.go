@@ -15,3 +15,10 @@ func SetFirstLookBytes(t *testing.T, bytes int) {
 	firstLookBytes = bytes
 	t.Cleanup(func() { firstLookBytes = usual })
 }
+
+// SetKnownPerBatch is for such a test too.
+func SetKnownPerBatch(t *testing.T, meters int) {
+	usual := knownPerBatch
+	knownPerBatch = meters
+	t.Cleanup(func() { knownPerBatch = usual })
+}

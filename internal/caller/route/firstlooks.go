@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -43,11 +44,15 @@ func (l *firstLooks) has(fact string) bool {
 	return at < len(l.ends) && string(l.fact(at)) == fact
 }
 
-// recall takes meters in key order, each with its other named feeders in order. It returns those that may claim a step, and whether the meter's own is owed any.
+// recall takes meters in key order, each with its key and its other named feeders in order. It returns those that may claim a step, and whether the meter's own is owed any.
 // unsure says that there may have been a first look of which it knows nothing.
-func (l *firstLooks) recall(own keys.Series, others []string, q *Query, sifted *sifting) (claimants []string, owed, unsure bool) {
+func (l *firstLooks) recall(own keys.Series, key string, others []string, q *Query, sifted *sifting) (claimants []string, owed, unsure bool) {
 	isRead := func(feeder string) bool { return q.admits(keys.Meter(feeder, own.Meter)) }
 	for _, feeder := range append([]string{""}, others...) {
+		// Facts ascend, so those of the empty feeder come first.
+		if feeder == "" && !bytes.HasPrefix(l.facts, []byte(keys.EmptyFeeder.Start.Series)) {
+			continue
+		}
 		if first := (keys.Series{Feeder: feeder, Meter: own.Meter}); l.has(first.Key()) {
 			isNew := func(other string) bool {
 				return keys.CompareIDs(other, feeder) > 0 && isRead(other) && !l.has(factOf(first, other, hadReadings))
@@ -59,7 +64,7 @@ func (l *firstLooks) recall(own keys.Series, others []string, q *Query, sifted *
 	if len(q.gaps) > 0 || len(l.facts)+4*len(l.ends) >= firstLookBytes {
 		return others, true, true
 	}
-	l.add(own.Key())
+	l.add(key)
 	for _, feeder := range others {
 		later := keys.Series{Feeder: feeder, Meter: own.Meter}
 		if keys.CompareIDs(feeder, own.Feeder) < 0 || !isRead(feeder) || !sifted.mayHaveReadings(later) {

@@ -70,12 +70,12 @@ func newMeterRead(query *Query, meter string) *meterRead {
 func (m *meterRead) fetch(feeder string) {
 	if m.only != nil || m.query.admits(keys.Meter(feeder, m.meter)) {
 		m.read(feeder)
-	} else if m.query.unsurveyed != nil && m.query.canClaim(feeder) && len(m.others) <= maxOtherFeeders && !slices.Contains(m.others, feeder) {
+	} else if m.query.unsurveyed != nil && m.query.canClaim(feeder) && len(m.others) <= MaxOtherFeeders && !slices.Contains(m.others, feeder) {
 		m.others = append(m.others, feeder)
 	}
 }
 
-func (m *meterRead) crowded() bool { return len(m.others) > maxOtherFeeders }
+func (m *meterRead) crowded() bool { return len(m.others) > MaxOtherFeeders }
 
 func (m *meterRead) read(feeder string) {
 	i, found := slices.BinarySearchFunc(m.feeders, feeder, m.query.copies.compareFeeders)

@@ -17,6 +17,8 @@ type Digested struct {
 	Edges digest.Edges
 	// Adjoins says that few points lie between it and the run before.
 	Adjoins bool
+	// Course is that of a part of the series too.
+	Course digest.Course
 }
 
 // Part is a piece of a digest as it arrives. Unless it is loads, its series may go on in the parts next to it.
@@ -49,7 +51,7 @@ var ErrTotalTooLarge = fmt.Errorf("%w: the total has more than %d rows; use long
 func (q *Query) prepareDigest(request *Request) {
 	q.byMeter = len(request.Meters) > 0
 	switch kind := q.digest.Kind; {
-	case kind.Lists() || kind == digest.Fringes || kind == digest.ExchangePoints:
+	case kind.Lists() || kind == digest.Fringes || kind == digest.Ends || kind == digest.ExchangePoints:
 		q.copies = everyName
 	case request.EveryValue:
 	case kind == digest.Totals || kind == digest.Summaries && q.byMeter:

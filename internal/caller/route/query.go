@@ -61,6 +61,10 @@ type Request struct {
 	ManyFeeders bool
 	// Far is for a total of loads.
 	Far Far
+	// Known, if set, spares a total of spans the listing of their meters. A census goes by it only if it is OnlyShared.
+	Known *Known
+	// YieldsCensus has a census of too many meters end with ErrManyMeters.
+	YieldsCensus bool
 	// Interrupted, if set, is asked during long work between two calls. Its error fails the query.
 	Interrupted func() error
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
@@ -167,11 +171,16 @@ func (q *Query) start(request *Request) {
 	switch {
 	case len(request.Meters) > 0:
 		q.readMeters(slices.Clone(request.Meters))
-	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether && q.idRule.joins():
-		q.census = newCensus(q)
+	case request.TakesCensus():
+		q.census = newCensus(q, request)
 	default:
-		q.readSpans()
+		q.readSpans(request.Known)
 	}
+}
+
+// TakesCensus reports whether it is for a total that could count a meter once for each feeder.
+func (r *Request) TakesCensus() bool {
+	return r.ManyFeeders && r.Digest != nil && r.Digest.Kind == digest.Totals && r.Digest.Group == digest.AllTogether && r.Digest.JoinsFeeders()
 }
 
 func (r *Request) holes() []keys.Span {
@@ -200,9 +209,9 @@ func (q *Query) readMeters(meters []string) {
 	q.meters = slices.Compact(meters)
 }
 
-func (q *Query) readSpans() {
+func (q *Query) readSpans(known *Known) {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
-		q.survey = newSurvey(q, spans)
+		q.survey = newSurvey(q, spans, known)
 	} else {
 		q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, q.digest, false, spans)}
 	}

@@ -34,7 +34,7 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *costs {
 		return end > sel.From && uint64(end-sel.From) > uint64(d)
 	}
 	from := sel.From
-	if spec != nil && (spec.Kind == digest.Totals || spec.Kind == digest.Fringes) {
+	if spec != nil && (spec.Kind == digest.Totals || spec.Kind == digest.Fringes || spec.Kind == digest.Ends) {
 		from, _ = spec.Margins() // all who watch a feeder read the same beyond them, and must spread
 	}
 	switch one := keys.OneMeter(sel.Span); {

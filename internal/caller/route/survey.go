@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"meterline/internal/points/digest"
@@ -8,25 +9,49 @@ import (
 )
 
 const (
-	// maxOtherFeeders bounds those that are read beside a meter's own. An id that is on more belongs to many meters.
-	maxOtherFeeders = 16
+	// MaxOtherFeeders bounds those that are read beside a meter's own. An id that is on more belongs to many meters.
+	MaxOtherFeeders = 16
 	// maxCrowded bounds the ids that a survey remembers to be on more.
 	maxCrowded = 1 << 16
+	// batchBytes bounds the names in a batch of meters that are known.
+	batchBytes = 1 << 20
+	// maxSifted bounds a batch's meters, each counted on all its feeders.
+	maxSifted = metersPerLookUp * (MaxOtherFeeders + 1)
 )
+
+// knownPerBatch bounds their number. A batch of a listing is shorter, so that the first rows come soon.
+var knownPerBatch = 1 << 15
+
+// Known names the meters that a survey is to look up, or a census to list.
+type Known struct {
+	// Meters are the ascending starts of their keys. They were listed after the query began, and any other is left out.
+	Meters []string
+	// OnlyShared says that they are only those which the directory had on several feeders, and that keepers add up all others.
+	// The caller must then make sure that no meter which has joined them since can have counted twice.
+	OnlyShared bool
+	// counted says that a census found each on just one of the feeders that are read.
+	counted bool
+}
+
+func (k *Known) has(meter string) bool {
+	_, found := slices.BinarySearch(k.Meters, meter)
+	return found
+}
 
 // survey reads the increase of some spans. Nothing on a feeder shows that a meter was also on another, so it lists the meters,
 // some at a time, and looks them up in the directory. Keepers add up those that are on no other, or on none that a sifting leaves.
-// The rest are read with their other feeders. One that was not listed is left out, as it came during the query and has not been looked up.
+// The rest are set aside, and read with their other feeders. One that was not listed is left out, as it came during the query and has not been looked up.
 type survey struct {
 	query *Query
 	// rest is the keys that are in no read yet.
 	rest []keys.Span
-	// The meters come from listing or, if a census has found them, from counted.
+	// The meters come from listing or, if that is nil, from known, which loses them once they are planned.
 	listing *cursor
-	counted []string
+	known   Known
 	listed  bool
-	// batch is in key order. While entries is set, the directory is adding to feeders. Then sifting is set.
+	// batch is in key order, and names has its keys. While entries is set, the directory is adding to feeders. Then sifting is set.
 	batch   []keys.Series
+	names   []string
 	entries *cursor
 	sifting *sifting
 	feeders map[string][]string
@@ -35,14 +60,19 @@ type survey struct {
 	crowded   map[string]bool
 	sightings sightings
 	looks     firstLooks
-	// reads are in key order, and only the first few have begun.
+	// reads are in key order of their starts, and only the first few have begun.
 	reads []*surveyRead
+	// ahead is the next part of the first read, if holds is set. It waits for the meters before it that were set aside.
+	ahead Part
+	holds bool
 }
 
 // surveyRead is of spans that keepers add up by spec, or else of one meter of a feeder.
 type surveyRead struct {
-	spans  []keys.Span
-	spec   *digest.Spec
+	spans []keys.Span
+	spec  *digest.Spec
+	// asides counts the reads after it whose meters lie among its spans.
+	asides int
 	meter  keys.Series
 	others []string
 	// billed are those of others whose steps have been given out with no regard to this feeder.
@@ -63,15 +93,14 @@ type partReader interface {
 	close()
 }
 
-func newSurvey(q *Query, spans []keys.Span) *survey {
-	s := newSurveyOf(q, spans, nil)
-	s.listing = &cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)}
+func newSurvey(q *Query, spans []keys.Span, known *Known) *survey {
+	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
+	if known != nil {
+		s.known = *known
+	} else {
+		s.listing = &cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)}
+	}
 	return s
-}
-
-// newSurveyOf leaves out all but some meters, given as the ascending starts of their keys.
-func newSurveyOf(q *Query, spans []keys.Span, counted []string) *survey {
-	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
 }
 
 func (s *survey) step() {
@@ -84,7 +113,7 @@ func (s *survey) step() {
 	if s.sifting != nil && s.sifting.read() {
 		s.sifting.close()
 		s.plan()
-		s.batch, s.sifting, s.feeders = s.batch[:0], nil, nil
+		s.batch, s.names, s.sifting, s.feeders = s.batch[:0], nil, nil, nil
 		s.query.stepAgain()
 	}
 	for i, scans := 0, 0; i < len(s.reads) && scans < scansAhead && s.query.err == nil; i++ {
@@ -113,42 +142,59 @@ func (r *surveyRead) begin(q *Query) partReader {
 
 // list fills the batch, and then begins its look-up.
 func (s *survey) list() {
-	if s.listing != nil {
-		s.listing.step()
+	if s.listing == nil {
+		s.fillFromKnown()
+	} else if !s.fillFromListing() {
+		return
 	}
+	wanted := make([]string, 0, len(s.batch))
+	for i, name := range s.batch {
+		if !s.crowded[name.Meter] {
+			wanted = append(wanted, directory.Start.Series+meterOf(s.names[i]))
+		}
+	}
+	slices.Sort(wanted)
+	s.entries, s.feeders, s.unnamed = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, make(map[string][]string, len(wanted)), map[string]bool{}
+}
+
+// fillFromListing reports whether the batch is ready.
+func (s *survey) fillFromListing() bool {
+	s.listing.step()
 	for p := new(Part); len(s.batch) < metersPerLookUp && !s.listed; {
-		switch s.nextName(p) {
+		switch s.listing.nextPart(p) {
 		case waiting:
-			return
+			return false
 		case finished:
 			s.listed = true
 		default:
 			// A name comes again if it lies in several frames.
 			name := keys.Series{Feeder: p.Feeder, Meter: p.Meter}
-			if n := len(s.batch); (n == 0 || s.batch[n-1] != name) && s.rest[0].Start.Less(keys.Meter(name.Feeder, name.Meter).End) {
-				s.batch = append(s.batch, name)
+			if n := len(s.batch); n == 0 || s.batch[n-1] != name {
+				if key := name.Key(); s.isLeft(key) {
+					s.batch, s.names = append(s.batch, name), append(s.names, key)
+				}
 			}
 		}
 	}
-	var wanted []string
-	for _, name := range s.batch {
-		if !s.crowded[name.Meter] {
-			wanted = append(wanted, keys.Directory(name.Meter).Start.Series)
-		}
-	}
-	slices.Sort(wanted)
-	s.entries, s.feeders, s.unnamed = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}, map[string]bool{}
+	return true
 }
 
-func (s *survey) nextName(out *Part) progress {
-	switch {
-	case s.listing != nil:
-		return s.listing.nextPart(out)
-	case len(s.counted) == 0:
-		return finished
+func (s *survey) fillFromKnown() {
+	left := s.known.Meters
+	for len(left) > 0 && !s.isLeft(left[0]) {
+		left = left[1:]
 	}
-	out.Series, s.counted = nameOf(s.counted[0]), s.counted[1:]
-	return ready
+	n := 0
+	for bytes := 0; n < min(len(left), knownPerBatch) && bytes < batchBytes; n++ {
+		s.batch, bytes = append(s.batch, nameOf(left[n])), bytes+len(left[n])
+	}
+	s.known.Meters, s.names, s.listed = left, left[:n:n], n == len(left)
+}
+
+// isLeft reports whether some of a meter's keys come after those that are in reads already.
+func (s *survey) isLeft(meter string) bool {
+	start := s.rest[0].Start
+	return start.Series < meter || start.Less(keys.Under(meter).End)
 }
 
 func (s *survey) lookUp() {
@@ -159,7 +205,7 @@ func (s *survey) lookUp() {
 		// An entry has its two ids the other way round.
 		if meter, feeder := p.Feeder, p.Meter; !s.query.canClaim(feeder) {
 			s.unnamed[meter] = true
-		} else if len(s.feeders[meter]) <= maxOtherFeeders+1 {
+		} else if len(s.feeders[meter]) <= MaxOtherFeeders+1 {
 			s.feeders[meter] = append(s.feeders[meter], feeder)
 		}
 	}
@@ -168,8 +214,12 @@ func (s *survey) lookUp() {
 	}
 	s.entries.close()
 	var meters []keys.Series
-	for _, name := range s.batch {
+	for i, name := range s.batch {
 		others, _ := s.othersOf(name)
+		if len(meters)+len(others) >= maxSifted && s.listing == nil {
+			s.batch, s.names, s.listed = s.batch[:i], s.names[:i], false
+			break
+		}
 		for _, feeder := range others {
 			meters = append(meters, keys.Series{Feeder: feeder, Meter: name.Meter})
 		}
@@ -188,19 +238,23 @@ func (s *survey) comesAgain(name keys.Series) bool {
 	isEarlier := func(feeder string) bool {
 		return keys.CompareIDs(feeder, name.Feeder) < 0 && s.query.admits(keys.Meter(feeder, name.Meter))
 	}
-	return s.listing != nil && (s.unnamed[name.Meter] && isEarlier("") || slices.ContainsFunc(s.feeders[name.Meter], isEarlier))
+	return !s.known.counted && (s.unnamed[name.Meter] && isEarlier("") || slices.ContainsFunc(s.feeders[name.Meter], isEarlier))
 }
 
 // othersOf returns none of a meter's other feeders if they are too many to read.
 func (s *survey) othersOf(name keys.Series) (others []string, crowded bool) {
-	others = slices.DeleteFunc(slices.Clone(s.feeders[name.Meter]), func(feeder string) bool { return feeder == name.Feeder })
-	if len(s.feeders[name.Meter]) > maxOtherFeeders+1 && len(s.crowded) < maxCrowded {
+	all := s.feeders[name.Meter]
+	if len(all) == 1 && all[0] == name.Feeder {
+		return nil, s.crowded[name.Meter]
+	}
+	others = slices.DeleteFunc(slices.Clone(all), func(feeder string) bool { return feeder == name.Feeder })
+	if len(all) > MaxOtherFeeders+1 && len(s.crowded) < maxCrowded {
 		s.crowded[name.Meter] = true
 	}
-	if len(others) > maxOtherFeeders || s.crowded[name.Meter] {
+	if len(others) > MaxOtherFeeders || s.crowded[name.Meter] {
 		return nil, true
 	}
-	if s.listing == nil {
+	if s.known.counted {
 		// The census saw none of its readings on the total's other feeders. Any that have come since are not owed, and must claim no step.
 		others = slices.DeleteFunc(others, func(feeder string) bool { return s.query.admits(keys.Meter(feeder, name.Meter)) })
 	}
@@ -214,61 +268,79 @@ func (s *survey) inDirectory(name keys.Series) bool {
 
 // plan turns the keys up to the batch's end into reads.
 func (s *survey) plan() {
-	meters := make([]string, len(s.batch))
-	for i, name := range s.batch {
-		meters[i] = name.Key()
-	}
-	surveyed, unsurveyed := onlyOf(s.query.digest, meters), onlyOf(s.query.unsurveyed, meters)
-	// A feeder that has only been given the meter since it was listed is not read, and so must claim no step.
 	passed := keys.Span{Start: s.rest[0].Start, End: keys.Everything.End}
 	if !s.listed {
-		passed.End = keys.Under(meters[len(meters)-1]).End
+		passed.End = keys.Under(s.names[len(s.names)-1]).End
 	}
+	surveyed, unsurveyed := new(*s.query.digest), new(*s.query.unsurveyed)
+	if !s.known.OnlyShared {
+		surveyed, unsurveyed = onlyOf(surveyed, s.names), onlyOf(unsurveyed, s.names)
+	}
+	// A feeder that has only been given the meter since it was listed is not read, and so must claim no step.
 	unlisted := func(name keys.Series) bool {
-		_, found := slices.BinarySearch(meters, name.Key())
+		_, found := slices.BinarySearch(s.names, name.Key())
 		span := keys.Meter(name.Feeder, name.Meter)
-		return !found && passed.Covers(span) && s.query.admits(span)
+		return (!found || s.isIdle(name)) && passed.Covers(span) && s.query.admits(span)
 	}
-	spec, end := surveyed, keys.Everything.End
-	for _, name := range s.batch {
-		span, next := keys.Meter(name.Feeder, name.Meter), surveyed
+	spec := surveyed
+	var asides []*surveyRead
+	changeTo := func(next *digest.Spec, at keys.Key) {
+		if spans := s.take(at); len(spans) > 0 {
+			s.reads = append(s.reads, &surveyRead{spans: spans, spec: spec, asides: len(asides)})
+		}
+		s.reads, asides, spec = append(s.reads, asides...), nil, next
+	}
+	for i, name := range s.batch {
+		key, next := s.names[i], surveyed
 		others, crowded := s.othersOf(name)
-		owed, unsure := true, false
 		if crowded {
 			next = unsurveyed
-		} else if s.listing != nil && s.inDirectory(name) {
-			others, owed, unsure = s.looks.recall(name, others, s.query, s.sifting)
 		}
-		r := surveyRead{meter: name, owed: owed, others: slices.DeleteFunc(others, func(feeder string) bool {
-			return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
-		})}
-		if !crowded {
-			s.sightings.join(&r, s.query, s.sifting)
+		if next != spec {
+			changeTo(next, keys.First(key))
 		}
-		if r.forgotten = (unsure || s.sightings.full && !r.follows) && s.comesAgain(name); r.forgotten {
-			next.Forgotten = append(next.Forgotten, name.Key())
+		r := surveyRead{meter: name}
+		if !s.isIdle(name) {
+			s.decide(&r, key, others, crowded, unlisted)
 		}
-		alone := len(r.others) > 0 || r.sighting != nil || !r.owed
-		if next != spec || alone {
-			s.readUpTo(span.Start, spec)
+		if r.forgotten {
+			spec.Forgotten = append(spec.Forgotten, key)
 		}
-		if spec, end = next, span.End; alone {
-			s.take(span.End)
+		if len(r.others) > 0 || r.sighting != nil || !r.owed {
+			if spec.Aside = append(spec.Aside, key); r.owed {
+				asides = append(asides, new(r))
+			}
 		}
-		if alone && r.owed {
-			s.reads = append(s.reads, new(r))
+		if crowded && s.known.OnlyShared {
+			changeTo(surveyed, keys.Under(key).End)
 		}
 	}
-	if s.listed {
-		end = keys.Everything.End
-	}
-	s.readUpTo(end, spec)
+	changeTo(nil, passed.End)
+	s.known.Meters = s.known.Meters[min(len(s.names), len(s.known.Meters)):]
 }
 
-func (s *survey) readUpTo(end keys.Key, spec *digest.Spec) {
-	if spans := s.take(end); len(spans) > 0 {
-		s.reads = append(s.reads, &surveyRead{spans: spans, spec: spec})
+// isIdle reports whether a meter is named only by the directory, and would not have been listed on that feeder.
+func (s *survey) isIdle(name keys.Series) bool {
+	if !s.known.OnlyShared || s.sifting.mayHaveReadings(name) {
+		return false
 	}
+	sifted, _ := s.othersOf(name)
+	return len(sifted) > 0
+}
+
+// decide sets which of a meter's other feeders are read with its own, and what that read goes by.
+func (s *survey) decide(r *surveyRead, key string, others []string, crowded bool, unlisted func(keys.Series) bool) {
+	name, unsure := r.meter, false
+	if r.owed = true; !crowded && !s.known.counted && s.inDirectory(name) {
+		others, r.owed, unsure = s.looks.recall(name, key, others, s.query, s.sifting)
+	}
+	r.others = slices.DeleteFunc(others, func(feeder string) bool {
+		return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
+	})
+	if !crowded {
+		s.sightings.join(r, s.query, s.sifting)
+	}
+	r.forgotten = (unsure || s.sightings.full && !r.follows) && s.comesAgain(name)
 }
 
 // take removes the keys before end from the rest, and returns them.
@@ -285,20 +357,56 @@ func (s *survey) take(end keys.Key) (spans []keys.Span) {
 
 func (s *survey) nextPart(out *Part) progress {
 	for len(s.reads) > 0 && s.reads[0].reader != nil {
-		r := s.reads[0]
-		if state := r.reader.nextPart(out); state != finished {
-			out.Forgotten = state == ready && (r.forgotten || r.spec != nil && out.Form == KeptForm && r.spec.HasForgotten(out.Key()))
+		r, at := s.reads[0], 0
+		if r.asides > 0 && !s.holds {
+			switch r.nextPart(&s.ahead) {
+			case waiting:
+				return waiting
+			case finished:
+				s.drop(0)
+				continue
+			}
+			s.holds = true
+		}
+		if s.holds {
+			if r.asides == 0 || !s.reads[1].precedes(s.ahead.Series) {
+				*out, s.ahead, s.holds = s.ahead, *out, false
+				return ready
+			}
+			if at = 1; s.reads[at].reader == nil {
+				return waiting
+			}
+		}
+		if state := s.reads[at].nextPart(out); state != finished {
 			return state
 		}
-		r.reader.close()
-		s.reads[0], s.reads = nil, s.reads[1:]
-		s.query.stepAgain()
+		r.asides -= at
+		s.drop(at)
 	}
 	if len(s.reads)+len(s.rest) > 0 {
 		return waiting
 	}
 	out.Forgotten = false
 	return finished
+}
+
+func (r *surveyRead) nextPart(out *Part) progress {
+	state := r.reader.nextPart(out)
+	out.Forgotten = state == ready && (r.forgotten || r.spec != nil && out.Form == KeptForm && r.spec.HasForgotten(out.Key()))
+	return state
+}
+
+// precedes reports whether its meter comes before a series, or before a total's group.
+func (r *surveyRead) precedes(name keys.Series) bool {
+	return cmp.Or(keys.CompareIDs(r.meter.Feeder, name.Feeder), keys.CompareIDs(r.meter.Meter, name.Meter)) < 0
+}
+
+// drop ends the first read, or the second.
+func (s *survey) drop(at int) {
+	s.reads[at].reader.close()
+	s.reads[at] = s.reads[0]
+	s.reads[0], s.reads = nil, s.reads[1:]
+	s.query.stepAgain()
 }
 
 func (s *survey) close() {

@@ -40,6 +40,10 @@ var planBugs = []plantedBug{
 		new: "case BUG || !p.Select.HasManyFeeders():", seeds: analysingSeeds,
 	},
 	{
+		name: "add up a meter that is set aside", file: "points/digest/builder.go", old: "b.skipAside(r.Series); skipTo != nil",
+		new: "b.skipAside(r.Series); !BUG && skipTo != nil", seeds: analysingSeeds,
+	},
+	{
 		name: "filter a frame's last reading as if it were the latest", file: "points/digest/latest.go", old: "whole && b.stepper != nil",
 		new: "(BUG || whole) && b.stepper != nil", seeds: analysingSeeds,
 	},

@@ -41,6 +41,7 @@ type Builder struct {
 	last     lastReading
 	outliner outliner
 	edger    edger
+	ender    ender
 	sharer   sharer
 	// stepper is set if the spec has Steps.
 	stepper Stepper
@@ -48,6 +49,8 @@ type Builder struct {
 	// wanted is the meters whose keys may still come, if picks is set.
 	wanted []string
 	picks  bool
+	// aside is those of the spec that may still come.
+	aside []string
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -57,6 +60,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
+	b.aside = spec.Aside
 	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.workPerByte, b.passHours = 1, spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
@@ -71,7 +75,7 @@ func (b *Builder) HasSteps() bool { return b.stepper != nil }
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
-	b.start, b.work, b.edger.passed = start, 0, -1
+	b.start, b.work, b.edger.passed, b.ender.named = start, 0, -1, b.ender.named[:0]
 	b.totaler.series.Reset()
 	if b.sharer.last = b.sharer.last[:0]; b.stepper != nil {
 		b.stepper.Begin(start)
@@ -100,8 +104,13 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return b.addExchangePoints(r)
 	}
 	begins := !bytes.Equal(r.Series, b.series)
-	if begins && keys.HoldsExchanges(r.Series) {
-		return nil, nil
+	if begins {
+		if skipTo = b.skipAside(r.Series); skipTo != nil {
+			return skipTo, nil
+		}
+		if keys.HoldsExchanges(r.Series) {
+			return nil, b.passExchanges(r)
+		}
 	}
 	if b.kind.Lists() {
 		b.body = appendRecord(b.body, r.Series, nil)
@@ -130,6 +139,10 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	if b.kind == Fringes {
 		b.work += bytesPerRun + len(r.Times)/pointsPerByte
 		return nil, b.edger.addRun(r)
+	}
+	if b.kind == Ends {
+		b.work += bytesPerRun
+		return nil, b.ender.addRun(r, b.from, b.to, b.spec.Window.To)
 	}
 	if b.kind == Latest {
 		b.work += bytesPerRun + len(r.Block)
@@ -186,6 +199,8 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		err = b.sendLatest(ended && !b.beganEarlier())
 	case b.kind == Courses:
 		b.body = b.outliner.endSeries(b.body, b.series)
+	case b.kind == Ends:
+		b.sendEnds(ended && !b.beganEarlier())
 	case b.kind == Fringes:
 		err = b.sendEdges(ended && !b.beganEarlier())
 	default:
@@ -225,7 +240,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
 	b.edger.reset()
-	b.spec, b.stepper, b.totaler.stepper = nil, nil, nil
+	b.spec, b.stepper, b.totaler.stepper, b.aside, b.ender.found = nil, nil, nil, nil, false
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/points/block"
 	"meterline/internal/points/run"
 )
 
@@ -125,21 +126,33 @@ func (e Edges) hasSequel(s *Spec, series string) bool {
 
 // edger finds a series' edges, and decodes only the runs that have them.
 type edger struct {
-	// runs have a block, or else points of their own.
-	runs    []run.Run
+	runs    []keptRun
 	decoded run.Points
 	// held is the run that decoded has.
-	held  *run.Run
+	held  *keptRun
 	edges Edges
 	// points counts the series' own, and passed those of the series that have had no record since the last. That is negative before a frame's first.
 	points, passed int
 }
 
+type keptRun struct {
+	first, last int64
+	block.Block
+}
+
 func (g *edger) addRun(r *run.Run) error {
-	err := r.Load()
+	b, err := blockOf(r)
 	g.points += r.Count()
-	g.runs = append(g.runs, run.Run{First: r.First, Last: r.Last, Block: r.Block, Times: slices.Clone(r.Times), Values: slices.Clone(r.Values)})
+	g.runs = append(g.runs, keptRun{r.First, r.Last, b})
 	return err
+}
+
+// blockOf returns a run's points in a form that outlasts it.
+func blockOf(r *run.Run) (block.Block, error) {
+	if err := r.Load(); err != nil || r.Block != nil {
+		return r.Block, err
+	}
+	return block.Append(nil, r.Times, r.Values), nil
 }
 
 func (g *edger) reset() {
@@ -177,7 +190,7 @@ func (g *edger) gather(side edgeSide) error {
 	}
 	for i := 0; i < len(g.runs) && side.count > 0; i++ {
 		r := &g.runs[nth(i, len(g.runs))]
-		if r.Last < side.from || r.First >= side.to {
+		if r.last < side.from || r.first >= side.to {
 			continue
 		}
 		if err := g.hold(r); err != nil {
@@ -194,18 +207,18 @@ func (g *edger) gather(side edgeSide) error {
 }
 
 // hold puts the times of a run's finite readings in decoded.
-func (g *edger) hold(r *run.Run) error {
-	p, ok := &g.decoded, false
+func (g *edger) hold(r *keptRun) error {
+	p := &g.decoded
 	if g.held == r {
 		return nil
 	}
-	if p.Reset(); r.Block != nil {
-		p.Times, ok = r.Block.AppendTimes(p.Times)
-	}
+	p.Reset()
+	times, ok := r.AppendTimes(p.Times)
 	if g.held = r; ok {
+		p.Times = times
 		return nil
 	}
-	err := p.Append(r)
+	err := p.Append(&run.Run{Block: r.Block})
 	all := p.Times
 	p.Times = all[:0]
 	for part := range finiteRuns(all, p.Values) {
@@ -218,8 +231,8 @@ func (g *edger) hold(r *run.Run) error {
 // Its edges then fit, whatever they are.
 func (g *edger) surrounds(w Window, from, to int64) bool {
 	has := func(from, to int64) bool {
-		return slices.ContainsFunc(g.runs, func(r run.Run) bool {
-			return from <= r.First && r.Last < to && r.Block != nil && r.Block.Count() >= lead && r.Block.HasOnlyDecimals()
+		return slices.ContainsFunc(g.runs, func(r keptRun) bool {
+			return from <= r.first && r.last < to && r.Count() >= lead && r.HasOnlyDecimals()
 		})
 	}
 	return has(w.To, to) && has(from, w.From)
@@ -237,9 +250,6 @@ func (b *Builder) sendEdges(whole bool) error {
 	}
 	edges, err := g.take(b.spec.Window, b.from, b.to)
 	fits := func() bool {
-		if b.spec.Increase {
-			return edges.ruleOutOutages(b.series, b.spec.Window)
-		}
 		switch b.spec.Group {
 		case EachMeter:
 			return !edges.hasSequel(b.spec, string(b.series))
@@ -267,7 +277,7 @@ func (b *Builder) sendEdges(whole bool) error {
 // Adjoins reports whether few points lie between the current record's series and the last one's. The digest must be of the kind Fringes.
 func (r *Reader) Adjoins() bool { return len(r.payload)%8 == 1 }
 
-// AppendEdges appends those of the current record. The digest must be of the kind Fringes.
+// AppendEdges appends those of the current record. The digest must be of the kind Fringes or Ends.
 func (r *Reader) AppendEdges(dst Edges) Edges {
 	for i := range len(r.payload) / 8 {
 		dst = append(dst, words(r.payload).integer(i))

@@ -20,7 +20,7 @@ func compareExchanges(a, b Exchange) int {
 	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Time, b.Time))
 }
 
-// AppendExchanges takes a series' next rows from a digest of the kind ExchangePoints. A reading that was withdrawn, or is missing, is NaN.
+// AppendExchanges takes a series' next rows from a digest of the kind ExchangePoints or Ends. A reading that was withdrawn, or is missing, is NaN.
 func AppendExchanges(list []Exchange, beside keys.Series, rows []Row) []Exchange {
 	beside.Channel = keys.Exchanged(beside.Channel)
 	series := beside.Key()
@@ -75,12 +75,26 @@ func (b *Builder) addExchangePoints(r *run.Run) (skipTo []byte, err error) {
 		}
 		return b.key, nil
 	}
+	return nil, b.sendExchanges(r)
+}
+
+// passExchanges takes a run of them for any other kind.
+func (b *Builder) passExchanges(r *run.Run) error {
+	if b.kind != Ends {
+		return nil
+	}
+	err := b.endSeries(true)
+	b.series = b.series[:0]
+	return cmp.Or(err, b.sendExchanges(r))
+}
+
+func (b *Builder) sendExchanges(r *run.Run) error {
 	var points run.Points
 	if err := points.Append(r); err != nil {
-		return nil, err
+		return err
 	}
 	b.addRowOfEach(r.Series, points.Between(b.selection.Window(r.Series)))
-	return nil, nil
+	return nil
 }
 
 // exchangesIn returns those with from <= time <= to.

@@ -74,12 +74,9 @@ func (g *Integrator) addRun(r *run.Run, from, to int64) error {
 		return err
 	}
 	if g.spec.Increase {
-		b := r.Block
-		if b == nil {
-			b = block.Append(nil, r.Times, r.Values)
-		}
+		b, err := blockOf(r)
 		g.register.addBlock(clippedBlock{b, from, to})
-		return nil
+		return err
 	}
 	if r.Block != nil && r.Last < g.spec.Window.From {
 		g.earlier = append(g.earlier, r.Block)

@@ -55,12 +55,9 @@ func (o *Outages) cutTo(span keys.Span) {
 	}
 }
 
-// ruleOutOutages reports whether a series with these edges is in none of Spec.Outages.
-func (e Edges) ruleOutOutages(series []byte, w Window) bool {
-	return e[0] <= w.From && w.To <= e[len(e)-1] && !onEmptyFeeder(series)
+func onEmptyFeeder(series []byte) bool {
+	return string(keys.FirstID(series)) == keys.EmptyFeeder.Start.Series
 }
-
-func onEmptyFeeder(series []byte) bool { return keys.EmptyFeeder.Contains(keys.First(string(series))) }
 
 // markOutage marks the bucket of the first of the register's readings, or of the last, unless the meter spent the margin beyond on another feeder.
 // It is in doubt if there is an outage, and estimated if none has been ruled out.

@@ -40,7 +40,6 @@ const (
 	// Courses gives the Course of each series of Meters.
 	Courses
 	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
-	// With Increase it gives those that may be among its Outages.
 	Fringes
 	// ExchangePoints gives a row for each point that stores an exchange. No other kind sees those.
 	ExchangePoints
@@ -50,11 +49,14 @@ const (
 	Stepped
 	// Probed gives a row for each point within Probes.
 	Probed
+	// Ends is what an increase needs to know first. It gives the first and last time of each series that may be among the Outages of the Window,
+	// and all that ExchangePoints does. With the Group EachMeter, it also gives the key of a series of each meter.
+	Ends
 )
 
 var kindNames = [...]string{
 	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
-	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps", "probed points",
+	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps", "probed points", "registers' ends and exchanges",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -89,7 +91,9 @@ type Spec struct {
 	// Meters ascend. For Entries each is the start of a meter's keys in the directory, or one entry, and otherwise the start under a feeder.
 	Meters []string
 	// Listed has a total leave out all but Meters.
-	Listed  bool
+	Listed bool
+	// Aside ascend as Meters do, and are left out of a total. The caller may add them itself, so no group that they lie in is whole.
+	Aside   []string
 	Outages Outages
 	// Forgotten are those of Meters whose steps another feeder may have been given too. All their figures are estimates.
 	Forgotten []string
@@ -216,7 +220,7 @@ func (s *Spec) Check() error {
 		return err
 	}
 	switch {
-	case s.Kind < Summaries || s.Kind > Probed:
+	case s.Kind < Summaries || s.Kind > Ends:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")

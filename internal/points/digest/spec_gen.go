@@ -772,8 +772,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -802,49 +802,53 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Meters[za0001])
 	}
 	o = msgp.AppendBool(o, z.Listed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Aside)))
+	for za0002 := range z.Aside {
+		o = msgp.AppendString(o, z.Aside[za0002])
+	}
 	o, err = z.Outages.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outages")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forgotten)))
-	for za0002 := range z.Forgotten {
-		o = msgp.AppendString(o, z.Forgotten[za0002])
+	for za0003 := range z.Forgotten {
+		o = msgp.AppendString(o, z.Forgotten[za0003])
 	}
 	o = msgp.AppendUint8(o, uint8(z.IDs))
 	o = msgp.AppendBool(o, z.Unsure)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0003 := range z.Rules {
-		o, err = z.Rules[za0003].MarshalMsg(o)
+	for za0004 := range z.Rules {
+		o, err = z.Rules[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0003)
+			err = msgp.WrapError(err, "Rules", za0004)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Resets)))
-	for za0004 := range z.Resets {
-		o, err = z.Resets[za0004].MarshalMsg(o)
+	for za0005 := range z.Resets {
+		o, err = z.Resets[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Resets", za0004)
+			err = msgp.WrapError(err, "Resets", za0005)
 			return
 		}
 	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exchanges.List)))
-	for za0005 := range z.Exchanges.List {
-		o, err = z.Exchanges.List[za0005].MarshalMsg(o)
+	for za0006 := range z.Exchanges.List {
+		o, err = z.Exchanges.List[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exchanges", "List", za0005)
+			err = msgp.WrapError(err, "Exchanges", "List", za0006)
 			return
 		}
 	}
 	o = msgp.AppendString(o, z.Exchanges.LeftOutFrom)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
-	for za0006 := range z.Probes {
-		o, err = z.Probes[za0006].MarshalMsg(o)
+	for za0007 := range z.Probes {
+		o, err = z.Probes[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0006)
+			err = msgp.WrapError(err, "Probes", za0007)
 			return
 		}
 	}
@@ -859,8 +863,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	{
@@ -964,120 +968,142 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Listed")
 		return
 	}
-	bts, err = z.Outages.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outages")
-		return
-	}
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Forgotten")
+		err = msgp.WrapError(err, "Aside")
 		return
 	}
 	if zb0006 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Forgotten) >= int(zb0006) {
-		z.Forgotten = (z.Forgotten)[:zb0006]
+	if cap(z.Aside) >= int(zb0006) {
+		z.Aside = (z.Aside)[:zb0006]
 	} else {
-		z.Forgotten = make([]string, zb0006)
+		z.Aside = make([]string, zb0006)
 	}
-	for za0002 := range z.Forgotten {
-		z.Forgotten[za0002], bts, err = msgp.ReadStringBytes(bts)
+	for za0002 := range z.Aside {
+		z.Aside[za0002], bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Forgotten", za0002)
+			err = msgp.WrapError(err, "Aside", za0002)
+			return
+		}
+	}
+	bts, err = z.Outages.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outages")
+		return
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Forgotten")
+		return
+	}
+	if zb0007 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Forgotten) >= int(zb0007) {
+		z.Forgotten = (z.Forgotten)[:zb0007]
+	} else {
+		z.Forgotten = make([]string, zb0007)
+	}
+	for za0003 := range z.Forgotten {
+		z.Forgotten[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten", za0003)
 			return
 		}
 	}
 	{
-		var zb0007 uint8
-		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0008 uint8
+		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IDs")
 			return
 		}
-		z.IDs = declared.IDs(zb0007)
+		z.IDs = declared.IDs(zb0008)
 	}
 	z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unsure")
 		return
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
-	}
-	if zb0008 > z3dbb57c7limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rules) >= int(zb0008) {
-		z.Rules = (z.Rules)[:zb0008]
-	} else {
-		z.Rules = make([]Rule, zb0008)
-	}
-	for za0003 := range z.Rules {
-		bts, err = z.Rules[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0003)
-			return
-		}
-	}
 	var zb0009 uint32
 	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Resets")
+		err = msgp.WrapError(err, "Rules")
 		return
 	}
 	if zb0009 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Resets) >= int(zb0009) {
-		z.Resets = (z.Resets)[:zb0009]
+	if cap(z.Rules) >= int(zb0009) {
+		z.Rules = (z.Rules)[:zb0009]
 	} else {
-		z.Resets = make([]Buckets, zb0009)
+		z.Rules = make([]Rule, zb0009)
 	}
-	for za0004 := range z.Resets {
-		bts, err = z.Resets[za0004].UnmarshalMsg(bts)
+	for za0004 := range z.Rules {
+		bts, err = z.Rules[za0004].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Resets", za0004)
+			err = msgp.WrapError(err, "Rules", za0004)
 			return
 		}
 	}
 	var zb0010 uint32
 	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Exchanges")
+		err = msgp.WrapError(err, "Resets")
 		return
 	}
-	if zb0010 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+	if zb0010 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
+	}
+	if cap(z.Resets) >= int(zb0010) {
+		z.Resets = (z.Resets)[:zb0010]
+	} else {
+		z.Resets = make([]Buckets, zb0010)
+	}
+	for za0005 := range z.Resets {
+		bts, err = z.Resets[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resets", za0005)
+			return
+		}
 	}
 	var zb0011 uint32
 	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Exchanges")
+		return
+	}
+	if zb0011 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0011}
+		return
+	}
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Exchanges", "List")
 		return
 	}
-	if zb0011 > z3dbb57c7limitArrays {
+	if zb0012 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Exchanges.List) >= int(zb0011) {
-		z.Exchanges.List = (z.Exchanges.List)[:zb0011]
+	if cap(z.Exchanges.List) >= int(zb0012) {
+		z.Exchanges.List = (z.Exchanges.List)[:zb0012]
 	} else {
-		z.Exchanges.List = make([]Exchange, zb0011)
+		z.Exchanges.List = make([]Exchange, zb0012)
 	}
-	for za0005 := range z.Exchanges.List {
-		bts, err = z.Exchanges.List[za0005].UnmarshalMsg(bts)
+	for za0006 := range z.Exchanges.List {
+		bts, err = z.Exchanges.List[za0006].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Exchanges", "List", za0005)
+			err = msgp.WrapError(err, "Exchanges", "List", za0006)
 			return
 		}
 	}
@@ -1086,25 +1112,25 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Exchanges", "LeftOutFrom")
 		return
 	}
-	var zb0012 uint32
-	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0013 uint32
+	zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Probes")
 		return
 	}
-	if zb0012 > z3dbb57c7limitArrays {
+	if zb0013 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Probes) >= int(zb0012) {
-		z.Probes = (z.Probes)[:zb0012]
+	if cap(z.Probes) >= int(zb0013) {
+		z.Probes = (z.Probes)[:zb0013]
 	} else {
-		z.Probes = make([]keys.Span, zb0012)
+		z.Probes = make([]keys.Span, zb0013)
 	}
-	for za0006 := range z.Probes {
-		bts, err = z.Probes[za0006].UnmarshalMsg(bts)
+	for za0007 := range z.Probes {
+		bts, err = z.Probes[za0007].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0006)
+			err = msgp.WrapError(err, "Probes", za0007)
 			return
 		}
 	}
@@ -1124,25 +1150,29 @@ func (z *Spec) Msgsize() (s int) {
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
-	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.Forgotten {
-		s += msgp.StringPrefixSize + len(z.Forgotten[za0002])
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Aside {
+		s += msgp.StringPrefixSize + len(z.Aside[za0002])
+	}
+	s += z.Outages.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Forgotten {
+		s += msgp.StringPrefixSize + len(z.Forgotten[za0003])
 	}
 	s += msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Rules {
-		s += z.Rules[za0003].Msgsize()
+	for za0004 := range z.Rules {
+		s += z.Rules[za0004].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Resets {
-		s += z.Resets[za0004].Msgsize()
+	for za0005 := range z.Resets {
+		s += z.Resets[za0005].Msgsize()
 	}
 	s += 1 + msgp.ArrayHeaderSize
-	for za0005 := range z.Exchanges.List {
-		s += z.Exchanges.List[za0005].Msgsize()
+	for za0006 := range z.Exchanges.List {
+		s += z.Exchanges.List[za0006].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom) + msgp.ArrayHeaderSize
-	for za0006 := range z.Probes {
-		s += z.Probes[za0006].Msgsize()
+	for za0007 := range z.Probes {
+		s += z.Probes[za0007].Msgsize()
 	}
 	return
 }

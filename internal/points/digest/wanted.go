@@ -8,13 +8,13 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its Meters, Probes, Outages, Exchanges and shared meters that may have keys in a span.
+// Within returns the spec with only those of its meters, Probes, Outages and Exchanges that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes) == 0 {
+	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
 		return s
 	}
 	within := *s
-	within.Meters = metersWithin(s.Meters, span)
+	within.Meters, within.Aside, within.Forgotten = metersWithin(s.Meters, span), metersWithin(s.Aside, span), metersWithin(s.Forgotten, span)
 	within.Probes = s.ProbesWithin(span)
 	within.Steps = s.Steps.within(span)
 	within.Outages.cutTo(span)
@@ -45,6 +45,28 @@ func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 		}
 	}
 	return []byte(keys.Everything.End.Series)
+}
+
+// skipAside returns the end of a series' meter if that is among Aside, and otherwise nil.
+func (b *Builder) skipAside(series []byte) (skipTo []byte) {
+	for ; len(b.aside) > 0; b.aside = b.aside[1:] {
+		meter := b.aside[0]
+		switch start := series[:min(len(series), len(meter))]; {
+		case string(start) < meter:
+			return nil
+		case string(start) == meter:
+			b.work += bytesPerRun
+			b.key = append(append(b.key[:0], meter...), 0xff)
+			return b.key
+		}
+	}
+	return nil
+}
+
+// SetsAside reports whether the key of any meter in Aside begins so.
+func (s *Spec) SetsAside(prefix []byte) bool {
+	at := sort.Search(len(s.Aside), func(i int) bool { return s.Aside[i] >= string(prefix) })
+	return at < len(s.Aside) && strings.HasPrefix(s.Aside[at], string(prefix))
 }
 
 // isStartOfMeter reports whether a key is one that Meters may have.

@@ -147,7 +147,7 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*pointWords
 		case kind == Courses:
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*courseWords
-		case kind == Fringes:
+		case kind == Fringes, kind == Ends && len(r.rows) == 0:
 			sound = sound && r.within(covered) && r.hasEdges()
 		case kind.Lists() || kind == Entries || kind == SharedEntries:
 			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0

@@ -19,7 +19,7 @@ const pointsPerByte, bytesPerRun, heldPerByte = 16, 32, 16
 // that it is given has been corrected, and a filter cannot uncover one that was.
 type keeper struct {
 	pipeline
-	shared *digest.SeriesSet
+	spec *digest.Spec
 	// frame is the keys of the frame that is being made. Its end is not known until it has come.
 	frame keys.Span
 	work  int
@@ -53,7 +53,7 @@ func NewBuilder(spec *digest.Spec, selection keys.Selection) (*digest.Builder, e
 	if err := steps.check(figures); err != nil {
 		return nil, err
 	}
-	k := &keeper{shared: &spec.Steps.Shared}
+	k := &keeper{spec: spec}
 	if k.init(steps, k); len(k.stages) > 0 && k.stages[0].takesSummaries() {
 		k.folder.Buckets = &k.stages[0].Buckets
 	}
@@ -173,7 +173,7 @@ func (*keeper) waits(*stage) bool { return false }
 
 func (k *keeper) endStretch(i int) {
 	s := &k.stages[i]
-	if s.isCutAt(k.frame.Start) || s.isCutAt(k.frame.End) || s.isOfMeterIn(k.shared) {
+	if s.isCutAt(k.frame.Start) || s.isCutAt(k.frame.End) || s.isOfMeterIn(&k.spec.Steps.Shared) || k.spec.SetsAside(s.stretch) {
 		k.out = k.appendGroups(k.out, i, s.open, &s.near)
 	} else {
 		k.finish(i, &s.near)

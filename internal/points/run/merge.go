@@ -20,9 +20,11 @@ type Merger struct {
 	// Only times in [from, to) matter. Others may be dropped or be out of date.
 	from, to int64
 
-	// queue is by the key of their current run. It slides along room, since an input mostly goes from its front to its back.
+	// queue is by the key of their current run. It slides along room, since an input mostly goes from its front to near its back.
 	queue, room []input
-	work        []int // by rank
+	// place is where in the queue the last input went. The next mostly goes there too.
+	place int
+	work  []int // by rank
 	// The run of queue[0] has been given out or absorbed. The input moves on
 	// only at the next call, so that the caller may use the run until then.
 	spent bool
@@ -41,8 +43,6 @@ type input struct {
 	rank   int32
 	// follows says that its run is of the same series as that of the input before it in the queue.
 	follows bool
-	// stayed says that its last run was followed by another of its own.
-	stayed bool
 }
 
 type rankedPoints struct {
@@ -66,8 +66,8 @@ func (m *Merger) Reset(cursors []Cursor, from, to int64) {
 		}
 	}
 	slices.SortStableFunc(m.queue, func(a, b input) int { return compare(a.run, b.run) })
-	for i := range m.queue {
-		m.link(i)
+	for i := 1; i < len(m.queue); i++ {
+		m.queue[i].follows = bytes.Equal(m.queue[i-1].run.Series, m.queue[i].run.Series)
 	}
 }
 
@@ -79,13 +79,6 @@ func compare(a, b *Run) int {
 		return order
 	}
 	return cmp.Compare(a.First, b.First)
-}
-
-// link sets follows, if there is an input at that place.
-func (m *Merger) link(i int) {
-	if q := m.queue; 0 < i && i < len(q) {
-		q[i].follows = bytes.Equal(q[i-1].run.Series, q[i].run.Series)
-	}
 }
 
 // runWork is what it costs to handle one more run, in points decoded and encoded again.
@@ -154,50 +147,56 @@ func (m *Merger) secondTime() int64 {
 	return keys.MaxTime
 }
 
-// advance takes one comparison where the inputs are hours of the same series, or one has many runs in a row.
+// advance takes a comparison or two where the inputs are hours of the same series, or one has many runs in a row.
 func (m *Merger) advance() {
 	m.spent = false
-	front, last := &m.queue[0], len(m.queue)-1
+	q := m.queue
+	front := &q[0]
 	m.work[front.rank] += runWork
 	if front.run = front.cursor.Next(); front.run == nil {
-		m.err, m.queue = front.cursor.Err(), m.queue[1:]
+		m.err, m.queue = front.cursor.Err(), q[1:]
 		return
 	}
-	if last == 0 {
+	place := min(m.place, len(q)-1)
+	follows, followed, fits := fitsAfter(q, place)
+	if !fits {
+		place, _ = slices.BinarySearchFunc(q[1:], front.run, func(in input, r *Run) int { return compare(in.run, r) })
+		follows, followed, _ = fitsAfter(q, place)
+	}
+	if m.place, front.follows = place, follows; place+1 < len(q) {
+		q[place+1].follows = followed
+	}
+	if place == 0 {
 		return
 	}
-	if !front.stayed {
-		if before, same := precedes(m.queue[last].run, front.run); before {
-			front.follows = same
-			m.rotate()
-			return
+	if len(q) == cap(q) {
+		q = m.room[:copy(m.room, q):len(m.room)]
+	}
+	q = q[:len(q)+1]
+	for i := len(q) - 1; i > place+1; i-- {
+		q[i] = q[i-1]
+	}
+	q[place+1], m.queue = q[0], q[1:]
+}
+
+// fitsAfter reports whether the first input belongs straight after the one at a place, and whether its neighbours there are of its series.
+func fitsAfter(q []input, place int) (follows, followed, fits bool) {
+	if place > 0 {
+		if fits, follows = precedes(q[place].run, q[0].run); !fits {
+			return false, false, false
 		}
 	}
-	before, same := precedes(m.queue[1].run, front.run)
-	if front.stayed = !before; front.stayed {
-		m.queue[1].follows = same
-		return
+	if place+1 == len(q) {
+		return follows, false, true
 	}
-	moved := *front
-	place, _ := slices.BinarySearchFunc(m.queue[1:], moved.run, func(in input, r *Run) int { return compare(in.run, r) })
-	copy(m.queue, m.queue[1:place+1])
-	m.queue[place] = moved
-	m.link(place)
-	m.link(place + 1)
+	before, followed := precedes(q[place+1].run, q[0].run)
+	return follows, followed, !before
 }
 
 // precedes reports whether a's key is before b's, and whether they are of one series.
 func precedes(a, b *Run) (before, same bool) {
 	order := bytes.Compare(a.Series, b.Series)
 	return order < 0 || order == 0 && a.First < b.First, order == 0
-}
-
-// rotate moves the first input to the back.
-func (m *Merger) rotate() {
-	if len(m.queue) == cap(m.queue) {
-		m.queue = m.room[:copy(m.room, m.queue):len(m.room)]
-	}
-	m.queue = append(m.queue[1:], m.queue[0])
 }
 
 func (m *Merger) givePending(n int) *Run {
