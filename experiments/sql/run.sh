@@ -8,6 +8,7 @@ dir=$1 cores=$2 port=${PORT:-8420}
 shift 2
 [ -d "$dir/data" ] || fresh=1
 mkdir -p "$dir"
+: >"$dir/up.log"
 go build -o "$dir/" ./cmd/meterline ./cmd/meterlab
 go build -C experiments/sql -o "$dir/sql"
 [ "$cores" = 0 ] || export GOMAXPROCS=$cores
