@@ -50,7 +50,11 @@ func (s *scan) isSlight() bool {
 // Run implements admission.Job.
 func (s *scan) Run(turn *admission.Turn) {
 	r := s.runner
-	r.stream(turn, s, s.reply, func(frames *node.Frames) error {
+	yield := turn.Yield
+	if s.request.Digest != nil {
+		yield = turn.YieldOften
+	}
+	r.stream(turn, yield, s, s.reply, func(frames *node.Frames) error {
 		frames.Open(&s.request, &s.grant)
 		return nil
 	})
@@ -64,7 +68,7 @@ type copying struct {
 
 // Run implements admission.Job.
 func (c *copying) Run(turn *admission.Turn) {
-	c.runner.stream(turn, c, c.reply, func(frames *node.Frames) error {
+	c.runner.stream(turn, turn.Yield, c, c.reply, func(frames *node.Frames) error {
 		var request protocol.CopyRequest
 		_, err := request.UnmarshalMsg(c.reply.Request)
 		if err == nil {
@@ -75,7 +79,7 @@ func (c *copying) Run(turn *admission.Turn) {
 }
 
 // stream sends the frames that open prepares. If the client is behind with earlier replies, job is run again later.
-func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transport.Reply, open func(*node.Frames) error) {
+func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, reply *transport.Reply, open func(*node.Frames) error) {
 	if reply.DeferIfFull(func() { r.gate.Go(reply.Class, job) }) {
 		return
 	}
@@ -95,7 +99,7 @@ func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transpor
 	disk := r.diskGate.Use(turn)
 	defer disk.End()
 	frames.SetWaiter(disk.Wait)
-	frames.SetYield(turn.Yield)
+	frames.SetYield(yield)
 	// A caller may vanish without a word, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()

@@ -22,6 +22,8 @@ type Gate struct {
 	refused [flow.Classes]atomic.Int64
 	// served is the time at cores of all classes but Bulk.
 	served atomic.Int64
+	// smallAt is when work of class Small last had a core.
+	smallAt atomic.Int64
 
 	mu    sync.Mutex
 	queue flow.Queue[waiter]
@@ -117,6 +119,8 @@ type Turn struct {
 	// began is when the time not yet charged began, and pollAt when the network is next let in.
 	began, pollAt time.Duration
 	unflushed     []Flusher
+	// keepUntil is when YieldOften may next give way to threads.
+	keepUntil time.Duration
 	// A turn that was entered is one request's, and counts the time that it has used.
 	entered bool
 	used    time.Duration
@@ -173,6 +177,21 @@ func (t *Turn) Yield() {
 	}
 }
 
+// YieldOften is Yield for analysis, which keeps every core busy. A thread that is woken for a small query can then
+// wait milliseconds for the system, whatever Go does. So while those come, it gives way to threads too; see journal/sql.md.
+func (t *Turn) YieldOften() {
+	const brief, lately = slice / 4, 100 * time.Millisecond
+	if now := t.gate.now(); t.class != flow.Small && now >= max(t.began+brief, t.keepUntil) && now-time.Duration(t.gate.smallAt.Load()) < lately {
+		yieldThread()
+		// What took the core for long does not give way itself, and would starve this work. So that gets as long again.
+		if after := t.gate.now(); after-now > slice {
+			t.keepUntil = after + min(after-now, 10*slice)
+		}
+		t.pollAt = now
+	}
+	t.Yield()
+}
+
 func (t *Turn) take(untilPoll time.Duration) {
 	g := t.gate
 	if t.entered && t.used > flow.LongWork && t.class != flow.Bulk {
@@ -209,6 +228,9 @@ func (t *Turn) next() (Job, flow.Class, bool) {
 		t.used += took
 		if g.queue.Charge(t.class, took); t.class != flow.Bulk {
 			g.served.Add(int64(took))
+		}
+		if t.class == flow.Small {
+			g.smallAt.Store(int64(t.began))
 		}
 	} else {
 		g.starting--

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -83,4 +84,22 @@ func TestHereNeverKeepsItsCallerWaiting(t *testing.T) {
 	}
 	close(disk)
 	<-done
+}
+
+func TestAnalysisGivesWaySoonerOnlyWhileSmallWorkComes(t *testing.T) {
+	for _, smallWork := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := NewGate()
+			g.cores = 2 // with none to spare it would wait for the real network
+			if smallWork {
+				g.Enter(flow.Small).Leave()
+			}
+			turn := g.Enter(flow.Scan)
+			defer turn.Leave()
+			time.Sleep(slice / 2)
+			if turn.YieldOften(); (turn.used > 0) != smallWork {
+				t.Errorf("small work %v: it gave way after %v", smallWork, turn.used)
+			}
+		})
+	}
 }

@@ -178,7 +178,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	// A series that a digest cuts costs more to send, so that goes on to its end if that is near.
 	var digested []byte
 	for size := 0; sc.next != nil && (size < sc.pieceBytes || size < sc.pieceBytes+sc.pieceBytes/8 && bytes.Equal(sc.next.Series, digested)); i++ {
-		if i%64 == 63 && sc.yield != nil {
+		if (i%64 == 63 || d != nil && i%4 == 3) && sc.yield != nil { // a digest decodes each point
 			sc.yield()
 		}
 		if i == sampleAt {
