@@ -76,7 +76,10 @@ func asker(way string) func(question) int {
 	if way == "json" {
 		web, body := &http.Client{Transport: &http.Transport{DisableCompression: true}}, new(bytes.Buffer)
 		return func(q question) int {
-			reply := must(web.Get("http://" + *addr + "/v1/points?format=json&channel=power.kw&meter=" + q.meter + "&from=" + q.from + "&to=" + q.to))
+			reply, err := web.Get("http://" + *addr + "/v1/points?format=json&channel=power.kw&meter=" + q.meter + "&from=" + q.from + "&to=" + q.to)
+			if err != nil {
+				log.Fatal(err)
+			}
 			defer reply.Body.Close()
 			body.Reset()
 			must(io.Copy(body, reply.Body))

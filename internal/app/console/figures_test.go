@@ -65,7 +65,7 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 				p.Value = hours - 35
 			}
 		}
-		s.save(b.t, registers)
+		s.save(b.t, registers, steady("rload", 1, 0, 1, time.Minute, 1))
 		const window = "&tz=UTC&from=2025-05-05T12:00&to=2025-05-08T00:00"
 		b.visit("#readings?meter=r0" + window)
 		b.see("#figures", "Latest 5071")
@@ -77,7 +77,7 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 		b.do(chromedp.Click("#values summary"))
 		b.see("#value-table tbody", "2025-05-05 00:00:00 24 part of the day 2 0 2025-05-06 00:00:00 48 the day 2 1 2025-05-07 00:00:00 48 the day 2 0")
 		b.do(chromedp.Click("#values summary"))
-		b.visit("#readings?feeder=a&measure=days")
+		b.visit("#readings?feeder=rload&measure=days")
 		b.see("#answer-notice", "kw is not named as energy or a register")
 	})
 	b.run("slow meters stop at their last reading", func(b tab) {
