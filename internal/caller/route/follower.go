@@ -24,6 +24,8 @@ const (
 	gapPerLateness = 6
 	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
 	maxGathered = 16
+	// If the others are as full, clients space their waves so that each gathers about fullGathering.
+	fullGathering = 24
 	// A part that has been in two slow calls may be their cause, and shares a call with no other range.
 	aloneAfter = 2
 )
@@ -55,6 +57,7 @@ type Follower struct {
 	waveAt, ageAt time.Duration
 	// thronged says until when a node is left to other clients.
 	thronged map[string]time.Duration
+	throng   throng
 	lateness time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
@@ -164,8 +167,9 @@ func (f *Follower) ask(wave bool) {
 	}
 	f.shelf.Settle(f.now)
 	if f.troubled = false; wave {
+		least, cost := f.throng.nextGap(f.now-f.waveAt), time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores)
 		f.waveAt = f.now
-		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores), min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
+		f.pace.Spend(f.now, max(cost, least), min(max(maxWaveGap, gapPerLateness*f.lateness, least), flow.Silence))
 	}
 }
 
@@ -234,9 +238,23 @@ func (f *Follower) meetingPlace(keepers []string) []string {
 	return keepers
 }
 
+// throng bounds the calls that a keeper gets from all clients together, which would otherwise grow with their number.
+type throng struct {
+	// gathered is the most that a keeper has reported since the last wave.
+	gathered uint32
+	gap      time.Duration
+}
+
+// nextGap returns the least gap after a wave, given the one before it.
+func (t *throng) nextGap(last time.Duration) time.Duration {
+	wanted := min(min(last, flow.Silence)*time.Duration(t.gathered)/fullGathering, flow.Silence)
+	t.gathered, t.gap = 0, t.gap+(wanted-t.gap)/4
+	return t.gap
+}
+
 // noteThrong leaves a keeper by a small chance, since all its clients hear the same many times a second.
 func (f *Follower) noteThrong(addr string, gathered uint32) {
-	if gathered > maxGathered && 16*f.router.chance() < 1-maxGathered/float64(gathered) {
+	if f.throng.gathered = max(f.throng.gathered, gathered); gathered > maxGathered && 16*f.router.chance() < 1-maxGathered/float64(gathered) {
 		maps.DeleteFunc(f.thronged, func(_ string, until time.Duration) bool { return until <= f.now })
 		f.thronged[addr] = f.now + flow.Memory
 	}
