@@ -24,6 +24,8 @@ const (
 type cargo struct {
 	merged  *batch.Builder
 	tickets receipts.Tickets
+	// places has where each member's points are among the merged ones. Few waves need them.
+	places  []int32
 	fates   []protocol.Fate
 	saved   int
 	horizon int64
@@ -37,25 +39,12 @@ type member struct {
 	ticket receipts.Ticket
 	points batch.Batch
 	answer func(*protocol.GatherReply)
-	// places has where each point is in the merged ones. Few waves need them.
-	places  []int32
+	// Its points were added to the merged ones from this position on.
+	from    int
 	unsaved []protocol.Stretch
 }
 
-// amongSaved stands for a point's place.
-const amongSaved = -1
-
 var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
-
-func (m *member) each(visit func(series []byte, time int64, value float64)) {
-	for reader := m.points.Reader(); reader.Next(); {
-		series := reader.Series()
-		times, values := reader.Points()
-		for i, time := range times {
-			visit(series, time, values[i])
-		}
-	}
-}
 
 func (m *member) returns() bool {
 	return slices.ContainsFunc(m.unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Again })
@@ -66,7 +55,8 @@ func (c *cargo) load(members []*member) {
 	c.merged = cargoBuilders.Get().(*batch.Builder)
 	for _, m := range members {
 		c.tickets.Add(m.ticket)
-		m.each(c.merged.Add)
+		m.from = c.merged.Len()
+		c.merged.AddBatch(m.points)
 	}
 	c.merged.Sort()
 	c.fates, c.horizon = slices.Repeat([]protocol.Fate{pending}, c.merged.Len()), keys.MinTime
@@ -126,52 +116,20 @@ func (c *cargo) judge(m *member) bool {
 	if c.saved == c.merged.Len() {
 		return true
 	}
-	if m.places == nil {
-		c.place(m)
+	if c.places == nil {
+		c.places = c.merged.Places()
 	}
-	var unsaved []protocol.Stretch
-	for i, at := range m.places {
-		fate := protocol.Saved
-		if at != amongSaved {
-			fate = c.fates[at]
-		}
-		switch last := len(unsaved) - 1; {
-		case fate >= barred:
-			return false
+	for position, place := range c.places[m.from:][:m.points.Len()] {
+		switch i, fate, last := uint32(position), c.fates[place], len(m.unsaved)-1; {
 		case fate == protocol.Saved:
-		case last >= 0 && unsaved[last].To == uint32(i) && unsaved[last].Fate == fate:
-			unsaved[last].To++
+		case fate >= barred:
+			m.unsaved = nil
+			return false
+		case last >= 0 && m.unsaved[last].To == i && m.unsaved[last].Fate == fate:
+			m.unsaved[last].To++
 		default:
-			unsaved = append(unsaved, protocol.Stretch{From: uint32(i), To: uint32(i + 1), Fate: fate})
+			m.unsaved = append(m.unsaved, protocol.Stretch{From: i, To: i + 1, Fate: fate})
 		}
 	}
-	m.unsaved = unsaved
 	return true
-}
-
-// place finds a member's points. Usually all but a few are saved, and those need no search.
-func (c *cargo) place(m *member) {
-	// The points from at up to unsaved are saved.
-	at, unsaved := 0, 0
-	m.places = make([]int32, 0, m.points.Len())
-	m.each(func(series []byte, time int64, _ float64) {
-		for unsaved = max(unsaved, at); unsaved < len(c.fates) && c.fates[unsaved] == protocol.Saved; {
-			unsaved++
-		}
-		if c.precedes(series, unsaved) {
-			m.places = append(m.places, amongSaved)
-		} else {
-			at, _ = c.merged.Find(at, series, time)
-			m.places = append(m.places, int32(at))
-		}
-	})
-}
-
-// precedes reports whether a series comes before that of merged point i, if there is one.
-func (c *cargo) precedes(series []byte, i int) bool {
-	if i == c.merged.Len() {
-		return true
-	}
-	next, _, _ := c.merged.Point(i)
-	return bytes.Compare(series, next) < 0
 }

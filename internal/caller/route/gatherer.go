@@ -28,6 +28,8 @@ const (
 	senderMemory = 2 * time.Second
 	// A ticket is good for ticketLife. After freshFor it has a wave apart, or its age would be all members'.
 	ticketLife, freshFor = 3 * time.Second, flow.MaxPause + flow.Late
+	// warmUp is how long the first calls of a large cluster may take.
+	warmUp = 5 * time.Second
 	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
 	maxTickets = 64 * (receipts.MaxWords - 1)
 )
@@ -55,6 +57,8 @@ type Gatherer struct {
 type gathering struct {
 	span keys.Span
 	pace time.Duration
+	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
+	warmAt time.Duration
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
 	current *issue
 	open    *Wave
@@ -123,6 +127,9 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 	if at == nil {
 		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+WaveLife })
 		at = &gathering{span: request.Span, senders: map[uint64]time.Duration{}}
+		if request.Pace == protocol.MaxWavePace {
+			at.warmAt = now + warmUp
+		}
 	}
 	switch {
 	case g.stopping:

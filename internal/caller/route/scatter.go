@@ -22,6 +22,8 @@ const (
 	maxOffers = 5
 	// A write's first offers wait so long for a ticket from a gatherer that has not said that it is busy.
 	ticketPatience = flow.Late / 2
+	// In a large cluster a first call can be slow, and those to the next gatherers and to the ranges would be first calls too.
+	firstCallPatience = 1500 * time.Millisecond
 )
 
 // scatter is the stage of a write at which gatherers have its points.
@@ -227,6 +229,9 @@ func (s *scatter) silent(sh *share) bool {
 	call, expected, patience := sh.call, sh.call.started, s.router.leaderPatience()
 	if sh.hasTicket() {
 		expected, patience = expected+s.pace, flow.Memory
+	}
+	if s.pace == protocol.MaxWavePace && s.router.aliveAt(call) == 0 {
+		patience = firstCallPatience
 	}
 	if !s.due(expected + flow.Silence) {
 		return false

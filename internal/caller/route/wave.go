@@ -123,7 +123,7 @@ func (w *Wave) sweep() (unsettled int) {
 		w.movedAt = w.now
 	}
 	w.pieces = len(r.pieces)
-	impatient := w.due(w.leftAt+wavePatience) && (len(r.pieces) < manyPieces || w.due(w.movedAt+wavePatience))
+	impatient := w.due(w.leftAt+wavePatience) && (len(r.pieces) < manyPieces || w.due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		switch {
 		case p.settled:
@@ -263,8 +263,12 @@ func (w *Wave) Close(error) {
 		}
 		return
 	}
+	fate := protocol.Alone
+	if w.now < w.gathering.warmAt && len(w.rounds.pieces) >= manyPieces {
+		fate = protocol.Again
+	}
 	for _, p := range w.rounds.pieces {
-		w.giveBack(p, protocol.Alone)
+		w.giveBack(p, fate)
 	}
 	w.rounds.close()
 	w.answer()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"slices"
 	"sort"
 
 	"meterline/internal/points/keys"
@@ -26,7 +25,7 @@ type point struct {
 
 // Reset empties b and keeps its memory.
 func (b *Builder) Reset() {
-	b.points, b.names, b.unsorted = b.points[:0], b.names[:0], false
+	b.points, b.names, b.unsorted, b.sorter.words = b.points[:0], b.names[:0], false, b.sorter.words[:0]
 }
 
 // Add adds a point. It copies series.
@@ -47,6 +46,19 @@ func (b *Builder) Add(series []byte, time int64, value float64) {
 	}
 	b.points = append(b.points, point{extent{uint32(len(b.names)), uint32(len(series))}, time, value})
 	b.names = append(b.names, series...)
+}
+
+// AddBatch adds the points of a valid batch.
+func (b *Builder) AddBatch(points Batch) {
+	points.Walk(func(readings []Reading) {
+		for i := range readings {
+			b.Add(readings[i].Key().Series(), readings[i].Time, readings[i].Value())
+		}
+	}, func(series []byte, times []int64, values []float64) {
+		for i, time := range times {
+			b.Add(series, time, values[i])
+		}
+	})
 }
 
 // Len returns the number of points. Sort may lower it.
@@ -97,19 +109,6 @@ func (b *Builder) Search(k keys.Key) int {
 		}
 		return b.points[i].time >= k.Time
 	})
-}
-
-// Find is like Search for a key that is not before point `from`, and is quick if it is near that.
-func (b *Builder) Find(from int, series []byte, time int64) (at int, found bool) {
-	order := func(p point, _ struct{}) int {
-		return cmp.Or(bytes.Compare(p.series.of(b.names), series), cmp.Compare(p.time, time))
-	}
-	step := 1
-	for ; from+step < len(b.points) && order(b.points[from+step-1], struct{}{}) < 0; step *= 4 {
-		from += step
-	}
-	at, found = slices.BinarySearchFunc(b.points[from:min(from+step, len(b.points))], struct{}{}, order)
-	return from + at, found
 }
 
 func (b *Builder) series(i int) []byte { return b.points[i].series.of(b.names) }

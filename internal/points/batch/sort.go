@@ -48,6 +48,26 @@ func (b *Builder) sort() {
 	b.points, s.points = sorted, b.points
 }
 
+// Places returns where each point is now, in the order of adding. A point that gave way has the place of the one that won.
+// All must have been added before the one Sort.
+func (b *Builder) Places() []int32 {
+	s := &b.sorter
+	places := make([]int32, max(len(s.words), len(b.points)))
+	if len(s.words) == 0 {
+		for i := range places {
+			places[i] = int32(i)
+		}
+	}
+	at := -1
+	for i, word := range s.words {
+		if i == 0 || len(s.words) == len(b.points) || b.compare(&s.points[uint32(word)], &b.points[at]) != 0 {
+			at++
+		}
+		places[uint32(word)] = int32(at)
+	}
+	return places
+}
+
 // sortWords sorts by key, then index, points whose keys agree before byte `depth`.
 func (b *Builder) sortWords(words []uint64, depth uint32) {
 	if len(words) >= minRadix {
