@@ -15,11 +15,11 @@ bool dropped;
 
 /* The gatherer. A wave is open, and then sent, and its call may arrive at any time after that. */
 byte known, tickets, lastTicket, waves, seen[WAVES], holds[WAVES] = NONE, arrived[WAVES];
-bool open[WAVES], sent[WAVES], saved[WAVES], turned[WAVES];
+bool open[WAVES], clash[WAVES], sent[WAVES], saved[WAVES], turned[WAVES];
 
 /* Each writer. call means that its points are on their way, dated is what the gatherer knew at its ticket, and joined is its wave. */
 byte dated[2], joined[2] = NONE;
-bool call[2], begun[2], ended[2];
+bool call[2], early[2], ended[2];
 
 /* What the promises need. spent: it has had its effect. passed: something that began after its end has had one.
    refused: it was told that nothing is saved. */
@@ -53,14 +53,21 @@ inline save(who) {
 
 active [2] proctype writer() {
 	byte me = _pid, own;
-	atomic { begun[me] = true; follows[me] = ended[1 - me] }
+	atomic { /* it may have a spare ticket */
+		if
+		:: tickets < 3 -> tickets++; dated[me] = known; lastTicket = me; early[me] = true
+		:: skip
+		fi
+	}
+	atomic { follows[me] = ended[1 - me]; if :: early[me] -> goto offer :: else fi }
 ask:
 	atomic {
 		if
-		:: tickets < 3 -> tickets++; dated[me] = known; lastTicket = me; joined[me] = NONE
+		:: tickets < 3 -> tickets++; dated[me] = known; lastTicket = me; joined[me] = NONE; early[me] = false
 		:: goto over
 		fi
 	}
+offer:
 	if
 	:: call[me] = true
 	:: skip /* the call is lost */
@@ -103,6 +110,9 @@ inline arrive(who) {
 #else
 		holds[w] = lastTicket;
 #endif
+#ifndef SPARE_GIVES_WAY
+		clash[w] = early[1 - holds[w]];
+#endif
 #ifndef FIRST_TICKET
 		seen[w] = (dated[who] < seen[w] -> dated[who] : seen[w])
 #endif
@@ -116,7 +126,7 @@ inline arrive(who) {
 	w = 0; dated[who] = 0
 }
 
-#define savable(n) (allowed(holds[n], seen[n]) && !fenced(n))
+#define savable(n) (allowed(holds[n], seen[n]) && !fenced(n) && !clash[n])
 
 inline advance(n) {
 	if
@@ -135,7 +145,7 @@ inline advance(n) {
 #ifdef RESENDS_UNASKED
 		seen[n] = index
 #else
-		sent[n] = false; turned[n] = true; seen[n] = 0; holds[n] = NONE
+		sent[n] = false; turned[n] = true; clash[n] = false; seen[n] = 0; holds[n] = NONE
 #endif
 	fi
 }

@@ -25,7 +25,9 @@ type cargo struct {
 	merged  *batch.Builder
 	tickets receipts.Tickets
 	// places has where each member's points are among the merged ones. Few waves need them.
-	places  []int32
+	places []int32
+	// clashes are the ascending places at which the value of a member with a spare ticket has given way.
+	clashes []int32
 	fates   []protocol.Fate
 	saved   int
 	horizon int64
@@ -37,17 +39,18 @@ type cargo struct {
 // member is one offer.
 type member struct {
 	ticket receipts.Ticket
+	early  bool
 	points batch.Batch
 	answer func(*protocol.GatherReply)
 	// Its points were added to the merged ones from this position on.
-	from    int
-	unsaved []protocol.Stretch
+	from  int
+	reply protocol.GatherReply
 }
 
 var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
 func (m *member) returns() bool {
-	return slices.ContainsFunc(m.unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Again })
+	return slices.ContainsFunc(m.reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Again })
 }
 
 func (c *cargo) load(members []*member) {
@@ -58,8 +61,33 @@ func (c *cargo) load(members []*member) {
 		m.from = c.merged.Len()
 		c.merged.AddBatch(m.points)
 	}
-	c.merged.Sort()
+	added := c.merged.Len()
+	if c.merged.Sort(); c.merged.Len() < added {
+		c.findClashes(members)
+	}
 	c.fates, c.horizon = slices.Repeat([]protocol.Fate{pending}, c.merged.Len()), keys.MinTime
+}
+
+func (c *cargo) findClashes(members []*member) {
+	c.places = c.merged.Places()
+	var own batch.Builder
+	for _, m := range members {
+		if own.Reset(); m.early {
+			own.AddBatch(m.points)
+		}
+		for i := range own.Len() {
+			_, _, value := own.Point(i)
+			if _, _, kept := c.merged.Point(int(c.places[m.from+i])); math.Float64bits(kept) != math.Float64bits(value) {
+				c.clashes = append(c.clashes, c.places[m.from+i])
+			}
+		}
+	}
+	slices.Sort(c.clashes)
+}
+
+func (c *cargo) hasClash(from, to int) bool {
+	at, _ := slices.BinarySearch(c.clashes, int32(from))
+	return at < len(c.clashes) && int(c.clashes[at]) < to
 }
 
 func (c *cargo) unload() {
@@ -120,15 +148,15 @@ func (c *cargo) judge(m *member) bool {
 		c.places = c.merged.Places()
 	}
 	for position, place := range c.places[m.from:][:m.points.Len()] {
-		switch i, fate, last := uint32(position), c.fates[place], len(m.unsaved)-1; {
+		switch i, fate, last := uint32(position), c.fates[place], len(m.reply.Unsaved)-1; {
 		case fate == protocol.Saved:
 		case fate >= barred:
-			m.unsaved = nil
+			m.reply.Unsaved = nil
 			return false
-		case last >= 0 && m.unsaved[last].To == i && m.unsaved[last].Fate == fate:
-			m.unsaved[last].To++
+		case last >= 0 && m.reply.Unsaved[last].To == i && m.reply.Unsaved[last].Fate == fate:
+			m.reply.Unsaved[last].To++
 		default:
-			m.unsaved = append(m.unsaved, protocol.Stretch{From: i, To: i + 1, Fate: fate})
+			m.reply.Unsaved = append(m.reply.Unsaved, protocol.Stretch{From: i, To: i + 1, Fate: fate})
 		}
 	}
 	return true

@@ -26,8 +26,8 @@ const (
 	leastGatheredBytes = 8 * maxWaveBytes
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
-	// A ticket is good for ticketLife. After freshFor it has a wave apart, or its age would be all members'.
-	ticketLife, freshFor = 3 * time.Second, flow.MaxPause + flow.Late
+	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
+	ticketLife, staleBy = 5 * time.Second, flow.MaxPause
 	// warmUp is how long the first calls of a large cluster may take.
 	warmUp = 5 * time.Second
 	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
@@ -62,7 +62,7 @@ type gathering struct {
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
 	current *issue
 	open    *Wave
-	// senders says when each last asked for a ticket.
+	// senders says when each last called.
 	senders         map[uint64]time.Duration
 	askedAt, leftAt time.Duration
 	// underWay counts the waves that have left and are mostly unsaved, and behind those of them whose ranges have had time.
@@ -137,13 +137,23 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 	case max(g.waves, len(g.spans)) >= maxWaves, !begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
-	if g.spans[at.span] = at; at.current == nil || now >= at.current.at+flow.Late {
+	g.spans[at.span] = at
+	at.hear(now, request)
+	return &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
+}
+
+func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
+	at.askedAt, at.senders[request.Sender] = now, now
+	at.pace = min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+}
+
+// freshTicket needs mu.
+func (g *Gatherer) freshTicket(now time.Duration, at *gathering) receipts.Ticket {
+	if at.current == nil || now >= at.current.at+max(flow.Late, at.pace) {
 		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
 		at.current = g.newIssue(now, at)
 	}
-	at.askedAt, at.senders[request.Sender] = now, now
-	at.pace = min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
-	return &protocol.GatherReply{Ticket: g.ticketOf(at.current)}
+	return g.ticketOf(at.current)
 }
 
 // newIssue needs mu.
@@ -182,13 +192,14 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
 	of, now := g.issues[place], g.clock()
-	apart := of.sequel || now > of.at+freshFor
+	of.hear(now, request)
+	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
 	w := g.waveFor(now, of, apart, ticket.Number)
 	if of.awaited--; of.date < w.oldest.date {
 		w.oldest = of
 	}
 	w.firstNumber, w.lastNumber = min(w.firstNumber, ticket.Number), max(w.lastNumber, ticket.Number)
-	w.members = append(w.members, &member{ticket: ticket, points: points, answer: answer})
+	w.members = append(w.members, &member{ticket: ticket, early: request.Early, points: points, answer: answer})
 	w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
 	switch {
 	case w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(of.known), defaultScattered):
@@ -277,20 +288,25 @@ func (w *Wave) forget() {
 	}
 }
 
-// sequel returns tickets for the points that so many members of w are to offer again. It also has later tickets know of what w has saved.
-func (g *Gatherer) sequel(w *Wave, members int) []receipts.Ticket {
-	tickets := make([]receipts.Ticket, members)
+// giveTickets has the replies for some members of w carry the tickets that are due: to a sequel for the points that are to come again, and else spare ones.
+func (g *Gatherer) giveTickets(w *Wave, members []*member) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if w.gathering.current = nil; members == 0 {
-		return nil
+	at := w.gathering
+	at.current = nil // later tickets are to know of what w has saved
+	hasRoom := at.behind == 0 && g.bytes-w.bytes <= g.maxBytes/4 && !g.stopping
+	var sequel *issue
+	for _, m := range members {
+		if m.returns() {
+			if sequel == nil {
+				sequel = g.newIssue(w.now, at)
+				sequel.sequel, sequel.vouched = true, slices.Clone(w.vouching)
+			}
+			m.reply.Ticket = g.ticketOf(sequel)
+		} else if hasRoom && len(m.reply.Unsaved) == 0 {
+			m.reply.Spare = g.freshTicket(w.now, at)
+		}
 	}
-	next := g.newIssue(w.now, w.gathering)
-	next.sequel, next.vouched = true, slices.Clone(w.vouching)
-	for i := range tickets {
-		tickets[i] = g.ticketOf(next)
-	}
-	return tickets
 }
 
 // headway is how far a wave has come. Only the mostly unsaved ones count, so that a stuck range holds up no other.

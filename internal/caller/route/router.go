@@ -55,6 +55,7 @@ type Router struct {
 	guesses guesses
 	alarmed alarmed
 	plans   plans
+	spares  spares
 	// proofMeters is how many meters the next proof may take.
 	proofMeters atomic.Int64
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.

@@ -53,6 +53,8 @@ type share struct {
 	gatherers []string
 	ticket    receipts.Ticket
 	ticketAt  time.Duration
+	// early means that the ticket is a spare.
+	early bool
 	// call offers the points if there is a ticket, and otherwise asks for one.
 	call             *Call
 	offers, refusals int
@@ -124,6 +126,24 @@ func (s *scatter) decide() {
 	shares := sharesOf(plan, points)
 	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans), enough) {
 		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
+		s.takeSpares()
+	}
+}
+
+// takeSpares gives the shares the tickets that earlier writes have left, and so halves the calls.
+// A gatherer that has left none may be behind, and is asked before any is used.
+func (s *scatter) takeSpares() {
+	for _, sh := range s.shares {
+		if s.passSuspects(sh); len(sh.gatherers) > 0 {
+			sh.ticket, sh.ticketAt = s.router.spares.take(spot{sh.span, sh.gatherers[0]}, s.now-spareLife(s.pace)), s.now
+			sh.early = sh.hasTicket()
+		}
+	}
+}
+
+func (s *scatter) passSuspects(sh *share) {
+	for len(sh.gatherers) > 0 && s.router.avoids(s.now, sh.gatherers[0]) {
+		sh.gatherers = sh.gatherers[1:]
 	}
 }
 
@@ -142,10 +162,8 @@ func (s *scatter) send(sh *share) {
 		s.offer(sh)
 		return
 	}
-	for len(sh.gatherers) > 0 && s.router.avoids(s.now, sh.gatherers[0]) {
-		sh.gatherers = sh.gatherers[1:]
-	}
-	if sh.ticket, sh.ended = (receipts.Ticket{}), len(sh.gatherers) == 0; sh.ended {
+	s.passSuspects(sh)
+	if sh.ticket, sh.early, sh.ended = (receipts.Ticket{}), false, len(sh.gatherers) == 0; sh.ended {
 		s.stepAgain()
 		return
 	}
@@ -174,7 +192,8 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &protocol.GatherRequest{Ticket: sh.ticket, Batch: encoded})
+	request := protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
+	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &request)
 }
 
 var errSilent = errors.New("no answer")
@@ -197,7 +216,7 @@ func (s *scatter) listen(sh *share, maySend bool) {
 	call.decode(&reply)
 	s.end(call)
 	offeredTo := sh.ticket
-	sh.call, sh.ticket, sh.ticketAt = nil, receipts.Ticket{}, s.now
+	sh.call, sh.ticket, sh.early, sh.ticketAt = nil, receipts.Ticket{}, false, s.now
 	switch code := reply.Fault.Code; {
 	case call.err != nil && call.failure == Broken && offeredTo.Gatherer != 0:
 		s.takeOutcome(sh, offeredTo, &allDoubted)
@@ -209,6 +228,7 @@ func (s *scatter) listen(sh *share, maySend bool) {
 		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
 	case code == protocol.OK && offeredTo.Gatherer != 0:
 		s.takeOutcome(sh, offeredTo, &reply)
+		s.router.spares.keep(spot{sh.span, call.Addr}, reply.Spare, s.now)
 	case code == protocol.OK:
 		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
 	case code == protocol.Overtaken:

@@ -18,7 +18,8 @@ import (
 //   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
 //     to a sequel that begins after that answer or registration.
 //   - It takes no turns. Points that need one are left to their senders.
-//   - Of two values for a key, it keeps that of the later ticket. A write that began after another was given up has the later one.
+//   - Of two values for a key, it keeps that of the later ticket. A write that began after another was given up has the later one, unless it is a spare.
+//     If a spare's value would give way, the range's points all go back, to a sequel whose members overlap.
 //
 // Each piece has all that its members have in the range, and names their tickets. A sender that hears nothing recalls its own.
 // experiments/gathering has the model, and journal/gathered-writes.md the reasons.
@@ -176,7 +177,7 @@ func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, con
 // maySend reports whether a piece may go to a range, if only to ask for an index.
 func (w *Wave) maySend(p *piece, at place) bool {
 	_, known := w.oldest.known[at.route.ID]
-	p.returning = !known && !p.asksFirst(&w.env, at)
+	p.returning = !known && !p.asksFirst(&w.env, at) || w.hasClash(p.from, p.to)
 	return !p.returning
 }
 
@@ -224,23 +225,19 @@ func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
 // answer replies to the members whose points all have a fate, so that a stuck range holds up only the writes that need it.
 func (w *Wave) answer() {
 	var ready []*member
-	returning := 0
 	w.members = slices.DeleteFunc(w.members, func(m *member) bool {
-		if !w.judge(m) {
-			return false
+		judged := w.judge(m)
+		if judged {
+			ready = append(ready, m)
 		}
-		if ready = append(ready, m); m.returns() {
-			returning++
-		}
-		return true
+		return judged
 	})
-	sequel := w.gatherer.sequel(w, returning)
+	if len(ready) > 0 {
+		w.gatherer.giveTickets(w, ready)
+	}
 	for _, m := range ready {
-		reply := &protocol.GatherReply{Unsaved: m.unsaved, Horizon: w.horizon}
-		if m.returns() {
-			reply.Ticket, sequel = sequel[0], sequel[1:]
-		}
-		m.answer(reply)
+		m.reply.Horizon = w.horizon
+		m.answer(&m.reply)
 	}
 	w.news, w.answerAt = false, w.now+flow.Late
 }

@@ -56,6 +56,10 @@ var gatheringBugs = []plantedBug{
 		new: "if BUG {\nreturn 0\n}\nreturn cmp.Compare(a.ticket.Number, b.ticket.Number)", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
 	},
 	{
+		name: "let a spare ticket give way in a wave", file: "caller/route/cargo.go", old: "own.Reset(); m.early",
+		new: "own.Reset(); !BUG && m.early", story: "TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket",
+	},
+	{
 		name: "save again what a wave has saved", file: "caller/route/recall.go", old: "if result.Recalled {",
 		new: "if BUG || result.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
 	},
@@ -99,7 +103,7 @@ func tellGathered(t *testing.T, story func(*world)) {
 }
 
 func slowWaves(_ *machine, x *exchange) bool {
-	if x.method == protocol.MethodWave {
+	if x.method == protocol.MethodWave || x.method == protocol.MethodGather {
 		request := routetest.Decode[protocol.GatherRequest](x.request)
 		request.Pace = protocol.MaxWavePace
 		x.request = routetest.Encode(request)
@@ -126,6 +130,32 @@ func TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave(t *testing.T) {
 			w.after(5*time.Millisecond, func() { w.deliverLate(held) })
 		}
 		w.complain(w.write(corrector, points))
+		w.readOften()
+	})
+}
+
+// The correction's ticket is older than that of the write which it follows.
+func TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		w.weather.intercept = nil
+		points, corrector, abandoner := w.spread(), w.newClient(), w.newClient()
+		var held *exchange
+		abandoner.carry = func(_ string, x *exchange) {
+			held, w.weather.intercept = x, slowWaves
+			w.after(0, func() { abandoner.op.Close(route.ErrTimeout); abandoner.poll() })
+		}
+		corrected := func(error) {
+			corrector.carry = func(addr string, x *exchange) {
+				if corrector.carry = nil; !routetest.Decode[protocol.GatherRequest](x.request).Early {
+					w.failf("the story is stuck before a spare ticket is used")
+				}
+				w.call(addr, x)
+				w.after(5*time.Millisecond, func() { w.deliverLate(held) })
+			}
+			corrector.write(points, w.complain)
+		}
+		corrector.write(w.spread(), func(error) { w.after(0, func() { abandoner.write(points, corrected) }) })
+		w.runFor(2 * time.Second)
 		w.readOften()
 	})
 }

@@ -14,7 +14,7 @@ import (
 // A wave costs each range an entry, and in a large cluster a call and envelopes of its own too. So waves slow down as the cluster grows.
 const (
 	minWavePace  = protocol.MaxWavePace / 16
-	pacePerNode  = 4 * time.Millisecond
+	pacePerNode  = 5 * time.Millisecond
 	pacePerRange = 400 * time.Microsecond
 )
 

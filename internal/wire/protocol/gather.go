@@ -38,7 +38,9 @@ type GatherRequest struct {
 
 	// The sender still wanted the points saved after it got the Ticket. It is good for one offer.
 	Ticket receipts.Ticket
-	Batch  []byte
+	// Early says that the ticket was a Spare, which may be older than the write.
+	Early bool
+	Batch []byte
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.
@@ -46,6 +48,8 @@ type GatherReply struct {
 	Fault Fault
 	// Ticket is the one that was asked for, or the one for the points that are to come Again.
 	Ticket receipts.Ticket
+	// Spare is for the sender's next write, which then need not ask. A gatherer that is short of room gives none.
+	Spare receipts.Ticket
 	// Unsaved ascend. All other points are saved.
 	Unsaved []Stretch
 	// Horizon is a time that all Expired points lie before.

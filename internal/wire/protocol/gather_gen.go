@@ -159,8 +159,8 @@ func (z *GatherPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -169,6 +169,11 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	o, err = z.Spare.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Spare")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
@@ -191,8 +196,8 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -203,6 +208,11 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Ticket.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = z.Spare.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spare")
 		return
 	}
 	var zb0002 uint32
@@ -238,7 +248,7 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherReply) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + z.Ticket.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Fault.Msgsize() + z.Ticket.Msgsize() + z.Spare.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
@@ -249,8 +259,8 @@ func (z *GatherReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -263,6 +273,7 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ticket")
 		return
 	}
+	o = msgp.AppendBool(o, z.Early)
 	o = msgp.AppendBytes(o, z.Batch)
 	return
 }
@@ -275,8 +286,8 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -297,6 +308,11 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Ticket.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	z.Early, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Early")
 		return
 	}
 	var zb0002 uint32
@@ -326,7 +342,7 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 
