@@ -8,10 +8,15 @@ import (
 	"meterline/internal/points/block"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
+	"meterline/internal/storage/store/prefetch"
 )
 
-// fetchSeries is how many series a reader notes at a time.
-const fetchSeries = 128
+const (
+	// fetchSeries is how many series a reader notes at a time.
+	fetchSeries = 128
+	// It asks the processor for up to mostPrefetched bytes of the one that is fetchAhead further on.
+	fetchAhead, mostPrefetched = 3, 1024
+)
 
 // Run is from one to block.MaxPoints points of one series.
 type Run struct {
@@ -29,8 +34,10 @@ type Reader struct {
 	under string
 	// last is the key of the last series that was fetched.
 	last string
-	done bool
-	err  error
+	// at is the place of the next, while the table has among series.
+	at, among int
+	done      bool
+	err       error
 
 	// These are the table's as of the last fetch. The series before next have been begun.
 	series []series
@@ -87,7 +94,9 @@ func (r *Reader) Next(out *Run) bool {
 func (r *Reader) nextSeries() bool {
 	for r.next < len(r.series) || r.fetch() {
 		s := &r.series[r.next]
-		r.next++
+		if r.next++; r.next+fetchAhead < len(r.series) {
+			r.prefetch(&r.series[r.next+fetchAhead])
+		}
 		if channel := s.channel(r.names); keys.IsExchangeChannel(channel) || len(r.sel.Channels) > 0 && !slices.Contains(r.sel.Channels, channel) {
 			continue
 		}
@@ -104,6 +113,15 @@ func (r *Reader) nextSeries() bool {
 	return false
 }
 
+// prefetch matters since a district's copies are far larger than a processor's caches.
+func (r *Reader) prefetch(s *series) {
+	if r.sel.From < s.cut {
+		blocks := s.blocks[older].of(r.tiers[older])
+		prefetch.Slice(blocks[:min(len(blocks), mostPrefetched)])
+	}
+	prefetch.Slice(s.blocks[latest].of(r.tiers[latest]))
+}
+
 // fetch notes the next series, and reports whether there are any. It gives a latest block to those that lack one.
 func (r *Reader) fetch() bool {
 	if r.done {
@@ -117,7 +135,7 @@ func (r *Reader) fetch() bool {
 		t.change(r.makeLatest) // if it fails, what has been noted is still right
 	}
 	if r.done = len(r.series) < fetchSeries; !r.done {
-		r.last = r.series[fetchSeries-1].key(r.names)
+		r.last, r.at = r.series[fetchSeries-1].key(r.names), r.at+fetchSeries
 	}
 	return len(r.series) > 0
 }
@@ -137,14 +155,15 @@ func (r *Reader) makeLatest(e *editor) error {
 	return nil
 }
 
-// ahead needs the lock. It goes by key, since series may have been added since the last fetch.
+// ahead needs the lock. It goes by key if series have been added since the last fetch. None is ever removed.
 func (r *Reader) ahead() []series {
 	t, names := r.table, r.table.names.String()
-	at := t.seek(max(r.under, r.last))
-	if r.last != "" {
-		at++
+	if len(t.series) != r.among {
+		if r.at, r.among = t.seek(max(r.under, r.last)), len(t.series); r.last != "" {
+			r.at++
+		}
 	}
-	ahead := t.series[at:min(at+fetchSeries, len(t.series))]
+	ahead := t.series[r.at:min(r.at+fetchSeries, len(t.series))]
 	for i := 0; r.under != "" && i < len(ahead); i++ {
 		if !strings.HasPrefix(ahead[i].key(names), r.under) {
 			return ahead[:i]

@@ -181,10 +181,13 @@ func (d *Driver) End() {
 
 // Stopped implements query.Driver.
 func (d *Driver) Stopped() error {
-	if d.ctx.Err() == nil && d.client.Closed.Err() != nil {
+	if d.ctx.Err() != nil {
+		return d.ended()
+	}
+	if d.client.Closed.Err() != nil {
 		return ErrClosed
 	}
-	return d.ended()
+	return nil
 }
 
 // ended is the context's error, with its cause if that only says more.
