@@ -107,7 +107,7 @@ type outcome struct {
 // Settle lets go the queries that the latest checks and look-ups were for. A reply has hundreds of those, and every query
 // takes the lock too. So if it were taken for each, a busy client's waves would fall ever further behind its queries.
 func (s *Shelf) Settle(now time.Duration) {
-	if len(s.results) == 0 {
+	if s.settledAt = now; len(s.results) == 0 {
 		return
 	}
 	var slid []*Copy

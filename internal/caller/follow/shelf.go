@@ -50,7 +50,7 @@ type Fill struct {
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Rejoin, Note, Served and Stats. The rest is for the one that makes the calls.
+// Rejoin, Detour, Resumed, Note, Served and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -59,8 +59,9 @@ type Shelf struct {
 	results   []outcome
 	unsettled []*feeder
 	woken     []*Waiter
+	settledAt time.Duration
 
-	answers atomic.Int64
+	answers, detourAt atomic.Int64
 
 	mu      sync.Mutex
 	feeders map[string]*feeder
@@ -71,6 +72,7 @@ type Shelf struct {
 	demand       demand
 	round        Round
 	crowd        crowd
+	strain       strain
 	stats        Stats
 }
 

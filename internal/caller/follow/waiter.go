@@ -30,7 +30,16 @@ type Waiter struct {
 	table   *Table
 	decided atomic.Bool
 	left    atomic.Bool
+	// decidedAt is set before decided.
+	decidedAt time.Duration
+	refused   bool
 }
+
+// Refused reports whether Join or Rejoin turned it away for want of CPU. The plain way would take more.
+func (w *Waiter) Refused() bool { return w.refused }
+
+// Resumed says that a query, whose caller was waiting for it, has got a core to read its copy.
+func (s *Shelf) Resumed(now time.Duration, w *Waiter) { s.strain.note(max(now-w.decidedAt, 0)) }
 
 // Leave says that the query waits no longer, so that no call is made for it.
 func (w *Waiter) Leave() { w.left.Store(true) }
@@ -51,6 +60,17 @@ func (w *Waiter) Outcome() (t *Table, decided bool) {
 		return nil, false
 	}
 	return w.table, true
+}
+
+// Up to detourBurst queries may give up on their copies at once, and then one in each detourGap.
+const detourBurst, detourGap = 64, 10 * time.Millisecond
+
+// Detour reports whether a query that has waited long may go the plain way unbidden. Keepers that fail
+// their copies are no reason, as that ends the wait. So if many wait this long, the client is short of CPU
+// or of bandwidth, and the plain way would keep it so.
+func (s *Shelf) Detour(now time.Duration) bool {
+	at := s.detourAt.Load()
+	return time.Duration(at) <= now && s.detourAt.CompareAndSwap(at, int64(max(time.Duration(at), now-detourBurst*detourGap)+detourGap))
 }
 
 // Join reports whether a query that has just begun is to wait for a copy.
@@ -79,6 +99,9 @@ func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
 
 func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
+		return false
+	}
+	if w.refused = s.strain.refuses(now); w.refused {
 		return false
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
@@ -145,7 +168,7 @@ func (s *Shelf) end(w *Waiter, c *Copy) bool {
 	if w.decided.Load() {
 		return false
 	}
-	if w.table = c.table(); c == nil {
+	if w.table, w.decidedAt = c.table(), s.settledAt; c == nil {
 		s.stats.Detours++
 	}
 	w.decided.Store(true)

@@ -100,6 +100,9 @@ func (e *env) isWrite() bool { return e.deadline != 0 }
 
 // leave follows the end of the operation.
 func (e *env) leave() {
+	if !e.arrived { // as with most queries in an outage, which copies answer
+		return
+	}
 	e.router.mu.Lock()
 	defer e.router.unlock(e.now)
 	if in := &e.entrance; e.isWrite() && in.onTheWay > 0 {

@@ -1,11 +1,14 @@
 package route
 
 import (
+	"fmt"
 	"time"
 
 	"meterline/internal/caller/follow"
 	"meterline/internal/points/keys"
 )
+
+var errBehind = fmt.Errorf("%w: busy: this client is behind with its copies of busy feeders", ErrUnavailable)
 
 // followed is a query's use of a copy.
 type followed struct {
@@ -15,6 +18,8 @@ type followed struct {
 	reader *follow.Reader
 	// plain means that no copy will answer, and joined that it has had its last chance of one.
 	plain, joined bool
+	// blocked means that its caller has had to wait for the copy.
+	blocked bool
 }
 
 // newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
@@ -47,18 +52,28 @@ func (f *followed) step(q *Query) bool {
 		f.since, f.plain = max(q.now, 1), !q.router.shelf.Join(q.now, &f.waiter)
 		f.joined = !f.plain
 	}
+	if f.waiter.Refused() {
+		q.Close(errBehind)
+		return true
+	}
 	c, decided := f.waiter.Outcome()
 	if c != nil {
+		if f.blocked {
+			q.router.shelf.Resumed(q.now, &f.waiter)
+		}
 		selection := q.selection
 		selection.Span = f.waiter.Span()
 		f.reader = c.Read(selection)
 	}
-	if f.reader != nil {
+	switch r := q.router; {
+	case f.reader != nil:
 		q.trace.Followed = true
-	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
-		if f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience()); f.joined {
+	case decided || f.plain || q.due(f.since+2*r.followPatience()) && r.shelf.Detour(q.now):
+		if f.plain, q.spent = true, min(q.now-f.since, 2*r.followPatience()); f.joined {
 			f.waiter.Leave()
 		}
+	case q.due(f.since + r.patience + r.grace):
+		q.Close(errBehind)
 	}
 	return !f.plain
 }
@@ -69,7 +84,7 @@ func (f *followed) rejoin(q *Query) bool {
 	if f == nil || f.joined || q.now == f.since {
 		return false
 	}
-	if f.joined = true; !q.router.shelf.Rejoin(q.now, &f.waiter) {
+	if f.joined = true; !q.router.shelf.Rejoin(q.now, &f.waiter) && !f.waiter.Refused() {
 		return false
 	}
 	q.leave()
@@ -81,6 +96,8 @@ func (f *followed) active() bool { return f != nil && f.since > 0 && !f.plain }
 
 func (f *followed) next(q *Query) bool {
 	if f.reader == nil {
+		_, decided := f.waiter.Outcome()
+		f.blocked = f.blocked || !decided
 		return false
 	}
 	if q.draining || !f.reader.Next((*follow.Run)(&q.columns)) {
@@ -100,6 +117,7 @@ func (f *followed) close(q *Query) {
 	case f.reader != nil:
 		f.reader.Close()
 		q.router.shelf.Served(q.trace.Points)
+	case f.waiter.Refused():
 	case f.waiter.Meter != "":
 		q.router.shelf.Note(q.now, q.columns.Feeder, f.waiter.From, q.trace.Bytes)
 	default:

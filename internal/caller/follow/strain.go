@@ -1,0 +1,57 @@
+package follow
+
+import (
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/base/flow"
+)
+
+// Copies' answers pass no gate, since they cost the cluster next to nothing. But a client may lack the cores to decode
+// them all. They then pile up in Go's scheduler, in front of its waves and its writes, and all are late.
+const (
+	// Shedding begins once queries wait strainedAt for a core. It then goes by that wait, from none at calmAt to most at calmAt+strainScale.
+	strainedAt, calmAt, strainScale = 500 * time.Millisecond, 20 * time.Millisecond, 400 * time.Millisecond
+	mostShed                        = 0.9
+	// It ends after strainLasts of calm.
+	strainLasts = 10 * time.Second
+	gaugeEvery  = 100 * time.Millisecond
+)
+
+// strain decides what share of a copy's queries is refused.
+type strain struct {
+	// These add up the waits since gaugedAt, and need no lock.
+	waited, queries atomic.Int64
+
+	gaugedAt, last, until time.Duration
+	share, owed           float64
+}
+
+func (s *strain) note(waited time.Duration) {
+	s.waited.Add(int64(waited))
+	s.queries.Add(1)
+}
+
+// refuses is asked once for each query.
+func (s *strain) refuses(now time.Duration) bool {
+	if passed := now - s.gaugedAt; passed >= flow.Memory || passed >= gaugeEvery && s.queries.Load() >= flow.Few {
+		s.gauge(now)
+	}
+	if s.owed += s.share; s.owed < 1 {
+		return false
+	}
+	s.owed--
+	return true
+}
+
+// gauge goes by the lesser of two readings, since one alone may show only that the process was held up.
+func (s *strain) gauge(now time.Duration) {
+	var mean time.Duration
+	if waited, queries := s.waited.Swap(0), s.queries.Swap(0); queries >= flow.Few {
+		mean = time.Duration(waited / queries)
+	}
+	wait := min(mean, s.last)
+	if s.gaugedAt, s.last, s.share = now, mean, 0; wait > strainedAt || wait > calmAt && now < s.until {
+		s.until, s.share = now+strainLasts, min(float64(wait-calmAt)/float64(strainScale), mostShed)
+	}
+}
