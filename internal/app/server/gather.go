@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"meterline/internal/base/admission"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -25,6 +27,11 @@ func (c gatherCall) Run(turn *admission.Turn) {
 	answer := func(outcome *protocol.GatherReply) { reply.End(finish(reply, outcome)) }
 	if len(request.Batch) > 0 {
 		s.metrics.offers.Inc()
+		began, send := time.Now(), answer
+		answer = func(outcome *protocol.GatherReply) {
+			s.metrics.offerSeconds.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
+			send(outcome)
+		}
 	} else if !s.ready() {
 		answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Unavailable, Message: "it does not reach its peers"}})
 		return

@@ -20,6 +20,7 @@ type metrics struct {
 	pointsWritten, pointsRead, scans, follows, offers prometheus.Counter
 	searches, packets, bytesCopied, diskFailures      prometheus.Counter
 	syncSeconds                                       prometheus.Histogram
+	offerSeconds                                      *prometheus.HistogramVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -55,6 +56,10 @@ func newMetrics(s *server) *metrics {
 			Namespace: "meterline", Name: "log_sync_seconds", Help: "Time to write and sync the log.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
 		}),
+		offerSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Namespace: "meterline", Name: "gathered_offer_seconds", Help: "Time until this node answered an offer, by what became of its points.",
+			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
+		}, []string{"outcome"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},
 	}
 }

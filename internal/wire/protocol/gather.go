@@ -56,6 +56,18 @@ type GatherReply struct {
 	Horizon int64
 }
 
+// Outcome names the worst that has become of an offer's points.
+func (r *GatherReply) Outcome() string {
+	if r.Fault.Code != OK {
+		return "refused"
+	}
+	worst := Saved
+	for _, stretch := range r.Unsaved {
+		worst = max(worst, stretch.Fate)
+	}
+	return [...]string{Saved: "saved", Expired: "saved", Again: "again", Alone: "alone", Doubted: "doubted"}[worst]
+}
+
 // Stretch is the points of an offer from position From up to To.
 type Stretch struct {
 	From, To uint32
