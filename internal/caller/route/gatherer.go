@@ -65,8 +65,10 @@ type gathering struct {
 	// senders says when each last called.
 	senders         map[uint64]time.Duration
 	askedAt, leftAt time.Duration
-	// underWay counts the waves that have left and are mostly unsaved, and behind those of them whose ranges have had time.
-	underWay, behind int
+	// took is how long a wave has lately taken to be half answered.
+	took time.Duration
+	// behind counts the waves that are mostly unsaved, though their ranges have had time.
+	behind int
 }
 
 // issue is the tickets of one date. Their holders still wanted their points after all that it knows.
@@ -91,10 +93,9 @@ type boarding struct {
 	firstNumber, lastNumber uint64
 	members                 []*member
 	points, bytes           int
-	// It leaves at leaveAt, or up to heldUntil while the span has another under way.
-	leaveAt, heldUntil time.Duration
-	closed             bool
-	wakeUp             func()
+	leaveAt                 time.Duration
+	closed                  bool
+	wakeUp                  func()
 }
 
 // NewGatherer returns one that holds up to maxBytes, and passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
@@ -221,15 +222,11 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 		return w
 	}
 	b := boarding{oldest: of, firstNumber: number, leaveAt: now}
-	switch {
-	case apart:
-		b.leaveAt += min(of.pace, flow.Late)
-	case now < of.leftAt+2*of.pace:
+	if beat := of.beat(); apart {
+		b.leaveAt += min(beat, flow.Late)
+	} else if now < of.leftAt+2*beat {
 		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
-		b.leaveAt += of.pace - (time.Duration(g.router.timeOfDay()) % of.pace).Abs()
-		fallthrough
-	default:
-		b.heldUntil = now + longestHold
+		b.leaveAt += beat - (time.Duration(g.router.timeOfDay()) % beat).Abs()
 	}
 	g.waves++
 	*open = &Wave{env: env{router: g.router}, gatherer: g, gathering: of.gathering, boarding: b}
@@ -237,13 +234,17 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	return *open
 }
 
-func (b *boarding) leaveNow(now time.Duration) {
-	b.leaveAt, b.heldUntil = now, 0
-	b.lookAgain()
+// beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
+func (at *gathering) beat() time.Duration {
+	beat := at.pace
+	for 2*beat <= min(3*at.took, longestBeat) {
+		beat *= 2
+	}
+	return beat
 }
 
-func (b *boarding) lookAgain() {
-	if b.wakeUp != nil {
+func (b *boarding) leaveNow(now time.Duration) {
+	if b.leaveAt = now; b.wakeUp != nil {
 		b.wakeUp()
 	}
 }
@@ -264,16 +265,13 @@ func weighOffer(points batch.Batch) (bytes int, err error) {
 }
 
 // depart reports whether a wave is to leave, and if so closes it to offers.
-//
-// A wave costs each of its ranges an entry, however few its points. While the last is still being paid for, a second would add only to that cost.
 func (g *Gatherer) depart(w *Wave) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	at := w.gathering
-	if w.wakeUp = w.net.Wake; !w.due(w.leaveAt) || at.underWay > 0 && !w.due(w.heldUntil) {
+	if w.wakeUp = w.net.Wake; !w.due(w.leaveAt) {
 		return false
 	}
-	w.closed, w.wakeUp, at.leftAt = true, nil, w.now
+	w.closed, w.wakeUp, w.gathering.leftAt = true, nil, w.now
 	w.forget()
 	return true
 }
@@ -309,32 +307,29 @@ func (g *Gatherer) giveTickets(w *Wave, members []*member) {
 	}
 }
 
-// headway is how far a wave has come. Only the mostly unsaved ones count, so that a stuck range holds up no other.
-type headway struct{ underWay, behind bool }
+// halfAnswered follows a rise by halves and a fall at once, so that one failover slows few waves.
+func (g *Gatherer) halfAnswered(w *Wave) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	took := w.now - w.leftAt
+	w.gathering.took = min(took, (w.gathering.took+took)/2)
+}
 
-func (g *Gatherer) note(w *Wave, next headway) {
-	if next == w.headway {
+func (g *Gatherer) setBehind(w *Wave, behind bool) {
+	if behind == w.behind {
 		return
-	}
-	count := func(counter *int, was, is bool) {
-		if is && !was {
-			*counter++
-		} else if was && !is {
-			*counter--
-		}
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	at := w.gathering
-	count(&at.underWay, w.headway.underWay, next.underWay)
-	count(&at.behind, w.headway.behind, next.behind)
-	if w.headway = next; at.underWay == 0 && at.open != nil {
-		at.open.lookAgain()
+	if w.behind = behind; behind {
+		w.gathering.behind++
+	} else {
+		w.gathering.behind--
 	}
 }
 
 func (g *Gatherer) end(w *Wave) {
-	g.note(w, headway{})
+	g.setBehind(w, false)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w.forget()

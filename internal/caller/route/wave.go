@@ -29,12 +29,12 @@ const (
 	// One that is only busy is waited for up to longestWave, since they would add to its load.
 	wavePatience = flow.Memory
 	longestWave  = 3 * time.Second
-	// A wave of manyPieces holds up the next. Fewer cost little, and may all wait for one dead node.
+	// manyPieces are too many for each member to take to their ranges.
 	manyPieces = 16
-	// longestHold bounds a wave's wait for the one before.
-	longestHold = 2 * protocol.MaxWavePace
+	// longestBeat bounds a wave's wait for offers.
+	longestBeat = 2 * protocol.MaxWavePace
 	// WaveLife bounds the time from a wave's first offer to its last answer.
-	WaveLife = longestHold + longestWave
+	WaveLife = longestBeat + longestWave
 )
 
 // Wave is an Operation that a Gatherer has begun.
@@ -49,10 +49,9 @@ type Wave struct {
 
 	rounds rounds
 	// It had so many pieces left at the last step, and another number at movedAt.
-	pieces          int
-	movedAt, leftAt time.Duration
-	headway         headway
-	done            bool
+	pieces              int
+	movedAt, leftAt     time.Duration
+	timed, behind, done bool
 }
 
 // voucher is the WritePiece.Registered of any piece that has only points of an earlier one, whose keys span covers.
@@ -98,23 +97,23 @@ func (w *Wave) Step(now time.Duration) {
 	if r.register(); r.failure == nil {
 		r.send()
 	}
-	unsettled := w.sweep()
+	unsettled, unanswered := w.sweep()
+	if !w.timed && 2*unanswered <= w.merged.Len() {
+		w.timed = true
+		w.gatherer.halfAnswered(w)
+	}
 	if r.complete() || r.failure != nil || w.due(w.deadline) {
 		w.Close(nil)
 		return
 	}
-	mostly := 2*unsettled > w.merged.Len()
-	w.gatherer.note(w, headway{
-		underWay: mostly && len(r.pieces) >= manyPieces && r.registration == nil,
-		behind:   mostly && unsettled > fullPiece && w.due(w.leftAt+wavePatience),
-	})
+	w.gatherer.setBehind(w, 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.due(w.leftAt+wavePatience))
 	if w.news && w.due(w.answerAt) {
 		w.answer()
 	}
 }
 
-// sweep gives back the pieces that the wave can take no further, and counts the points of the rest.
-func (w *Wave) sweep() (unsettled int) {
+// sweep gives back the pieces that the wave can take no further, and counts the points of the rest, and of those whose ranges have not answered.
+func (w *Wave) sweep() (unsettled, unanswered int) {
 	r := &w.rounds
 	for _, p := range r.later {
 		w.giveBack(p, protocol.Alone) // a second round would have another sequence number
@@ -138,11 +137,13 @@ func (w *Wave) sweep() (unsettled int) {
 				w.returnAllBut(p.from, p.to, p.unregistered)
 				p.sifted = true
 			}
-			unsettled += p.to - p.from
+			if unsettled += p.to - p.from; p.unregistered == nil {
+				unanswered += p.to - p.from
+			}
 		}
 		return p.settled
 	})
-	return unsettled
+	return unsettled, unanswered
 }
 
 // isOnlyBusy reports whether a piece waits for a leader that answers and is behind, or for a directory whose leaders answer.
