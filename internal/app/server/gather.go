@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster/receipts"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -30,6 +32,10 @@ func (c gatherCall) Run(turn *admission.Turn) {
 		began, send := time.Now(), answer
 		answer = func(outcome *protocol.GatherReply) {
 			s.metrics.offerSeconds.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
+			// A spare ticket would take its holder past the door.
+			if s.gate.Load(flow.Write).Congested {
+				outcome.Spare = receipts.Ticket{}
+			}
 			send(outcome)
 		}
 	} else if !s.ready() {
