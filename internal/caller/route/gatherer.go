@@ -24,6 +24,8 @@ const (
 	gatheredPointBytes  = 96
 	// leastGatheredBytes has room for a few whole waves.
 	leastGatheredBytes = 8 * maxWaveBytes
+	// A wave that has fullWavePiece points for each range leaves before the beat, and so shares no sync. A piece has room for ten times as many.
+	fullWavePiece = 8192
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
 	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
@@ -203,7 +205,7 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 	w.members = append(w.members, &member{ticket: ticket, early: request.Early, points: points, answer: answer})
 	w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
 	switch {
-	case w.bytes >= maxWaveBytes || w.points >= fullPiece*max(len(of.known), defaultScattered):
+	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*max(len(of.known), 4):
 		w.closed = true
 		fallthrough
 	case apart && of.awaited <= 0, !apart && len(w.members) >= len(of.senders): // nobody else is likely to come
