@@ -6,8 +6,12 @@ import (
 	"net/http"
 )
 
-// httpBufferBytes is the size of net/http's own buffer, which may hold earlier output.
-const httpBufferBytes = 4 << 10
+const (
+	// httpBufferBytes is the size of net/http's own buffer, which may hold earlier output.
+	httpBufferBytes = 4 << 10
+	// largeWriteBytes is more than is worth copying.
+	largeWriteBytes = 32 << 10
+)
 
 // gatherer sends each piece of an HTTP answer in one system call. Left alone, net/http sends
 // the piece's first 4 KB apart, and TLS each 16 KB, and every such packet may wake the reader.

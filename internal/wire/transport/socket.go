@@ -105,9 +105,6 @@ func (s *socket) send(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// largeWriteBytes is more than TLS writes at once, and more than is worth copying.
-const largeWriteBytes = 2 * tlsRecordBytes
-
 func (s *socket) Write(b []byte) (int, error) {
 	s.leaveTurn()
 	s.mu.Lock()
@@ -115,7 +112,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	if s.held == nil {
 		return s.send(b)
 	}
-	if len(b) > largeWriteBytes && s.direct != nil && !s.hasty {
+	if len(b) > cap(s.held.bytes)-len(s.held.bytes) && s.direct != nil && !s.hasty {
 		s.parts = [2][]byte{s.held.bytes, b}
 		defer clear(s.parts[:])
 		s.held.bytes = s.held.bytes[:0]
@@ -128,7 +125,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// hold collects about n bytes of writes until flush.
+// hold collects n bytes of writes until flush. One that does not fit is sent with those before it, uncopied.
 func (s *socket) hold(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
