@@ -59,8 +59,11 @@ func (g *gathering) release(now time.Duration) {
 func (f *following) check(now time.Duration) {
 	r := f.runner
 	r.node.CheckFollow(now, &f.request, func(checked *node.FollowCall) {
-		f.checked = checked
-		r.followUps.run(f.reply.Class, f)
+		if f.checked = checked; checked.Slight() {
+			r.followUps.slight = append(r.followUps.slight, f)
+		} else {
+			r.followUps.run(f.reply.Class, f)
+		}
 	})
 }
 
@@ -80,6 +83,7 @@ func (f *following) Run(turn *admission.Turn) {
 	}
 	defer r.calls.RUnlock()
 	reply.Congested = r.gate.Load(reply.Class).Congested
+	f.checked.Yield = turn.Yield
 	answer := f.checked.Reply(turn.Aside)
 	answer.Gathered = uint32(f.gathered)
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
