@@ -80,10 +80,11 @@ type Tree struct {
 	forwards  []forward // oldest first
 	nextSweep time.Duration
 
-	seats       []*seat // by start key
-	seatByID    map[cluster.RangeID]*seat
-	nextTend    time.Duration // no seat is due before this
-	nextRefresh time.Duration
+	seats        []*seat // by start key
+	seatByID     map[cluster.RangeID]*seat
+	nextTend     time.Duration // no seat is due before this
+	nextRefresh  time.Duration
+	nextRootSeek time.Duration
 
 	searches []*search
 	found    []Found
@@ -216,6 +217,11 @@ func (t *Tree) Tick(now time.Duration) {
 	if !t.Ready() {
 		t.seek(keys.Everything.Start)
 		return
+	}
+	// Only a summit looks for other trees, and it may know no address outside its own. So all who lack the root look for it.
+	if t.RouteAt(keys.Everything.Start) == nil && now >= t.nextRootSeek {
+		t.nextRootSeek = now + refreshEvery
+		t.seek(keys.Everything.Start)
 	}
 	t.tickRefresh()
 	t.tickSeats()
