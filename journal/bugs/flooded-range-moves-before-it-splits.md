@@ -26,3 +26,11 @@ Of 200 runs, 7 still failed, so any change of timing had about one chance in eig
 Keeping a new leader from passing the lead on made it worse (6 of 100). So did counting each plan as a probe (7 of 200), which let moves begin again. Preferring machines that share no range with the leader piled copies on the few that were left (4 of 240).
 
 **What is left.** Of 200 runs on new seeds 2 fail: one is slow to spread, and one to recover. No half went without a leader for over 0.2 s. Two leaders can still choose the same idle machine at the same moment, and the range then spreads a round of moves later.
+
+## A keeper that moved just after the lead
+
+The second seed failed again when timings shifted. The lead had been passed on, and 1.2 s later the last leader's machine still reported itself full, so its keeper moved. That keeper was still replaying when the range split, and held up both halves for 7 s.
+A run on 16 machines had the same sequence in a first load, and one range then grew to 670 MB where its limit was about 60.
+
+A leader that has just been passed a range, and gives it over half of its machine, now moves no keeper for 3 s. Of 60 runs none failed. Waiting only while the range was being probed mended nothing (3 of 60 failed), as the probes start again whenever the load wavers.
+The 16 machines were not run again.

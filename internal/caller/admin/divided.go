@@ -23,7 +23,7 @@ const hearingLagsBy = 8 * time.Second
 func (c *Client) undividedRoster(ctx context.Context, names []string) (roster, error) {
 	for began := time.Now(); ; {
 		late := time.Since(began) > hearingLagsBy
-		nodes, err := c.roster(ctx, protocol.RosterRequest{Names: names, Silent: true, Extents: true, Settings: true})
+		nodes, err := c.roster(ctx, protocol.RosterRequest{Names: names, Silent: true, Extents: true, Settings: true, Disk: true})
 		if err != nil {
 			return nil, err
 		}

@@ -49,7 +49,7 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		return nil, err
 	}
 	if len(forgotten) > 0 {
-		vouching, err := c.vouch(ctx)
+		vouching, err := c.vouch(ctx, nodes)
 		if err != nil {
 			return nil, err
 		} else if options.OnVouching != nil {
@@ -86,7 +86,7 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 	if options.AcceptLoss {
 		nodes, err = c.undividedRoster(ctx, options.Names)
 	} else {
-		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Disk: true})
 	}
 	if err != nil {
 		return nil, nil, err

@@ -24,11 +24,7 @@ type Vouching struct {
 }
 
 // vouch has every old disk count as lost. Its partners tell it so themselves, but one may be unable to reach it.
-func (c *Client) vouch(ctx context.Context) (Vouching, error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Disk: true})
-	if err != nil {
-		return Vouching{}, err
-	}
+func (c *Client) vouch(ctx context.Context, nodes roster) (Vouching, error) {
 	seen, _ := nodes.sightings()
 	// A busy node's reply is older than some of its partners', so only the node itself can compare.
 	behind := map[string]*protocol.ForgetRequest{}
@@ -43,7 +39,8 @@ func (c *Client) vouch(ctx context.Context) (Vouching, error) {
 	if err := tell(ctx, c, protocol.MethodForget, behind); err != nil {
 		return Vouching{}, err
 	}
-	if nodes, err = c.roster(ctx, protocol.RosterRequest{Disk: true}); err != nil {
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Disk: true})
+	if err != nil {
 		return Vouching{}, err
 	}
 	for addr, request := range behind {

@@ -61,6 +61,8 @@ type history struct {
 	since, seenAt time.Duration
 	ailing        map[cluster.SeatID]ailment
 	urgent        bool
+	// inherited means that the range was settled when the lead came, and has not been split since.
+	inherited bool
 	// begun means that the range may not yet show a change that this balancer has made.
 	begun bool
 	// cutAt is when to look again for a place to split by size.
@@ -202,7 +204,7 @@ func (b *Balancer) forget() {
 
 func (b *Balancer) observe(r *Range) {
 	if r.history = b.histories[r.Descriptor.ID]; r.history == nil {
-		r.history = &history{since: b.now, ailing: map[cluster.SeatID]ailment{}}
+		r.history = &history{since: b.now, inherited: r.Settled, ailing: map[cluster.SeatID]ailment{}}
 		b.histories[r.Descriptor.ID] = r.history
 	}
 	b.noteAilments(r)

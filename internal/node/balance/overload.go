@@ -60,6 +60,14 @@ func (r *Range) fillsKeepers() bool {
 	return r.keeperShare() > needed && !r.readAcross()
 }
 
+// mayFillNewLeader holds for a range that has just been passed here, and takes much of this machine. The last leader's machine still looks
+// full, and this one may be about to be. A keeper that moved now would hold up the splits for as long as it catches up.
+func (r *Range) mayFillNewLeader() bool {
+	present := r.layout()
+	leader := slices.IndexFunc(present[:], func(p place) bool { return p.leader })
+	return r.inherited && r.seenAt-r.since < reportLag && leader >= 0 && r.shareOf(&present, leader) > splitShare
+}
+
 // unload moves the lead, or else a keeper, off a machine that is full, to any that has room for it.
 func (b *Balancer) unload(r *Range) bool {
 	if r.fillsKeepers() || r.readAcross() {
@@ -78,8 +86,7 @@ func (b *Balancer) unload(r *Range) bool {
 				best.consider(j, present.withLeader(j), b.expectedFullness(heir.machine)-2)
 			}
 		}
-		// The last leader's machine still looks full, and the range may be about to fill this one too.
-		if r.copyTime() > longCopy || b.now-r.since < reportsIn {
+		if r.copyTime() > longCopy || b.now-r.since < reportsIn || r.mayFillNewLeader() {
 			continue
 		}
 		targets, _ := b.targets(r, i)

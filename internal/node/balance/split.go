@@ -103,7 +103,7 @@ func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
 	if !r.Do.SplitAt(at, tree.DrawLevel(b.rand)) {
 		return false
 	}
-	r.heat, r.evenAt = heat{probeAt: b.now + probeEvery}, b.now
+	r.heat, r.evenAt, r.inherited = heat{probeAt: b.now + probeEvery}, b.now, false
 	b.logger.Info("splitting", "range", r.Descriptor.ID.String(), "why", why, "bytes", r.Stats.Bytes, "load", r.Stats.Load)
 	return true
 }
