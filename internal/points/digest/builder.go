@@ -14,6 +14,8 @@ const (
 	pointsPerByte = 4
 	bytesPerRun   = 64
 	bytesPerName  = 512
+	// A total repeats its loads in every frame, so its frames take a few times longer.
+	addedPerByte, bytesPerAddedRun = 16, 32
 	// A share counts for a fifth of its bytes, since it is sent only if the frame cuts its series.
 	bytesPerShare = 8
 	// So does a register's block, for one in storedBytesPerByte.
@@ -153,7 +155,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 			return []byte(keys.Everything.End.Series), nil
 		}
 		work, err := b.totaler.addRun(r, b.from, b.to)
-		b.work += bytesPerRun + work/pointsPerByte
+		b.work += bytesPerAddedRun + work/addedPerByte
 		return nil, err
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte

@@ -116,7 +116,7 @@ func lastDigit(value, most float64) float64 {
 		if unit > most {
 			continue
 		}
-		if n := value / unit; math.Abs(n-math.Round(n)) < 1e-4 && (math.Abs(n) > 0.5 || value == 0) {
+		if n := value / unit; math.Abs(n-math.RoundToEven(n)) < 1e-4 && (math.Abs(n) > 0.5 || value == 0) {
 			return unit
 		}
 	}

@@ -90,7 +90,9 @@ func (r *register) book(s *shares, until int64) {
 
 func (r *register) bookBy(a account, s *shares, until int64) {
 	times, w := a.Times, &s.spec.Window
-	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
+	if r.work += len(r.readings.Times)/addedPerByte + a.stops*bytesPerRun; !a.isAllUse() {
+		r.work += len(r.readings.Times) / pointsPerByte
+	}
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
 	unchecked := r.outage.forgotten || s.spec.HasUniqueIDs() && r.elsewhere != nil && r.elsewhere.blind
 	begun, _ := slices.BinarySearch(times, until)

@@ -11,11 +11,13 @@ import (
 	"meterline/internal/points/run"
 )
 
-// A record of a total has no rows. Its payload is loads or a Part, as 64-bit words.
+// A record of a total has no rows. Its payload is loads or a Part, mostly as 64-bit words.
 const (
-	loadWords, shareWords, pointWords, clipWords = 7, 5, 2, 2
+	shareWords, pointWords, clipWords = 5, 2, 2
 	// The bits of a share's second word.
 	reportedBit, estimatedBit = 1, 2
+	// These bits of a load's flags say that a figure is left out. Its least and greatest are then its sum, and as many held as are counted.
+	oneFigureBit, allHeldBit, loadFlagBits = 1, 2, 2
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
 )
@@ -39,17 +41,56 @@ func (w words) integer(i int) int64 { return int64(binary.LittleEndian.Uint64(w[
 func (w words) float(i int) float64 { return math.Float64frombits(uint64(w.integer(i))) }
 
 func appendLoads(dst []byte, loads []Load) []byte {
+	var last, step int64
 	for _, l := range loads {
-		dst = appendWords(dst, []int64{l.Start, int64(l.Count), int64(l.Estimated)}, l.Min, l.Max, l.Sum, l.Held)
+		sum := math.Float64bits(l.Sum)
+		oneFigure, allHeld := math.Float64bits(l.Min) == sum && math.Float64bits(l.Max) == sum, l.Held == float64(l.Count)
+		dst, last, step = binary.AppendVarint(dst, l.Start-last-step), l.Start, l.Start-last
+		dst = binary.AppendUvarint(dst, uint64(l.Count))
+		dst = binary.AppendUvarint(dst, uint64(l.Estimated<<loadFlagBits|oneIf(oneFigure)*oneFigureBit|oneIf(allHeld)*allHeldBit))
+		if dst = appendWords(dst, nil, l.Sum); !oneFigure {
+			dst = appendWords(dst, nil, l.Min, l.Max)
+		}
+		if !allHeld {
+			dst = appendWords(dst, nil, l.Held)
+		}
 	}
 	return dst
 }
 
+// eachLoad reports whether a payload is sound.
+func eachLoad(rest []byte, take func(Load)) (sound bool) {
+	sound = true
+	number := func() uint64 {
+		n, width := binary.Uvarint(rest)
+		sound, rest = sound && width > 0, rest[max(width, 0):]
+		return n
+	}
+	figure := func() (x float64) {
+		if sound = sound && len(rest) >= 8; sound {
+			x, rest = words(rest).float(0), rest[8:]
+		}
+		return x
+	}
+	for last, step := int64(0), int64(0); sound && len(rest) > 0; {
+		change, count, flags := number(), number(), number()
+		step += int64(change>>1) ^ -int64(change&1)
+		last += step
+		l := Load{Start: last, Count: int(count), Estimated: int(flags >> loadFlagBits), Sum: figure(), Held: float64(count)}
+		if l.Min, l.Max = l.Sum, l.Sum; flags&oneFigureBit == 0 {
+			l.Min, l.Max = figure(), figure()
+		}
+		if flags&allHeldBit == 0 {
+			l.Held = figure()
+		}
+		take(l)
+	}
+	return sound
+}
+
 // AppendLoads appends those of the current record, which must be a channel's totals.
 func (r *Reader) AppendLoads(dst []Load) []Load {
-	for w := words(r.payload); len(w) >= 8*loadWords; w = w[8*loadWords:] {
-		dst = append(dst, Load{w.integer(0), int(w.integer(1)), int(w.integer(2)), w.float(3), w.float(4), w.float(5), w.float(6)})
-	}
+	eachLoad(r.payload, func(l Load) { dst = append(dst, l) })
 	return dst
 }
 
@@ -137,7 +178,7 @@ func (r *Reader) Overflowed() bool { return slices.Equal(r.key, overflowKey) }
 // soundInTotal checks the current record of a total.
 func (r *Reader) soundInTotal(covered keys.Span) bool {
 	if key, total := bytes.CutPrefix(r.key, []byte{totalTag}); total {
-		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && len(r.payload)%(8*loadWords) == 0
+		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && eachLoad(r.payload, func(Load) {})
 	}
 	return len(r.rows) == 0 && r.within(covered) && r.ReadPart(new(Part))
 }
