@@ -19,8 +19,6 @@ const (
 	outageNameBytes = 16
 	// seriesPerLook are looked into at a time.
 	seriesPerLook = 4 * seriesPerScan
-	// maxNamedBytes bounds the names of an increase's meters that are kept from its first read. Past it, they are listed again.
-	maxNamedBytes = 2 << 20
 )
 
 // outageSearch finds the registers with a step that reaches into an increase's window from beyond its margins.
@@ -87,7 +85,11 @@ func (s *outageSearch) scout() error {
 		ends.Window.To = ends.Window.From // or every live meter would be named
 	}
 	var names *naming
-	if spec.Absences && len(r.Meters) == 0 && r.Known == nil && !readsAll(r) && !r.TakesCensus() {
+	switch {
+	case !spec.Absences || len(r.Meters) > 0 || r.TakesCensus():
+	case r.Known != nil:
+		names, ends.Meters = &naming{among: &digest.SeriesSet{Keys: r.Known.Meters}}, r.Known.Meters
+	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
 	from, to := spec.Margins()
@@ -121,25 +123,9 @@ func (s *outageSearch) scout() error {
 	}
 	spec.Unsure = spec.Unsure || len(exchanges) > MaxExchanges
 	if spec.Exchanges.Set(exchanges); names.isWhole() {
-		r.Known = &route.Known{Meters: names.keys}
+		r.Known = names.known()
 	}
 	return s.endRead(rows)
-}
-
-// naming gathers the starts of some meters' keys, unless it is nil.
-type naming struct {
-	keys  []string
-	last  keys.Series
-	bytes int
-}
-
-func (n *naming) isWhole() bool { return n != nil && n.bytes <= maxNamedBytes }
-
-func (n *naming) add(series keys.Series) {
-	if meter := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}); n.isWhole() && meter != n.last && !keys.IsExchangeChannel(series.Channel) {
-		key := meter.Key()
-		n.keys, n.last, n.bytes = append(n.keys, key), meter, n.bytes+outageNameBytes+len(key)
-	}
 }
 
 // mayBeSpanned reports whether a feeder that is not merged with the series could have its steps.

@@ -196,7 +196,7 @@ func partsWith(spans keys.Spans, meters []string) (parts []keys.Span) {
 
 // cutAmong is partsWith that leaves out no key.
 func cutAmong(spans keys.Spans, meters []string) (parts []keys.Span) {
-	for from, i := keys.Everything.Start, metersPerLookUp; from != keys.Everything.End; i += metersPerLookUp {
+	for from, i := keys.Everything.Start, metersPerLookUp; len(spans) > 0 && from != keys.Everything.End; i += metersPerLookUp {
 		few := keys.Span{Start: from, End: keys.Everything.End}
 		if i < len(meters) {
 			few.End = keys.First(meters[i])

@@ -183,6 +183,23 @@ func (w *world) rowsInOrder(p plan.Plan) []naive.Row {
 	return rows
 }
 
+// The directory has had the meter on feeder 2 all along, so its second list shows nothing new.
+func TestAStayThatComesToAnOldFeederDuringAnIncreaseIsNotGivenTwice(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("2", "7", -900, -890, steadily)
+	w.loadHours("1", "7", -24, 7, steadily)
+	w.loadHours("1", "7", 18, 48, steadily)
+	w.serve = func(call *route.Call) reply {
+		if kindOf(call) == digest.Totals {
+			w.loadHours("2", "7", 7, 18, steadily)
+		}
+		return w.honest(call)
+	}
+	if rows, _ := w.runPlan(ofTheDay(plan.Increases, plan.PerFeeder)); sumOfFigure(rows, plan.FigureSum) != 24 {
+		t.Errorf("a growth of 24 is given as %v", rows)
+	}
+}
+
 // Its first read finds the meters too many to list, and its second relies on the directory.
 func TestAMeterThatMovesDuringAVastTotalCountsOnce(t *testing.T) {
 	route.SetMaxCensus(t, 5)

@@ -29,6 +29,8 @@ type Known struct {
 	// OnlyShared says that they are only those which the directory had on several feeders, and that keepers add up all others.
 	// The caller must then make sure that no meter which has joined them since can have counted twice.
 	OnlyShared bool
+	// Idle are others that it had on several, under each feeder where they have since been seen to have no point. Those are left out. It is not for a census.
+	Idle []string
 	// counted says that a census found each on just one of the feeders that are read.
 	counted bool
 }
@@ -280,9 +282,9 @@ func (s *survey) plan() {
 	unlisted := func(name keys.Series) bool {
 		_, found := slices.BinarySearch(s.names, name.Key())
 		span := keys.Meter(name.Feeder, name.Meter)
-		return (!found || s.isIdle(name)) && passed.Covers(span) && s.query.admits(span)
+		return !found && passed.Covers(span) && s.query.admits(span)
 	}
-	spec := surveyed
+	spec, planned := surveyed, len(s.reads)
 	var asides []*surveyRead
 	changeTo := func(next *digest.Spec, at keys.Key) {
 		if spans := s.take(at); len(spans) > 0 {
@@ -300,10 +302,7 @@ func (s *survey) plan() {
 			changeTo(next, keys.First(key))
 		}
 		r := surveyRead{meter: name}
-		if !s.isIdle(name) {
-			s.decide(&r, key, others, crowded, unlisted)
-		}
-		if r.forgotten {
+		if s.decide(&r, key, others, crowded, unlisted); r.forgotten {
 			spec.Forgotten = append(spec.Forgotten, key)
 		}
 		if len(r.others) > 0 || r.sighting != nil || !r.owed {
@@ -317,15 +316,13 @@ func (s *survey) plan() {
 	}
 	changeTo(nil, passed.End)
 	s.known.Meters = s.known.Meters[min(len(s.names), len(s.known.Meters)):]
-}
-
-// isIdle reports whether a meter is named only by the directory, and would not have been listed on that feeder.
-func (s *survey) isIdle(name keys.Series) bool {
-	if !s.known.OnlyShared || s.sifting.mayHaveReadings(name) {
-		return false
+	if idle, _ := slices.BinarySearch(s.known.Idle, passed.End.Series); idle > 0 {
+		surveyed.Aside, s.known.Idle = append(surveyed.Aside, s.known.Idle[:idle]...), s.known.Idle[idle:]
+		slices.Sort(surveyed.Aside)
+		for _, r := range s.reads[planned:] {
+			r.spans = cutAmong(r.spans, surveyed.Aside)
+		}
 	}
-	sifted, _ := s.othersOf(name)
-	return len(sifted) > 0
 }
 
 // decide sets which of a meter's other feeders are read with its own, and what that read goes by.

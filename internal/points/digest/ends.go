@@ -49,7 +49,11 @@ func (b *Builder) sendEnds(whole bool) {
 		payload = appendWords(room[:0], []int64{e.first, e.last}[:1+oneIf(e.first < e.last)])
 	}
 	meter := Name(Meters, b.series)
-	if e.found = false; payload != nil || b.spec.Group == EachMeter && !bytes.Equal(meter, e.named) {
+	for len(b.wanted) > 0 && b.wanted[0] < string(meter) {
+		b.wanted = b.wanted[1:]
+	}
+	wanted := b.spec.Group == EachMeter || len(b.wanted) > 0 && b.wanted[0] == string(meter)
+	if e.found = false; payload != nil || wanted && !bytes.Equal(meter, e.named) {
 		b.body, e.named = appendPayloadRecord(b.body, b.series, payload), append(e.named[:0], meter...)
 	}
 }

@@ -50,7 +50,7 @@ const (
 	// Probed gives a row for each point within Probes.
 	Probed
 	// Ends is what an increase needs to know first. It gives the first and last time of each series that may be among the Outages of the Window,
-	// and all that ExchangePoints does. With the Group EachMeter, it also gives the key of a series of each meter.
+	// and all that ExchangePoints does. It also gives the key of a series of each of Meters, or with the Group EachMeter of every meter.
 	Ends
 )
 

@@ -10,12 +10,15 @@ import (
 
 // Within returns the spec with only those of its meters, Probes, Outages and Exchanges that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
+	if s == nil || len(s.Meters) == 0 && s.Steps == nil && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
 		return s
 	}
 	within := *s
 	within.Meters, within.Aside, within.Forgotten = metersWithin(s.Meters, span), metersWithin(s.Aside, span), metersWithin(s.Forgotten, span)
 	within.Probes = s.ProbesWithin(span)
+	if s.Kind == Ends && len(within.Meters) > maxShared {
+		within.Meters, within.Group = nil, EachMeter
+	}
 	within.Steps = s.Steps.within(span)
 	within.Outages.cutTo(span)
 	within.Exchanges.cutTo(span)
