@@ -2,6 +2,8 @@ package digest
 
 import (
 	"encoding/hex"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,7 +32,7 @@ func sampleBody(t testing.TB) []byte {
 }
 
 func TestVersion4(t *testing.T) {
-	const want = "040620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400005ff200000770038005847f80d00000001000000000000000000000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f21173631"
+	const want = "040620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400005ff20000077002880e0ba84bf0301009a9999999999b93fdbb66ddbb66dfb3fdbb66ddbb66dfb3fdeddddddddddad3fe7a631f3"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
@@ -163,4 +165,19 @@ func FuzzCheck(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLoadsComeBackBitForBit(t *testing.T) {
+	loads := []Load{
+		{Start: keys.MinTime, Count: 1, Min: 2, Max: 2, Sum: 2, Held: 1},
+		{Start: -5, Count: 300, Estimated: 200, Min: math.Copysign(0, -1), Held: 299.5},
+		{Start: keys.MaxTime - 1, Min: math.Inf(1), Max: math.Inf(-1), Sum: math.NaN()},
+	}
+	r := Reader{payload: appendLoads(nil, loads)}
+	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(loads) {
+		t.Errorf("got %v", got)
+	}
+	if eachLoad(r.payload[:len(r.payload)-1], func(Load) {}) {
+		t.Error("a cut load was accepted")
+	}
 }
