@@ -10,4 +10,4 @@
 
 **Test.** `TestAnIncreaseOfManyNamesakesStopsWhenItIsInterrupted`.
 
-**What remains.** With ids undeclared, the work grows with the square of the feeders. The manual gives that as a limit. Declared ids compare none: `TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared`.
+**Later,** most comparisons [were spared](../one-query-engine.md#many-namesakes). Declared ids compare none: `TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared`.

@@ -9,7 +9,6 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 )
@@ -135,11 +134,9 @@ func TestAnIncreaseOfManyNamesakesTakesWorkInProportion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
 	if many > 3*few {
-		symptom = fmt.Errorf("20 feeders take %d comparisons, and 40 take %d", few, many)
+		t.Errorf("20 feeders take %d comparisons, and 40 take %d", few, many)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared(t *testing.T) {

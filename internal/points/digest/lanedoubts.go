@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"meterline/internal/points/run"
@@ -27,19 +28,32 @@ func (p period) with(other period) period {
 func (l *Lanes) findDoubts(lanes []*lane, traces map[*lane]*trace) {
 	for i, own := range lanes {
 		for _, other := range lanes[:i] {
-			if l.stopped() {
-				return
+			if own.meter == nil || other.meter == nil || own.unlike[other] || other.unlike[own] {
+				continue
 			}
-			if own.meter != nil && other.meter != nil && !own.unlike[other] && !other.unlike[own] {
-				doubts := l.compare(own, other, traces[own], traces[other])
-				if own.meter != other.meter {
-					doubts = slices.Concat(doubts, traces[own].takeovers(traces[other]), traces[other].takeovers(traces[own]))
+			a, b := traces[own], traces[other]
+			if own.meter == other.meter && own.meter.doubtsAll(a.times().with(b.times())) {
+				continue
+			}
+			var doubts []period
+			if own.meter == other.meter || a.comesNear(b) {
+				if l.stopped() {
+					return
 				}
-				own.meter.doubt(doubts)
-				other.meter.doubt(doubts)
+				doubts = l.compare(own, other, a, b)
 			}
+			if own.meter != other.meter {
+				doubts = slices.Concat(doubts, a.takeovers(b), b.takeovers(a))
+			}
+			own.meter.doubt(doubts)
+			other.meter.doubt(doubts)
 		}
 	}
+}
+
+// comesNear reports whether any of a trace's readings could be a copy of another's.
+func (t *trace) comesNear(other *trace) bool {
+	return len(t.Times) > 0 && len(other.Times) > 0 && t.near(other, max(t.low-other.high, other.low-t.high, 0))
 }
 
 func (l *Lanes) compare(own, other *lane, a, b *trace) (doubts []period) {
@@ -49,8 +63,6 @@ func (l *Lanes) compare(own, other *lane, a, b *trace) (doubts []period) {
 		return l.doubtsOfOne(a.withZeros(), b.withZeros())
 	case own.meter == other.meter:
 		return l.doubtsOfOne(a, b)
-	case len(a.Times) == 0 || len(b.Times) == 0 || !a.near(b, max(a.low-b.high, b.low-a.high, 0)):
-		return nil
 	// Counters are always near each other, so their courses must differ.
 	case counters && !a.follows(b) && !b.follows(a) && !parallel(a, b):
 		if own.unlike == nil {
@@ -247,6 +259,15 @@ func (m *meter) doubt(more []period) {
 		}
 	}
 }
+
+// doubtsAll reports whether no more doubt can be cast on some times.
+func (m *meter) doubtsAll(times period) bool {
+	at := sort.Search(len(m.doubts), func(i int) bool { return m.doubts[i].to >= times.to })
+	return at < len(m.doubts) && m.doubts[at].from <= times.from
+}
+
+// times returns those of the trace's first reading and its last. It has at least one.
+func (t *trace) times() period { return period{t.all.Times[0], t.all.Times[len(t.all.Times)-1]} }
 
 // markDoubts marks a meter's next shares.
 func (l *Lanes) markDoubts(m *meter, list []Share) {

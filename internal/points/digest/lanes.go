@@ -38,7 +38,7 @@ type Lanes struct {
 	elsewhere elsewhere
 	outage    outage
 
-	// Interrupted, if set, is asked before each two lanes are compared, which takes long if they are many. Its error ends the work.
+	// Interrupted, if set, is asked for each lane and before any two are compared in full, which takes long if they are many. Its error ends the work.
 	Interrupted func() error
 	err         error
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
 
@@ -72,15 +73,21 @@ func (l *Lanes) assign(fresh []*lane, lanes map[*lane][]reading, meters map[*met
 	for _, own := range fresh {
 		var alone *trace
 		var best meeting
+		if l.stopped() {
+			return
+		}
 		for _, m := range l.meters {
-			if l.stopped() {
-				return
-			}
 			if alone == nil {
 				alone = traceOf(together(run.Points{}, lanes[own]))
 			}
 			if traces[m] == nil {
 				traces[m] = traceOf(known[m])
+			}
+			if arePlainlyTwo(alone, traces[m]) {
+				continue
+			}
+			if l.stopped() {
+				return
 			}
 			if fit := meet(alone, traces[m]); fit.oneMeter() && (own.meter == nil || fit.compare(best) < 0) {
 				own.meter, best = m, fit
@@ -129,6 +136,37 @@ func (m meeting) oneMeter() bool {
 
 func (m meeting) compare(other meeting) int {
 	return cmp.Or(cmp.Compare(m.clashes*other.steps, other.clashes*m.steps), cmp.Compare(m.nearest, other.nearest))
+}
+
+// arePlainlyTwo is a quick way to tell that two traces are not of one meter, as most of an id's are if it is on hundreds of feeders.
+//
+// Where one is far above the other, every step down to it clashes but for one rollover, and so do any two readings at once.
+// Those are half of all the steps or more, so enough of them outweigh any excuse.
+func arePlainlyTwo(high, low *trace) bool {
+	if high.low < low.low {
+		high, low = low, high
+	}
+	if len(high.Times) == 0 || len(low.Times) == 0 || !(high.low-low.high > max(high.leeway(), low.leeway())) {
+		return false
+	}
+	apart := uint64(2 * min(high.interval, low.interval) / slightShare)
+	for steps, since := 0, int64(keys.MinTime); steps <= maxExcused+1; steps++ {
+		from, _ := slices.BinarySearch(high.Times, since)
+		if from == len(high.Times) {
+			return false
+		}
+		to, _ := slices.BinarySearch(low.Times, high.Times[from])
+		if to == len(low.Times) {
+			return false
+		}
+		since = after(low.Times[to], apart+2)
+	}
+	return true
+}
+
+// leeway is more than any copy of a reading could differ from it, by lag or by rounding.
+func (t *trace) leeway() float64 {
+	return 2*(t.dayUse+t.rise+t.unit) + max(math.Abs(t.low), math.Abs(t.high))*0x1p-20
 }
 
 func meet(own, other *trace) meeting {
