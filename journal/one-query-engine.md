@@ -87,9 +87,61 @@ I had expected plain registers to be the cost. Much of it was registers that kee
 
 After every step, 1,920 digests of troubled made-up meters had the same checksums as before. `rises_test.go` holds the shortcut to the full rule.
 
-**What is left** is flat. An increase passes through the store four times: for exchanges, edges, names and totals. Its survey names every meter twice, 2,048 at a time, which is
-its bytes, and keeps it from using a large fleet. The list of meters on several feeders could replace the names. A total decodes a whole block before its window, and adds in an order that its last bits depend on.
-Storing each block's gaps and rises was not tried.
+An increase then still passed through the store four times, for exchanges, edges, names and totals, and named every meter twice, 2,048 at a time.
+
+## Fewer passes, and no names
+
+These figures are from four cores of a machine with a load average of 30 to 120, where unchanged code varied by half. So only the bytes, the counts and the larger gains are clear.
+
+| change | measured on | before | after |
+|---|---|---|---|
+| The merge's queue slides, and cursors pass over other channels | `BenchmarkADaysJobs` in `storage/store`, voltage every minute, least ms | 18.6 | 13.3 |
+| Decode in place; give a falling register its verdicts on demand; find a stretch's greatest rise with no branch | The same, increase every 10 s and every minute | 90; 26 | 40; 12 |
+| Decode in place; leave the block after the window undecoded | The same, total | 62; 17 | 36; 11 |
+| One first scan; moved meters set aside; two searches for an outage and not four | Scans for a feeder of 4,194 meters, in each of two hours | 48; 33 | 28; 20 |
+| With those, rely on the directory's list | Top 100 by `increases` of 10,000 meters, kB | 602 | 271 |
+| Look up only moved meters that have points on two feeders | The same; round trips by feeder for 3,000 ranges | 271; 69 | 256; 46 |
+| Shorter loads, in frames that take longer | Peaks by `totals`, kB | 581 | 180 |
+
+After each change to the digests, 6,000 digests of troubled made-up meters were compared with the earlier code's. Increases were equal bit for bit, and totals to a float32's precision, with equal counts and marks.
+
+The jobs again, before the change that is last but one above, as ratios of median CPU to the quicker peer's in the same run:
+
+| job | every 10 s | every minute | bytes |
+|---|---|---|---|
+| Readings outside | 1.08 | 0.67 | 0.02%; 0.04% |
+| By means | 0.30 | 0.78 | 0.18% |
+| Top 100, by subtraction | 0.39 | 0.90 | 0.41%; 0.21% |
+| Top 100, by `increases` | 1.05 | 1.94 | 0.80%; 1.05% |
+| Peaks, by means | 0.59 | 1.33 | 0.21%; 0.23% |
+| Peaks, by `totals` | 0.80 | 1.39 | 0.40%; 0.51% |
+| 95th percentile | 0.17 | 0.29 | 0.34%; 0.42% |
+
+In three turns of `meterlab ops`, a feeder's increase took 33 to 43 ms, against 66 to 75 before and the peer's 35. Its total took 18 to 21 ms, against 20 to 22 and the peer's 44 to 48. Both miss their aims.
+
+**What is left** is flat. Of a feeder's total, 37% is calls and scheduling, 16% decoding, 15% the store's two passes and 9% adding up. The plain jobs did not gain measurably in a cluster:
+a block still costs about 1 µs there, of which finding it takes half. I had guessed that the merge's comparisons were most of that, but it is spread over checksums, tables and skipped records.
+
+- **A summary in every block from 256 points** would spare the filters their unpacking. It adds 2.2% to an hour of power and 4.5% to one of energy, on disk and in every answer. Its gain was lost in the noise, so it was left out.
+- **Directory look-ups** are a seek for each meter in a large cluster, and will then be most of a feeder's increase. Only ranges that vouch for their meters could spare them.
+- **With the directory down,** a feeder's increase still fails. Nothing on a feeder shows a stay elsewhere, so any answer could differ from the true one. Asking every range in its place would multiply the load during an outage.
+
+### A whole fleet
+
+`TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` runs the engine on 3,000 ranges of 150 model nodes, with its batches of names cut in proportion. One call at a time on each node would take 20 round trips for each pass.
+A percentile takes 14, loads by feeder 29, increases by feeder 46, the top increases 56, one load 61 and one increase 84. None holds over 51 kB of frames.
+
+Past a million meters, a total used to read every meter that had ever moved by itself, ten at a time. It now lists only those, and reads one by itself only if it has points on two feeders.
+Smaller fleets keep the census, since that needs no directory and never reads twice.
+
+Relying on the directory is not for an answer that streams, which could only fail if a meter moved meanwhile. In a large fleet one does every minute. So a move spoils a read only if
+the new feeder has a reading before the old one has closed the window.
+
+### Many namesakes
+
+Nine days of one id on 1,000 feeders took 45 s, and take 6 to 8. I had guessed that telling the meters apart was the cost. Asked by meter, readings at one time give way to the first, so all are one meter, and the cost was doubting it again for each pair.
+Both are now spared: a meter that is all in doubt is compared no more, and registers that are far apart and report side by side are two at a glance. Those that read alike are still compared in pairs.
+Most of what is left is the merge of the feeders' points, which looks at every feeder for each.
 
 ## What the tests found
 
