@@ -74,6 +74,7 @@ everything back. It fails if an answer is wrong or a target is missed. See docs/
 	add("flood", "Multiples of capacity, and back to half", (*site).flood)
 	add("burst", "A tenfold burst of queries beside writes", (*site).burst)
 	add("hot-range", "One feeder at five times its capacity; give --nodes 8 or more", (*site).hotRange)
+	add("cold-start", "Meters that the cluster has never met, as fast as it takes them", (*site).coldStart)
 	add("restarts", "Three restarts of every node, with no writes between", (*site).restarts)
 	for _, h := range hogs {
 		add(h.name, h.short+", beside other users", func(s *site, ctx context.Context) error { return s.beside(ctx, &h) })
