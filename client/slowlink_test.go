@@ -1,14 +1,12 @@
 package client_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -39,9 +37,8 @@ func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 		}
 		return f.honest(c)
 	})
-	err := c.Write(t.Context(), largePiece())
-	if n := copies.Load(); err == nil && n > 1 {
-		err = fmt.Errorf("it was sent %d times", n)
+	must(t, c.Write(t.Context(), largePiece()))
+	if n := copies.Load(); n > 1 {
+		t.Errorf("it was sent %d times", n)
 	}
-	knownbug.MayShow(t, err)
 }

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/wire/protocol"
 )
 
 const wideRanges = 40
@@ -121,6 +122,29 @@ func TestWritesResumeInTimeWhenALeaderPausesInASlowCluster(t *testing.T) {
 		k := w.write(point)
 		if k.wantSavedOnce(point); k.took > pauseAt+2*time.Second {
 			t.Errorf("with an election after %s, the write took %s", pauseAt+800*ms, k.took)
+		}
+	}
+}
+
+// Its node may be paused, or may answer everything but the piece.
+func TestAHeavyPieceLeavesAFormerLeaderInTime(t *testing.T) {
+	for _, paused := range []bool{true, false} {
+		w := warmWorld(t)
+		w.write(row(2, 20, 1, 100))
+		w.paused[w.addrs[5]] = paused
+		w.serve = func(call *route.Call) reply {
+			if call.Addr == w.addrs[5] && call.Method == protocol.MethodWrite {
+				return reply{}
+			}
+			return w.honest(call)
+		}
+		w.after(800*ms, func() { w.cluster.Elect(feederKey(2), 1) })
+		var rows []routetest.Row
+		for i := range int64(40_000) {
+			rows = append(rows, row(2, 20, 1000+i, 101+w.rand.Float64()))
+		}
+		if k := w.write(rows...); k.op.Err() != nil || k.took > 2*time.Second {
+			t.Errorf("with paused %v, the write took %s: %v", paused, k.took, k.op.Err())
 		}
 	}
 }

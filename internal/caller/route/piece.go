@@ -15,6 +15,9 @@ import (
 // doubtEvery parts a client's searches for a range whose leader is busy, since they add to a flood.
 const doubtEvery = time.Second
 
+// A piece of over heavyBytes may be slow only for its link, which a second copy would halve. It is given as long as slowestByte needs.
+const heavyBytes, slowestByte = 256 << 10, 32 * time.Microsecond
+
 // piece is the points of one round that go to one range.
 type piece struct {
 	from, to int
@@ -74,7 +77,9 @@ type piece struct {
 	vouched, relayed bool
 	forgiveAt        time.Duration
 	// heldAt is when a node first had no room for it, or zero.
-	heldAt     time.Duration
+	heldAt time.Duration
+	// probedAt is when the leader that has a heavy piece was last asked whether it is alive.
+	probedAt   time.Duration
 	failures   int
 	nextAt     time.Duration
 	search     *search
@@ -152,8 +157,12 @@ func (p *piece) target(e *env, route *cluster.Route) (target, bool) {
 
 // awaiting returns the attempt that addr has, or will get, and may yet answer.
 func (p *piece) awaiting(e *env, addr string) *Call {
+	limit := e.router.resendAfter()
+	if len(p.batch) > heavyBytes {
+		limit += time.Duration(len(p.batch)) * slowestByte
+	}
 	for _, call := range p.open {
-		if call.awaited(addr, e.now, e.router.resendAfter()) {
+		if call.awaited(addr, e.now, limit) {
 			return call
 		}
 	}
@@ -167,10 +176,19 @@ func (p *piece) leaderIsBusy(e *env) bool {
 	if call == nil {
 		return false
 	}
-	if e.router.heldBack(call) {
+	heavy := len(p.batch) > heavyBytes
+	if heavy || e.router.heldBack(call) {
 		p.doubtLeader(e)
 	}
 	aliveAt := e.router.lastSignOfLife(call)
+	if heavy {
+		// Any answer from its node will do. One that is asked for has some time to come.
+		aliveAt = max(aliveAt, e.router.aliveAt(call), p.probedAt)
+		if p.probedAt == 0 || e.router.aliveAt(call) > p.probedAt {
+			e.router.probe(e.now, call)
+			p.probedAt, aliveAt = e.now, e.now
+		}
+	}
 	if aliveAt == 0 {
 		return false
 	}
@@ -248,7 +266,9 @@ func (p *piece) asksFirst(e *env, at place) bool {
 }
 
 func (p *piece) sent(e *env, call *Call) {
-	p.open = append(p.open, call)
+	if p.open = append(p.open, call); len(p.open) == 1 {
+		p.probedAt = 0
+	}
 	p.nextAt = e.now + e.router.patienceAfter(len(p.open)) + time.Duration(len(p.batch))*patiencePerByte
 	e.due(p.nextAt)
 }
