@@ -34,7 +34,6 @@ type Door struct {
 // NewDoor returns the door for a class.
 func NewDoor(class flow.Class) *Door {
 	window := flow.Entrance(class)
-	window.Elastic = true
 	// A flood makes all requests late, however few are let in. To narrow further would only leave more of the cores to refusals.
 	if window.Least = flow.Few / 2; class != flow.Bulk {
 		window.First = window.Least
@@ -177,7 +176,7 @@ func (p *Pass) End() {
 	d := p.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if p.aside || d.window.Elastic && p.ticket.Stuck() {
+	if p.aside || p.ticket.Stuck() {
 		return
 	}
 	at := d.now()

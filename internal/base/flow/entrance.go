@@ -10,21 +10,21 @@ func Entrance(c Class) Window {
 	switch c {
 	case Write:
 		// Writes put up with more, so that where both are late it is the reads that give way. Deeper queues also share more syncs.
-		return Window{Least: minWidth / 2, First: Few / 4, Late: 3 * Late}
+		return Window{Elastic: true, Least: minWidth / 2, First: Few / 4, Late: 3 * Late}
 	case Bulk:
 		// These are always late, and memory bounds them.
-		return Window{Least: Few / 2}
+		return Window{Elastic: true, Least: Few / 2}
 	default:
-		return Window{}
+		return Window{Elastic: true}
 	}
 }
 
-// Ended notes the end of a request, whatever its outcome. If it took nearly too long, no more
-// are let in than have lately ended in a third of the time allowed, however few that is.
+// Ended notes the end of a request, whatever its outcome. If it took nearly too long, and so
+// did those after it, no more are let in than have lately ended in a third of the time allowed, however few that is.
 func (w *Window) Ended(now, took, allowed time.Duration) {
 	const span = 2 * Memory
 	w.ended, w.endedAt = w.ended*float64(span)/float64(span+now-w.endedAt)+1, now
-	if took > max(allowed/3*2, Memory) {
+	if took > max(allowed/3*2, Memory) && w.overtakenFrom < now-took/2 {
 		w.width = min(w.width, max(w.ended*float64(allowed/3)/float64(span), minWidth/2))
 	}
 }

@@ -105,7 +105,7 @@ func (e *env) leave() {
 	}
 	e.router.mu.Lock()
 	defer e.router.unlock(e.now)
-	if in := &e.entrance; e.isWrite() && in.onTheWay > 0 {
+	if in := &e.entrance; e.isWrite() && in.onTheWay > 0 && !in.ticket.Stuck() {
 		if in.report(e.now); in.gate != nil {
 			in.gate.Ended(e.now, e.now-in.admittedAt, e.deadline-in.cameAt)
 		}

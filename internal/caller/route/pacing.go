@@ -121,6 +121,11 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	r.heardAt, r.nearest = now, min(cmp.Or(r.nearest, flow.MaxPause), wait)
 	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
 	wait = max(wait-n.distance, 1)
+	if !c.ofWrite && wait > flow.Late {
+		r.readsLateUntil = now + flow.Memory
+	} else if c.ofWrite && now < r.readsLateUntil {
+		wait = 1 // they share this client's cores and link, and it is the reads that give way
+	}
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
 	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)

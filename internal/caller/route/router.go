@@ -77,6 +77,8 @@ type Router struct {
 	heardAt time.Duration
 	// The gates hold back whole queries and writes.
 	queryGate, writeGate flow.Window
+	// readsLateUntil is a while after the answer to a query was last held up on its way.
+	readsLateUntil time.Duration
 	// granted has the calls that must be sent when mu is released.
 	granted []*Call
 	// writers is a stack, so that the next write fences one just abandoned.

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// admissionBugs each remove a part of the overload control.
+var admissionBugs = []plantedBug{
+	{
+		name: "let all of a flood in", file: "base/flow/window.go", old: "case float64(w.out.size) < w.width:",
+		new: "case BUG || float64(w.out.size) < w.width:", story: "TestAnOverloadedRangeKeepsItsLeaderAndSpreads/5",
+	},
+	{
+		name: "keep a place while waiting for a dead range", file: "base/flow/window.go", old: "t != nil && (now-t.since > Memory",
+		new: "!BUG && t != nil && (now-t.since > Memory", story: "TestWritesThatWaitForOneRangeFailNoneOfAnother",
+	},
+}
+
+// The silent range has the same machines as the sound one, so they go on answering.
+func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, func(w *world) {
+		w.shape.machines = 5
+		w.stage(func(*world) {})
+		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		router := w.newClient().router
+		write := func(feeder string, at int, detains func(*route.Call) bool, then func(error)) {
+			c := &client{w: w, number: -1, router: router, detains: detains}
+			c.write([]point{{keys.Series{Feeder: feeder, Meter: "on" + feeder, Channel: "gate"}, int64(w.now) + int64(at)}}, then)
+		}
+		for _, feeder := range []string{"1", "5"} {
+			w.complain(w.await(func(then func(error)) { write(feeder, 0, nil, then) }))
+		}
+		for i := range 400 {
+			if i%10 == 0 {
+				write("1", i, nil, w.complain)
+			} else {
+				write("5", i, func(call *route.Call) bool { return call.Method == protocol.MethodWrite }, func(error) {})
+			}
+			w.runFor(10 * time.Millisecond)
+		}
+		w.runFor(writeTimeout + time.Second)
+	})
+}
