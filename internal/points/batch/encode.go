@@ -114,9 +114,9 @@ func (w *writer) startRecord() (start int) {
 
 func (w *writer) key(series []byte) (control uint) {
 	if size := len(w.pair); w.number != 0 && len(series) >= size {
-		word := binary.BigEndian.Uint64
-		tail, front := word(series[size-8:]), word(series)^word(w.pair)
-		if changed := tail ^ word(w.pair[size-8:]); changed&^w.number == 0 && front>>(8*uint(16-size)) == 0 {
+		word := binary.BigEndian
+		tail, front := word.Uint64(series[size-8:]), word.Uint64(series)^word.Uint64(w.pair)
+		if changed := tail ^ word.Uint64(w.pair[size-8:]); changed&^w.number == 0 && front>>(8*uint(16-size)) == 0 {
 			control = uint(bits.Len64(changed)+7) / 8
 			w.out, w.pair = appendLow(w.out, tail, int(control)), series[:size]
 			return control | w.channelName(series[size:])<<channelShift

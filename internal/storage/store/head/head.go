@@ -105,7 +105,7 @@ func (h *Head) Apply(b batch.Batch, skip int, pick func(series []byte, time int6
 func (h *Head) addReadings(readings []batch.Reading, w *walk) {
 	var room [batch.MaxReadings]id
 	ids := room[:len(readings)]
-	h.table.resolve(readings, ids, w, (*table).intern)
+	h.table.resolve(readings, ids, w, true)
 	first, last := h.minTime, h.maxTime
 	for _, i := range ids[:min(len(ids), streamsAhead)] {
 		prefetch.Value(h.stream(i))
@@ -307,7 +307,7 @@ func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []by
 	b.Walk(func(readings []batch.Reading) {
 		var room [batch.MaxReadings]id
 		ids := room[:len(readings)]
-		t.resolve(readings, ids, w, (*table).find)
+		t.resolve(readings, ids, w, false)
 		for j, i := range ids {
 			note(i, readings[j].Key().Series())
 		}

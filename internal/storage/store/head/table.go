@@ -117,7 +117,6 @@ func (t *table) bytes() int64 {
 type walk struct {
 	previous id
 	misses   int // guesses that failed in a row
-	touched  uint64
 	// near is the furthest step between ids at which rows are likely to be in the cache already.
 	near id
 	// strides counts the steps in a row that went forward over rows. Such a walk comes back to none.
@@ -169,41 +168,59 @@ func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
 	return n
 }
 
-// resolve gives each reading the id that identify does, but faster.
-func (t *table) resolve(readings []batch.Reading, ids []id, w *walk, identify func(*table, name, *walk) id) {
-	warm := false
+// resolve gives each reading the id that find does, or with adds the one that intern does, but faster.
+func (t *table) resolve(readings []batch.Reading, ids []id, w *walk, adds bool) {
 	for i := 0; ; i++ {
 		if i += t.follow(readings[i:], ids[i:], w); i == len(readings) {
 			return
 		}
-		if w.misses >= patience && !warm {
-			w.touched, warm = t.warm(readings[i:]), true
+		if w.misses >= patience && t.count > 0 {
+			t.resolveByHash(readings[i:], ids[i:], w, adds)
+			return
 		}
-		ids[i] = identify(t, name{short: readings[i].Key()}, w)
+		ids[i] = t.identify(name{short: readings[i].Key()}, w, adds)
 	}
 }
 
-// warm loads what looking up the readings will, so that the cache misses overlap. Its result means nothing.
-func (t *table) warm(readings []batch.Reading) (sum uint64) {
-	if t.count == 0 {
-		return 0
+func (t *table) identify(n name, w *walk, adds bool) id {
+	if adds {
+		return t.intern(n, w)
 	}
-	var found [batch.MaxReadings]uint32
+	return t.find(n, w)
+}
+
+// resolveByHash takes each step for all the readings before the next, so that its cache misses overlap.
+func (t *table) resolveByHash(readings []batch.Reading, ids []id, w *walk, adds bool) {
+	var hashes [batch.MaxReadings]uint32
+	var rows [batch.MaxReadings]*row
 	mask := uint32(len(t.slots) - 1)
 	for i := range readings {
-		found[i] = t.hash(name{short: readings[i].Key()})
+		hashes[i] = t.hash(name{short: readings[i].Key()})
+		prefetch.Value(&t.slots[hashes[i]&mask])
 	}
-	for _, hash := range found[:len(readings)] {
-		sum += t.slots[hash&mask]
+	for i, hash := range hashes[:len(readings)] {
+		ids[i] = max(id(t.slots[t.probe(hash, hash)]), 1) - 1
+		rows[i] = t.row(ids[i])
+		prefetch.Value(rows[i])
 	}
-	for i, hash := range found[:len(readings)] {
-		found[i] = uint32(t.slots[t.probe(hash, hash)])
+	var previous *row
+	guessable := 0
+	for i, r := range rows[:len(readings)] {
+		if key := readings[i].Key(); !sameKey(&r.key, key) {
+			ids[i], previous = t.identify(name{short: key}, w, adds), nil
+			continue
+		}
+		if previous != nil && previous.next == ids[i] && ids[i]-w.previous <= fetchSeries {
+			guessable++
+		}
+		if adds && previous != nil {
+			previous.followedBy(ids[i])
+		}
+		previous, w.previous = r, ids[i]
 	}
-	for _, i := range found[:len(readings)] {
-		r := t.row(max(i, 1) - 1)
-		sum += uint64(r.key[0]) + uint64(r.next)
+	if w.misses = patience + 1; 2*guessable > len(readings) {
+		w.misses, w.strides = 0, 0
 	}
-	return sum
 }
 
 // find returns the id of the next series of a walk, or none.
@@ -264,13 +281,16 @@ func (t *table) intern(n name, w *walk) id {
 	}
 	i := w.previous
 	if previous != none {
-		r := t.row(previous)
-		if r.missed || r.next == none {
-			r.next = i
-		}
-		r.missed = r.next != i
+		t.row(previous).followedBy(i)
 	}
 	return i
+}
+
+func (r *row) followedBy(i id) {
+	if r.missed || r.next == none {
+		r.next = i
+	}
+	r.missed = r.next != i
 }
 
 func (t *table) add(n name) id {
