@@ -32,6 +32,8 @@ type Dir struct {
 	root   string
 	lock   *os.File
 	locked fs.FileInfo
+
+	editions editions
 }
 
 // OpenDir creates the folder if it is missing and locks it until Close or the

@@ -68,6 +68,13 @@ func (s *stream) checkLength(seg *segment) error {
 
 // checkNames fails unless the next Open would find every file that is still needed. It needs syncing, which keeps those from being cleaned.
 func (s *stream) checkNames() error {
+	var edition vfs.Edition
+	if editor, ok := s.folder.fs.(vfs.Editor); ok {
+		edition = editor.Edition(s.folder.dir)
+	}
+	if edition != (vfs.Edition{}) && edition == s.checked {
+		return nil
+	}
 	s.mu.Lock()
 	live := s.segments[max(s.segmentAfter(s.keep)-1, 0):]
 	s.mu.Unlock()
@@ -78,6 +85,7 @@ func (s *stream) checkNames() error {
 			return fmt.Errorf("%w: %s", ErrDetached, s.folder.path(seg.start))
 		}
 	}
+	s.checked = edition
 	return nil
 }
 

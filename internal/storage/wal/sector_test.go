@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"meterline/internal/storage/vfs"
 )
@@ -66,11 +67,16 @@ func TestNothingIsSyncedIntoAFileThatHasLostItsName(t *testing.T) {
 				disk, err := vfs.OpenDir(root)
 				must(t, err)
 				defer disk.Close()
+				began := time.Now()
+				disk.Clock = func() time.Duration { return time.Since(began) }
 				l := open(t, disk, Options{SegmentBytes: 8 << 10})
 				for range 3 {
 					push(l.Group(1), 100)
 					commit(t, l)
 				}
+				// The log then goes by the folder's edition.
+				time.Sleep(30 * time.Millisecond)
+				must(t, l.stream.checkNames())
 				names, _ := filepath.Glob(path.Join(root, testDir, "*"))
 				must(t, do(names[file]))
 				push(l.Group(1), 100)

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"meterline/internal/storage/vfs"
 )
 
 // stream is the sealed part of the log: files, followed by a queue of units.
@@ -22,6 +24,8 @@ type stream struct {
 	retired *segment // takes no more units, since it is to be expunged or ends inside a block
 	marked  bool     // a closing mark would prove nothing new, or could be false
 	noted   bool     // the folder has the note of the damage that Open found
+	// checked is the state of the folder in which all files last had their names, if that is known.
+	checked vfs.Edition
 
 	// cleaning is held by clean and close.
 	cleaning sync.Mutex
