@@ -1,0 +1,9 @@
+//go:build !linux
+
+package gcpace
+
+type hugePages struct{}
+
+func newHugePages() *hugePages { return nil }
+
+func (*hugePages) step() {}
