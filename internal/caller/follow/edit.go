@@ -105,11 +105,14 @@ func (e *editor) apply(t *Table, points batch.Batch) (err error) {
 
 // write puts points, if any, into a series, and leaves it with a latest block.
 func (e *editor) write(t *Table, s *series, written run.Points) error {
+	if len(written.Times) == 1 && e.extend(t, s, written.Times[0], written.Values[0]) {
+		return nil
+	}
 	if err := e.openLatest(t, s); err != nil {
 		return err
 	}
 	cut, earliest := firstTime(e.points), firstTime(written)
-	if earliest < cut || len(e.points.Times)+len(written.Times) > latestPoints+leastGrowth+int(s.nameAt/16%growthSpread) {
+	if earliest < cut || len(e.points.Times)+len(written.Times) > s.mostLatest() {
 		if err := e.openOlder(s.blocks[older].of(t.tiers[older]), min(earliest, cut), cut); err != nil {
 			return err
 		}
@@ -127,6 +130,18 @@ func (e *editor) write(t *Table, s *series, written run.Points) error {
 	e.blocks, s.cut = block.Append(e.blocks[:0], e.points.Times, e.points.Values), e.points.Times[0]
 	t.put(s, latest, e.blocks)
 	return nil
+}
+
+func (s *series) mostLatest() int { return latestPoints + leastGrowth + int(s.nameAt/16%growthSpread) }
+
+// extend is write for a usual reading, and reports whether this is one.
+func (e *editor) extend(t *Table, s *series, time int64, value float64) (done bool) {
+	if b := block.Block(s.blocks[latest].of(t.tiers[latest])); len(b) > 0 && b.Count() < s.mostLatest() {
+		if e.blocks, done = block.Extend(e.blocks[:0], b, time, value); done {
+			t.put(s, latest, e.blocks)
+		}
+	}
+	return done
 }
 
 func firstTime(p run.Points) int64 {
