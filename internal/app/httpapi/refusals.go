@@ -118,7 +118,16 @@ func (e *errorRecorder) message() string {
 	return body.Message
 }
 
+var _ transport.Refuser = (*API)(nil)
+
 // Refuse sends a 503 on behalf of the node's port.
 func (a *API) Refuse(w http.ResponseWriter, r *http.Request, why error) {
 	a.refusals.watch(w, r, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { unavailable(w, why) }))
+}
+
+// CountUnread implements transport.Refuser.
+func (a *API) CountUnread(write bool) {
+	if a.metrics.requests.WithLabelValues("unread", "503").Inc(); write {
+		a.refusals.count.WithLabelValues(string(refusedUnavailable)).Inc()
+	}
 }

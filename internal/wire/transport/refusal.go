@@ -16,6 +16,8 @@ const CauseCluster = "cluster"
 // A Refuser is an HTTP handler that sends the port's own 503s for it, so as to keep count of them.
 type Refuser interface {
 	Refuse(w http.ResponseWriter, r *http.Request, why error)
+	// CountUnread notes a request of a shunned sender, which the port has answered itself.
+	CountUnread(write bool)
 }
 
 // refusal is an HTTP error in the shapes that clients of InfluxDB 1 and 2 read.

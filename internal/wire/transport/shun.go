@@ -115,10 +115,8 @@ func (c *webConn) sheds(start []byte) (shed bool, err error) {
 		case <-c.server.ctx.Done():
 		}
 	}
-	if g.writes {
-		c.server.config.Gate.Refuse(flow.Write)
-	} else {
-		c.server.config.Gate.Refuse(flow.Small)
+	if refuser, ok := c.server.config.HTTP.(Refuser); ok {
+		refuser.CountUnread(g.writes)
 	}
 	if err = c.SetDeadline(time.Now().Add(httpIdleTimeout)); err == nil && g.unread > 0 {
 		err = c.discard(g.unread)

@@ -44,15 +44,25 @@ func (s webSender) want(status int, request, headers, body string) (retryAfter s
 	return response.Header.Get("Retry-After"), response.Close
 }
 
+// shunning shuns those who ask for it.
+type shunning struct {
+	Refuser
+	handled, unread atomic.Int64
+}
+
+func (s *shunning) CountUnread(bool) { s.unread.Add(1) }
+
+func (s *shunning) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	for i := 0; i < 100_000 && r.URL.RawQuery == "flood"; i++ {
+		Shun(r, r.Method == http.MethodPost, time.Hour)
+	}
+	s.handled.Add(1)
+}
+
 func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
-		var handled atomic.Int64
-		n := startNode(t, ServerConfig{Security: security, Calls: echo, HTTP: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			for i := 0; i < 100_000 && r.URL.RawQuery == "flood"; i++ {
-				Shun(r, r.Method == http.MethodPost, time.Hour)
-			}
-			handled.Add(1)
-		})})
+		api := new(shunning)
+		n, handled := startNode(t, ServerConfig{Security: security, Calls: echo, HTTP: api}), &api.handled
 		const ok, busy, alice, bob = http.StatusOK, http.StatusServiceUnavailable, "Authorization: Token a\r\n", "Authorization: Token b\r\n"
 		fresh := func() webSender { return newWebSender(t, security, n.addr) }
 		earlier := fresh()
@@ -72,6 +82,9 @@ func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 		}
 		if _, closes := fresh().want(busy, "GET /v1/summary", alice+"Connection: close\r\n", ""); !closes || handled.Load() != before {
 			t.Errorf("%d refusals reached the handler, or a connection was kept against its sender's wish", handled.Load()-before)
+		}
+		if api.unread.Load() != 7 {
+			t.Errorf("%d of 7 refusals were counted", api.unread.Load())
 		}
 		reader.want(ok, "POST /write", alice, "x")
 		writer.want(ok, "GET /v1/points", bob, "")
