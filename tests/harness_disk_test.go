@@ -27,14 +27,16 @@ const (
 	logSyncFails diskState = ".log-sync-fails"
 	syncStalls   diskState = ".sync-stalls"
 	diskHasNone  diskState = ".no-space"
-	overQuota    diskState = ".over-quota"
+	// diskHasNoBlock lets files be overwritten, as a full one does unless its file system copies on write.
+	diskHasNoBlock diskState = ".no-block"
+	overQuota      diskState = ".over-quota"
 	// diskHasReserve reports no room and takes writes, as a real one does in the room that a node keeps back.
 	diskHasReserve diskState = ".only-reserve"
 )
 
 // setDisk needs a cluster with faultyDisks.
 func (n *node) setDisk(state diskState) {
-	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, overQuota, diskHasReserve} {
+	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, diskHasNoBlock, overQuota, diskHasReserve} {
 		check(n.t, os.RemoveAll(n.dir+string(old)))
 	}
 	if state != diskSound {
@@ -94,7 +96,7 @@ func (d faultyDisk) Space() (free, total int64, err error) {
 		total, err = strconv.ParseInt(string(size), 10, 64)
 		free = total // tests store too little to matter
 	}
-	if d.is(diskHasNone) || d.is(diskHasReserve) {
+	if d.is(diskHasNone) || d.is(diskHasNoBlock) || d.is(diskHasReserve) {
 		free = 0
 	}
 	return free, total, err
@@ -108,6 +110,9 @@ type faultyFile struct {
 
 func (f faultyFile) WriteAt(data []byte, at int64) (int, error) {
 	if f.disk.is(diskHasNone) {
+		return 0, syscall.ENOSPC
+	}
+	if size, _ := f.Size(); at+int64(len(data)) > size && f.disk.is(diskHasNoBlock) {
 		return 0, syscall.ENOSPC
 	}
 	if f.disk.is(overQuota) {

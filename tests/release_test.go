@@ -115,7 +115,7 @@ func (c *cluster) verifyArchivedSummaries() {
 
 // noteKinds adds the kinds of file in a node's folder: their names, with 0 for each number or stamp.
 func noteKinds(t *testing.T, kinds map[string]bool, folder fs.FS) {
-	number := regexp.MustCompile(`stamp-.*|[0-9a-f]{10,}`)
+	number := regexp.MustCompile(`stamp-.*|[0-9]\.reserve|[0-9a-f]{10,}`)
 	check(t, fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
 		kinds[number.ReplaceAllString(strings.TrimSuffix(name, vfs.TempSuffix), "0")] = true
 		return err
@@ -156,7 +156,7 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 		n.terminate()
 		noteKinds(t, written, os.DirFS(n.dir))
 	}
-	archived := map[string]bool{"ballast": true, "log/0": true, "points/0": true} // only zeros; and stamps, which hold in no copy
+	archived := map[string]bool{"ballast": true, "log/0": true, "points/0": true} // only zeros, as the log's reserves are; and stamps, which hold in no copy
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {
 		for i := range archivedNodes {

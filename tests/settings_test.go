@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -190,7 +191,34 @@ func TestRetentionCanBeSetWhileDisksAreFull(t *testing.T) {
 	})
 }
 
-// So it is when whatever fills the disks goes on, and takes the room of the ballast too.
+// Whatever fills the disks goes on, and takes all the room that a node frees.
+func TestRetentionCanBeSetAndNodesRestartedWhileNoFileCanGrow(t *testing.T) {
+	c := startCluster(t, setup{faultyDisks: true})
+	f := c.fill(2)
+	for _, n := range c.nodes {
+		eventually(t, "the log's reserves", func() error {
+			_, err := os.Stat(filepath.Join(n.dir, "log", "3.reserve"))
+			return err
+		})
+		n.setDisk(diskHasNoBlock)
+	}
+	for _, n := range c.nodes {
+		kill(n)
+		n.start()
+		eventually(t, "a node to be ready", func() error { return n.get("/ready").is(http.StatusOK) })
+		n.awaitMetric("meterline_disk_full", positive)
+	}
+	f.verify()
+	check(t, c.command("retention", "1h", "--yes").is(0, "retention: 1h"))
+	for _, n := range c.nodes {
+		n.setDisk(diskSound)
+	}
+	c.awaitHealthy()
+	left, err := c.db.Count(t.Context(), client.Query{All: true})
+	check(t, expect(err == nil && left == 0, "%d points are left: %v", left, err))
+}
+
+// A file system that copies on write refuses even to overwrite the reserves.
 func TestRetentionCanBeSetWhileDisksTakeNoByte(t *testing.T) {
 	c := startCluster(t, setup{faultyDisks: true})
 	c.fill(2)

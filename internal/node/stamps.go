@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
 // A stamp is an empty file whose name gives its own origin, and that of its folder. A copy keeps the name and
@@ -58,7 +59,9 @@ func (l listingOnce) List(dir string) (_ []string, err error) {
 func isStamp(name string) bool { return strings.HasPrefix(name, stampPrefix) }
 
 // isAppendedTo picks the log's files and the manifest. All others are written once, and nothing is read without these.
-func isAppendedTo(name string) bool { return path.Ext(name) == ".wal" || name == "manifest" }
+func isAppendedTo(name string) bool {
+	return path.Ext(name) == ".wal" || name == "manifest" || wal.IsReserve(name)
+}
 
 // copyID returns zero if the files are those that the node wrote. Otherwise it returns a number
 // that stands for this copy until its stamps are renewed. A folder of an earlier format need have no stamps.

@@ -173,7 +173,7 @@ func (r *runner) verify(ctx context.Context) error {
 	return r.every(ctx, scrubEvery, readAll)
 }
 
-// tidy checks that the folder is still there, deletes dead log files, and keeps the hints and the ballast in place.
+// tidy checks that the folder is still there, deletes dead log files, and keeps the hints, the ballast and the log's reserves in place.
 func (r *runner) tidy(ctx context.Context) error {
 	var hints []byte
 	var hintsAt time.Duration
@@ -186,7 +186,9 @@ func (r *runner) tidy(ctx context.Context) error {
 		}
 		if now := r.clock(); now >= hintsAt && r.ready.Load() {
 			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
-			r.ballast.restore()
+			if r.ballast.restore() {
+				_ = r.node.Log.Stock() // it is tried again
+			}
 		}
 		_ = r.node.SaveDrain() // it is tried again in a second
 		return r.persist(ctx, "deleting old log files", r.node.Log.Clean)
@@ -207,6 +209,8 @@ func (r *runner) saveHints(ctx context.Context, stored []byte) []byte {
 const (
 	ballastFile  = "ballast"
 	ballastBytes = 4 << 20
+	// logReserves have 1 MiB each. A restart on a full disk gives up the rest of one.
+	logReserves = 4
 )
 
 // ballast is a file that is deleted when something else fills the disk, so that
@@ -226,19 +230,22 @@ func (b *ballast) release() bool {
 	return b.disk.Remove(ballastFile) == nil
 }
 
-func (b *ballast) restore() {
+// restore reports whether the ballast is there, with ample room beside it.
+func (b *ballast) restore() (ample bool) {
 	b.lock.Lock()
 	defer b.lock.Unlock()
-	if free, _, err := b.disk.Space(); b.present || err != nil || free < 4*ballastBytes {
-		return
+	free, _, err := b.disk.Space()
+	if ample = err == nil && free >= 4*ballastBytes; b.present || !ample {
+		return ample
 	}
-	err := b.write()
+	err = b.write()
 	if b.present = err == nil; !b.present {
 		_ = b.disk.Remove(ballastFile) // It has taken the last room.
 	}
 	if b.present || errors.Is(err, syscall.EDQUOT) {
 		b.overQuota.Store(!b.present)
 	}
+	return b.present
 }
 
 func (b *ballast) write() error {

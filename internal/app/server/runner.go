@@ -21,6 +21,7 @@ import (
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
 // runner is one start of the node: its loop, and the goroutines that do its disk work.
@@ -70,6 +71,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
+		Log:        wal.Options{Reserves: logReserves},
 		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {

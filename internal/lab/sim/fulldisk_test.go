@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 )
@@ -93,9 +92,13 @@ func TestASeatThatIsElectedBeforeItHasSyncedItsRecoveryPassesTheLeadOn(t *testin
 	})
 }
 
-// Each seat that recovers answers read checks with entries that no majority can sync.
+// With no reserve, each seat that recovers answers read checks with entries that no majority can sync.
 func TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.log.Reserves = 4
+	}, func(w *world) {
+		w.holdDice(true)
 		r := w.quietRange()
 		for _, m := range w.running() {
 			m.fillDisk()
@@ -109,12 +112,11 @@ func TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte(t *testing.T) {
 			w.until("it is cleared", func() bool { return m.serves(pointsRange) })
 			w.runFor(5 * time.Second)
 		}
-		symptom := w.read()
+		w.complain(w.read())
 		for _, m := range w.running() {
 			m.disk.SetCapacity(ampleDisk)
 		}
 		w.requireHealth()
 		w.complain(w.read())
-		return symptom
-	}))
+	})
 }

@@ -373,6 +373,9 @@ func (m *machine) keepHouse() {
 		m.stamped = n.RenewStamps() == nil
 	}
 	_ = n.SaveVersion() // the next time may do better
+	if free > total/2 && !m.diskStep(n.Log.Stock(), func() {}) {
+		return
+	}
 	m.startRepairs()
 	m.prove()
 	m.followRetention()

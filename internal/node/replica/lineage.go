@@ -131,6 +131,9 @@ func (s *seat) noteApplied(index uint64, command *rangestate.Command) {
 }
 
 func (s *seat) pulseIfDue() {
+	if s.host.diskFull && s.host.Log.OnReserve() {
+		return // pulses would use it up within the hour
+	}
 	if s.rangeID == cluster.RootRange && s.host.now-s.branching.appliedAt >= rootPulse && s.state.Applied == s.log.Last() {
 		s.touch()
 		_ = s.raft.Propose(nil) // if it is dropped, the next tick tries again

@@ -47,6 +47,8 @@ type Options struct {
 	PadBytes int64
 	// BlockBytes is how much an interrupted write may spoil around itself (4 KiB). It is at most 16 KiB.
 	BlockBytes int64
+	// Reserves is how many files of SegmentBytes Stock keeps for a full disk (none).
+	Reserves int
 }
 
 func (o Options) withDefaults() Options {
@@ -56,6 +58,7 @@ func (o Options) withDefaults() Options {
 		RelogBytes:   cmp.Or(o.RelogBytes, 2<<20),
 		PadBytes:     cmp.Or(o.PadBytes, 256<<10),
 		BlockBytes:   cmp.Or(o.BlockBytes, 4<<10),
+		Reserves:     o.Reserves,
 	}
 }
 

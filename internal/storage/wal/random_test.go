@@ -57,6 +57,7 @@ func newRun(t *testing.T, seed uint64) *run {
 		RelogBytes:   16 << rng.IntN(8),
 		PadBytes:     []int64{-1, 600, 4000}[rng.IntN(3)],
 		BlockBytes:   16 << (seed % 5),
+		Reserves:     int(seed % 3),
 	}
 	r.disk.SetHook(r.beforeDiskCall)
 	r.reopen()
@@ -231,6 +232,9 @@ func (r *run) sync() {
 }
 
 func (r *run) fillDisk() {
+	if err := r.log.Stock(); !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+		must(r.t, err)
+	}
 	r.disk.SetCapacity(r.log.DiskBytes() + r.rng.Int64N(200))
 	for range 4 {
 		r.change()

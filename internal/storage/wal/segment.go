@@ -13,9 +13,10 @@ import (
 
 // segment is one file: the log from position start to the next file's start.
 type segment struct {
-	start int64
-	size  int64 // of the file, padding included
-	file  vfs.File
+	start      int64
+	size       int64 // of the file, padding included
+	file       vfs.File
+	wasReserve bool
 	// salvager is how Open reads it.
 	salvager vfs.Salvager
 	// replaced are its earlier files, deleted from outside. A read may still be using one.

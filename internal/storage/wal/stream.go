@@ -23,6 +23,7 @@ type stream struct {
 	failure error    // final
 	retired *segment // takes no more units, since it is to be expunged or ends inside a block
 	marked  bool     // a closing mark would prove nothing new, or could be false
+	wasFull bool     // the latest write found no room
 	noted   bool     // the folder has the note of the damage that Open found
 	// checked is the state of the folder in which all files last had their names, if that is known.
 	checked vfs.Edition

@@ -38,7 +38,14 @@ func (s *stream) sync() (uint64, error) {
 	err := s.failure
 	for err == nil && len(waiting) > 0 {
 		var n int
-		if n, err = s.syncSome(waiting); err != nil {
+		n, err = s.syncSome(waiting)
+		// The caller hears of the first failure, so that it can free room and stop taking work.
+		if vfs.Full(err) && s.wasFull {
+			if err = s.takeReserve(); err == nil {
+				n, err = s.syncSome(waiting)
+			}
+		}
+		if s.wasFull = vfs.Full(err); err != nil {
 			err = fmt.Errorf("write log: %w", err)
 			// A retry writes all unsynced bytes again, so it is sound even when
 			// it was the fsync that found no room and dropped them.
