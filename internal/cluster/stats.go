@@ -68,4 +68,6 @@ type Settings struct {
 	// of an earlier feeder is down. Turn it on where meters seldom move, or collectors buffer their readings
 	// through that. See journal/skipping-the-directory.md.
 	SkipsDirectory bool
+	// SeparatedAs is the label under which the cluster was made from a copy of another, if it was.
+	SeparatedAs string `msg:",omitempty"`
 }

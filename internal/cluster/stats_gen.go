@@ -262,25 +262,43 @@ func (z *RangeStats) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "FeederTag"
-	o = append(o, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
-	o = msgp.AppendString(o, z.FeederTag)
-	// string "MeterTag"
-	o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
-	o = msgp.AppendString(o, z.MeterTag)
-	// string "GuardsBuckets"
-	o = append(o, 0xad, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.GuardsBuckets)
-	// string "GuardsOrgs"
-	o = append(o, 0xaa, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x4f, 0x72, 0x67, 0x73)
-	o = msgp.AppendBool(o, z.GuardsOrgs)
-	// string "SkipsDirectory"
-	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
-	o = msgp.AppendBool(o, z.SkipsDirectory)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.SeparatedAs == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "FeederTag"
+		o = append(o, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
+		o = msgp.AppendString(o, z.FeederTag)
+		// string "MeterTag"
+		o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
+		o = msgp.AppendString(o, z.MeterTag)
+		// string "GuardsBuckets"
+		o = append(o, 0xad, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendBool(o, z.GuardsBuckets)
+		// string "GuardsOrgs"
+		o = append(o, 0xaa, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x4f, 0x72, 0x67, 0x73)
+		o = msgp.AppendBool(o, z.GuardsOrgs)
+		// string "SkipsDirectory"
+		o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
+		o = msgp.AppendBool(o, z.SkipsDirectory)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "SeparatedAs"
+			o = append(o, 0xab, 0x53, 0x65, 0x70, 0x61, 0x72, 0x61, 0x74, 0x65, 0x64, 0x41, 0x73)
+			o = msgp.AppendString(o, z.SeparatedAs)
+		}
+	}
 	return
 }
 
@@ -338,6 +356,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SkipsDirectory")
 				return
 			}
+		case "SeparatedAs":
+			z.SeparatedAs, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SeparatedAs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -352,7 +376,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 14 + msgp.BoolSize + 11 + msgp.BoolSize + 15 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 14 + msgp.BoolSize + 11 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.StringPrefixSize + len(z.SeparatedAs)
 	return
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
@@ -50,10 +51,14 @@ type Greeting struct {
 	Settings cluster.Settings
 	// Knock goes only to the sender's seeds, and Answer returns it.
 	Knock, Answer uint64
+	// InPlaceOf has a Knock go to another node. That answers it only if its cluster has that address, which is of a silent seed.
+	InPlaceOf string `msg:",omitempty"`
 	// Unsure says that a sender with no cluster may be about to join one.
 	Unsure bool
 	// Original is the process that serves under the receiver's name, at another address.
 	Original *cluster.Node
+	// Seniority goes with an Original that is the sender itself. Of two processes with one name and no seat, the one with less stops.
+	Seniority time.Duration `msg:",omitempty"`
 	// Over is a start under the receiver's name that must start again, as another process has had its place meanwhile.
 	Over peers.Incarnation
 	// Seen, unless zero, is a reading of the receiver's odometer above the one that it has shown.

@@ -354,81 +354,108 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
-	// string "Asking"
-	o = append(o, 0x8e, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Asking)
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o, err = z.Settings.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
+	_ = zb0001Mask
+	if z.InPlaceOf == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Knock"
-	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.Knock)
-	// string "Answer"
-	o = append(o, 0xa6, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Answer)
-	// string "Unsure"
-	o = append(o, 0xa6, 0x55, 0x6e, 0x73, 0x75, 0x72, 0x65)
-	o = msgp.AppendBool(o, z.Unsure)
-	// string "Original"
-	o = append(o, 0xa8, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c)
-	if z.Original == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Original.MarshalMsg(o)
+	if z.Seniority == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Asking"
+		o = append(o, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Asking)
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o, err = z.Settings.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Original")
+			err = msgp.WrapError(err, "Settings")
 			return
 		}
-	}
-	// string "Over"
-	o = append(o, 0xa4, 0x4f, 0x76, 0x65, 0x72)
-	o, err = z.Over.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Over")
-		return
-	}
-	// string "Seen"
-	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
-	o = msgp.AppendUint64(o, z.Seen)
-	// string "Seeking"
-	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
-	for za0001 := range z.Seeking {
-		o = msgp.AppendString(o, z.Seeking[za0001])
-	}
-	// string "Met"
-	o = append(o, 0xa3, 0x4d, 0x65, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Met)))
-	for za0002 := range z.Met {
-		o, err = z.Met[za0002].MarshalMsg(o)
+		// string "Knock"
+		o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.Knock)
+		// string "Answer"
+		o = append(o, 0xa6, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Answer)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "InPlaceOf"
+			o = append(o, 0xa9, 0x49, 0x6e, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x4f, 0x66)
+			o = msgp.AppendString(o, z.InPlaceOf)
+		}
+		// string "Unsure"
+		o = append(o, 0xa6, 0x55, 0x6e, 0x73, 0x75, 0x72, 0x65)
+		o = msgp.AppendBool(o, z.Unsure)
+		// string "Original"
+		o = append(o, 0xa8, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c)
+		if z.Original == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Original.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Original")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Seniority"
+			o = append(o, 0xa9, 0x53, 0x65, 0x6e, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
+			o = msgp.AppendDuration(o, z.Seniority)
+		}
+		// string "Over"
+		o = append(o, 0xa4, 0x4f, 0x76, 0x65, 0x72)
+		o, err = z.Over.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Met", za0002)
+			err = msgp.WrapError(err, "Over")
 			return
 		}
-	}
-	// string "Claim"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
-	o = msgp.AppendString(o, z.Claim)
-	// string "Claimed"
-	o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Claimed)
-	// string "Founded"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Founded)
-	// string "Charter"
-	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x72, 0x74, 0x65, 0x72)
-	if z.Charter == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Charter.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Charter")
-			return
+		// string "Seen"
+		o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+		o = msgp.AppendUint64(o, z.Seen)
+		// string "Seeking"
+		o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
+		for za0001 := range z.Seeking {
+			o = msgp.AppendString(o, z.Seeking[za0001])
+		}
+		// string "Met"
+		o = append(o, 0xa3, 0x4d, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Met)))
+		for za0002 := range z.Met {
+			o, err = z.Met[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Met", za0002)
+				return
+			}
+		}
+		// string "Claim"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+		o = msgp.AppendString(o, z.Claim)
+		// string "Claimed"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
+		o = msgp.AppendString(o, z.Claimed)
+		// string "Founded"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x64)
+		o = msgp.AppendString(o, z.Founded)
+		// string "Charter"
+		o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x72, 0x74, 0x65, 0x72)
+		if z.Charter == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Charter.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Charter")
+				return
+			}
 		}
 	}
 	return
@@ -476,6 +503,12 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Answer")
 				return
 			}
+		case "InPlaceOf":
+			z.InPlaceOf, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InPlaceOf")
+				return
+			}
 		case "Unsure":
 			z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -498,6 +531,12 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Original")
 					return
 				}
+			}
+		case "Seniority":
+			z.Seniority, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seniority")
+				return
 			}
 		case "Over":
 			bts, err = z.Over.UnmarshalMsg(bts)
@@ -606,13 +645,13 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Greeting) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 9
+	s = 3 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 10 + msgp.StringPrefixSize + len(z.InPlaceOf) + 7 + msgp.BoolSize + 9
 	if z.Original == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Original.Msgsize()
 	}
-	s += 5 + z.Over.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s += 10 + msgp.DurationSize + 5 + z.Over.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

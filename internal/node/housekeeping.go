@@ -43,7 +43,7 @@ type housekeeping struct {
 	machine cluster.Machine
 	full    bool
 	cutOff  bool
-	// seatsKnownAt is when a node that started with no seat, or has missed a split, will have heard of all that it has.
+	// seatsKnownAt is when a node that started with no seat will have heard of all that it has.
 	seatsKnownAt  time.Duration
 	departure     departure
 	drain         drain
@@ -85,7 +85,9 @@ func (n *Node) SetGauges(g Gauges) {
 func (n *Node) Machine() cluster.Machine { return n.machine }
 
 // Cleared reports whether the node is Ready and all its seats vote, so that another may be restarted.
-func (n *Node) Cleared() bool { return n.Ready() && n.now >= n.seatsKnownAt && n.Seats.Cleared() }
+func (n *Node) Cleared() bool {
+	return n.Ready() && n.now >= n.seatsKnownAt && len(n.index.unseen) == 0 && n.Seats.Cleared()
+}
 
 // Unchecked counts the keepers that have yet to verify their files.
 func (n *Node) Unchecked() int { return n.countSeats(func(h replica.Held) bool { return h.Unchecked }) }

@@ -130,7 +130,7 @@ func loadIdentity(disk vfs.FS, self *cluster.Node, latest format.Version) (clust
 		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
 	}
 	self.Name = id.Name
-	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, GuardsOrgs: id.GuardsOrgs, SkipsDirectory: id.SkipsDirectory}, nil
+	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, GuardsOrgs: id.GuardsOrgs, SkipsDirectory: id.SkipsDirectory, SeparatedAs: id.SeparatedAs}, nil
 }
 
 // checkOwnership refuses data that belongs to another cluster, or to no known one. Every cluster has the
@@ -161,6 +161,7 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings, version f
 		SkipsDirectory: settings.SkipsDirectory,
 		GuardsBuckets:  settings.GuardsBuckets,
 		GuardsOrgs:     settings.GuardsOrgs,
+		SeparatedAs:    settings.SeparatedAs,
 	}.save(disk)
 }
 

@@ -16,6 +16,7 @@ type index struct {
 	*tree.Tree
 	node    *Node
 	changed []cluster.RangeID
+	unseen  []unseenKeys
 }
 
 func (x *index) Changed(id cluster.RangeID) {
@@ -29,8 +30,6 @@ func (x *index) Released(id cluster.RangeID, successor cluster.Route) {
 	x.Release(id, successor)
 	x.node.partnersStale = true
 }
-
-func (x *index) MissedSplit() { x.node.seatsKnownAt = x.node.now + seatsShowIn }
 
 func (x *index) Find(key keys.Key) { x.Tree.Find(x.node.now, key) }
 

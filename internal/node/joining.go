@@ -24,7 +24,9 @@ const (
 	maxMet = 16
 	// foundingPatience bounds one attempt to found a cluster. A claim lasts twice as long.
 	foundingPatience = 2 * time.Second
-	warnEvery        = time.Minute
+	// seedPatience is how long all seeds must be silent before a caller may answer for one.
+	seedPatience = 10 * time.Second
+	warnEvery    = time.Minute
 )
 
 // joining is a node's way into a cluster: by meeting a member, or by founding one.
@@ -40,8 +42,8 @@ type joining struct {
 	listener func(cluster string, line lineage.Line)
 	refusal  error
 	// met are the other nodes that wait for a cluster.
-	met                                  []cluster.Node
-	startedAt, greetAt, remindAt, warnAt time.Duration
+	met                                             []cluster.Node
+	startedAt, greetAt, remindAt, warnAt, standInAt time.Duration
 
 	claimedFor   string
 	claimedUntil time.Duration
@@ -86,6 +88,7 @@ func (n *Node) admit(e *Envelope) bool {
 		}
 		return false
 	case ours == "" && !n.follows(e):
+		n.askInPlaceOfSeeds(from)
 		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
 			n.warnRarely("ignoring a cluster that --join does not lead to, or that --cluster rules out; to join it, add the address of a live node, and use a --name that no running node has", "cluster", e.Cluster, "node", from.Name, "address", from.Addr)
 		}
@@ -114,6 +117,21 @@ func (n *Node) follows(e *Envelope) bool {
 	// A clone of the cluster has its id too, so the seeds get the first word.
 	named := e.Cluster == n.required && n.now-n.startedAt > seekEvery
 	return n.mayBelongTo(e.Cluster) && (sought || named)
+}
+
+// askInPlaceOfSeeds lets a caller show that it is of the cluster which --join leads to, though no seed is running.
+func (n *Node) askInPlaceOfSeeds(caller cluster.Node) {
+	if seeds := n.seeds.addrs; len(seeds) > 0 && n.seeds.allSilent() && n.now >= max(n.startedAt+seedPatience, n.standInAt) {
+		n.standInAt = n.now + greetEvery
+		seed := n.rand.IntN(len(seeds))
+		n.greet(cluster.Node{Addr: caller.Addr}, Greeting{Asking: true, Knock: n.seeds.knock(seed), InPlaceOf: seeds[seed]})
+	}
+}
+
+// standsInFor reports whether an address is one of this cluster's. A copy that was separated still has its original's.
+func (n *Node) standsInFor(addr string) bool {
+	listed := slices.Contains(n.seeds.addrs, addr) || slices.ContainsFunc(n.Seats.Partners(), func(partner cluster.Node) bool { return partner.Addr == addr })
+	return listed && n.settings.SeparatedAs == "" && !n.relocated && !n.hasMoved()
 }
 
 // Unjoined says why the node has no cluster, and what to do. It is empty once it has one.
@@ -189,7 +207,7 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.met[at] = from // it may have moved
 	}
 	if g.Original != nil {
-		n.noteOriginal(*g.Original)
+		n.hearOfOriginal(*g.Original)
 	}
 	// Only a partner watches this node, and so can tell that it fell silent.
 	if g.Over == n.peers.Incarnation(n.Self.Name) && n.peers.Watched(from.Name) {
@@ -198,6 +216,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	n.seeds.noteAnswer(g.Answer, g.Unsure)
 	// Only an answer to this start can bring the lineage.
 	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.relocated}
+	if g.InPlaceOf != "" && !n.standsInFor(g.InPlaceOf) {
+		reply.Answer = 0
+	}
 	for _, name := range g.Seeking {
 		if n.exposure != nil {
 			break // it would lead a fellow clone to those that it heard before it knew

@@ -51,6 +51,10 @@ func (s *seeds) noteRooted(knock uint64) {
 
 func (s *seeds) silent() bool { return slices.Contains(s.answers, noAnswer) }
 
+func (s *seeds) allSilent() bool {
+	return !slices.ContainsFunc(s.answers, func(a seedAnswer) bool { return a != noAnswer })
+}
+
 // unheard lists the seeds that may belong to a cluster.
 func (s *seeds) unheard() string {
 	var addrs []string

@@ -3,10 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/tree"
 )
 
 // CopyError says that the node is running elsewhere, so this folder is a copy, or has a name that is in use.
@@ -40,8 +43,48 @@ func (n *Node) meetNamesake(e *Envelope) {
 	case g == nil:
 	case e.Cluster == "" && g.Knock != 0 && n.Ready():
 		n.greet(cluster.Node{Addr: e.Header.From.Addr}, Greeting{Answer: g.Knock, Original: new(n.Self)})
+	case g.Seniority != 0 && e.Cluster == n.settings.ID:
+		if g.Seniority > n.seniority() {
+			n.refusal = CopyError{e.Header.From}
+		} else if g.Asking {
+			n.greetNamesake(e.Header.From.Addr, false)
+		}
 	case g.Original != nil && n.seeds.sent(g.Answer) && n.mayBelongTo(e.Cluster):
 		n.noteOriginal(*g.Original)
+	}
+}
+
+// No partner watches a node with no seat, so its peers may each take another process for the first. The two settle it between them.
+func (n *Node) greetNamesake(addr string, asking bool) {
+	n.greet(cluster.Node{Addr: addr}, Greeting{Original: new(n.Self), Seniority: n.seniority(), Asking: asking})
+}
+
+// seniority is how long a node with no seat has run. It only grows, so no two can each hear that the other has more.
+func (n *Node) seniority() time.Duration {
+	if len(n.Seats.Ranges()) > 0 {
+		return math.MaxInt64
+	}
+	return n.now - n.startedAt + 1
+}
+
+// seekNamesake looks among the light machines that the tree tells of, which always include one with no seat.
+func (n *Node) seekNamesake(reply *tree.Reply) {
+	if reply == nil || len(n.Seats.Ranges()) > 0 {
+		return
+	}
+	for _, sighting := range reply.Light {
+		if other := sighting.Machine.Node; other.Name == n.Self.Name && other.Addr != n.Self.Addr {
+			n.greetNamesake(other.Addr, true)
+		}
+	}
+}
+
+// hearOfOriginal takes the word of a peer in the node's own cluster.
+func (n *Node) hearOfOriginal(original cluster.Node) {
+	if n.settings.ID == "" || len(n.Seats.Ranges()) > 0 {
+		n.noteOriginal(original)
+	} else if original.Name == n.Self.Name && original.Addr != n.Self.Addr {
+		n.greetNamesake(original.Addr, true)
 	}
 }
 

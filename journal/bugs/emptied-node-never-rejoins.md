@@ -6,6 +6,13 @@
 
 **Cause.** A blank node cannot tell its own cluster's call from a stranger's.
 
-**Fix.** With `--cluster`, it follows a caller of that id, once its seeds have had 2 s to answer. Without an id it still waits, and says what to do.
+**Fix.** With `--cluster`, it follows a caller of that id, once its seeds have had 2 s to answer.
 
-**Test.** `TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed`. `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown` is expected to fail.
+Without an id, once all its seeds have been silent for 10 s, it asks a caller to answer in the place of one. The caller does if that address is in its own `--join` or is a partner's, so the node still joins only the cluster that `--join` leads to.
+A separated copy has those addresses too, and so never answers, and nor does a node that has just changed address.
+
+**Rejected.** An id in the nodes' credentials: those are handed out before `init`, so it would be as much work as `--cluster`.
+
+**What it risks.** A new cluster's first node may take an address, and name seeds, of an old one that still runs elsewhere. If it is alone for 10 s it joins the old one, and `init` then refuses.
+
+**Tests.** `TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed`, `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown`, `TestAnEmptiedNodeFollowsNoCallerThatDoesNotKnowItsSeeds`, `TestAnEmptiedNodeFollowsNoSeparatedCopyThatKnowsItsSeeds`.

@@ -8,6 +8,7 @@
 
 **Fix.** A node with no cluster believes that word, unless `--cluster` rules the sender out. The first process gives it too.
 
-**Still open.** A node with no seat has no partner that watches it, so either process may count as the first at each peer. To have every peer watch it would cost heartbeats that grow with the cluster.
+**With no seat.** No partner watches such a node, so either process could count as the first at each peer, or no peer hear both. To have peers watch it would cost heartbeats that grow with the cluster.
+The two now settle it between them, and the one that has run for less time stops. They meet by a peer's word, or by the tree's sample of light machines, which always has one with no seat.
 
-**Test.** `TestAnEmptyProcessUnderALiveNameIsToldToStop`. `TestASecondProcessUnderASparesNameIsToldToStop` is expected to fail.
+**Tests.** `TestAnEmptyProcessUnderALiveNameIsToldToStop`, `TestASecondProcessUnderASparesNameIsToldToStop`.

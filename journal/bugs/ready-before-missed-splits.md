@@ -7,10 +7,11 @@
 **Cause.** `/ready` looked only at the seats that the node knew. It could lack a right half in three ways: its seat had caught up by a snapshot, had been replaced in the left half,
 or had resumed from a clean stop and was yet to apply the split.
 
-**Fix.** A seat that resumes counts only once it has applied what its range had committed by then. After a snapshot or a replacement that skips a split, the node waits 3 s for news of other seats, as an empty one does.
+**Fix.** A seat that resumes counts only once it has applied what its range had committed by then. After a snapshot or a replacement that skips a split, the node notes the keys that its range has lost, and searches the tree for each range in them.
+A route that lists the node makes its seat. It is not cleared until the routes cover those keys. An answer counts if its range begins at the key sought, or is newer than the split, since a seat that lags may still claim the whole.
 
-**What is left.** The 3 s are no proof. A right half that cannot reach the node for that long is still missed. `TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp` is expected to fail.
+**Tried first.** Waiting 3 s for news of other seats was no proof: a right half that could not reach the node for that long was still missed.
 
-**Cost.** `/ready` comes up to 3 s later after such an absence.
+**Cost.** One search for each such range. If no seat of one answers, `/ready` waits for it.
 
-**Test.** `TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway`. All its 32 runs fail without the fix.
+**Tests.** `TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway`, all of whose 32 runs failed at first, and `TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp`.

@@ -6,6 +6,6 @@
 
 **Cause.** A setting's entries were refused as any write is.
 
-**Fix.** They may use the room that a node keeps back, as a delete does. A disk that takes no byte at all, even once the ballast has gone, can still log nothing.
+**Fix.** They may use the room that a node keeps back, as a delete does. Where something else takes the ballast's room too, the log goes on in its [reserves](restarts-on-full-disks-stop-queries.md).
 
-**Test.** `TestRetentionCanBeSetWhileDisksAreFull`. `TestRetentionCanBeSetWhileDisksTakeNoByte` is expected to fail.
+**Test.** `TestRetentionCanBeSetWhileDisksAreFull`. `TestRetentionCanBeSetAndNodesRestartedWhileNoFileCanGrow`. `TestRetentionCanBeSetWhileDisksTakeNoByte`, whose disks refuse even to overwrite, is expected to fail.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/peers"
 	"meterline/internal/storage/vfs"
@@ -197,18 +197,21 @@ func TestAnEmptyProcessUnderALiveNameIsToldToStop(t *testing.T) {
 	}
 }
 
+var namesakeTimings = flag.Int("namesake-timings", 45, "how many moments a second process is started at")
+
 func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	// As few as one timing in fifteen shows it, and any change to the messages draws them all anew.
-	for seed := 0; seed < 200 && symptom == nil; seed++ {
-		symptom = symptomOf(t, calm, func(w *world) error {
+	// As few as one timing in fifteen had the wrong one stop, or neither.
+	for seed := range *namesakeTimings {
+		symptom := symptomOf(t, calm, func(w *world) error {
 			spare := w.spare()
 			w.runFor(time.Duration(5+seed) * time.Second)
 			return w.emptyTwinOf(spare, []string{w.machines[seed%cluster.Voters].self.Addr})
 		})
+		if symptom != nil {
+			t.Errorf("after %d s: %v", 5+seed, symptom)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // takeNameInAPause leaves the machine paused, and an empty process running under its name.

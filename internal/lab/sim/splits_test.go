@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 	"meterline/internal/storage/vfs"
@@ -140,10 +139,5 @@ func TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway(t *testin
 }
 
 func TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp(t *testing.T) {
-	var symptom error
-	// Now and then the node waits by chance, so one seed's silence is no fix.
-	for seed := uint64(1); seed <= 8 && symptom == nil; seed++ {
-		symptom = symptomOn(t, seed, calm, absence{replaced: true, newsAfter: 10 * time.Second}.clearedTooSoon)
-	}
-	knownbug.Shows(t, symptom)
+	script(t, func(w *world) { w.complain(absence{replaced: true, newsAfter: 10 * time.Second}.clearedTooSoon(w)) })
 }

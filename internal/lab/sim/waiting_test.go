@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/points/keys"
-	"meterline/internal/storage/vfs"
 )
 
 // symptomOf plays a story on a calm cluster, and returns the failure that it ends with.
@@ -92,22 +90,5 @@ func TestWithNoDirectoryAMovedMeterNeedsNoEarlierFeeder(t *testing.T) {
 		writer := w.newClient()
 		writer.detains = func(call *route.Call) bool { return stageOf(call) == noticeStage } // all that goes to the old range
 		return w.write(writer, readingOn("1", "7"))
-	}))
-}
-
-func TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.shape.machines = 7 }, func(w *world) error {
-		down, emptied := w.machines[:2], w.machines[2]
-		emptied.seeds = []string{down[0].self.Addr, down[1].self.Addr}
-		for _, m := range w.machines[:3] {
-			m.stop(true)
-		}
-		emptied.disk, emptied.lost = vfs.NewMemory(), true
-		emptied.start()
-		w.runFor(20 * time.Second)
-		if emptied.isMember() {
-			return nil
-		}
-		return errors.New("it has not joined")
 	}))
 }

@@ -44,8 +44,8 @@ type Index interface {
 	// Changed says that a seat's descriptor, leader or floor is new.
 	Changed(id cluster.RangeID)
 	Split(left, right cluster.Route)
-	// MissedSplit says that a seat has passed a split without applying it. Only news will make its seat in the right half.
-	MissedSplit()
+	// MissedSplit says that a seat has passed a split without applying it, and so knows nothing of the ranges in lost. generation is of the descriptor that showed it.
+	MissedSplit(lost keys.Span, generation uint64)
 	Released(id cluster.RangeID, successor cluster.Route)
 	// Find starts a search for the range that holds key. The answer, if one
 	// comes, goes to Host.Learn.

@@ -78,7 +78,7 @@ func (h *Host) learn(route *cluster.Route) {
 			h.Index.Changed(s.rangeID)
 			return
 		}
-		s.noteNarrowed(route.Span)
+		s.noteNarrowed(&route.Descriptor)
 		s.retire(*route)
 	}
 	tombstone, buried := h.tombstones[route.ID]
@@ -95,10 +95,10 @@ func (h *Host) learn(route *cluster.Route) {
 	}
 }
 
-// noteNarrowed is for a seat that skips the rest of its log, to where the range has the given span.
-func (s *seat) noteNarrowed(span keys.Span) {
-	if s.state != nil && span != s.state.Descriptor.Span {
-		s.host.Index.MissedSplit()
+// noteNarrowed is for a seat that skips the rest of its log, to where the range has the given descriptor.
+func (s *seat) noteNarrowed(d *cluster.Descriptor) {
+	if s.state != nil && d.Span.End.Less(s.state.Descriptor.Span.End) {
+		s.host.Index.MissedSplit(keys.Span{Start: d.Span.End, End: s.state.Descriptor.Span.End}, d.Generation())
 	}
 }
 

@@ -327,7 +327,7 @@ func (s *seat) takeSnapshot(snapshot []byte) {
 		if s.holds(state.Applied) {
 			s.raiseCommit(state.Applied)
 		} else {
-			s.noteNarrowed(state.Descriptor.Span)
+			s.noteNarrowed(&state.Descriptor)
 			s.install(state)
 		}
 	})
