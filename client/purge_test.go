@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/cluster"
@@ -47,4 +49,22 @@ func TestAWaitForAPurgeThatEndsWhileAskingSaysWhatWasLeft(t *testing.T) {
 	})
 	wantError(t, err, context.Canceled)
 	wantMention(t, err.Error(), "may still hold deleted points")
+}
+
+// Each round brings a later delete, with remnants of its own. The first delete leaves the log in round 3, and its files in round 5.
+func TestAWaitForAPurgeEndsWithTheDeletesThatCameBeforeIt(t *testing.T) {
+	f, c := start(t, 1)
+	var rounds atomic.Uint64
+	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
+		n := rounds.Add(1)
+		return answer(&protocol.PurgeReply{
+			Custody:   []protocol.Custody{{Span: keys.Everything, Deleted: 10 + n, Clean: 8 + n}},
+			Leftovers: protocol.Leftovers{LogStart: int64(n), LogThrough: int64(n + 1), FirstTainted: n, LastFile: n + 1},
+		})
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if must(t, c.AwaitPurge(ctx, nil)); rounds.Load() != 5 {
+		t.Errorf("it ended in round %d", rounds.Load())
+	}
 }

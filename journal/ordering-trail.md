@@ -33,9 +33,14 @@ That needs no new format. It compares whole meters, because a delete also bears 
   With the last point apart, and values compared as streams, it took 0.5%, and all ordering on the loop 2.5% (one profile each, of district lines in batches of 10,000).
 - Four planted bugs went uncaught by the 150 seeds. One had become harmless, and one was replaced. The other two need a call that is over 5 s late, and now have a story.
 
+## A purge beside later deletes
+
+`purge --wait` waited for every delete, also those that came after it. Pinning the indexes in the client was not enough, since a node cannot say which delete its old log files and tainted files are from.
+It need not. Once no log or store has the pinned deletes' points, every remnant of them exists already, and files and log positions are numbered in order.
+So the client notes each node's numbers in that round, and waits until those have gone. The manifest, which names deletes, counts as part of its stores.
+
 ## Left
 
 - A late reading widens its stretch of times. So a slow backfill can still be turned back on a node that writes a million series, and 16 MiB, while it is on its way.
 - Deletes and writes of the same keys are not served in order of arrival. A delete over HTTP needs tickets of several ranges at once, so a ticket that waited for earlier writes could lose the others.
-- `purge --wait` still waits for later deletes. Pinning the indexes in the client is not enough, since a node cannot say which delete its old log files and tainted files are from.
 - A large piece on a slow link is still sent again by a timer. Telling that link from a broken one needs the transport to report progress.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {
@@ -138,11 +137,8 @@ func TestPurgeDoesNotWaitForDeletesThatComeAfterIt(t *testing.T) {
 			}
 		}
 	})
-	answer := c.command("purge", "--wait", "--timeout", "10s")
-	if answer.is(0) != nil {
-		check(t, answer.is(1, "may still hold"))
-	} else if files := erased.onDisk(customerSlots, c.nodes...); len(files) > 0 {
+	check(t, c.command("purge", "--wait", "--timeout", "1m").is(0))
+	if files := erased.onDisk(customerSlots, c.nodes...); len(files) > 0 {
 		t.Fatalf("purge passed, and the values are in %v", files)
 	}
-	knownbug.MayShow(t, answer.is(0))
 }

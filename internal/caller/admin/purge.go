@@ -30,15 +30,26 @@ type Unpurged struct {
 // the call, and has them hurry. One that is silent is listed if it has a seat, or has had one and
 // has neither reported clean nor been declared scrapped. It needs the admin right.
 func (c *Client) Unpurged(ctx context.Context) ([]Unpurged, error) {
-	left, _, err := c.unpurged(ctx)
-	return left, err
+	return c.unpurged(ctx, new(purgeWait))
+}
+
+// purgeWait is what earlier rounds of one wait have found, so that it need not wait for later deletes.
+type purgeWait struct {
+	// deletes are those of the first round that every node answered, once there has been one.
+	deletes protocol.Deletes
+	pinned  bool
+	// settled means that in some round no range's log or store had the points.
+	settled bool
+	// first has each node's first reply since any last had them. Only its remnants from then can hold any.
+	first map[string]*protocol.PurgeReply
 }
 
 // AwaitPurge returns nil once no node holds such bytes. progress, if not nil, hears of each change.
 func (c *Client) AwaitPurge(ctx context.Context, progress func([]Unpurged)) error {
 	var last []Unpurged
-	for settled := false; ; {
-		left, spreading, err := c.unpurged(ctx)
+	for wait := new(purgeWait); ; {
+		settled := wait.settled
+		left, err := c.unpurged(ctx, wait)
 		if err == nil {
 			// Moves leave new remnants all the time. Once no range has the points, those cannot hold any.
 			if settled {
@@ -52,7 +63,7 @@ func (c *Client) AwaitPurge(ctx context.Context, progress func([]Unpurged)) erro
 			if progress != nil && !slices.Equal(left, last) {
 				progress(left)
 			}
-			last, settled = left, settled || !spreading
+			last = left
 		} else if !errors.Is(err, route.ErrUnavailable) && ctx.Err() == nil {
 			return err
 		}
@@ -66,20 +77,19 @@ func (c *Client) AwaitPurge(ctx context.Context, progress func([]Unpurged)) erro
 	}
 }
 
-// unpurged also reports whether some range's log or store, which a move could copy, may hold the points.
-func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool, err error) {
+func (c *Client) unpurged(ctx context.Context, wait *purgeWait) (left []Unpurged, err error) {
 	nodes, err := c.Nodes(ctx)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	replies := map[Node]*protocol.PurgeReply{}
 	if err := c.askToPurge(ctx, nodes, replies, false); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	// One that was replaced may run on a failed disk. A stranger may have its address by now.
 	replaced := replacedNodes(nodes, replies)
 	if err := c.askToPurge(ctx, replaced, replies, true); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	former := map[string]NodeStatus{}
 	for _, node := range replaced {
@@ -90,16 +100,28 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	nodes = slices.AppendSeq(nodes, maps.Values(former))
 	slices.SortFunc(nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	deletes := protocol.LatestDeletes(slices.Collect(maps.Values(replies)))
+	if wait.pinned {
+		deletes = deletes.UpTo(wait.deletes)
+	}
 	left = []Unpurged{}
+	// spreading means that some range's log or store, which a move could copy, may hold the points.
+	spreading, allHeard, first := false, true, map[string]*protocol.PurgeReply{}
 	for _, node := range nodes {
 		where := []string{"it does not answer"}
 		if reply := replies[node.Node]; reply != nil {
+			// One whose disk has failed, or that is out of touch, says nothing of its ranges or its leftovers.
+			earlier := cmp.Or(wait.first[node.Name], reply)
+			if reply.Leftovers == (protocol.Leftovers{}) {
+				allHeard = false
+			} else {
+				first[node.Name] = earlier
+			}
 			where = deletes.HeldBy(reply)
 			if spreading = spreading || len(where) > 0; len(deletes) > 0 {
-				where = append(where, reply.Remnants...)
+				where = append(where, reply.RemnantsOf(earlier)...)
 			}
 		} else {
-			spreading = true
+			spreading, allHeard = true, false
 			if _, seatless := former[node.Name]; seatless {
 				where[0] = fmt.Sprintf("it has held points, and does not answer; start it, or wipe its disk and run `meterline node scrap %s`", node.Name)
 			}
@@ -109,10 +131,17 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 		}
 	}
 	// Nodes are found by way of each other's seats, so those of such a range may not even have been asked.
-	if key, unheard := protocol.FirstUnheard(slices.Collect(maps.Values(replies))); unheard && len(left) == 0 {
-		return nil, false, fmt.Errorf("%w: no node with a seat in the range of %s has answered", route.ErrUnavailable, key)
+	key, unheard := protocol.FirstUnheard(slices.Collect(maps.Values(replies)))
+	if unheard && len(left) == 0 {
+		return nil, fmt.Errorf("%w: no node with a seat in the range of %s has answered", route.ErrUnavailable, key)
 	}
-	return left, spreading, nil
+	if !wait.pinned && allHeard && !unheard {
+		wait.deletes, wait.pinned = deletes, true
+	}
+	if wait.first = nil; !spreading {
+		wait.settled, wait.first = true, first
+	}
+	return left, nil
 }
 
 // askToPurge adds the replies of the nodes that answer.

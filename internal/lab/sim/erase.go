@@ -411,7 +411,7 @@ func (w *world) requirePurge(limit time.Duration, asks bool) {
 		}
 		deletes := protocol.LatestDeletes(replies)
 		for i, reply := range replies {
-			if where := slices.Concat(deletes.HeldBy(reply), reply.Remnants); len(where) > 0 {
+			if where := slices.Concat(deletes.HeldBy(reply), reply.RemnantsOf(reply)); len(where) > 0 {
 				left = append(where, w.running()[i].String())
 				return false
 			}

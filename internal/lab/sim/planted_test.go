@@ -50,7 +50,7 @@ var otherBugs = []plantedBug{
 	},
 	{
 		name: "call a store purged before it is rewritten", file: "storage/store/store.go", old: "return status\n",
-		new: "if BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\ns.engine.namesSaved.Store(false)\nstatus.Purging = 0\n}\nreturn status\n", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
+		new: "if BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\ns.engine.savedNames.Store(nil)\nstatus.Purging = 0\n}\nreturn status\n", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
 		name: "expire by the fastest clock", file: "node/replica/clocks.go", old: "slices.Sort(clocks)",

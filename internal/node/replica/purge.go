@@ -56,9 +56,7 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	h.now, reply.Name = now, h.Self.Name
 	h.hurryExpunge()
 	h.Stores.HurryPurges()
-	if h.Log.Start() < h.expunging.through {
-		reply.Remnants = append(reply.Remnants, "old log files")
-	}
+	reply.Leftovers.LogStart, reply.Leftovers.LogThrough = h.Log.Start(), h.expunging.through
 	for _, s := range h.ordered {
 		if s.state != nil {
 			deleted := s.state.Erased.Deleted
@@ -76,7 +74,8 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	}) {
 		reply.Remnants = append(reply.Remnants, "the log of a range that has just split")
 	}
-	for _, st := range h.Stores.Stores() {
+	stores, logs := h.Stores.Stores(), len(reply.Custody)
+	for _, st := range stores {
 		status := st.Status()
 		custody := protocol.Custody{Span: status.Span, Store: true, Clean: status.Flushed, Epoch: st.Epoch()}
 		if status.Purging != 0 {
@@ -94,8 +93,14 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 		reply.Remnants = append(reply.Remnants, "points that are set aside until their range has three whole copies")
 	}
 	// Last, since what a store is done with may be a remnant for a while.
-	if h.Stores.HasRemnants() {
-		reply.Remnants = append(reply.Remnants, "old files of points")
+	remnants := h.Stores.Remnants()
+	if reply.Leftovers.FirstTainted, reply.Leftovers.LastFile = remnants.FirstTainted, remnants.LastFile; remnants.Others {
+		reply.Remnants = append(reply.Remnants, protocol.OldFiles)
+	}
+	for i, st := range stores {
+		if first, named := remnants.Named[st.ID()]; named {
+			reply.Custody[logs+i].Clean = min(reply.Custody[logs+i].Clean, first-1)
+		}
 	}
 	return reply
 }

@@ -130,30 +130,3 @@ func (v *view) purging() (index uint64) {
 	}
 	return index
 }
-
-// HasRemnants reports whether some file may hold deleted points that no store's Status accounts for.
-// Keys that no store uses are among those, since no deletion would reach them.
-func (e *Engine) HasRemnants() bool {
-	for _, s := range e.Stores() {
-		if slices.ContainsFunc(s.view.Load().layers, e.partlyDead) {
-			return true
-		}
-	}
-	e.mu.Lock()
-	dropping := slices.ContainsFunc(e.dirty, func(s *Store) bool { return s.view.Load().dropped })
-	e.mu.Unlock()
-	return dropping || e.namesSaved.Load() || e.TaintedFiles() > 0
-}
-
-// TaintedFiles counts the segment files that may still hold points which a deletion that is not lazy has removed.
-// They include those that only a running scan or the other half of a split still uses.
-func (e *Engine) TaintedFiles() (count int) {
-	e.files.mu.Lock()
-	defer e.files.mu.Unlock()
-	for f := range e.files.all {
-		if f.tainted.Load() {
-			count++
-		}
-	}
-	return count
-}

@@ -33,15 +33,14 @@ var (
 
 // Engine holds the stores of one machine.
 type Engine struct {
-	options Options
-	files   *fileSet
-	heads   *head.Family
-	wake    chan struct{}
-	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
-	failure atomic.Pointer[error]
-	damaged bool
-	// namesSaved says that the manifest may still name what a deletion has removed.
-	namesSaved atomic.Bool
+	options    Options
+	files      *fileSet
+	heads      *head.Family
+	wake       chan struct{}
+	stores     atomic.Pointer[[]*Store] // by id; replaced, never changed
+	failure    atomic.Pointer[error]
+	damaged    bool
+	savedNames atomic.Pointer[savedNames]
 	// strays are the numbers of the files that the manifest does not list.
 	strays []uint64
 	// headBytes sums the stores' heads and the frozen ones.

@@ -48,7 +48,7 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 		return nil, fmt.Errorf("the manifest in %s is listed, but cannot be opened", dir)
 	}
 	e.damaged = e.manifest.Damaged()
-	e.namesSaved.Store(e.manifest.NamesADelete())
+	e.noteSavedNames(nil)
 
 	loaded := map[uint64]*file{}
 	for _, record := range e.manifest.Stores() {

@@ -30,7 +30,7 @@ func (e *Engine) save() (bool, error) {
 	var err error
 	if len(saves) > 0 || e.manifest.Outdated() {
 		err = e.manifest.Commit(editOf(saves))
-		e.namesSaved.Store(err != nil || e.manifest.NamesADelete())
+		e.noteSavedNames(err)
 		e.finishSaves(saves, ties, err)
 	}
 	swept, sweepErr := e.files.sweep()

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Custody Claimant
+//msgp:tuple Custody Leftovers Claimant
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:65536
 
@@ -138,9 +138,18 @@ type PurgeReply struct {
 	// WrittenOff counts the stores that await an operator. No delete reaches them.
 	WrittenOff int
 	// Remnants names, in words, what else may hold such points: bytes that no range uses any more.
-	Remnants []string
+	Remnants  []string
+	Leftovers Leftovers
 	// Replaced are the nodes that have left its ranges, and have neither reported clean nor been declared scrapped.
 	Replaced []cluster.Node
+}
+
+// Leftovers are the remnants that every delete adds to.
+type Leftovers struct {
+	// The log's files begin at LogStart, and may hold deleted points up to LogThrough.
+	LogStart, LogThrough int64
+	// FirstTainted is the lowest number of a file that may hold some, or zero. LastFile is the highest that any file has had.
+	FirstTainted, LastFile uint64
 }
 
 // Custody is a log or a store that has, or has had, the points of Span.

@@ -529,11 +529,65 @@ func (z *EraseRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Leftovers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, z.LogStart)
+	o = msgp.AppendInt64(o, z.LogThrough)
+	o = msgp.AppendUint64(o, z.FirstTainted)
+	o = msgp.AppendUint64(o, z.LastFile)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leftovers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.LogStart, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LogStart")
+		return
+	}
+	z.LogThrough, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LogThrough")
+		return
+	}
+	z.FirstTainted, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstTainted")
+		return
+	}
+	z.LastFile, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LastFile")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Leftovers) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Custody"
 	o = append(o, 0xa7, 0x43, 0x75, 0x73, 0x74, 0x6f, 0x64, 0x79)
@@ -553,6 +607,13 @@ func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remnants)))
 	for za0002 := range z.Remnants {
 		o = msgp.AppendString(o, z.Remnants[za0002])
+	}
+	// string "Leftovers"
+	o = append(o, 0xa9, 0x4c, 0x65, 0x66, 0x74, 0x6f, 0x76, 0x65, 0x72, 0x73)
+	o, err = z.Leftovers.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leftovers")
+		return
 	}
 	// string "Replaced"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
@@ -643,6 +704,12 @@ func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Leftovers":
+			bts, err = z.Leftovers.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leftovers")
+				return
+			}
 		case "Replaced":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -688,7 +755,7 @@ func (z *PurgeReply) Msgsize() (s int) {
 	for za0002 := range z.Remnants {
 		s += msgp.StringPrefixSize + len(z.Remnants[za0002])
 	}
-	s += 9 + msgp.ArrayHeaderSize
+	s += 10 + z.Leftovers.Msgsize() + 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Replaced {
 		s += z.Replaced[za0003].Msgsize()
 	}

@@ -22,6 +22,42 @@ func LatestDeletes(replies []*PurgeReply) (deletes Deletes) {
 	return deletes
 }
 
+// UpTo leaves out those that have come since some earlier ones were gathered. A key's index only rises through splits.
+func (d Deletes) UpTo(earlier Deletes) (kept Deletes) {
+	for _, latest := range d {
+		for len(earlier) > 0 && !latest.Span.Start.Less(earlier[0].Span.End) {
+			earlier = earlier[1:]
+		}
+		var last uint64
+		for i := 0; i < len(earlier) && earlier[i].Span.Start.Less(latest.Span.End); i++ {
+			if e := &earlier[i]; e.Span.Overlaps(latest.Span) {
+				if last = max(last, e.Deleted); e.Epoch != latest.Epoch {
+					last = latest.Deleted
+				}
+			}
+		}
+		if latest.Deleted = min(latest.Deleted, last); last > 0 {
+			kept = append(kept, latest)
+		}
+	}
+	return kept
+}
+
+// OldFiles is a remnant.
+const OldFiles = "old files of points"
+
+// RemnantsOf says in words what is left of the remnants that a node had in an earlier reply, or in this one.
+func (r *PurgeReply) RemnantsOf(earlier *PurgeReply) (where []string) {
+	now, then := r.Leftovers, earlier.Leftovers
+	if now.LogStart < min(now.LogThrough, then.LogThrough) {
+		where = append(where, "old log files")
+	}
+	if where = append(where, r.Remnants...); now.FirstTainted != 0 && now.FirstTainted <= then.LastFile && !slices.Contains(where, OldFiles) {
+		where = append(where, OldFiles)
+	}
+	return where
+}
+
 // FirstUnheard returns the first key for whose log none of the replies speaks.
 func FirstUnheard(replies []*PurgeReply) (key keys.Key, found bool) {
 	var logs []keys.Span

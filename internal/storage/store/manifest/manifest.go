@@ -156,14 +156,17 @@ func (m *Manifest) endsADelete(edit *Edit) bool {
 // Outdated reports whether the file is an earlier release's, which may name deletes that have ended. Any Commit replaces it.
 func (m *Manifest) Outdated() bool { return m.outdated }
 
-// NamesADelete reports whether the file may name what was deleted.
-func (m *Manifest) NamesADelete() bool {
-	for _, s := range m.stores {
-		if slices.ContainsFunc(s.Deletions, func(d Deletion) bool { return !d.Lazy }) {
-			return true
+// FirstDeletes returns, for each store that has any, the index of the first deletion whose keys the file may name. An Outdated one may name others.
+func (m *Manifest) FirstDeletes() map[cluster.RangeID]uint64 {
+	first := map[cluster.RangeID]uint64{}
+	for id, s := range m.stores {
+		for _, d := range s.Deletions {
+			if earlier, found := first[id]; !d.Lazy && (!found || d.Index < earlier) {
+				first[id] = d.Index
+			}
 		}
 	}
-	return m.outdated
+	return first
 }
 
 // Detached reports whether the open file has been deleted or replaced from outside.
