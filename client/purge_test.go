@@ -53,10 +53,11 @@ func TestAWaitForAPurgeThatEndsWhileAskingSaysWhatWasLeft(t *testing.T) {
 
 // Each round brings a later delete, with remnants of its own. The first delete leaves the log in round 3, and its files in round 5.
 func TestAWaitForAPurgeEndsWithTheDeletesThatCameBeforeIt(t *testing.T) {
-	f, c := start(t, 1)
-	var rounds atomic.Uint64
+	const nodes = 5
+	f, c := start(t, nodes)
+	var calls atomic.Uint64
 	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
-		n := rounds.Add(1)
+		n := (calls.Add(1) + nodes - 1) / nodes
 		return answer(&protocol.PurgeReply{
 			Custody:   []protocol.Custody{{Span: keys.Everything, Deleted: 10 + n, Clean: 8 + n}},
 			Leftovers: protocol.Leftovers{LogStart: int64(n), LogThrough: int64(n + 1), FirstTainted: n, LastFile: n + 1},
@@ -64,7 +65,7 @@ func TestAWaitForAPurgeEndsWithTheDeletesThatCameBeforeIt(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if must(t, c.AwaitPurge(ctx, nil)); rounds.Load() != 5 {
-		t.Errorf("it ended in round %d", rounds.Load())
+	if must(t, c.AwaitPurge(ctx, nil)); calls.Load() != 5*nodes {
+		t.Errorf("it ended after %d calls", calls.Load())
 	}
 }
