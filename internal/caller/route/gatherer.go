@@ -95,7 +95,7 @@ type boarding struct {
 	firstNumber, lastNumber uint64
 	members                 []*member
 	points, bytes           int
-	leaveAt                 time.Duration
+	leaveAt, pace           time.Duration
 	closed                  bool
 	wakeUp                  func()
 }
@@ -223,7 +223,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	if w := *open; w != nil && !w.closed && max(w.lastNumber, number)-min(w.firstNumber, number) < maxTickets {
 		return w
 	}
-	b := boarding{oldest: of, firstNumber: number, leaveAt: now}
+	b := boarding{oldest: of, firstNumber: number, leaveAt: now, pace: of.pace}
 	if beat := of.beat(); apart {
 		b.leaveAt += min(beat, flow.Late)
 	} else if now < of.leftAt+2*beat {

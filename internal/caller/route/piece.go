@@ -76,6 +76,8 @@ type piece struct {
 	// vouched means that a seat has named a leader which this client does not reach, and relayed that one has since been asked to relay.
 	vouched, relayed bool
 	forgiveAt        time.Duration
+	// referredAt is when a seat last named as its leader a node that has the piece, or zero.
+	referredAt time.Duration
 	// heldAt is when a node first had no room for it, or zero.
 	heldAt time.Duration
 	// probedAt is when the leader that has a heavy piece was last asked whether it is alive.
@@ -221,6 +223,7 @@ func (p *piece) referred(e *env, named []cluster.Route) {
 	leader, ok := named[0].Seat(named[0].Leader)
 	awaited := p.awaiting(e, leader.Node.Addr) != nil
 	if p.vouched = ok && (awaited || slices.Contains(p.tried, leader.Node.Addr) && e.router.avoids(e.now, leader.Node.Addr)); awaited {
+		p.referredAt = e.now
 		p.nextAt = e.now + e.router.leaderPatience() + time.Duration(len(p.batch))*patiencePerByte
 	}
 }

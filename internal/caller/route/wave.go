@@ -155,6 +155,10 @@ func (w *Wave) isOnlyBusy(p *piece) bool {
 			return !answers
 		})
 	}
+	// In a large cluster a leader has too few of one gatherer's pieces to show that it answers, so its seats' word is taken.
+	if w.pace == protocol.MaxWavePace && p.referredAt != 0 && !w.due(p.referredAt+wavePatience) {
+		return true
+	}
 	answers, congested := w.router.leaderOf(w.now, p.route)
 	return answers && (congested || p.heldAt != 0)
 }

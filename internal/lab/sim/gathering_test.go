@@ -80,6 +80,10 @@ var gatheringBugs = []plantedBug{
 		new: "if !BUG && g.tookTurns &&", story: "TestAWriteOfOneMeterUnderTwoFeedersTakesNoTurnFromItself",
 	},
 	{
+		name: "give back the points of a slow leader", file: "caller/route/wave.go", old: "p.referredAt != 0 &&",
+		new: "!BUG && p.referredAt != 0 &&", story: "TestAWaveOfALargeClusterWaitsForASlowLeader",
+	},
+	{
 		name: "keep a wave waiting for a silent leader", file: "caller/route/wave.go", old: "return answers &&",
 		new: "return (BUG || answers) &&", story: "TestAGathererThatReachesNoLeaderFailsNoWrite",
 	},
@@ -377,5 +381,25 @@ func TestAGathererThatReachesNoLeaderFailsNoWrite(t *testing.T) {
 			w.runFor(100 * time.Millisecond)
 		}
 		w.runFor(2 * writeTimeout)
+	})
+}
+
+// Its members could only queue behind it, each with calls of its own.
+func TestAWaveOfALargeClusterWaitsForASlowLeader(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		leader := w.settled(pointsRange).leader
+		w.runFor(2 * flow.Memory) // so that it has answered nothing lately
+		slowUntil := w.now + 1800*time.Millisecond
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if to == leader && x.method == protocol.MethodWrite && w.now < slowUntil {
+				w.after(slowUntil-w.now, func() { w.call(leader.self.Addr, x) })
+				return true
+			}
+			return slowWaves(to, x) || x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Relay
+		}
+		doubted := w.counts["offers in doubt"]
+		if w.complain(w.write(w.newClient(), w.spread())); w.counts["offers in doubt"] > doubted {
+			w.failf("the wave gave its points back")
+		}
 	})
 }

@@ -14,8 +14,8 @@ import (
 // A wave costs each range an entry, and in a large cluster a call and envelopes of its own too. So waves slow down as the cluster grows.
 const (
 	minWavePace  = protocol.MaxWavePace / 16
-	pacePerNode  = 5 * time.Millisecond
-	pacePerRange = 400 * time.Microsecond
+	pacePerNode  = 6 * time.Millisecond
+	pacePerRange = 500 * time.Microsecond
 )
 
 // leastSpan times the root of all ranges is the least that a span has. The mean is a third more.
