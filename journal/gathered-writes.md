@@ -1,5 +1,7 @@
 # Gathered writes
 
+This is the design as first built. [Receipts](receipts.md) have since ended its unknown outcomes, and [real networks](waves-on-real-networks.md) changed its tickets and spans.
+
 ## The problem
 
 Queues are partitioned by meter, so each batch is scattered over all keys. [Bundles and a slower wave](scattered-writes.md) had bounded envelopes and syncs, but not pieces or calls.

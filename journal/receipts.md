@@ -28,9 +28,9 @@ We had rejected a list of members as a cost for each batch in each range. It is,
 the write could never be refused, and a point with no feeder could not be withdrawn. After a recall it is a plain direct write. That costs one more commit, after a gatherer has already failed.
 
 **A receipt must stand for all of an offer's points in the range.** So a wave no longer leaves out keys that have two values, and never sends part of what it has for a range.
-The order of the tickets settles two values: a write that began after another was given up asked for its ticket later.
+The order of the tickets settles two values: a write that began after another was given up asked for its ticket later. A [spare ticket](waves-on-real-networks.md) shows no such order, so its value never gives way: both go back.
 
 **Absence must be provable after forgetting.** A range drops the book of the gatherer with the earliest date, and keeps that date. A ticket with a later date cannot have been in a dropped book, whatever the clocks say.
 To drop the idlest book would let one clock that is a year ahead make every other ticket look old.
 
-The [model](../experiments/gathering) has the new rules, and each of its seven is needed. A sender that is still there now lacks an outcome only if the range has forgotten its ticket, as it may forget a direct writer.
+The [model](../experiments/gathering) has the new rules, and each of its eight is needed. A sender that is still there now lacks an outcome only if the range has forgotten its ticket, as it may forget a direct writer.
