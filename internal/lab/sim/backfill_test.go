@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -46,5 +48,33 @@ func TestDeletesOfOtherKeysStarveNoSlowWriter(t *testing.T) {
 		w.complain(w.slowBackfill(func() {
 			w.complain(w.await(func(then func(error)) { w.admin.delete(other, then) }))
 		}))
+	})
+}
+
+// A delete of another meter comes after every look-up.
+func TestDeletesOfOtherMetersStarveNoCorrection(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("20", 0, 0), j.point("20", 2, 0))
+		points, _ := j.book.begin([]point{j.point("", 0, 0), j.point("", 2, 0)})
+		between := protocol.EraseRequest{Spans: []keys.Span{keys.Meter("20", "j1")}, From: keys.MinTime, To: keys.MaxTime}
+		var err error
+		checks := 0
+		w.complain(w.await(func(then func(error)) {
+			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
+				var p *settle.Placement
+				if p, err = settle.Place(points, &settle.LookUp{Cluster: c}, &j.loners); err != nil {
+					return
+				}
+				err = afterChecks{c, func() {
+					checks++
+					c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+						return r.Erase(net, between, patience)
+					})
+				}}.Write(p.Points, func(write *route.Write) { p.Prepare(write, false) }, p.Check)
+			}, func() { then(err) })
+		}))
+		if checks != 1 {
+			w.failf("the corrections were looked up again %d times", checks-1)
+		}
 	})
 }
