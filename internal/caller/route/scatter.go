@@ -58,7 +58,7 @@ type share struct {
 	// call offers the points if there is a ticket, and otherwise asks for one.
 	call             *Call
 	offers, refusals int
-	nextAt           time.Duration
+	nextAt, probedAt time.Duration
 	ended            bool
 	complaints       complaints
 }
@@ -256,13 +256,18 @@ func (s *scatter) silent(sh *share) bool {
 	if !s.due(expected + flow.Silence) {
 		return false
 	}
-	s.router.probe(s.now, call)
+	// Each other share's answer brings a step, and a gatherer that is only slow must not be asked at every one.
+	aliveAt := s.router.aliveAt(call)
+	if s.due(max(aliveAt, sh.probedAt) + patience/4) {
+		sh.probedAt = s.now
+		s.router.probe(s.now, call)
+	}
 	sentAt, _ := s.router.progress(call)
 	lost := sentAt + flow.Memory
 	if sh.hasTicket() {
 		lost += WaveLife
 	}
-	return s.due(max(call.started, sentAt, s.router.aliveAt(call))+patience) || sentAt != 0 && s.due(lost)
+	return s.due(max(call.started, sentAt, aliveAt)+patience) || sentAt != 0 && s.due(lost)
 }
 
 func (s *scatter) backOff(sh *share) {
