@@ -43,6 +43,7 @@ func (f *Follower) collect(call *followCall) bool {
 		f.router.sound(call.Call)
 		f.noteThrong(call.addr, reply.Gathered)
 		f.slow.Observe(call.answeredAt - call.sentAt)
+		f.usual.Observe(call.answeredAt - call.sentAt)
 		for i := range reply.Results {
 			f.take(call, call.needs[i], &reply.Results[i])
 		}

@@ -53,7 +53,8 @@ type Follower struct {
 	fills []*fill
 	pace  flow.Pace
 	// slow is about the 95th percentile of the wait for a call, which busy keepers lengthen on purpose.
-	slow          flow.Percentile
+	// usual is its median.
+	slow, usual   flow.Percentile
 	waveAt, ageAt time.Duration
 	// thronged says until when a node is left to other clients.
 	thronged map[string]time.Duration
@@ -72,7 +73,8 @@ func (r *Router) Follow(network Network, config Following) *Follower {
 	return &Follower{
 		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
 		thronged: map[string]time.Duration{},
-		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
+		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
+		usual:    flow.Percentile{OneIn: 2, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
 	}
 }
 
@@ -118,7 +120,7 @@ func (f *Follower) noteLateness(now time.Duration) {
 // ask sends a round of calls, one to a node.
 func (f *Follower) ask(wave bool) {
 	// A keeper may add to a wait that is already long, and to no other.
-	crowded := wave && f.waveAt+protocol.MaxGathering <= f.now && f.now < f.pace.Next()+protocol.MaxGathering
+	crowded := wave && f.waveAt+protocol.MaxGathering <= f.now && f.now < f.pace.Next()+protocol.MaxGathering+gapPerLateness*f.lateness
 	var round follow.Round
 	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
 	first := len(f.calls)
@@ -169,8 +171,13 @@ func (f *Follower) ask(wave bool) {
 	if f.troubled = false; wave {
 		least, cost := f.throng.nextGap(f.now-f.waveAt), time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores)
 		f.waveAt = f.now
-		f.pace.Spend(f.now, max(cost, least), min(max(maxWaveGap, gapPerLateness*f.lateness, least), flow.Silence))
+		f.pace.Spend(f.now, max(cost, least), max(f.longestGap(), least))
 	}
+}
+
+// longestGap grows when this client is behind, or its keepers are. More calls would then only add to the wait.
+func (f *Follower) longestGap() time.Duration {
+	return min(max(maxWaveGap, gapPerLateness*f.lateness, 2*(f.usual.Value-protocol.MaxGathering)), flow.Silence)
 }
 
 // findPlaces takes the cache's lock once for the whole wave, since queries contend for it.

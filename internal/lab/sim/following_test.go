@@ -253,3 +253,35 @@ func TestACopysCheckPassesABacklogThatItsLastKeeperHadApplied(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowKeepersAreNotAskedTwiceForACopy(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.PieceBytes = 4096 }, func(w *world) {
+		points := w.spread()
+		points[0].Meter = "7000" // it has never moved
+		w.complain(w.write(w.clients[0], points))
+		v, calls := w.quietWatcher(), 0
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if deliver := x.deliver; x.method == protocol.MethodFollow {
+				calls++
+				x.deliver = func(frame []byte, report flow.Report) {
+					w.after(300*time.Millisecond, func() { deliver(frame, report) })
+				}
+			}
+			return false
+		}
+		ask := func(queries int) {
+			for range queries {
+				c := &client{w: w, router: v.driver.router}
+				c.query(route.Request{Meters: []string{"7000"}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}, w.complain)
+				w.runFor(50 * time.Millisecond)
+			}
+			w.runFor(time.Second)
+		}
+		ask(60)
+		const queries = 100
+		calls = 0
+		if ask(queries); calls == 0 || calls > queries*5/4 {
+			w.failf("%d queries made %d calls", queries, calls)
+		}
+	})
+}
