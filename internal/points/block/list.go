@@ -1,7 +1,6 @@
 package block
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -27,8 +26,6 @@ const (
 	sparseShare = 4
 	// Below this length a sparse list's headers cost more than it saves.
 	minSparse = 48
-	// Up to fewCodes, plain Go is done before a vector loop has begun. An hour's gaps are that few.
-	fewCodes = 8
 )
 
 // list appends numbers, using e.codes and e.places.
@@ -139,17 +136,6 @@ func (d *decoder) listHead() (head byte, fold kernel.Fold) {
 // placeList reads ascending places below limit.
 func (d *decoder) placeList(buffer []uint32, limit int) []uint32 {
 	runs, least := d.denseList(buffer, d.count(limit))
-	if len(runs) <= fewCodes {
-		var next uint64
-		for i, run := range runs {
-			next += uint64(run) + uint64(least) + 1
-			runs[i] = uint32(next - 1)
-		}
-		if d.require(next <= uint64(limit)); d.bad {
-			return nil
-		}
-		return runs
-	}
 	// With no run above the limit the sums cannot wrap, so checking the last checks all.
 	shortest, longest, _ := kernel.Reduce(signed(runs))
 	if d.require(least <= MaxPoints && shortest >= 0 && longest <= MaxPoints); d.bad {
@@ -165,11 +151,7 @@ func (d *decoder) placeList(buffer []uint32, limit int) []uint32 {
 
 func (d *decoder) plainList(buffer []uint32, n int) []uint32 {
 	numbers, least := d.denseList(buffer, n)
-	if n <= fewCodes {
-		for i := range numbers {
-			numbers[i] += least
-		}
-	} else if least != 0 {
+	if least != 0 {
 		kernel.Codes(numbers, signed(numbers), kernel.Fold{Center: -int32(least)})
 	}
 	return numbers
@@ -179,28 +161,8 @@ func (d *decoder) plainList(buffer []uint32, n int) []uint32 {
 func (d *decoder) denseList(buffer []uint32, n int) (codes []uint32, least uint32) {
 	head, fold := d.listHead()
 	d.require(n > 0 && head&(listSparse|listZigzag) == 0)
-	if n > fewCodes || !d.few(buffer[:n], head) {
-		d.dense(buffer[:n], head)
-	}
+	d.dense(buffer[:n], head)
 	return buffer[:n], uint32(fold.Center)
-}
-
-// few is dense for a list of at most one tier that fits in a word. For any other it does nothing.
-func (c *cursor) few(codes []uint32, head byte) (done bool) {
-	tiers := uint(head & listTiers)
-	if tiers > 1 || c.at+9 > cap(c.data) {
-		return false
-	}
-	rest := c.data[c.at : c.at+9]
-	width, word := uint(rest[0]>>4+1)*tiers, binary.LittleEndian.Uint64(rest[1:])
-	if uint(len(codes))*width > 64 {
-		return false
-	}
-	for i := range codes {
-		codes[i], word = uint32(word)&(1<<(width&31)-1), word>>(width&63)
-	}
-	c.bytes(int(tiers + (uint(len(codes))*width+7)/8))
-	return true
 }
 
 // packedTiers says where a dense list's tiers lie.
