@@ -18,3 +18,21 @@ Writes, copies and overload control were rebuilt on one 32-core machine, which c
 **1,000 of them,** only once those 100 hold.
 
 6. Does a machine's cost stay level, and what is the busiest node?
+
+## Every run
+
+The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
+Each run had a fresh store, TLS, five zones and default settings. The commands are in [scaling](../docs/reference/scaling.md).
+
+| commit | machines | load | outcome |
+|---|---|---|---|
+| 64309f2 | 32 | 20,000 `daily` | All served, 92 to 98% on time, at a p99 of 41 to 113 ms on 27 cores. The bare network's p99 was 29 to 690 by driver, and 46 at the median one. |
+| | | The burst | **Collapsed for all 60 s:** 60,000 of 200,000 served, and 6% on time. No write failed. |
+| | | Scattered lines | **Collapsed:** about 45% saved, on 30 of 128 cores |
+| | | District lines | Void, as four drivers missed the start. The other 3 million points a second had a p99 of 36 to 44 ms, on 8 cores. |
+| | | Arrow through gateways | Void, as three drivers loaded nothing; the answers that it called wrong were for their meters. Half of the load was served. At all of it, a third of the writes failed. |
+| | 100 | A tenth, by district | Held: a p99 of 32 ms against the bare network's 15. Of the burst, 90% and then 98% were on time. A recorder that we started by mistake wrote into three of its feeders, which made 54 answers count as wrong. |
+| | | A tenth, scattered | Void: that recorder wrote into the new store first. |
+| 38e630a | 32 | 20,000 `daily` | All served, 96 to 98% on time, at a p99 of 42 to 52 ms on 27 cores |
+| | | The burst | 90% served, and 77 to 87% on time from the tenth second. Twelve drivers were over 99.9% on time, and **two never caught up**. 47 writes failed once two servers were killed. |
+| | | Scattered lines | **A bad first 35 s,** in which 55 batches were given up. Then all were saved, at a p99 of 580 ms on 20 to 23 cores; one more was given up when two servers were killed. |
