@@ -1,13 +1,11 @@
 package client_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -35,9 +33,7 @@ func TestADayThatIsFiledAnewDuringAnIncreaseOfAllCountsOnce(t *testing.T) {
 		}
 		return f.honest(c)
 	})
-	var symptom error
 	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true, Increase: true}); sumOf(each) > 10 {
-		symptom = fmt.Errorf("a growth of 10 is given as %v", each)
+		t.Errorf("a growth of 10 is given as %v", each)
 	}
-	knownbug.Shows(t, symptom)
 }

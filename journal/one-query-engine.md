@@ -22,7 +22,7 @@ simpler, but "meters whose 10-minute means stray" would then send 144 rows a met
 | Merge every meter in the client | A row for each meter and bucket, all held to the end. It remains as the fallback. |
 | List every meter first, as a total does | Over 1% of a day's blocks, by the bytes of an increase below. |
 | List those on several feeders, once | One that moves during the query is judged by its new feeder's few readings. |
-| **List them before and after** | Chosen. It reads again only if a newly listed meter has selected points on two feeders. |
+| **List them before and after** | Chosen. It reads again if any meter is newly listed. [Excusing some by their readings was wrong](bugs/refiled-day-counts-twice.md). |
 
 **Percentiles count each distinct value.** That is exact, in one pass, and meters have few digits. A sketch would be a near miss. Values that hardly repeat
 cost as much as the points, and are refused past 256 MiB. Narrowing in several passes would lift that.

@@ -203,10 +203,7 @@ func TestAStayThatComesToAnOldFeederDuringAnIncreaseIsNotGivenTwice(t *testing.T
 // Its first read finds the meters too many to list, and its second relies on the directory.
 func TestAMeterThatMovesDuringAVastTotalCountsOnce(t *testing.T) {
 	route.SetMaxCensus(t, 5)
-	for name, c := range map[string]struct {
-		from, to int64
-		again    bool
-	}{"inside the window": {0, 24, true}, "after it": {48, 50, false}} {
+	for name, c := range map[string]struct{ from, to int64 }{"inside the window": {0, 24}, "after it": {48, 50}} {
 		for _, source := range []plan.Source{plan.Loads, plan.Increases} {
 			w := newWorld(t, 1, 5)
 			for meter := range 20 {
@@ -224,7 +221,7 @@ func TestAMeterThatMovesDuringAVastTotalCountsOnce(t *testing.T) {
 				return w.honest(call)
 			}
 			rows, _ := w.runPlan(ofTheDay(source, plan.PerSelection))
-			if got := sumOfFigure(rows, plan.FigureHeld); math.Abs(got-20) > 1e-9 || c.again != (listings > 0) {
+			if got := sumOfFigure(rows, plan.FigureHeld); math.Abs(got-20) > 1e-9 || listings == 0 {
 				t.Errorf("with a move %s, source %d counts %v meters, after %d listings of the directory", name, source, got, listings)
 			}
 		}
