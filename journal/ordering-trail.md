@@ -42,5 +42,7 @@ So the client notes each node's numbers in that round, and waits until those hav
 ## Left
 
 - A late reading widens its stretch of times. So a slow backfill can still be turned back on a node that writes a million series, and 16 MiB, while it is on its way.
-- Deletes and writes of the same keys are not served in order of arrival. A delete over HTTP needs tickets of several ranges at once, so a ticket that waited for earlier writes could lose the others.
+- Deletes and writes of the same keys are served only partly in order of arrival. A delete over HTTP needs tickets of several ranges at once, so a ticket that waited for earlier writes could lose the others.
+  So a new ticket waits only for a write that has under half its hold left to wait. The same question asked again gets the standing ticket, and cannot be told from its answer, so that may still lapse at once.
+  No ticket can stand through 3 s of such questions, as `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` asks, while writes wait a second at most.
 - A large piece on a slow link is still sent again by a timer. Telling that link from a broken one needs the transport to report progress.

@@ -63,6 +63,10 @@ var orderingBugs = []plantedBug{
 		new: "&& !hold.Guard && !BUG", story: "TestARestoreClaimsNoReadingThatIsOwed",
 	},
 	{
+		name: "give a ticket that a waiting write is about to void", file: "node/replica/delete.go", old: "|| s.followsWrite(call)",
+		new: "|| !BUG && s.followsWrite(call)", story: "TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait",
+	},
+	{
 		name: "take an earlier leader to have written nothing", file: "node/replica/ordering/memory.go", old: "return &Trail{",
 		new: "if BUG {\nlastWritten = 0\n}\nreturn &Trail{", seeds: plainSeeds,
 	},

@@ -207,6 +207,38 @@ func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
 	})
 }
 
+// Another delete's questions keep writes waiting, so that one's second often ends just after a new question.
+func TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		defer w.writeWithoutRest()()
+		other, asking := w.newClient(), true
+		defer func() { asking = false }()
+		var keepAsking func()
+		keepAsking = func() {
+			if asking {
+				other.run(other.router.GetTickets(other, deleteOfAll, queryPatience), math.MaxInt64/2, func() {}, func() { w.after(50*time.Millisecond, keepAsking) })
+			}
+		}
+		keepAsking()
+		c := w.newClient()
+		for i := range 15 {
+			request := deleteOfAll
+			request.Channels = []string{"kw", strconv.Itoa(i)}
+			ask := func() protocol.Ticket {
+				erase := c.router.GetTickets(c, request, queryPatience)
+				w.complain(w.finish(c, erase))
+				return erase.Tickets()[0].ID
+			}
+			asked := ask()
+			// The story has gone on for up to a tenth of a second since the ticket came.
+			if w.runFor(protocol.MaxHold / 10); ask() != asked {
+				w.failf("consent %d has lapsed within a fifth of a second", i)
+			}
+		}
+	})
+}
+
 // The questions stand for deletes that overlap. A write that has waited its second goes ahead of every ticket.
 func TestAFreshConsentStandsAmongManyDeletesOfBusyKeys(t *testing.T) {
 	var symptom error

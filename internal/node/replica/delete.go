@@ -56,6 +56,8 @@ type writeID struct{ writer, sequence uint64 }
 type eraseCall struct {
 	request *protocol.EraseRequest
 	done    func(protocol.WriteResult)
+	// at is when it came.
+	at time.Duration
 }
 
 type ticketState uint8
@@ -258,7 +260,7 @@ func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 	d, request := &s.leader.deleting, call.request
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
 	if at < 0 {
-		if d.owesWrites(request, s.host.now) {
+		if d.owesWrites(request, s.host.now) || s.followsWrite(call) {
 			return false
 		}
 		if len(d.tickets) == maxTickets {
@@ -270,6 +272,16 @@ func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 	t := d.tickets[at]
 	t.askedAt, t.hold, t.askers = s.host.now, min(request.Hold, protocol.MaxHold), append(t.askers, call.done)
 	return true
+}
+
+// followsWrite reports whether a new ticket is to wait for a write that other tickets have held for so long that it would void this one at once.
+// It is sure of only half its hold, since its sender's tickets in other ranges must outlast this wait.
+func (s *seat) followsWrite(call eraseCall) bool {
+	d, now, wanted := &s.leader.deleting, s.host.now, &ticket{selects: call.request}
+	return now < call.at+longestDelete && slices.ContainsFunc(s.leader.queued, func(w Write) bool {
+		since, held := d.heldSince[writeID{w.Writer, w.Sequence}]
+		return held && since+protocol.MaxHold < now+min(call.request.Hold, protocol.MaxHold)/2 && w.voids(wanted)
+	})
 }
 
 func (s *seat) proposeDeletes() {

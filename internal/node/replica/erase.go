@@ -39,10 +39,10 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 			done(result)
 		} else if request.OfTurns() {
 			h.Peers.NoteWork(now)
-			s.takeTurnCall(eraseCall{request, done})
+			s.takeTurnCall(eraseCall{request, done, now})
 		} else if request.Deletes() {
 			h.Peers.NoteWork(now)
-			s.takeDelete(eraseCall{request, done})
+			s.takeDelete(eraseCall{request, done, now})
 		} else if !s.proposeErase(request, done) {
 			refuse(protocol.Overloaded, "it is busy with another change")
 		}

@@ -31,7 +31,6 @@ type claim struct {
 
 type turnCall struct {
 	eraseCall
-	at       time.Duration
 	proposal uint64
 }
 
@@ -75,7 +74,7 @@ func (c *claim) holdsUp(request *protocol.EraseRequest) bool {
 
 func (s *seat) takeTurnCall(call eraseCall) {
 	if t := &s.leader.turning; len(t.asked)+len(t.proposed) < maxTurnCalls {
-		t.asked = append(t.asked, turnCall{eraseCall: call, at: s.host.now})
+		t.asked = append(t.asked, turnCall{eraseCall: call})
 		s.touch()
 	} else {
 		call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "too many writes are waiting for their turns")})
