@@ -8,15 +8,10 @@ import (
 	"meterline/internal/points/block"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
-	"meterline/internal/storage/store/prefetch"
 )
 
-const (
-	// fetchSeries is how many series a reader notes at a time.
-	fetchSeries = 128
-	// It asks the processor for up to mostPrefetched bytes of the one that is fetchAhead further on.
-	fetchAhead, mostPrefetched = 3, 1024
-)
+// fetchSeries is how many series a reader notes at a time.
+const fetchSeries = 128
 
 // Run is from one to block.MaxPoints points of one series.
 type Run struct {
@@ -94,9 +89,7 @@ func (r *Reader) Next(out *Run) bool {
 func (r *Reader) nextSeries() bool {
 	for r.next < len(r.series) || r.fetch() {
 		s := &r.series[r.next]
-		if r.next++; r.next+fetchAhead < len(r.series) {
-			r.prefetch(&r.series[r.next+fetchAhead])
-		}
+		r.next++
 		if channel := s.channel(r.names); keys.IsExchangeChannel(channel) || len(r.sel.Channels) > 0 && !slices.Contains(r.sel.Channels, channel) {
 			continue
 		}
@@ -111,15 +104,6 @@ func (r *Reader) nextSeries() bool {
 		}
 	}
 	return false
-}
-
-// prefetch matters since a district's copies are far larger than a processor's caches.
-func (r *Reader) prefetch(s *series) {
-	if r.sel.From < s.cut {
-		blocks := s.blocks[older].of(r.tiers[older])
-		prefetch.Slice(blocks[:min(len(blocks), mostPrefetched)])
-	}
-	prefetch.Slice(s.blocks[latest].of(r.tiers[latest]))
 }
 
 // fetch notes the next series, and reports whether there are any. It gives a latest block to those that lack one.
