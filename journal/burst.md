@@ -99,14 +99,71 @@ This was not measured on real processes.
 - We blamed memory alone, and the scheduler was as much at fault.
 - We tuned for AVX-512, and the idle machine had none. Half of that driver's CPU went to the general decoder.
 
-## Left for 32 machines
+## On 32 machines
 
-- Do 16 clients fill within ten seconds, over a network of 5 GB/s? Run one client a driver: two double the bytes.
-- A fill's excerpt is cut and encoded on the keeper, which took 8% of a node with one client. If 16 clients share few excerpts, that is an estimated 20 cores for the first ten seconds.
-- Do the directory's look-ups and the read checks of 26,000 calls a second fit, at 100 µs a packet?
+Sixteen servers and sixteen drivers of eight cores, with TLS, one client a driver and all of the writes. Each row is **one run**, and the benchmark calls each void, since some drivers fell behind.
+The host throttles a machine from about five cores, and the machines differ in speed. No checked answer was wrong.
+
+| commit | served a second, of 200,000, in each 10 s | on time | writes failed |
+|---|---|---|---|
+| 64309f2 | 85,000; then 60,000 to 76,000 for 50 s | 6 to 7% throughout | none |
+| 38e630a5, which takes each lock once a wave | 178,000; 179,000; 179,000; 180,000 | 42%, 77%, 86%, 87% | 47 |
+| 96ca10a, which also stays on its copies and sheds | 196,400; 199,830; all; all | 65%, 97.7%, 98.3%, 99.2% | none |
+
+**The target, all served and 99% on time from the tenth second, is narrowly missed.** Twelve of the sixteen drivers met it. The other four were short of CPU for a time. Other work's changes lie between the rows too.
+
+### The waves fell behind
+
+We had expected the network to be the limit, and it was full, but of plain answers. The drivers' profiles had copies, almost no reading of them, and a contended lock.
+One goroutine runs the waves. It took the shelf's lock for each of 8,000 look-ups a second, in a convoy with 12,500 queries, and went through the feeder's waiters each time.
+A query that gave up after 2 s kept its look-up. So each wave was longer than the last. One machine with idle cores never showed it.
+
+Now a reply takes the lock once, queries are woken outside it, and those that have left are dropped. Waves and fills no longer wait in line behind plain scans.
+The rule that the most awaited fill goes first had never worked, since nothing counted the waiters. These went in together, and have no figures of their own.
+
+### Two slow drivers stayed down
+
+Two drivers needed a little more CPU than they had. Their waits passed 2 s, so every query went the plain way, which costs more. They served about 15% until the run ended.
+
+| option | |
+|---|---|
+| Go the plain way only while the gate has no line | The gate fills until answers are 100 ms late, so the cores stay full. Not built. |
+| Count the queries that have been let go, and refuse newcomers above a limit | Go runs goroutines in turn, so a newcomer gets its core just when the count is low. Not built. |
+| **Let 100 a second go the plain way, and refuse a share that follows the wait for a core** | Chosen. It begins at a wait of 0.5 s, so that the first seconds of a burst are mostly served late, and not refused. |
+
+`experiments/burst/run.sh` on an idle machine with AVX2, for 18 s, with the driver on fewer cores than the five that it needs. One run a cell, all void.
+
+| the driver's cores | 64309f2: served in each 6 s | writes failed | 34fd7757: served | writes failed |
+|---|---|---|---|---|
+| 8 | all | none | all | none |
+| 3 | 28%, 6%, 12% | 1,282 | 63%, 60%, 72% | none |
+| 2 | 17%, 2%, 6% | 10,492 | 32%, 27%, 37% | none |
+
+So far short, what is served still waits 0.7 to 2.3 s. On eight cores both were 81 to 82% on time in the first 6 s, and then 100%.
+
+### The client's CPU
+
+With eight cores above, the driver went from 64% busy to 61%. **The aim of a half is still missed.** On the real drivers, reading copies was 43% of the CPU: 17 for blocks of an hour, and 17 for short ones.
+
+| trial | by itself |
+|---|---|
+| A usual reading is added to its block's bits, in place of decoding and encoding it (`-bench Copies/write`) | 1,150 to 1,270 ns became 660 to 800; on the idle machine 1,300 to 2,100 became 870 to 1,400. Kept. |
+| Asking the processor for blocks three series ahead | Nothing, over 53 feeders or 400. Taken out. |
+| Plain Go for lists of up to eight gaps | At best 2% of an hour's block, within the noise. Taken out. |
+| The latest points of the hundred busiest feeders, kept decoded | On paper a tenth of a driver, for 115 MB. Not built. |
+
+### Small clients, and many
+
+On 100 one-core machines the burst's p99 was 117 ms with waves 45 ms apart, so they are now 30. With scattered writes beside it and 854 ranges, the servers then filled with packets:
+some 13,000 calls a second served 18,000 queries. Three things had added to that, and are changed. None has a figure from real machines.
+
+- A client whose timers were late stopped meeting the others at one keeper.
+- Every call of over 200 ms was hedged. In the simulator, replies of 300 ms doubled the calls on four seeds of eight.
+- Waves kept their pace however slow the keepers were, and however many clients they had.
 
 ## Not done
 
 - An hour's block costs 750 ns, mostly in small lists, and 90 days 1.1 ns a point. Neither changed, so large plain answers are no cheaper.
+- Where a district lies on many one-core machines, a wave shares few calls. A relay that takes a whole wave would mend that.
 - A wider copy fetches its last 15 minutes again, a quarter of the bytes.
 - A meter that has been on several feeders still goes the plain way.

@@ -38,3 +38,14 @@ The first version lent only the buffer for text, and Arrow's batches still took 
 
 **A meter's hour as JSON misses its aim** of 0.8 of VictoriaMetrics' CPU. That took 0.165 to 0.171 ms, nodes 0.238, and a gateway with its nodes 0.170 to 0.198. Our answer has 36 kB where the peer's has 7.
 The profile is flat: system calls take a fifth, the query's parsing 3%, and its formatting 3%.
+
+## The whole utility as Arrow
+
+Sixteen gateways, each on a reader's machine of eight cores, with TLS on both sides (96ca10a, one run, void). Of 20,000 `daily` queries a second 94% were served, about half on time, and 74 writes were refused.
+At 10,000, 99.5% were served and 95% on time; nearly all of the rest were on one machine, whose driver was itself late. **The target, all served and 99% on time, is missed.**
+
+The reader's machine is the limit. It passes 2.6 GB/s through its loopback, and used 6.7 cores where the host throttles from about five. TLS and the socket are 45% of the gateway's 3.4 cores, and 55% of the reader's 2.7.
+Compressing would cost about what it saves. Plain HTTP on the gateway's loopback should save 1.5 cores. It is not built, since tokens would then cross a socket in the clear.
+
+The benchmark's own reader had taken new memory for each batch, and reusing that halved its CPU for large answers.
+Skipping the map of an Arrow batch's names while they ascend gained nothing that could be measured.
