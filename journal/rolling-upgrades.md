@@ -37,8 +37,9 @@ It also mends `go generate` in `points/plan`, which failed on that folder's exte
 
 Each range logs the version too, because `Apply` must give every seat the same result whatever its node has heard.
 
-An outdated node does not exit at a newer envelope. It cannot decode that, so it cannot tell its cluster from a copy on which an upgrade is being rehearsed. Its own envelopes are still read,
-which lets its peers name it in `status` and `node list`, and keeps `node forget` from taking it for gone.
+An outdated node cannot decode a newer envelope, so it cannot tell its cluster from a copy on which an upgrade is being rehearsed. At first it therefore ran on, cut off.
+A model that tested the operator's side showed that to be wrong. Asked for `status`, such a node called its live peers dead and advised forgetting them, took an order to accept the loss, and could keep `/health` at 200.
+Its peers can still read its envelopes and judge its lineage. So they now answer in its own version, naming its start, and it exits.
 
 Clients decode blocks and finish digests, so an earlier one must be refused after `finish`. Nodes know from handshakes which are connected, and `finish` names them before it does harm.
 Only their sessions go stale. Ending all sessions would have spread the news sooner, at the price of a storm of handshakes.
@@ -51,3 +52,4 @@ The wait before a folder is converted stays, as it also serves whoever skips a r
 
 - A story required that an earlier program could never join after `finish`. It can, through a restored disk that has yet to hear the version. It is then outdated like any other, and the story now requires that.
 - The first simulated upgrade lost service at seed 1. The new kind of run had shrunk the retry table without shrinking the client's trust in an index, as all others do.
+- `finish` with the new program, before any node had it, printed the old version and succeeded. The command's own program now counts as one that speaks the next.

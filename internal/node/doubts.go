@@ -38,12 +38,12 @@ func (n *Node) explain(caller cluster.Node) string {
 		caller.Name, caller.Addr, n.Self.Name)
 }
 
-// keptApart lists the nodes that seem silent only because they are doubted, or run a program that is too old.
+// keptApart lists the nodes that seem silent only because they are doubted.
 func (n *Node) keptApart() (apart []protocol.KeptApart) {
 	for _, d := range n.doubts {
 		if !n.hasLapsed(d) && !n.peers.Alive(d.caller.Name) {
 			apart = append(apart, protocol.KeptApart{Name: d.caller.Name, Problem: n.explain(d.caller)})
 		}
 	}
-	return append(apart, n.outdated()...)
+	return apart
 }

@@ -63,6 +63,8 @@ type Greeting struct {
 	Over peers.Incarnation
 	// Seen, unless zero, is a reading of the receiver's odometer above the one that it has shown.
 	Seen uint64
+	// Reached is the cluster's version, for a receiver that does not speak it and must stop.
+	Reached format.Version `msg:",omitempty"`
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string

@@ -355,8 +355,8 @@ func (z *Envelope) Msgsize() (s int) {
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.InPlaceOf == "" {
 		zb0001Len--
@@ -365,6 +365,10 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seniority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Reached == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -421,6 +425,11 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Seen"
 		o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
 		o = msgp.AppendUint64(o, z.Seen)
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Reached"
+			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendUint8(o, uint8(z.Reached))
+		}
 		// string "Seeking"
 		o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
@@ -550,21 +559,31 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
+		case "Reached":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reached")
+					return
+				}
+				z.Reached = format.Version(zb0002)
+			}
 		case "Seeking":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seeking")
 				return
 			}
-			if zb0002 > zd663989dlimitArrays {
+			if zb0003 > zd663989dlimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Seeking) >= int(zb0002) {
-				z.Seeking = (z.Seeking)[:zb0002]
+			if cap(z.Seeking) >= int(zb0003) {
+				z.Seeking = (z.Seeking)[:zb0003]
 			} else {
-				z.Seeking = make([]string, zb0002)
+				z.Seeking = make([]string, zb0003)
 			}
 			for za0001 := range z.Seeking {
 				z.Seeking[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -574,20 +593,20 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Met":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Met")
 				return
 			}
-			if zb0003 > zd663989dlimitArrays {
+			if zb0004 > zd663989dlimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Met) >= int(zb0003) {
-				z.Met = (z.Met)[:zb0003]
+			if cap(z.Met) >= int(zb0004) {
+				z.Met = (z.Met)[:zb0004]
 			} else {
-				z.Met = make([]cluster.Node, zb0003)
+				z.Met = make([]cluster.Node, zb0004)
 			}
 			for za0002 := range z.Met {
 				bts, err = z.Met[za0002].UnmarshalMsg(bts)
@@ -651,7 +670,7 @@ func (z *Greeting) Msgsize() (s int) {
 	} else {
 		s += z.Original.Msgsize()
 	}
-	s += 10 + msgp.DurationSize + 5 + z.Over.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s += 10 + msgp.DurationSize + 5 + z.Over.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.Uint8Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

@@ -46,7 +46,9 @@ func (x *index) Spares() []cluster.Node {
 
 func (x *index) Lineage() lineage.Line { return x.node.Lineage() }
 
-func (x *index) KeptApart() []protocol.KeptApart { return x.node.keptApart() }
+func (x *index) KeptApart() []protocol.KeptApart {
+	return append(x.node.keptApart(), x.node.outdated()...)
+}
 
 func (x *index) publish() {
 	for _, id := range x.changed {

@@ -22,7 +22,7 @@ func (e CopyError) Error() string {
 // ErrDisplaced says that a peer has taken a second process, now gone, for the node's restart. The node must start again.
 var ErrDisplaced = errors.New("a second process had this node's name while it was paused or cut off")
 
-// Refusal returns a CopyError or ErrDisplaced once a peer has shown that the node must stop.
+// Refusal returns a CopyError, ErrDisplaced or format.ErrNewer once a peer has shown that the node must stop.
 func (n *Node) Refusal() error { return n.refusal }
 
 // dismissTwins tells each second process under a partner's name where the first is.

@@ -7,9 +7,13 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
-	"meterline/internal/cluster"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/peers"
 	"meterline/internal/wire/protocol"
 )
+
+// outdatedLasts is how long a node that was dismissed is still named as the cause of its silence.
+const outdatedLasts = time.Hour
 
 // versions is where a node stands in an upgrade. Its Seats hold the cluster's version, since their logs may tell of it first.
 type versions struct {
@@ -72,29 +76,55 @@ func (n *Node) storeVersion(v format.Version) error {
 	return err
 }
 
-// canDealWith notes what the sender's program speaks, and reports whether that includes the cluster's version.
+// canDealWith notes what the sender's program speaks, and reports whether both speak the cluster's version.
 func (n *Node) canDealWith(e *Envelope) bool {
 	v, from := &n.versions, e.Header.From
+	if g := e.Greeting; g != nil && g.Reached > v.spoken.Latest {
+		n.takeDismissal(e)
+		return false
+	}
 	if len(v.older) == 0 && e.Latest >= v.spoken.Latest || e.Cluster != "" && e.Cluster != n.settings.ID {
 		return true
 	}
-	v.older = slices.DeleteFunc(v.older, func(p olderPeer) bool { return p.Name == from.Name || n.hasNotCalled(p) })
+	v.older = slices.DeleteFunc(v.older, func(p olderPeer) bool { return p.Name == from.Name || n.now-p.calledAt > outdatedLasts })
 	if e.Latest < v.spoken.Latest {
 		v.older = append(v.older, olderPeer{protocol.OlderProgram{Name: from.Name, Addr: from.Addr, Latest: e.Latest}, n.now})
 	}
 	if e.Latest >= n.Seats.Version() {
 		return true
 	}
-	n.post.parcelFor(cluster.Node{Addr: from.Addr}, false) // which it cannot read, and logs why
-	n.warnRarely("turning away a node: " + n.explainOutdated(from.Name))
+	n.dismiss(e)
 	return false
 }
 
-func (n *Node) hasNotCalled(p olderPeer) bool { return n.now-p.calledAt > protocol.KeptApartLasts }
+// dismiss tells an outdated node so, in its own version and with nothing else, since it can read no other envelope.
+// Left running, it would take all its peers for dead. A copy on which an upgrade is rehearsed must not stop its original.
+func (n *Node) dismiss(e *Envelope) {
+	n.warnRarely("turning away a node: " + n.explainOutdated(e.Header.From.Name))
+	if n.alone || n.history.line.Judge(e.Lineage) != lineage.Kin {
+		return
+	}
+	notice := Envelope{
+		Version: e.Latest, Latest: n.versions.spoken.Latest, Cluster: n.settings.ID,
+		Header: peers.Header{From: n.Self, To: e.Header.Incarnation}, Greeting: &Greeting{Reached: n.Seats.Version()},
+	}
+	n.post.sealed = append(n.post.sealed, Packet{Way: peers.Way{Addr: e.Header.From.Addr}, Data: notice.encode()})
+}
 
-func (n *Node) olderPeers() (older []protocol.OlderProgram) {
+func (n *Node) takeDismissal(e *Envelope) {
+	if uint64(e.Header.To) == n.start() && (e.Cluster == n.settings.ID || n.settings.ID == "" && n.mayBelongTo(e.Cluster)) {
+		n.refusal = format.CheckUpTo("the cluster", e.Greeting.Reached, n.versions.spoken.Latest)
+	}
+}
+
+// olderPeers returns those that still take part, or else those that are outdated.
+func (n *Node) olderPeers(outdated bool) (older []protocol.OlderProgram) {
+	lasts := protocol.KeptApartLasts
+	if outdated {
+		lasts = outdatedLasts
+	}
 	for _, p := range n.versions.older {
-		if !n.hasNotCalled(p) {
+		if outdated == (p.Latest < n.Seats.Version()) && n.now-p.calledAt <= lasts {
 			older = append(older, p.OlderProgram)
 		}
 	}
@@ -104,21 +134,19 @@ func (n *Node) olderPeers() (older []protocol.OlderProgram) {
 // commonVersion is the latest that this node and all its callers speak.
 func (n *Node) commonVersion() format.Version {
 	common := n.versions.spoken.Latest
-	for _, p := range n.olderPeers() {
+	for _, p := range n.olderPeers(false) {
 		common = min(common, p.Latest)
 	}
 	return common
 }
 
 func (n *Node) explainOutdated(name string) string {
-	return fmt.Sprintf("%s runs a program that is too old for version %d of the cluster; upgrade it", name, n.Seats.Version())
+	return fmt.Sprintf("%s has a program that is too old for version %d of the cluster; upgrade it", name, n.Seats.Version())
 }
 
 func (n *Node) outdated() (apart []protocol.KeptApart) {
-	for _, p := range n.olderPeers() {
-		if p.Latest < n.Seats.Version() {
-			apart = append(apart, protocol.KeptApart{Name: p.Name, Problem: n.explainOutdated(p.Name)})
-		}
+	for _, p := range n.olderPeers(true) {
+		apart = append(apart, protocol.KeptApart{Name: p.Name, Problem: n.explainOutdated(p.Name)})
 	}
 	return apart
 }
@@ -126,7 +154,7 @@ func (n *Node) outdated() (apart []protocol.KeptApart) {
 func (n *Node) upgradeProgress() protocol.UpgradeProgress {
 	return protocol.UpgradeProgress{
 		Version: n.Seats.Version(), Stored: n.versions.stored.get(), Latest: n.versions.spoken.Latest,
-		RangesBehind: n.Seats.RangesBehind(), OlderPeers: n.olderPeers(),
+		RangesBehind: n.Seats.RangesBehind(), OlderPeers: append(n.olderPeers(false), n.olderPeers(true)...),
 	}
 }
 
@@ -137,7 +165,7 @@ func (n *Node) FinishUpgrade(request *protocol.UpgradeRequest) protocol.Fault {
 	case request.Version > n.versions.spoken.Latest:
 		return n.fault(protocol.Invalid, fmt.Sprintf("runs a program that does not speak version %d; upgrade it", request.Version))
 	case request.Version > n.commonVersion():
-		return n.fault(protocol.Unavailable, "hears from "+n.olderPeers()[0].Name+", which runs an earlier program")
+		return n.fault(protocol.Unavailable, "hears from "+n.olderPeers(false)[0].Name+", which runs an earlier program")
 	}
 	n.Seats.ProposeVersion(request.Version)
 	return protocol.Fault{}

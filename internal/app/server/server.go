@@ -240,8 +240,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener, first *runner
 var errStopping = errors.New("the node is stopping")
 
 // supervise starts the node afresh whenever its disk fails it. What the disk
-// holds after that is treated like any other old disk. It fails only if the log has come
-// to hold a newer format, or the folder proves to be a copy, which no fresh start would get past.
+// holds after that is treated like any other old disk. It fails only if the log or the cluster has come
+// to a newer format, or the folder proves to be a copy, which no fresh start would get past.
 func (s *server) supervise(ctx context.Context, r *runner) error {
 	var err error
 	if u := s.upgrade.Load(); u != nil {

@@ -20,7 +20,7 @@ const (
 	NodeLeaving NodeState = "leaving"
 	// NodeFull has too little disk space to take writes.
 	NodeFull NodeState = "full"
-	// NodeOutdated runs a program that is too old for the cluster's version, and takes no part.
+	// NodeOutdated has a program that is too old for the cluster's version, and so has exited.
 	NodeOutdated NodeState = "outdated"
 	// NodeSilent is known to other nodes, and did not answer this client.
 	NodeSilent NodeState = "silent"

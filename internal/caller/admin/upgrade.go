@@ -16,7 +16,7 @@ import (
 
 // Upgrade is where the cluster stands between two versions, by the nodes that answer.
 type Upgrade struct {
-	// Version is the cluster's. Next is the latest that any node's program speaks.
+	// Version is the cluster's. Next is the latest that this program or any node's speaks.
 	Version int `json:"version"`
 	Next    int `json:"next"`
 	// OlderNodes and OlderClients run programs that do not speak Next. Clients are named by their machines, and only if they are connected.
@@ -51,6 +51,7 @@ func (c *Client) surveyUpgrade(ctx context.Context) (roster, Upgrade, error) {
 }
 
 func (r roster) versions() (reached, next format.Version) {
+	next = format.Latest
 	for _, reply := range r {
 		reached, next = max(reached, reply.Upgrade.Version), max(next, reply.Upgrade.Latest)
 	}
@@ -75,7 +76,8 @@ func (r roster) upgrade() Upgrade {
 	reached, next := r.versions()
 	u := Upgrade{Version: int(reached), Next: int(next), OlderNodes: []string{}, OlderClients: []string{}, Waiting: []string{}}
 	for name, program := range r.programs() {
-		if program.Latest < next {
+		// One that an earlier upgrade left behind takes no part, and holds up no later one.
+		if program.Latest < next && (program.Latest >= reached || next == reached) {
 			u.OlderNodes = append(u.OlderNodes, name)
 		}
 	}

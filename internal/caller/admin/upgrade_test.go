@@ -35,6 +35,9 @@ func TestWhatKeepsAnUpgradeFromFinishing(t *testing.T) {
 			t.Errorf("with %+v, want %q, got %v", c.other, c.refusal, err)
 		}
 	}
+	if u := (roster{"a": {Upgrade: protocol.UpgradeProgress{Version: from, Latest: from}}}).upgrade(); u.Next == u.Version || u.checkReady(FinishOptions{}) == nil {
+		t.Errorf("an upgrade that has reached no node passes for finished: %+v", u)
+	}
 	u := roster{"a": {Upgrade: protocol.UpgradeProgress{Version: to, Latest: to + 1}}}.upgrade()
 	if err := u.checkReady(FinishOptions{}); err == nil {
 		t.Error("a command goes on to a version that it does not speak")

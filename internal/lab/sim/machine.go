@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
@@ -371,6 +372,10 @@ func (m *machine) keepHouse() {
 	}
 	if !m.stamped && n.OwnsFolder() {
 		m.stamped = n.RenewStamps() == nil
+	}
+	if errors.Is(n.Refusal(), format.ErrNewer) {
+		m.diskFailed(n.Refusal())
+		return
 	}
 	_ = n.SaveVersion() // the next time may do better
 	if free > total/2 && !m.diskStep(n.Log.Stock(), func() {}) {

@@ -16,6 +16,10 @@ var upgradingSeeds = &seedSet{RunUpgrading, 20}
 
 var upgradeBugs = []plantedBug{
 	{
+		name: "leave an outdated node running", file: "node/version.go", old: "n.takeDismissal(e)\n",
+		new: "if !BUG {\nn.takeDismissal(e)\n}\n", story: "TestEarlierProgramsThatWerePausedStopOnceTheyWake",
+	},
+	{
 		name: "log the program's version before the cluster has it", file: "node/replica/leader.go", old: "s.logVersion(s.host.version)",
 		new: "if s.logVersion(s.host.version); BUG {\ns.logVersion(s.host.Latest)\n}", seeds: upgradingSeeds,
 	},
@@ -41,7 +45,7 @@ func TestUpgradingSeeds(t *testing.T) {
 			total[what] += n
 		}
 	}
-	for _, what := range []string{"swap programs", "upgrades finished in a storm", "envelopes refused as newer"} {
+	for _, what := range []string{"swap programs", "upgrades finished in a storm", "earlier program refused"} {
 		if total[what] == 0 {
 			t.Errorf("no seed had any %s", what)
 		}
@@ -71,6 +75,33 @@ func (w *world) requireStatus(version format.Version, upgraded int) {
 	}
 }
 
+// requireDismissal waits for the machine to exit. The operator then gives it the next program.
+func (w *world) requireDismissal(m *machine) {
+	if !w.runUntil(5*time.Second, func() bool { return m.upgraded }) {
+		w.failf("%s goes on with its earlier program after the upgrade", m)
+	}
+}
+
+// Left running, they would take the others for dead, and take an operator's order to forget them.
+func TestEarlierProgramsThatWerePausedStopOnceTheyWake(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.rollForward(w.machines[2:])
+		for _, m := range w.machines[:2] {
+			m.paused = true
+		}
+		w.finishUpgrade()
+		for _, m := range w.machines[:2] {
+			m.resume()
+		}
+		for _, m := range w.machines[:2] {
+			w.requireDismissal(m)
+		}
+		w.heal()
+		w.requireService("afterwards")
+	})
+}
+
 func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
 	script(t, func(w *world) {
 		straggler := w.machines[0]
@@ -86,16 +117,15 @@ func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
 		w.requireStatus(nextVersion, 0)
 		w.requireService("without the straggler")
 
+		w.lull = true // which keeps the operator from starting it again
 		straggler.start()
+		w.requireDismissal(straggler)
 		w.underLoad(func() { w.runFor(8 * time.Second) })
-		if straggler.node.Cleared() {
-			w.failf("an earlier program takes part after the upgrade")
-		}
 		problems := w.machines[1].node.Status().Status.Problems
-		if !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "m0 runs a program that is too old") }) {
+		if !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "m0 has a program that is too old") }) {
 			w.failf("status does not say what is wrong with the straggler: %q", problems)
 		}
-		w.rollForward(w.machines[:1])
+		w.heal()
 		w.finishUpgrade()
 		w.requireService("with the straggler")
 	})
@@ -114,18 +144,12 @@ func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
 		// The early one may join through the old disk, before that has heard the version.
 		early := w.addMachine()
 		early.start()
-		w.runFor(3 * time.Second)
+		w.requireDismissal(early)
 		late := w.addMachine()
 		late.start()
-		w.runFor(6 * time.Second)
-		if early.node.Ready() && !early.node.CutOff() || late.node.Settings().ID != "" {
-			w.failf("an earlier program has come in")
-		}
-		for _, m := range []*machine{early, late} {
-			w.restartAs(m, true)
-			w.until("a newcomer joins", m.node.Ready)
-		}
-		w.requireHealth()
+		w.requireDismissal(late)
+		w.heal()
+		w.until("the newcomers join", func() bool { return early.node.Ready() && late.node.Ready() })
 		// Nobody orders it again.
 		w.runFor(time.Second)
 		for _, m := range []*machine{restored, early, late} {

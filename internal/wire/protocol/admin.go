@@ -170,7 +170,7 @@ type Sighting struct {
 	Odometer uint64
 }
 
-// KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone, or its program is too old. Problem says what to do.
+// KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone. Problem says what to do.
 type KeptApart struct{ Name, Problem string }
 
 // KeptApartLasts is how long after its last call a node is still reported so. It outlasts the pauses between a partner's calls.

@@ -15,7 +15,7 @@ type UpgradeProgress struct {
 	Version, Stored, Latest format.Version
 	// RangesBehind are led by the node, and have yet to log Version.
 	RangesBehind int
-	// OlderPeers have called lately, and OlderClients, a bounded sample, are connected.
+	// OlderPeers have called lately or were dismissed within the hour, and OlderClients, a bounded sample, are connected.
 	OlderPeers, OlderClients []OlderProgram
 }
 

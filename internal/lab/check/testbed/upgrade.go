@@ -71,7 +71,7 @@ func (d *Driver) finishWithout(ctx context.Context, absent *node) error {
 			return c.command(c.config.Next, "upgrade", "finish", "--timeout=1m")
 		},
 		undo: func() error {
-			err := errors.Join(c.start(one), c.awaitOutdated(ctx, absent), absent.terminate())
+			err := errors.Join(c.awaitDismissal(ctx, absent), c.awaitOutdated(ctx, absent))
 			absent.program = c.config.Next
 			return errors.Join(err, c.start(one), d.awaitReady(ctx, absent))
 		},
@@ -105,6 +105,22 @@ func (c *Cluster) awaitStatus(ctx context.Context, upgraded int) error {
 			err = fmt.Errorf("%d nodes are upgraded, but status is %+v", upgraded, status)
 		}
 		return err
+	})
+}
+
+// awaitDismissal starts a node that must exit by itself.
+func (c *Cluster) awaitDismissal(ctx context.Context, n *node) error {
+	if err := c.start([]*node{n}); err != nil {
+		return err
+	}
+	process := n.process
+	n.process = nil
+	defer process.Stop() //nolint:errcheck // it has exited
+	return c.await(ctx, 0, func(context.Context) error {
+		if failure := process.Failure(); failure == nil || !strings.Contains(failure.Error(), "the cluster has format") {
+			return errors.Join(fmt.Errorf("%s has not exited as outdated", n.addr), failure)
+		}
+		return nil
 	})
 }
 
