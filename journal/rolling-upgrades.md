@@ -52,4 +52,5 @@ The wait before a folder is converted stays, as it also serves whoever skips a r
 
 - A story required that an earlier program could never join after `finish`. It can, through a restored disk that has yet to hear the version. It is then outdated like any other, and the story now requires that.
 - The first simulated upgrade lost service at seed 1. The new kind of run had shrunk the retry table without shrinking the client's trust in an index, as all others do.
+- A node stored the version once a second, and not as it stopped. One with no seat, stopped at once after it had heard, left a folder that the earlier program opened. The fault run found it.
 - `finish` with the new program, before any node had it, printed the old version and succeeded. The command's own program now counts as one that speaks the next.

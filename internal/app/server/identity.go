@@ -83,11 +83,12 @@ func checkNotCopied(ctx context.Context, security transport.Security, own node.P
 	return group.Wait()
 }
 
-// keepIdentity stores the node's version and lineage as they advance, and the lineage once more at the end. It fails if the node proves to be a copy.
+// keepIdentity stores the node's version and lineage as they advance, and once more at the end. It fails if the node proves to be a copy.
 func (r *runner) keepIdentity(ctx context.Context) error {
 	var stored lineage.Line
 	var dueAt time.Duration
 	save := func(force bool) {
+		_ = r.node.SaveVersion() // `upgrade finish` waits for it, and names the node
 		line, now := r.member.Line(), r.clock()
 		// An older line is safe to start from, so a failure only means trying again.
 		if (line.Head() != stored.Head() || line.At != stored.At && (force || now >= dueAt)) && r.node.SaveLineage(line) == nil {
@@ -97,7 +98,6 @@ func (r *runner) keepIdentity(ctx context.Context) error {
 	defer save(true)
 	return r.every(ctx, time.Second, func() error {
 		save(false)
-		_ = r.node.SaveVersion() // `upgrade finish` waits for it, and names the node
 		refusal, _ := ask(ctx, r, r.node.Refusal)
 		if problem, _ := ask(ctx, r, r.node.CopyProblem); refusal == nil && problem != "" && !r.ready.Load() {
 			// A copy may deal with no peer that could tell it of its original's return.

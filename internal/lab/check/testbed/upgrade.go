@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +38,9 @@ func (d *Driver) upgrade(ctx context.Context) error {
 		},
 		func() error { return d.finishWithout(ctx, absent) },
 		func() error { return wantRefusal(c.command(earlier, "status", "--timeout=1s"), "use the same release") },
-		func() error { return d.restartInTurn(ctx, d.leaderFirst()[:1], c.refusesEarlier) },
+		func() error {
+			return d.restartInTurn(ctx, []*node{absent}, func(n *node) error { return c.refusesEarlier(ctx, n) })
+		},
 		func() error { return ctxtime.Sleep(ctx, hold/4) },
 	} {
 		if err := step(); err != nil {
@@ -94,8 +97,14 @@ func wantRefusal(err error, words string) error {
 }
 
 // refusesEarlier needs a node that is stopped.
-func (c *Cluster) refusesEarlier(n *node) error {
-	return wantRefusal(run("", c.config.Binary, "node", "--dir", n.data(), "--listen", "127.0.0.1:0"), "from a newer version")
+func (c *Cluster) refusesEarlier(ctx context.Context, n *node) error {
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	said, _ := exec.CommandContext(ctx, c.config.Binary, "node", "--dir", n.data(), "--listen", "127.0.0.1:0").CombinedOutput() // it is meant to fail
+	if !strings.Contains(string(said), "from a newer version") {
+		return fmt.Errorf("the earlier program takes the folder of %s: %s", n.addr, said)
+	}
+	return nil
 }
 
 func (c *Cluster) awaitStatus(ctx context.Context, upgraded int) error {
