@@ -79,15 +79,19 @@ func (r *run) write(ctx context.Context, period *report.Period, due time.Duratio
 		o.Err = s.batch.Send(ctx)
 		o.Due, o.Wait = due, r.elapsed()-due
 	}
+	kind := o.Kind
+	deliver := func(due time.Duration) (refused bool) {
+		send(due)
+		o.Kind, refused = kind, errors.Is(o.Err, target.ErrRefused)
+		for o.Err != nil && o.Wait < r.config.Resend && ctxtime.Sleep(ctx, time.Second) == nil {
+			send(due)
+			o.Kind, refused = kind+"-resent", refused && errors.Is(o.Err, target.ErrRefused)
+		}
+		return refused
+	}
 
 	feed.Sending(batch)
-	send(due)
-	refused := errors.Is(o.Err, target.ErrRefused)
-	for kind := o.Kind; o.Err != nil && o.Wait < r.config.Resend && ctxtime.Sleep(ctx, time.Second) == nil; {
-		send(due)
-		o.Kind, refused = kind+"-resent", refused && errors.Is(o.Err, target.ErrRefused)
-	}
-	if o.Err == nil {
+	if refused := deliver(due); o.Err == nil {
 		feed.Acknowledged(batch, sinceLaunch())
 		r.written.Add(o.Points)
 	} else if refused {
@@ -95,7 +99,7 @@ func (r *run) write(ctx context.Context, period *report.Period, due time.Duratio
 	}
 	r.recorder.Record(o)
 	if o.Err == nil && feed.Repeats(batch) {
-		send(r.elapsed())
+		deliver(r.elapsed())
 		r.recorder.Record(o)
 	}
 }
