@@ -95,6 +95,23 @@ func TestACorrectionThatADeleteOvertakesIsPlacedAgain(t *testing.T) {
 	}
 }
 
+// Its caller must not have to send the saved ones again, over whatever has come since.
+func TestAWriteThatTurnsAmbiguousHalfWaySavesAllItsOtherPointsOnce(t *testing.T) {
+	f, c, b := startCorrections(t)
+	f.onCorrection(func(call) ([][]byte, error) {
+		f.Delete(corrected)
+		f.put("15", "1", "kw", 0, 3)
+		f.put("16", "1", "kw", 0, 4)
+		return nil, nil
+	})
+	err := c.WriteBatch(t.Context(), b)
+	wantError(t, err, client.ErrUnknown, client.ErrInvalid)
+	if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); !ok || len(ambiguous.Feeders) != 1 || f.Saves(14) != 1 {
+		t.Errorf("a point was saved %d times, and the write ended with %v", f.Saves(14), err)
+	}
+	f.wantStored(t, "9/4=14 14/2=12 14/3=13 15/1=3 16/1=4")
+}
+
 // The client has heard of the delete by the time that it sends the point, so the range would take it.
 func TestACorrectionIsPlacedAgainIfADeleteFollowsItsLookUp(t *testing.T) {
 	f, c := start(t, 5)

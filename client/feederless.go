@@ -8,13 +8,15 @@ import (
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/points/keys"
 )
 
 // Reading names a point without its feeder, by its Meter, Channel and Time.
 type Reading = settle.Reading
 
 // AmbiguousError refuses a write whose points have no feeder, and could be correcting
-// the readings of several. It matches ErrInvalid, and ErrRefused unless some of the write's other points have been saved, and then ErrUnknown.
+// the readings of several. It matches ErrInvalid, and ErrRefused. If that came about in mid-write, all
+// other points are saved, and it matches ErrUnknown in place of ErrRefused.
 type AmbiguousError struct {
 	// Feeders has each such reading, with the feeders that hold it.
 	Feeders   map[Reading][]string
@@ -29,6 +31,22 @@ func (e *AmbiguousError) Unwrap() []error {
 		return []error{ErrUnknown, ErrInvalid}
 	}
 	return []error{ErrRefused, ErrInvalid}
+}
+
+// without returns the points that an error does not name, or nil if there are none.
+func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
+	rest := &Batch{feederless: true, smallPieces: b.smallPieces}
+	for i := range b.Len() {
+		series, at, value := b.points.Point(i)
+		name, _ := keys.ParseSeries(series) // cannot fail: Add made it
+		if name.Feeder != "" || ambiguous.Feeders[Reading{Meter: name.Meter, Channel: name.Channel, Time: at}] == nil {
+			rest.points.Add(series, at, value)
+		}
+	}
+	if rest.Len() == 0 {
+		return nil
+	}
+	return rest
 }
 
 // ErrManyLookUps refuses a batch for its MaxLookUps.

@@ -71,6 +71,23 @@ func TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers(t *testing.T) {
 	}
 }
 
+func TestATurnThatIsSavedButForAnAmbiguousLineDoesNotGoAgain(t *testing.T) {
+	r, turns := turnsOf(t, "", func(turn int) error {
+		if turn > 1 {
+			return nil
+		}
+		return savedAnyway{&client.AmbiguousError{Feeders: map[client.Reading][]string{{Meter: "7", Channel: "p.w", Time: 5}: {"1", "2"}}}}
+	})
+	if r.status != 400 || !strings.Contains(r.body, "line 8:") || !strings.Contains(r.body, "points saved: 11999") || !slices.Equal(sizesOf(turns), []int{5000, 5000, 2000}) {
+		t.Errorf("got %d %s, after turns of %v", r.status, r.body, sizesOf(turns))
+	}
+}
+
+// savedAnyway stands for the error of a write that has turned ambiguous half-way.
+type savedAnyway struct{ *client.AmbiguousError }
+
+func (s savedAnyway) Unwrap() []error { return []error{client.ErrUnknown, s.AmbiguousError} }
+
 // The saver stands for a cluster that has time for 10,000 look-ups in a turn. The first 6,000 ids are new, and the rest have been on many feeders.
 func TestPointsWithNoFeederThatAreDearToLookUpAreSaved(t *testing.T) {
 	const cheap, all = 6000, 11_000

@@ -157,17 +157,24 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			parser.MaxFeederless = max(min(parser.MaxFeederless, batch.Len())/2, 1)
 			continue
 		}
-		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
+		ambiguous, isAmbiguous := errors.AsType[*client.AmbiguousError](err)
+		if isAmbiguous {
+			sink = unambiguous{sink, ambiguous}
+		}
+		if isAmbiguous && !errors.Is(err, client.ErrUnknown) {
 			// The same text goes again, and this time those lines are named.
 			rewind()
-			sink = unambiguous{sink, ambiguous}
 			continue
 		}
-		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
+		expired, isExpired := errors.AsType[*client.ExpiredError](err)
+		if isExpired {
+			sink = newUnexpired(sink, expired)
+		}
+		if isAmbiguous || isExpired {
 			// The rest is saved, so the same text is read again only to name those lines.
 			rewind()
 			batch.Reset()
-			parser.Parse(text[:len(text)-len(rest)], true, newUnexpired(sink, expired), math.MaxInt)
+			parser.Parse(text[:len(text)-len(rest)], true, sink, math.MaxInt)
 		} else if err != nil {
 			return err
 		}
