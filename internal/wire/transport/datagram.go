@@ -32,6 +32,8 @@ const (
 	// probeEvery spaces out probes, which go unanswered for good behind some firewalls. They go on
 	// while datagrams are in use, since a receiver that gets none at all sees no gap.
 	probeEvery = time.Second
+	// A probe costs three packets. While all messages are short, missed heartbeats show that loss sooner, so retestEvery is enough.
+	retestEvery = 5 * time.Second
 	// A node whose datagrams pass while its connections do not would seem well, and could send no entry. So
 	// after probeEvery, and at least streak datagrams, a message goes by the connection. It has ackPatience to be acknowledged.
 	streak, ackPatience = 4, 300 * time.Millisecond
@@ -63,6 +65,8 @@ type shortcut struct {
 	backOff  backOff
 	// retesting means that the latest probe was sent while proven, and has had no answer yet.
 	retesting bool
+	// sentLong means that a message has been too long for a datagram since then.
+	sentLong bool
 	// The connection was last used at streamAt, and so many datagrams ago. It is checked once after that.
 	streamAt time.Time
 	since    int
@@ -109,6 +113,7 @@ func (s *shortcut) usable(message []byte, sure bool) bool {
 	}
 	unanswered := s.retesting && now.Sub(s.probedAt) > ackPatience
 	s.proven, s.since = s.proven && !sure && !unanswered, s.since+1
+	s.sentLong = s.sentLong || len(message) > maxDatagramMessage
 	if s.proven && len(message) > 0 && len(message) <= maxDatagramMessage && (s.since <= streak || now.Sub(s.streamAt) < probeEvery) {
 		return true
 	}
@@ -134,9 +139,13 @@ func (s *shortcut) send(message []byte) {
 // probeIfDue comes before a message goes by the connection, which must have taken all those before.
 func (s *shortcut) probeIfDue() {
 	s.mu.Lock()
-	due := time.Since(s.probedAt) >= probeEvery && (s.proven || time.Now().After(s.backOff.until) && !s.stream.awaitsAck())
+	every := probeEvery
+	if s.proven && !s.sentLong {
+		every = retestEvery
+	}
+	due := time.Since(s.probedAt) >= every && (s.proven || time.Now().After(s.backOff.until) && !s.stream.awaitsAck())
 	if due {
-		s.probedAt, s.retesting = time.Now(), s.proven
+		s.probedAt, s.retesting, s.sentLong = time.Now(), s.proven, false
 	}
 	s.mu.Unlock()
 	if due {
