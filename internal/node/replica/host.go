@@ -85,9 +85,10 @@ type Host struct {
 	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
 	readWave *readcheck.Wave
-	// wideWave takes the small pieces of wide writes, and writeWave all others.
-	writeWave, wideWave writeWave
-	syncAt              time.Duration // no sync starts before
+	// wideWave takes the small pieces of wide writes, gatheredWave those that are held, and writeWave all others.
+	writeWave, wideWave, gatheredWave writeWave
+	hold                              time.Duration
+	syncAt                            time.Duration // no sync starts before
 
 	hurries []hurry
 	jobs    []turns.Job // have yet to be taken
@@ -253,6 +254,7 @@ func (h *Host) Tick(now time.Duration) {
 		h.trails.Age(now)
 		h.relievePressure()
 		h.auditOrphans()
+		h.reviewHold()
 		h.syncSoon = true // commit indexes and trims are synced lazily
 	}
 }

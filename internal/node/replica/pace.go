@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/wire/protocol"
 )
 
@@ -46,6 +47,13 @@ const (
 	maxGather = maxPace / gatherShare
 	// A piece of smallPieceBytes is worth an entry of its own.
 	smallPieceBytes = 4 << 10
+)
+
+// Gatherers send at one beat, but their pieces arrive over tens of milliseconds, and each would have its own envelopes
+// and syncs. So the first waits for the others: holdPerPartner for each partner beyond fewPartners, which have short beats.
+const (
+	fewPartners             = 16
+	holdPerPartner, maxHold = time.Millisecond, 40 * time.Millisecond
 )
 
 // writeWave paces the entries of the ranges that a machine leads.
@@ -146,7 +154,18 @@ func (h *Host) openWave(w *writeWave) {
 
 func (w *Write) wide() bool { return w.Nodes >= protocol.WideNodes && len(w.Batch) < smallPieceBytes }
 
-func (h *Host) waves() [2]*writeWave { return [...]*writeWave{&h.writeWave, &h.wideWave} }
+// holds reports whether a write is a gathered piece that should wait for the others of its beat.
+func (h *Host) holds(w *Write) bool {
+	return h.hold > 0 && w.Tickets != nil && w.Kind == whereabouts.Points && w.Tries == 0 && w.BeganBy == 0 && len(w.Batch) < fullWaveBytes/fewPartners
+}
+
+func (h *Host) reviewHold() {
+	h.hold = min(time.Duration(len(h.Peers.Partners())-fewPartners)*holdPerPartner, maxHold)
+}
+
+func (h *Host) waves() [3]*writeWave {
+	return [...]*writeWave{&h.writeWave, &h.wideWave, &h.gatheredWave}
+}
 
 func (h *Host) waveFor(w *Write) *writeWave {
 	if w.wide() {
@@ -158,7 +177,11 @@ func (h *Host) waveFor(w *Write) *writeWave {
 // mayPropose reports whether a seat may start an entry now. If not, it will be woken when it may.
 func (h *Host) mayPropose(s *seat, queued []Write) bool {
 	w := &h.wideWave
-	if slices.ContainsFunc(queued, func(write Write) bool { return !write.wide() }) {
+	if !slices.ContainsFunc(queued, func(write Write) bool { return !h.holds(&write) }) {
+		if w = &h.gatheredWave; len(w.waiting) == 0 && h.now != w.openAt {
+			w.nextAt = queued[0].queuedAt + h.hold
+		}
+	} else if slices.ContainsFunc(queued, func(write Write) bool { return !write.wide() }) {
 		w = &h.writeWave
 	}
 	if h.now >= w.nextAt {
