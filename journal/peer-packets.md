@@ -63,3 +63,25 @@ In the balancer's model, with 80 machines, 20 neighbouring ranges had 0.45 of th
 | 4 | 2 | 0.95 | 1,820 | 470 | 44 |
 
 The cheapest that is enough was chosen. It costs a copy of one half after most splits. Such keepers look for a new place four times as often, or a large cluster was slow to come to rest.
+
+## Riders
+
+On 70 one-core servers with scattered writes, each sent 750 to 1,000 envelopes a second, and about 1,100 packets with no load. So we counted envelopes by what they held, [in the simulator](../experiments/gathering):
+40 machines, 480 ranges, five waves a second, 2 ms round trips and no readers. One run each, of four seconds, soon after the ranges had spread. Heartbeats alone would be 195 a second, and appends need about 140.
+
+| a second on each machine | all envelopes | appends | control, with notices or acknowledgements | only about a departed node | bare heartbeats | write p50, ms |
+|---|---|---|---|---|---|---|
+| Before | 570 | 168 | 286 | 42 | 43 | 115 |
+| Notices and witnesses' acknowledgements ride | 514 | 175 | 249 | 34 | 42 | 119 |
+| And departed nodes are asked less, and pieces are held | 403 | 148 | 203 | 0 | 25 | 143 |
+
+- **Riders.** A message that nobody waits for stays in the post until an envelope goes to its node, for at most 0.2 s. A hurry or a waiting read sends it off. Alone this gained only a tenth, since each prompt envelope had also saved part of a heartbeat.
+  The leader's check for lagging followers had to allow for it, or every ride would have drawn a Raft heartbeat.
+- **Departed nodes** were a surprise. After each move the leader asked twice a second whether the old node's disk was clean, and the answer is no for five minutes. That was a third of all idle envelopes.
+  The node now says when it expects no change, and is asked every 4 s. `purge` and `node leave` can take that much longer.
+- **Held pieces.** A leader lets a gatherer's piece wait 1 ms for each partner beyond 16, up to 40 ms, for the others of its beat. It is the rest of the last row, and all of its added wait. Syncs stayed at 20 a second.
+  Simulated pieces arrive closer together than real ones, which had 50 to 66 syncs, so real machines should gain more.
+- **Probes** of a working datagram path cost three packets a second on every link, 135 with 45 partners (calculated). They are needed that often only where long messages would hide a loss from the heartbeats. Other links now probe every 5 s.
+
+Fewer ranges were not tried. With 60 seats a leader already writes to most of its partners in each wave, so halving the ranges would save far less than half, and would coarsen the balance.
+What is left above the heartbeats is appends, TCP's acknowledgement of each, and the keepers' answers.

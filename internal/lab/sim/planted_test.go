@@ -102,6 +102,10 @@ var otherBugs = []plantedBug{
 		new: "if ticket := s.host.Log.Seal(); !BUG {\ns.barrier = ticket\n}\n} else if",
 	},
 	{
+		name: "let nothing ride", file: "node/rides.go", old: "out.Pace == replica.AtOnce", new: "out.Pace == replica.AtOnce || BUG && out.Pace == replica.Riding",
+		story: "TestSpareAcknowledgementsAndNoticesNeedNoEnvelopes",
+	},
+	{
 		name: "hurry no witness", file: "node/replica/thrift.go", old: "if !other.Keeper && h.now", new: "if !BUG && !other.Keeper && h.now",
 		story: "TestWitnessesSyncAtLeisureUntilAKeeperIsLate",
 	},

@@ -16,6 +16,9 @@ import (
 // A node that answers is asked every askCleanEvery, and others ever less often, down to askSilentEvery.
 const askCleanEvery, askSilentEvery = 500 * time.Millisecond, 10 * time.Second
 
+// askIdlerEvery is for a node whose log will not be expunged for some time, as after nearly every move.
+const askIdlerEvery = 4 * time.Second
+
 // rollOfDeparted is a leader's timing of its questions, by node.
 type rollOfDeparted map[string]struct{ heardAt, askAt time.Duration }
 
@@ -23,6 +26,7 @@ type rollOfDeparted map[string]struct{ heardAt, askAt time.Duration }
 type cleaning struct {
 	// logThrough has, for each range of which only bytes in the log's files may be left, the position that those end at.
 	logThrough map[cluster.RangeID]int64
+	// askedAt may be to come, for a leader that has been told to wait.
 	askedAt    time.Duration
 	looseFiles bool
 }
@@ -58,11 +62,14 @@ func (h *Host) answerIfClean(from cluster.Node, m *Message) {
 	if m.Route == nil {
 		return
 	}
-	kind := KindUnclean
-	if h.cleaning.askedAt = h.now; h.isCleanOf(m.Route) {
-		kind = KindClean
+	answer, wait := Message{Kind: KindUnclean}, time.Duration(0)
+	if h.isCleanOf(m.Route) {
+		answer = Message{Kind: KindClean, Nonce: m.Nonce}
+	} else if !h.draining && h.expunging.dueAt > h.now+askIdlerEvery {
+		answer.Nonce, wait = unhurried, askIdlerEvery
 	}
-	h.reply(from, m, Message{Kind: kind, Nonce: m.Nonce})
+	h.cleaning.askedAt = max(h.cleaning.askedAt, h.now+wait)
+	h.reply(from, m, answer)
 }
 
 func (h *Host) isCleanOf(route *cluster.Route) bool {
@@ -92,6 +99,9 @@ func (h *Host) isCleanOf(route *cluster.Route) bool {
 func (s *seat) hearDeparted(from cluster.Node, m *Message) {
 	if times, asked := s.leader.departed[from.Name]; asked {
 		times.heardAt, times.askAt = s.host.now, min(times.askAt, s.host.now+askCleanEvery)
+		if m.Kind == KindUnclean && m.Nonce == unhurried {
+			times.askAt = (s.host.now/askIdlerEvery + 1) * askIdlerEvery // so that a machine's questions go together
+		}
 		s.leader.departed[from.Name] = times
 	}
 	if m.Kind == KindClean && s.listsAsDeparted(from.Name) {

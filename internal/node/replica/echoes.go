@@ -11,7 +11,7 @@ import (
 // Raft follows each commit with an empty append to every follower, which answers
 // by repeating its last acknowledgement. That is half of all messages. The repeat
 // is dropped. The notice of a commit is held back, since the next entry will carry
-// it, unless the follower has readers. To Raft these are loss and delay.
+// it, unless the follower has readers. If none comes, it rides on a heartbeat. To Raft these are loss and delay.
 const (
 	// noticeDelay is how long a notice is held, to the next tick.
 	noticeDelay = TickInterval
@@ -24,6 +24,10 @@ const (
 // echoes is what a follower has lately told its leader.
 type echoes struct {
 	lastAck acknowledgement
+	// acksAreSpare means that the latest append was unhurried, and that the leader has not asked since.
+	acksAreSpare bool
+	// hurriedTo is the index in the latest KindHurry.
+	hurriedTo uint64
 	// askAt is when it may ask for commits again.
 	askAt time.Duration
 }
@@ -38,6 +42,17 @@ type commitNotice struct {
 	acked       uint64 // the latest index that it has acknowledged
 	promptUntil time.Duration
 }
+
+// paceOfAck lets an acknowledgement ride if it is spare, or answers a notice that later entries have overtaken.
+func (s *seat) paceOfAck(m *pb.Message) Pace {
+	overtaken := s.lastAck.to == m.GetTo() && s.lastAck.term == m.GetTerm() && s.lastAck.index > m.GetIndex()
+	if m.GetType() == pb.MsgAppResp && !m.GetReject() && (s.acksAreSpare || overtaken) {
+		return Riding
+	}
+	return AtOnce
+}
+
+func (h *Host) hasten(to cluster.Node) { h.outbox = append(h.outbox, Outgoing{To: to, Pace: Hasten}) }
 
 // repeatsAck reports whether m tells the leader nothing new. A heartbeat
 // makes the seat forget, so an acknowledgement that was lost does go again.
@@ -83,9 +98,9 @@ func (s *seat) overtakesNothing(m *pb.Message) bool {
 	return s.leader != nil && len(m.GetEntries()) == 0 && s.leader.progressOf(cluster.SeatID(m.GetTo())).notice.acked == m.GetIndex()
 }
 
-func (s *seat) sendNotice(n *commitNotice) {
+func (s *seat) sendNotice(n *commitNotice, pace Pace) {
 	if n.held != nil {
-		s.transmit(n.held)
+		s.transmit(n.held, pace)
 		n.held = nil
 	}
 }
@@ -93,8 +108,16 @@ func (s *seat) sendNotice(n *commitNotice) {
 func (s *seat) sendOldNotices() {
 	delay := noticeDelay + s.host.wideWave.pace(s.host.now)
 	for _, other := range s.state.Descriptor.Seats {
-		if p := s.leader.progress[other.ID]; p != nil && s.host.now-p.notice.heldAt >= delay {
-			s.sendNotice(&p.notice)
+		p := s.leader.progress[other.ID]
+		if p == nil || p.notice.held == nil {
+			continue
+		}
+		due := p.notice.heldAt + delay
+		if p.spared && !s.overtakesNothing(p.notice.held) {
+			due += 2 * RideWait // for the acknowledgement, without which it needs an envelope in the bulk lane
+		}
+		if s.host.now >= due {
+			s.sendNotice(&p.notice, Riding)
 		}
 	}
 }
@@ -110,10 +133,11 @@ func (s *seat) askForCommits() {
 	}
 }
 
-func (s *seat) promptSeat(id cluster.SeatID) {
+func (s *seat) promptSeat(other cluster.Seat) {
 	if s.leader != nil {
-		n := &s.leader.progressOf(id).notice
+		n := &s.leader.progressOf(other.ID).notice
 		n.promptUntil = s.host.now + readerMemory
-		s.sendNotice(n)
+		s.sendNotice(n, AtOnce)
+		s.host.hasten(other.Node)
 	}
 }

@@ -66,6 +66,8 @@ type progress struct {
 	activeAt   time.Duration
 	rejoining  uint64
 	match      uint64
+	// spared means that the latest entries went to it unhurried.
+	spared bool
 	// stuckChecks counts the checks at which the seat was behind, and no further than before.
 	stuckChecks int
 	notice      commitNotice
@@ -195,8 +197,10 @@ func (s *seat) beatIfDue() {
 		node, _ := s.nodeOf(cluster.SeatID(id))
 		if !s.host.Peers.Alive(node.Name) {
 			dead, known.stuckChecks = append(dead, id), 0
-		} else if p.Match < l.lastAtCheck || p.State != tracker.StateReplicate {
+		} else if p.Match < l.lastAtCheck && !s.owesSpareAck(known) || p.State != tracker.StateReplicate {
 			lagging = true
+		} else if p.Match < l.lastAtCheck {
+			s.stir()
 		}
 	})
 	for _, id := range dead {

@@ -61,7 +61,7 @@ const (
 	KindAlsoStopping
 	// KindFarewell says that the sender has stopped for good, and how its disk stands.
 	KindFarewell
-	// KindHurry asks a witness to sync the appends whose Nonce said that they could wait.
+	// KindHurry asks a witness to sync and acknowledge the unhurried appends, through index Nonce.
 	KindHurry
 	// KindInquiry asks what a node has for the protocol.CopyRequests in Data. KindSupplies gives a cluster.Position for each, and the Nonce.
 	KindInquiry
@@ -69,7 +69,8 @@ const (
 	// KindCopiesAsk asks whether the range has three whole copies now. If so, its leader's KindCopies gives its Route, and the Nonce.
 	KindCopiesAsk
 	KindCopies
-	// KindCleanAsk asks a node that has left whether its disk has none of Route's keys. KindClean or KindUnclean returns the Nonce.
+	// KindCleanAsk asks a node that has left whether its disk has none of Route's keys. KindClean returns the Nonce.
+	// That of KindUnclean is unhurried if the node expects no change soon.
 	KindCleanAsk
 	KindClean
 	KindUnclean
@@ -241,4 +242,20 @@ func (m *Message) Bulk() bool { return m.Kind == KindExcerpt || m.Kind == KindAp
 type Outgoing struct {
 	To      cluster.Node
 	Message Message
+	Pace    Pace
 }
+
+// Pace says how soon a message must go.
+type Pace uint8
+
+const (
+	// AtOnce is in an envelope of this turn.
+	AtOnce Pace = iota
+	// Riding is in the next envelope that goes to the node anyway, and within about RideWait.
+	Riding
+	// Hasten is no message. It sends off those that are Riding to the node.
+	Hasten
+)
+
+// RideWait is the usual time between heartbeats.
+const RideWait = 200 * time.Millisecond

@@ -112,7 +112,8 @@ func (s *seat) stepRaft(sender cluster.Seat, message *Message) {
 		if s.host.backlogged() && slices.ContainsFunc(m.GetEntries(), hasPoints) {
 			return // the leader sends it again
 		}
-		if s.canWait = true; message.Nonce != unhurried {
+		s.canWait, s.acksAreSpare = true, message.Nonce == unhurried && m.GetIndex() >= s.hurriedTo // a hurry may overtake its append
+		if !s.acksAreSpare {
 			s.syncHeld()
 		}
 		s.host.hearEntries()
@@ -120,6 +121,7 @@ func (s *seat) stepRaft(sender cluster.Seat, message *Message) {
 		s.noteAck(m)
 	case pb.MsgHeartbeat:
 		s.lastAck = acknowledgement{} // the leader may have missed it
+		s.acksAreSpare = false
 	case pb.MsgSnap:
 		return
 	}
@@ -210,12 +212,12 @@ func (s *seat) sendRaft(m *pb.Message) {
 		s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 		return
 	}
-	if !s.repeatsAck(m) && !s.holdsNotice(m) {
-		s.transmit(m)
+	if pace := s.paceOfAck(m); !s.repeatsAck(m) && !s.holdsNotice(m) {
+		s.transmit(m, pace)
 	}
 }
 
-func (s *seat) transmit(m *pb.Message) {
+func (s *seat) transmit(m *pb.Message, pace Pace) {
 	h, kind := s.host, KindRaft
 	if m.GetType() == pb.MsgApp && !s.overtakesNothing(m) {
 		kind = KindAppend
@@ -226,5 +228,11 @@ func (s *seat) transmit(m *pb.Message) {
 	if kind == KindAppend && s.canSpare(m) {
 		message.Nonce = unhurried
 	}
-	s.send(cluster.SeatID(m.GetTo()), message)
+	if s.leader != nil && len(m.GetEntries()) > 0 {
+		s.leader.progressOf(cluster.SeatID(m.GetTo())).spared = message.Nonce == unhurried
+	}
+	at := len(h.outbox)
+	if s.send(cluster.SeatID(m.GetTo()), message); len(h.outbox) > at && kind == KindRaft {
+		h.outbox[at].Pace = pace
+	}
 }

@@ -205,7 +205,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindRaft, KindAppend:
 		s.stepRaft(sender, m)
 	case KindHurry:
-		s.syncHeld()
+		s.hurried(sender, m.Nonce)
 	case KindReadAsk:
 		s.answerRead(sender, m.Nonce)
 	case KindReadAnswer:
@@ -242,7 +242,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindCounted:
 		s.counted(m.From, m.Position)
 	case KindAwaiting:
-		s.promptSeat(m.From)
+		s.promptSeat(sender)
 	case KindFenced:
 		s.answerFence(sender, m.Nonce, m.Challenge)
 	}

@@ -12,7 +12,7 @@ import (
 // Three disks commit an entry, so while the keepers are prompt the witnesses' syncs are spare.
 // Witnesses get every entry at once, but are told that it can wait for a sync that they make anyway,
 // or for a tick. If the keepers turn out late, the leader hurries them. They acknowledge nothing
-// before it is synced, so all of this only delays a sync.
+// before it is synced, so all of this only delays a sync. Their acknowledgements are as spare, and ride.
 
 // unhurried is the Nonce of such an append.
 const unhurried = 1
@@ -55,11 +55,26 @@ func (h *Host) hurryWitnesses() {
 		}
 		for _, other := range s.state.Descriptor.Seats {
 			if !other.Keeper && h.now >= next.at {
-				s.sendTo(other, Message{Kind: KindHurry})
+				s.sendTo(other, Message{Kind: KindHurry, Nonce: next.index})
 			}
 		}
 		return h.now >= next.at
 	})
+}
+
+func (s *seat) hurried(leader cluster.Seat, index uint64) {
+	s.acksAreSpare, s.hurriedTo = false, index
+	s.syncHeld()
+	s.host.hasten(leader.Node)
+}
+
+// spareChecks is how many checks for lagging followers a spare acknowledgement may take: a sync at a tick, and a ride.
+const spareChecks = int((2*TickInterval+RideWait)/busyBeat) + 1
+
+// owesSpareAck reports whether a follower that is behind is a witness which nobody waits for yet.
+func (s *seat) owesSpareAck(known *progress) bool {
+	return known.spared && known.stuckChecks <= spareChecks && known.report != nil && !known.report.Backlogged &&
+		s.log.HardState().Commit >= s.leader.lastAtCheck
 }
 
 // syncHeld ends any wait of the seat's for a sync.
