@@ -34,3 +34,6 @@ The order of the tickets settles two values: a write that began after another wa
 To drop the idlest book would let one clock that is a year ahead make every other ticket look old.
 
 The [model](../experiments/gathering) has the new rules, and each of its eight is needed. A sender that is still there now lacks an outcome only if the range has forgotten its ticket, as it may forget a direct writer.
+
+In the checker's gateway load, 236 of 23,333 writes had ended so at 64309f2, counting those that were owed no service. At db06deee none of 22,462 did.
+Both runs had nine nodes on four busy cores, and both still failed `no-service`, with calls of all kinds that ran out of time. The second also found [an older bug](bugs/ambiguous-line-repeats-a-write.md).
