@@ -64,9 +64,47 @@ Now four meters of a large batch stand for all, and a point takes 2.7 to 3.0 µs
 A wrong guess is still turned back by the range, and the next 64 batches that have unknown meters are looked up in full. The price is that the rest of a batch may be saved before one of its points is refused as ambiguous.
 Asking first for a streak of full look-ups would make that rarer, but those are what timed out.
 
-A meter that has had a feeder is still looked up at every write, and one new meter has its whole piece looked up.
+One new meter still has its whole piece looked up.
 
 ## Import
 
 One goroutine did 63% of the importer's work. Checking for clashes and filling batches now have another, which gained less than that promised. The peer took 1.9 to 3.1 s on the crowded cores, against 2.8 to 4.0.
-The next guess was the single write in flight. [Three at once](../experiments/import/three-writes.patch) took 2.8 to 4.7 s there, with no core to spare, and has yet to be tried on an idle machine.
+The next guess was the single write in flight. [Three at once](../experiments/import/three-writes.patch) took 2.8 to 4.7 s there, with no core to spare.
+
+## A second pass
+
+The aims were still missed, so the load was profiled again, with `perf` on five nodes and four shared cores. No function has over 6%.
+
+| share of the CPU, % | district batches of 1,000 | of 10,000 |
+|---|---|---|
+| Parsing, sorting and encoding | 12 | 25 |
+| Three heads, and the leader's checks | 16 | 20 |
+| The loop: Raft, envelopes and their sends | 19 | 15 |
+| Writing and syncing the log | 12 | 9 |
+| The scheduler, and its watchdog's naps | 10 | 6 |
+
+A million meters lie in 50 ranges, so a batch of 1,000 is an entry of its own even at saturation. It then costs five seats a turn each, and 570 allocations of 250 KB in all. The peer does none of that.
+Halving it would take waves of 0.1 s or more, which the aim for the wait forbids.
+
+Four builds ran side by side, each on 8 cores of a 32-core machine whose host was busy. Cells are µs a point: the median and range of six runs, in the second round of `meterlab ops district scattered --via line --batch 1000,10000 --duration 2s --rounds 2 --settle 10s`.
+
+| build | district, 1,000 | district, 10,000 | scattered, 1,000 | scattered, 10,000 |
+|---|---|---|---|---|
+| Before | 2.7 (2.6 to 4.1) | 1.5 (1.4 to 1.9) | 5.4 (4.7 to 8.6) | 2.7 (2.4 to 3.3) |
+| Series resolved in steps, and one check of the log's folder | 2.6 (2.4 to 4.4) | 1.5 (1.3 to 1.9) | 5.2 (3.8 to 6.3) | 2.2 (2.1 to 2.5) |
+| That, with the whole heap in huge pages | 2.7 (2.5 to 3.1) | 1.5 (1.3 to 2.2) | 5.1 (4.3 to 8.0) | 1.8 (1.6 to 2.0) |
+| That, without those but built by a profile | 2.5 (2.4 to 3.8) | 1.5 (1.4 to 2.1) | 5.0 (4.1 to 6.1) | 2.2 (2.1 to 2.4) |
+
+**Series in steps.** A scattered batch was hashed to warm the cache, and then looked up one series at a time, with a second hash and some hopeless guesses. Each step is now taken for 128 readings at once, and its result is used.
+
+**The log's names.** Each sync looked at every live file twice, which took 3.7% of the first profile. It now looks at their folder's time, once that has stood for longer than the file system's clock takes to tick. That gain is too small to show above.
+
+**Huge pages.** An earlier trial found no gain, but had not checked that the kernel gave any. With them a head takes a scattered point in 140 to 250 ns, where it took 220 to 420 (`BenchmarkSweeps`, two runs).
+The first version remade the whole heap every 2 s, and so raised the first round of small batches to as much as 10 µs a point. Now 16 pages are tried each quarter second, and only of memory that is in use.
+
+**A profile-guided build** gained nothing beyond the noise, and would have every build compile the standard library again. It was left out.
+
+**Import** is bound by the goroutine that parses rows: in a traced run it never waited for a write. So three writes in flight gained nothing on an idle machine either (3.0 to 3.3 s, against 3.1 to 3.3; six runs).
+Passing a third of the bytes to the next goroutine gained nothing, and splitting cells on the parser's own goroutine lost only a tenth. Only parsing blocks side by side would help, and the parser's checks carry state from row to row.
+
+Not tried: slots that hold the key, which would spare one of a scattered point's three cache misses; and reusing envelopes' buffers, which are 29% of the bytes allocated.
