@@ -3,7 +3,7 @@
 **The problem.** On 16 servers a small query waited 24 ms where a round trip took 3, and the p99 of `daily` was over three times the bare network's.
 
 **The result.** The protocol's share is now close to its floor: two round trips, or three for a meter with no guess. The targets of 1.5 times the bare network and half the CPU are **missed**.
-On loopback nothing measurable was gained in the wait, and about 5% of the CPU. The 16 servers were not run again.
+On loopback nothing measurable was gained in the wait, and about 5% of the CPU. [Later runs](#on-16-servers) on 16 servers did better.
 
 ## Where the round trips went
 
@@ -74,6 +74,21 @@ Against VictoriaMetrics just after 1.151, at `GOGC=400`, in closed loops of 2 s 
 
 Of the 90 days, half is the fixed cost of two checked scans on half-idle nodes. Sending is 13%, asking whether pages are in memory 9%, checksums 8% and a copy 4%.
 So even free reading would not reach a fifth. A node still calls itself through a socket: in a large cluster it is seldom the keeper, and that was not tried.
+
+## On 16 servers
+
+At 20,000 `daily` queries a second with all writes and TLS, in seven calm periods of 10 s from three runs (64309f2, 38e630a5, 96ca10a), the median was 10 to 12 ms. The p99 was 41 to 52 ms, but 105 and 113 in the first run's first two.
+The bare network's p99 was 30 to 50 ms, measured once. So the target of 1.5 is about met in settled periods. That of 3 for every kind is not sure: 90 days had 68 and 146 ms in the two that we looked at.
+
+The servers used 24 to 28 cores, and **the target of 16 is missed.** The profile is flat. Scans with their TLS are 36%, the loop about 25%, Go's scheduler 10%, the log's writes 7% and the collector 4%.
+
+| change | by itself, as a share of a node's profile |
+|---|---|
+| HTTP's socket calls are hidden from Go's scheduler, as the other connections' were | Its monitor thread had taken 8% for a meter's hour as JSON, and no longer shows. |
+| A file remembers for a second which of its parts are in memory, unless it has lately lacked a page | Asking had taken 13% for 90 days, and 3 to 6% for `daily`. Cold files are asked about as before. |
+| A piece of 32 to 36 KB is no longer copied to new memory | 2.4% for a meter's hour as JSON, which happens to have that size. |
+| A small call for copies is answered on the thread that ends its check | Within the noise. |
+| A meter's scan [prefers a keeper of its part of the directory](../experiments/small-reads/beside-the-directory.patch) | On five nodes, from 3% more packets to 26% fewer in three pairs of runs, and a worse p99 in each. Not kept. |
 
 ## One scan by default?
 
