@@ -14,4 +14,4 @@ A route that lists the node makes its seat. It is not cleared until the routes c
 
 **Cost.** One search for each such range. If no seat of one answers, `/ready` waits for it.
 
-**Tests.** `TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway`, all of whose 32 runs failed at first, and `TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp`.
+**Tests.** `TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway`, all of whose 32 runs failed at first, `TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp` and `TestANodeIsNotClearedWhileItsSearchForARightHalfIsHeldUp`.

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/node/tree"
 	"meterline/internal/storage/vfs"
 )
 
@@ -91,6 +92,8 @@ type absence struct {
 	writes          int
 	// newsAfter is how long the right half takes to reach the node once it is back.
 	newsAfter time.Duration
+	// searchesWait holds up the tree's answers as long.
+	searchesWait bool
 }
 
 // clearedTooSoon says if the node is cleared without its seat in the right half.
@@ -116,6 +119,9 @@ func (a absence) clearedTooSoon(w *world) error {
 		e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
 			return to == absent && w.now < absent.began+a.newsAfter && (m.Range == right || m.Kind == replica.KindAppend && m.Range == pointsRange)
 		})
+		e.Tree = slices.DeleteFunc(e.Tree, func(m *tree.Message) bool {
+			return a.searchesWait && to == absent && w.now < absent.began+a.newsAfter && m.Answer != nil
+		})
 		return false
 	}
 	absent.start()
@@ -136,6 +142,12 @@ func TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway(t *testin
 		a.newsAfter = time.Second
 		t.Run(name, func(t *testing.T) { script(t, func(w *world) { w.complain(a.clearedTooSoon(w)) }) })
 	}
+}
+
+func TestANodeIsNotClearedWhileItsSearchForARightHalfIsHeldUp(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(absence{replaced: true, newsAfter: 10 * time.Second, searchesWait: true}.clearedTooSoon(w))
+	})
 }
 
 func TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp(t *testing.T) {

@@ -15,7 +15,7 @@ var membershipBugs = []plantedBug{
 	},
 	{
 		name: "call a node cleared before it has found what split off", file: "node/housekeeping.go", old: "len(n.index.unseen) == 0 &&",
-		new: "(BUG || len(n.index.unseen) == 0) &&", story: "TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp",
+		new: "(BUG || len(n.index.unseen) == 0) &&", story: "TestANodeIsNotClearedWhileItsSearchForARightHalfIsHeldUp",
 	},
 	{
 		name: "take no reserve on a full disk", file: "storage/wal/sync.go", old: "if vfs.Full(err) && s.wasFull {",
