@@ -64,7 +64,11 @@ func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 		api := new(shunning)
 		n, handled := startNode(t, ServerConfig{Security: security, Calls: echo, HTTP: api}), &api.handled
 		const ok, busy, alice, bob = http.StatusOK, http.StatusServiceUnavailable, "Authorization: Token a\r\n", "Authorization: Token b\r\n"
-		fresh := func() webSender { return newWebSender(t, security, n.addr) }
+		var senders []webSender
+		fresh := func() webSender {
+			senders = append(senders, newWebSender(t, security, n.addr))
+			return senders[len(senders)-1]
+		}
 		earlier := fresh()
 		earlier.want(ok, "GET /v1/points", alice, "")
 		fresh().want(ok, "GET /v1/points?flood", alice, "")
@@ -90,6 +94,10 @@ func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 		writer.want(ok, "GET /v1/points", bob, "")
 		earlier.want(ok, "GET /v1/points", alice, "")
 		fresh().want(ok, "GET /health", alice, "")
+		for _, s := range senders {
+			s.conn.Close()
+		}
+		eventually(t, "no connection to be counted", func() bool { return n.connections.Load() == 0 })
 		mustEcho(t, newPool(t, security), n.addr, read)
 	})
 }
