@@ -333,3 +333,32 @@ Other models checked these. The last two did not exist at be2dbd4.
 | The two that lose the first range alone | As strict. They wait for that range to settle first. |
 | `TestAnUnnamedLastCellMovesNoNameRight` | As strict against wrong values. Two headers that read two ways must now be refused. |
 | `TestALaterFeederKeepsToWhatAnEarlierWasGiven` | Weaker: three cases may be refused again, since [their fix was undone](bugs/retention-failed-an-increase-by-feeder.md). The sums are checked as before. |
+
+## Since 64309f2
+
+A model that wrote none of these changes read every test that lost a line. One was weaker, and is restored.
+
+| test | what had gone |
+|---|---|
+| `TestAShunnedSenderIsRefusedUnreadAndNobodyElse` | Its forerunner required that refused connections stop counting against the limit. They are now kept open, so it closes them and requires the same. |
+
+These stand. The verdicts come from reading, except where a run is named.
+
+| test | why |
+|---|---|
+| `TestNewHandshakesPassACrowdOfOldOnes` | Crowded handshakes are no longer dropped, on purpose. A client must now get in as well as a peer. |
+| `TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed` | It went with a function that had no caller. |
+| `TestSeatMessagesChangeOnlyWithTheEnvelopesVersion` | It pinned one message. The record of formats pins the fields of all. |
+| `TestVersion4` of digests, and the tests that name the folder's format | They follow formats that are not yet released. |
+| `TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce` | Stricter: an unknown outcome used to pass in three cases of five. |
+| The planted bugs of gathered writes | One went with its mechanism, and four are new. None is planted in the forgetting of receipts, which only `TestARecordAgreesWithAMap` and the model check. |
+| The planted "overlook a reading that moves during a query" | A story catches it in place of the seeds, which catch the same fault in the new way of reading. |
+| The simulator's `machine.sound`, and its hidden rollbacks | An outdated machine counts as down only once an upgrade has been finished. Three seeds in four hide rollbacks from partners, so the old checks still meet disks that nobody has exposed. |
+| `growthAround`, `growthWithLate` | They ask for a partial answer to keep reaching the listing, and take none. Twelve cases also run by the new way. None of them has a delete, which [showed a bug there](bugs/refiled-day-counts-twice.md). |
+| `TestRefusalsNameTheirCause`, and the grammar of random queries | Four statements are now answered, and are compared with PostgreSQL. Their neighbours are refused. |
+| `TestPurgeDoesNotWaitForDeletesThatComeAfterIt` | It was allowed to fail, and now must pass. Its minute, in place of 10 s, could let the old bug pass by chance, so a test with no clock checks the exact round. |
+| `TestASecondProcessUnderASparesNameIsToldToStop` | It now forbids its symptom, but in 45 timings, where it looked for it in up to 200. `-namesake-timings` gives more. |
+| `TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte` | Its logs have reserves, as the server's do. Its disks let a file be overwritten, so the case that does not stays a known issue. |
+| `TestAMeterThatMovesDuringAVastTotalCountsOnce` | The same figure. It required that a move after the window cost no second read, which was [the bug](bugs/refiled-day-counts-twice.md), and now requires one. |
+| The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |
+| The independent history checker's totals | It was wrong once. A lone reading borrows the id's interval if its neighbour has no feeder, and the checker took a write that never landed for that neighbour. It now looks as far as the nearest sure reading. By the manual the hold was 52.26 s, and the answer had exactly that. |

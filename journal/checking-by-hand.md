@@ -1,0 +1,41 @@
+# Trying the new paths as an operator would
+
+Upgrades, vouching, token limits, gateway credentials and corrections during a restore each came with their author's tests. Those tests share their author's idea of what happens.
+So a model that wrote none of them drove real processes through likely accidents, with a writer and a reader that judged every whole answer.
+
+## What it found
+
+**An increase of `all` counted a day twice, with no mark.** Under unique ids, 1,500 meters had a day sent under a later feeder and deleted from the earlier one, 25 at a time, while increases ran.
+At 9f7bbdfa, 7 of 245 answers were too high. At 64309f2, none of 173 was. [It is mended](bugs/refiled-day-counts-twice.md).
+No test had refiled a day between the reads of two ranges.
+
+Our first run seemed to show it in 25 answers of 130, with undeclared ids. That was our mistake: there, a day that is stored under two feeders is in both.
+
+**A node that had missed an upgrade blamed its peers.** Its `status` called the upgraded nodes silent, and advised forgetting them. `forget --missing --accept-loss` then went through, although the node was dropping their messages as too new.
+With no spare among the outdated nodes, nothing was served. One with no seat passed `/health` while it refused every write.
+
+## What held
+
+| path | tried, at 62d7c1a7 or 9f7bbdfa |
+|---|---|
+| Upgrades, on 7 and 10 nodes | Forward and back under load. One node paused and one off at `finish`. An old gateway. The old program on a new folder and on an empty one. A blackout with a copy from before `finish`. Backups read by the other program. |
+| Vouching, on 12 nodes | One rolled-back disk beside two forgotten machines, and three rolled back at once: the ranges stayed down and were named. Five blackouts in a row made no disk look old. A snapshot was a copy that had been called `moved`. |
+| Clones | One beside its original exited. One whose original was down saved nothing, and exited when that came back. |
+| A restore with unique ids | About 2,150 corrections under other feeders, or none, were acknowledged during three restores, each with a node killed. No reading had two values, and none was undone. Two more restores were refused, as the corrections came before their look. |
+| Token limits | Points, summaries, listings and SQL with cursors, at a gateway, and the first three at a node. Answers past their time were cut visibly. Failed queries kept no place. Six bad limits were refused by line. |
+| A gateway's credentials | A client's folder and a revoked token gave clear errors. `init`, `leave`, `scrap` and `aside` were refused. `forget`, `loss resent` and `finish` had nothing to do, so their refusal was not reached. |
+| An outage that ends during an increase | All 257,079 rows for the day of return were marked as estimated. The bound on what a query remembers, over a million meters, was not reached. |
+| A frozen process whose rank no disk took | With the log's writes stalled, and a replacement at the same address. In four runs the minority answered nothing, and three logged that they recovered again. Four runs without the rule lost nothing either, so this shows only that the rule is reached. |
+| The console's [eight outage cases](console-outages.md) | Each shows what it should, in Chromium. |
+
+Two small things are left. Limits that are written after a token's digest become part of its name, and limit nothing. The new program's `upgrade finish` succeeds, and changes nothing, while no node has that program.
+
+## Runs
+
+These are the [independent checks](../experiments/adapted-checks/README.md), on one shared machine.
+
+| commit | run | cores | result |
+|---|---|---|---|
+| 62d7c1a7 | With a gateway, 10 faults | 4, shared with builds | No wrong answer. **1,023 `no-service`** of 41,748 owed calls, and **15 `slow-refusal`**. |
+| db06deee | The same | 4 | No wrong answer. **213 `no-service`** of 40,558, and **1 `slow-refusal`**. The first came from a delete that lost its consent. The rest came after the nodes began to log that they were held up, on the way to 350 ranges. |
+| 9f7bbdfa | 133 bug scripts, five at a time | 4, shared with the whole suite | 127 behaved. **The flood over HTTP failed.** Five could not tell: two lack a collector, one read a page that has moved, and two ran out of time or never reached their trigger. |
