@@ -21,6 +21,10 @@ var ageBugs = []plantedBug{
 		new: "if !BUG {\nr.leash.EndBefore(start)\n}", story: "TestStormsOverRowsOfFiles",
 	},
 	{
+		name: "spare a file that holds deleted points", file: "storage/store/spare.go", old: "return found || err != nil",
+		new: "return found && !BUG || err != nil", story: "TestDeletedBytesLeaveEveryDiskUnasked",
+	},
+	{
 		name: "let deletes gather for ever", file: "storage/store/gathering.go", old: "g.ages >= s.engine.options.GatherAges",
 		new: "!BUG && g.ages >= s.engine.options.GatherAges", story: "TestDeletesThatGatherAreErasedInTimeUnasked",
 	},

@@ -28,7 +28,10 @@ func (e *Engine) Compact() (bool, error) {
 		return false, err
 	}
 	if e.compaction == nil {
-		if e.compaction = e.nextCompaction(); e.compaction == nil {
+		var spared bool
+		if e.compaction, spared = e.nextCompaction(); spared {
+			return true, e.saveOrLeaveToFlush()
+		} else if e.compaction == nil {
 			return false, nil
 		}
 	}
@@ -43,8 +46,8 @@ func (e *Engine) Compact() (bool, error) {
 	return true, e.saveOrLeaveToFlush()
 }
 
-// nextCompaction gives the stores their turns in order of id.
-func (e *Engine) nextCompaction() *compaction {
+// nextCompaction gives the stores their turns in order of id. It may spare a file its rewrite instead.
+func (e *Engine) nextCompaction() (_ *compaction, spared bool) {
 	stores := e.Stores()
 	first, _ := findStore(stores, e.lastCompacted+1)
 	for i := range stores {
@@ -62,6 +65,9 @@ func (e *Engine) nextCompaction() *compaction {
 			continue
 		}
 		s.tidy.Store(false)
+		if len(inputs) == 1 && s.spare(v, inputs[0]) {
+			return nil, true
+		}
 		if inputs = s.fitIntoRoom(v, inputs); inputs == nil {
 			continue
 		}
@@ -77,9 +83,9 @@ func (e *Engine) nextCompaction() *compaction {
 		}
 		e.lastCompacted = s.id
 		e.rearranging.Store(rearranging)
-		return c
+		return c, false
 	}
-	return nil
+	return nil, false
 }
 
 // fitIntoRoom keeps a merge from taking the last space, which the log needs more. In its place

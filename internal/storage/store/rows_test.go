@@ -51,6 +51,22 @@ func TestADeleteOrASplitRewritesOnlyTheFilesAroundIt(t *testing.T) {
 	expectAll(t, r.store, r.model)
 }
 
+func TestADeleteRewritesNoFileThatLacksItsPoints(t *testing.T) {
+	r := aged(t, Options{FileBytes: 2 << 10})
+	everywhere := r.written(func() { r.delete(wholeMeter("49")); r.engine.HurryPurges() })
+	r.write(at(seriesKey(1, 49, "kw"), epoch+3*hour, 7)) // the meter is back, in one window of four
+	r.flush()
+	settle(r, r.engine)
+	once := r.written(func() { r.delete(wholeMeter("49")); r.engine.HurryPurges() })
+	if r.filesHold(seriesKey(1, 49, "kw")) || r.engine.HasRemnants() || r.store.Status().Purging != 0 {
+		t.Error("the meter is not gone")
+	}
+	if t.Logf("%d bytes, and then %d", everywhere, once); once > everywhere/3 {
+		t.Errorf("a meter in one window took %d bytes to delete, and in four %d", once, everywhere)
+	}
+	expectAll(t, r.store, r.model)
+}
+
 func TestDeletesGatherUntilTheirTimeIsUp(t *testing.T) {
 	const ages = 10
 	for how, end := range map[string]func(*rig){
