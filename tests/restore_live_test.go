@@ -351,5 +351,8 @@ func TestAnUpgradedClusterThatIsRestoredTakesAFirstBucket(t *testing.T) {
 	check(t, c.db.OfferBucket(t.Context(), "north"))
 	got, err := c.db.Buckets(t.Context())
 	check(t, err)
-	knownbug.Shows(t, expect(got.Accepts("north"), "it has %+v", got))
+	check(t, expect(got.Accepts("north") && got.Accepts("") && got.AcceptsOrg("any") && !got.First, "it has %+v", got))
+	check(t, c.db.OfferBucket(t.Context(), "south"))
+	got, err = c.db.Buckets(t.Context())
+	check(t, expect(err == nil && got.Accepts("north") && !got.Accepts("south"), "it then has %+v, %v", got, err))
 }

@@ -6,6 +6,6 @@
 
 **Cause.** Such a cluster accepts writes with no name, every org, and one name to come. A backup can give only a list, which takes no further name, or nothing.
 
-**Not fixed.** To give nothing would have the copy refuse collectors that work today: those with no name, or with a second org. A list that still takes a name would need a new kind of change to the setting, which was not tried.
+**Fix.** To give nothing would have the copy refuse collectors that work today: those with no name, or with a second org. So the backup keeps the list's `first`, and the restored cluster takes that name by a setting of its own, as it does the first org.
 
-**Test.** `TestAnUpgradedClusterThatIsRestoredTakesAFirstBucket` is expected to fail.
+**Test.** `TestAnUpgradedClusterThatIsRestoredTakesAFirstBucket`.

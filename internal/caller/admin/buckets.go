@@ -13,7 +13,8 @@ import (
 )
 
 // The first org has a setting of its own, since an admin may list the names before any write has come.
-const bucketsSetting, firstOrgSetting = "buckets", "first-org"
+// So has the first name, if a restore has listed the others.
+const bucketsSetting, firstOrgSetting, firstNameSetting = "buckets", "first-org", "first-bucket"
 
 // Buckets says which names an HTTP write may give as its bucket or db, and which as its org.
 // All that are accepted share one set of readings. In both lists, "" stands for a write that gives none.
@@ -89,7 +90,13 @@ func (c *Client) listedBuckets(ctx context.Context, read remote.SettingReader) (
 
 func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets, err error) {
 	if state.IsSet {
-		err = json.Unmarshal([]byte(state.Value), &b)
+		if err = json.Unmarshal([]byte(state.Value), &b); err == nil && b.First {
+			var first setting.State
+			if first, err = setting.Get(ctx, c.remote.Setting(firstNameSetting)); first.IsSet {
+				err = json.Unmarshal([]byte(first.Value), &b)
+			}
+			b.First = first.Open()
+		}
 	} else {
 		b, err = c.foundingBuckets(ctx)
 		b.First = !b.All && state.Open()
@@ -162,7 +169,11 @@ func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Bucke
 func (c *Client) OfferBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	b, err := c.listedBuckets(ctx, setting.Get)
+	state, err := setting.Get(ctx, c.remote.Setting(bucketsSetting))
+	if err != nil {
+		return err
+	}
+	b, err := c.bucketsIn(ctx, state)
 	if err != nil || !b.First {
 		return err
 	}
@@ -170,6 +181,9 @@ func (c *Client) OfferBucket(ctx context.Context, name string) error {
 	value, err := b.encode()
 	if err != nil {
 		return err
+	}
+	if state.IsSet {
+		return setting.Propose(ctx, c.remote.Setting(firstNameSetting), value)
 	}
 	return setting.Propose(ctx, c.remote.Setting(bucketsSetting), value)
 }
@@ -196,6 +210,5 @@ func (c *Client) bucketsToBackUp(ctx context.Context) (string, error) {
 	}
 	// Two first orgs that crossed have left none, and the restored cluster may take one.
 	b.FirstOrg = b.FirstOrg || !b.All && !b.namesOrgs()
-	b.First = false
 	return b.encode()
 }

@@ -45,7 +45,7 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 			}
 		}
 	}
-	for _, name := range []string{bucketsSetting, firstOrgSetting} {
+	for _, name := range []string{bucketsSetting, firstOrgSetting, firstNameSetting} {
 		if _, remembered := known[name]; !remembered {
 			if err := setting.Shut(ctx, c.remote.MarkedSetting(name)); err != nil {
 				return err
