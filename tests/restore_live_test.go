@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.

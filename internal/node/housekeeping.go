@@ -194,6 +194,9 @@ func (n *Node) describe() {
 			m.Bytes += held.Bytes
 		}
 	}
+	// A machine that is about to get its ranges back must not look empty, or it would be sent others.
+	offers, offered := n.Seats.Offered()
+	m.Keeps, m.Copying, m.Bytes = m.Keeps+offers, m.Copying+offers, m.Bytes+offered
 	m.Capacity, m.Ties = m.Bytes+n.room, cluster.TiesTo(fellows)
 	m.Load = min(n.load.Update(n.now, n.gauges.CPU, m.Work)/float64(m.Cores), 1)
 	m.Pressure = n.pressure.Update(n.gaugedAt, n.gauges.Looped, n.gauges.Refused+n.Seats.Counts().WritesRefused)

@@ -6,6 +6,7 @@
 
 **Cause.** The log above the floor is bounded at 512 MiB, and the floor needs three whole keepers.
 
-**Fix.** Open. [A keeper that holds up the floor](keeper-holds-up-the-floor.md) is now replaced at half of that, but the copy may take longer than the other half lasts. The log could grow while a majority has room, at 16 bytes of memory an entry and a longer start. That was not tried.
+**Fix.** [A keeper that holds up the floor](keeper-holds-up-the-floor.md) is now replaced at half of that, but the copy may take longer than the other half lasts. So while a keeper is away or copying, the log now grows as long as every live seat's disk has room for twice as much in each of its seats.
+It still ends at 8 GiB, or a quarter of the range, since an entry takes 16 bytes of memory and a start reads the whole log.
 
-**Test.** `TestWritesGoOnWhileAThirdKeeperIsCopied`, expected to fail.
+**Test.** `TestWritesGoOnWhileAThirdKeeperIsCopied`, and `TestALogThatLacksAKeeperStopsGrowingBeforeADiskIsFull`.

@@ -11,4 +11,4 @@
 The argument was checked again, and holds even if all three survivors have the entry that ends the move. Raft changes its voters when it applies an entry, and the three that are gone may
 not have known the joint entry to be committed. To call the move ended later would change only the report, and not the moment at which the three losses stop the range. No acknowledged write is at risk.
 
-**Test.** `TestARangeBearsTwoLossesAndItsOldSeatsJustAfterAMove`, expected to fail.
+**Test.** It takes three failures, so the manual now states it as a limit. `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing` holds it to that.

@@ -51,7 +51,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	_, _ = crand.Read(seed[:]) // never fails
 	policy := balance.DefaultPolicy()
 	policy.RepairAfter, policy.SplitBytes = cmp.Or(s.RepairAfter, policy.RepairAfter), cmp.Or(s.SplitBytes, policy.SplitBytes)
-	policy.RepairZoneAfter = cmp.Or(s.RepairZoneAfter, policy.RepairZoneAfter)
+	policy.RepairZoneAfter, policy.CopyRate = cmp.Or(s.RepairZoneAfter, policy.RepairZoneAfter), s.RepairRate
 	tuning := replica.DefaultTuning()
 	tuning.MaxHeadBytes = s.Memory.Heads()
 	r = &runner{

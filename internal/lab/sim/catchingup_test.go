@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
@@ -13,7 +11,7 @@ func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
 	for seed := uint64(1); seed <= 12; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			knownbug.Shows(t, serviceBesideLaggards(t, seed))
+			must(t, serviceBesideLaggards(t, seed))
 		})
 	}
 }

@@ -36,6 +36,7 @@ func drawShape(w *world) shape {
 		machines: pick(w, 5, 6, 7, 8, 9), zones: pick(w, 0, 0, 3), clients: pick(w, 2, 3, 5),
 		tuning: replica.Tuning{
 			RecentSeries:     40,
+			LeastOffer:       1,
 			CheckpointBytes:  pick[int64](w, 200, 2000, 1<<20),
 			CheckpointAge:    pick(w, time.Second, time.Hour),
 			MaxLogBytes:      pick[int64](w, 16<<10, 1<<20),

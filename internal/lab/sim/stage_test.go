@@ -47,6 +47,7 @@ func calm(w *world) {
 	s.machines, s.policy.MinSplitBytes, s.store.PieceBytes = cluster.Voters, 1<<30, 100
 	s.slowDisk, s.slowFlush = min(s.slowDisk, 10*time.Millisecond), min(s.slowFlush, 100*time.Millisecond)
 	s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 2000, time.Second
+	s.tuning.LeastOffer = 1 << 30 // or a seat that a story has taken away would be given back
 }
 
 func tellShaped(t *testing.T, reshape, story func(*world)) {

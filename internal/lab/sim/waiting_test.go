@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,8 +45,9 @@ func TestARangeReturnsFromABlackoutWithoutOneMachine(t *testing.T) {
 	}))
 }
 
-func TestARangeBearsTwoLossesAndItsOldSeatsJustAfterAMove(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+// The others cannot tell that the move has ended, so to them three of six are down. The manual states this limit.
+func TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing(t *testing.T) {
+	must(t, symptomOf(t, calm, func(w *world) error {
 		heir := w.spare()
 		r := w.settled(pointsRange)
 		old, ended := r.witnesses[0], false
@@ -61,24 +64,44 @@ func TestARangeBearsTwoLossesAndItsOldSeatsJustAfterAMove(t *testing.T) {
 		for _, m := range []*machine{r.leader, r.keepers[0], old} {
 			m.stop(true)
 		}
-		w.runFor(20 * time.Second)
-		return w.write(w.clients[0], w.spread())
+		if w.runFor(20 * time.Second); w.write(w.clients[0], w.spread()) == nil {
+			return errors.New("the range has gone on, so the manual's limit is out of date")
+		}
+		w.weather.withhold = nil
+		startAll(w.machines)
+		w.requireHealth()
+		w.requireService("once they are back")
+		return nil
 	}))
 }
 
 func TestWritesGoOnWhileAThirdKeeperIsCopied(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, shortLogs, func(w *world) error {
+	must(t, symptomOf(t, shortLogs, func(w *world) error {
 		r := w.settled(pointsRange)
 		r.keepers[0].stop(true)
 		for _, m := range r.witnesses {
 			m.flushLag = 5 * time.Minute
 		}
 		w.underLoad(func() { w.runFor(40 * time.Second) })
-		err := w.write(w.clients[0], w.spread())
-		if !says(err, "the log is full") {
-			w.complain(err)
+		return w.write(w.clients[0], w.spread())
+	}))
+}
+
+func TestALogThatLacksAKeeperStopsGrowingBeforeADiskIsFull(t *testing.T) {
+	must(t, symptomOf(t, shortLogs, func(w *world) error {
+		r := w.settled(pointsRange)
+		r.keepers[0].stop(true)
+		for _, m := range r.witnesses {
+			m.flushLag = 5 * time.Minute
 		}
-		return err
+		cramped := r.witnesses[0]
+		free, total, _ := cramped.disk.Space()
+		cramped.disk.SetCapacity(total - free + 8*w.shape.tuning.MaxLogBytes)
+		w.underLoad(func() { w.runFor(40 * time.Second) })
+		if err := w.write(w.clients[0], w.spread()); !says(err, "the log is full") || cramped.node.Machine().Full {
+			return fmt.Errorf("a write gives %w, and the disk is full: %v", err, cramped.node.Machine().Full)
+		}
+		return nil
 	}))
 }
 

@@ -28,6 +28,8 @@ type Policy struct {
 	// Ranges split by their share of a machine, so they grow with the data and their number stays level.
 	// They always split at SplitBytes, which bounds the time of one copy, and below MinSplitBytes only if they are hot.
 	SplitBytes, MinSplitBytes int64
+	// CopyRate, if set, is the bytes a second that moves are paced for.
+	CopyRate int64
 }
 
 // DefaultPolicy is what nodes run with.
@@ -53,6 +55,7 @@ type Range struct {
 	// Next is the range that follows it in key order, or nil if that is not known.
 	Next *cluster.Descriptor
 
+	copyRate int64
 	*history
 }
 
@@ -161,7 +164,7 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 		if r.Descriptor.Moving() || repairs <= 0 {
 			continue
 		}
-		if b.repair(r) {
+		if (!held || r.count(whole) < cluster.Copies) && b.takeOffer(r) || b.repair(r) {
 			r.begun, repairs = true, repairs-1
 			continue
 		}
@@ -207,6 +210,7 @@ func (b *Balancer) observe(r *Range) {
 		r.history = &history{since: b.now, inherited: r.Settled, ailing: map[cluster.SeatID]ailment{}}
 		b.histories[r.Descriptor.ID] = r.history
 	}
+	r.copyRate = b.policy.CopyRate
 	b.noteAilments(r)
 	r.noteUrgency()
 	r.seenAt, r.begun = b.now, r.begun && r.Changing

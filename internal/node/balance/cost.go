@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -67,7 +68,7 @@ const (
 
 	// reportLag is how long a finished move takes to show in the machines' reports.
 	reportLag = 3 * time.Second
-	// copyRate is the bytes a second that moves are paced for.
+	// copyRate is Policy.CopyRate, unless that is set.
 	copyRate = 64 << 20
 )
 
@@ -306,5 +307,5 @@ func (b *Balancer) promise(r *Range, goal *layout, copies bool) {
 
 // copyTime is how long a range's history takes to copy, at best.
 func (r *Range) copyTime() time.Duration {
-	return time.Duration(float64(r.Stats.Bytes) / copyRate * float64(time.Second))
+	return time.Duration(float64(r.Stats.Bytes) / float64(cmp.Or(r.copyRate, copyRate)) * float64(time.Second))
 }

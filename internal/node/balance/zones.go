@@ -102,7 +102,8 @@ func (b *Balancer) mendZones(r *Range) bool {
 			to := c.goal[c.seat].machine
 			// Every range may want the few machines of a new zone, and reports are seconds old. So where
 			// nothing is at stake but a further zone, each machine draws about a tenth of its share a second.
-			if c.goal.exposure() == present.exposure() && b.rand.IntN(2*max(b.around.Nodes, 1)) != 0 {
+			// A witness can do that, with no copy.
+			if c.goal.exposure() == present.exposure() && (p.keeper || b.rand.IntN(2*max(b.around.Nodes, 1)) != 0) {
 				return
 			}
 			if b.risk(r, &c.goal) < risk && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {

@@ -48,16 +48,32 @@ func (s *seat) logIsFull() bool {
 		return false
 	}
 	var history int64
-	copying := false
+	short := false
 	for _, other := range s.state.Descriptor.Seats {
-		if report := s.reportOf(other); report != nil && other.Keeper {
-			history, copying = max(history, report.Bytes), copying || !report.Whole
+		report := s.reportOf(other)
+		if report != nil && other.Keeper {
+			history = max(history, report.Bytes)
 		}
+		short = short || other.Keeper && (report == nil || !report.Whole)
 	}
-	if copying {
+	if short {
 		s.leader.copyEndsBy = s.host.now + flushesIn
 	}
-	return s.host.now >= s.leader.copyEndsBy || logged > history/historyPerLog
+	return s.host.now >= s.leader.copyEndsBy || logged > history/historyPerLog && logged > s.roomForLog()
+}
+
+// A slower copy, or a keeper that cannot be replaced, is borne while the disks have room. A start reads the whole log, so even then it has a bound.
+const mostLogs = 16
+
+// roomForLog returns how large the log may be if all seats of each live machine had one like it, at twice its size on disk.
+func (s *seat) roomForLog() int64 {
+	room := mostLogs * s.host.Tuning.MaxLogBytes
+	for _, other := range s.state.Descriptor.Seats {
+		if m, known := s.host.Peers.Machine(other.Node.Name); known && s.reportOf(other) != nil {
+			room = min(room, (m.Capacity-m.Bytes)/int64(2*max(m.Seats, 1)))
+		}
+	}
+	return room
 }
 
 // flushesIn is time for a keeper that has become whole to report its flush, and for the log to be trimmed.
@@ -107,7 +123,7 @@ func (s *seat) checkpointIfDue() {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 		return
 	}
-	long := s.log.Bytes() > tuning.MaxLogBytes/4 || s.outrunsLearner()
+	long := s.log.Bytes() > tuning.MaxLogBytes/4 || s.outrunsLearner() || s.outrunsWitness()
 	if u.sinceCheckpoint == 0 && !long && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
 		return
 	}
@@ -135,6 +151,17 @@ const pressedShare, pressedEvery = 64, 30 * time.Second
 func (s *seat) outrunsLearner() bool {
 	learner, moving := s.state.Descriptor.InStanding(cluster.Learner)
 	return moving && s.host.now-s.changedAt > reportGrace && !s.keepsUp(learner.ID) && s.usage.sinceCheckpoint > int64(s.host.Tuning.window())
+}
+
+// A witness is worth a flush once it has lacked farBehind committed entries at farChecks checks in a row.
+const farBehind, farChecks = 4 * maxInflight, 5
+
+// outrunsWitness reports whether a witness that runs is so far behind that the range would wait for it, should two other
+// seats stop. It needs none of the entries below the floor, so after a checkpoint it skips them.
+func (s *seat) outrunsWitness() bool {
+	return s.usage.sinceCheckpoint > int64(s.host.Tuning.window()) && slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
+		return !other.Keeper && s.reportOf(other) != nil && s.leader.progressOf(other.ID).farChecks >= farChecks
+	})
 }
 
 // A flush and its merges cost about as much for each series as copying

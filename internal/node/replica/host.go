@@ -75,6 +75,10 @@ type Host struct {
 	ordered    []*seat // by range id, so that map order decides nothing
 	tombstones map[cluster.RangeID]seatMeta
 	orphans    map[cluster.RangeID]*orphanAudit
+	// offersUntil is when each store that is on offer stops waiting for a seat.
+	offersUntil map[cluster.RangeID]time.Duration
+	// behindAt is when an append last showed a seat to be far behind its leader.
+	behindAt time.Duration
 	// ordersUntil is when each order to forget a node, by its name, stops reaching further seats.
 	ordersUntil map[string]time.Duration
 
@@ -147,6 +151,7 @@ func Open(config Config, now time.Duration) (*Host, error) {
 		logReads:    logReads{open: map[logPlace]bool{}},
 		orphans:     map[cluster.RangeID]*orphanAudit{},
 		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
+		offersUntil: map[cluster.RangeID]time.Duration{},
 		ordersUntil: map[string]time.Duration{},
 		odometer:    openOdometer(config.Log),
 	}
@@ -253,6 +258,7 @@ func (h *Host) Tick(now time.Duration) {
 		h.raftBytes = nil // so that one burst does not keep its memory
 		h.trails.Age(now)
 		h.relievePressure()
+		h.expireOffers()
 		h.auditOrphans()
 		h.reviewHold()
 		h.syncSoon = true // commit indexes and trims are synced lazily

@@ -38,7 +38,7 @@ type leader struct {
 	// siblingSafe is the latest split whose right half is known to have its floor.
 	siblingSafe   uint64
 	findSiblingAt time.Duration
-	// copyEndsBy is when a log that has outgrown MaxLogBytes for a copy must be back within it.
+	// copyEndsBy is when a log that has outgrown MaxLogBytes for lack of a keeper must be back within it.
 	copyEndsBy time.Duration
 
 	beatAt, checkAt time.Duration
@@ -55,6 +55,7 @@ type leader struct {
 	// storesAhead and formerStores decide whether a loss needs a salvage.
 	storesAhead, formerStores inquiry
 	departed                  rollOfDeparted
+	offers                    []Offer
 }
 
 // progress is what the leader knows of one seat.
@@ -70,7 +71,9 @@ type progress struct {
 	spared bool
 	// stuckChecks counts the checks at which the seat was behind, and no further than before.
 	stuckChecks int
-	notice      commitNotice
+	// farChecks counts those in a row at which it was farBehind.
+	farChecks int
+	notice    commitNotice
 }
 
 func (l *leader) progressOf(id cluster.SeatID) *progress {
@@ -192,6 +195,9 @@ func (s *seat) beatIfDue() {
 		known := l.progressOf(cluster.SeatID(id))
 		if known.stuckChecks++; p.Match != known.match || p.Match >= l.lastAtCheck || known.report == nil || known.report.Backlogged {
 			known.stuckChecks = 0
+		}
+		if known.farChecks++; p.Match+farBehind >= l.commitAtCheck {
+			known.farChecks = 0
 		}
 		known.match = p.Match
 		node, _ := s.nodeOf(cluster.SeatID(id))

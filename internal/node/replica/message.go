@@ -77,6 +77,10 @@ const (
 	// KindRecordAsk asks a seat that has granted the sender's rank whether it is on its disk yet. KindRecorded says so, and returns the Nonce.
 	KindRecordAsk
 	KindRecorded
+	// KindOffer says that the sender has Nonce bytes of the range's history, fed through Position's index, in the epoch
+	// that its term gives. KindOfferDeclined says that they are of no use.
+	KindOffer
+	KindOfferDeclined
 )
 
 // Message goes from one seat to another seat of the same range.

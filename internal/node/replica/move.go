@@ -29,6 +29,7 @@ type LedRange struct {
 	Writes    WriteWork
 	// WideShare is the part of the keepers' reads that is for scans of many meters.
 	WideShare float64
+	Offers    []Offer
 
 	seat *seat
 	// readMiddle is set if another keeper has over twice the leader's load.
@@ -66,7 +67,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill: s.logFill(), PinsLog: s.state.Sibling == 0 && s.state.Floor < s.state.LastSplit,
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
-			Changing: s.leader.changing != 0 || now < s.leader.transferAt,
+			Offers: s.freshOffers(), Changing: s.leader.changing != 0 || now < s.leader.transferAt,
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))

@@ -131,6 +131,7 @@ func (s *seat) retire(successor cluster.Route) {
 	if s.isKeeper() && successor.Epoch > s.meta.FedIn {
 		h.Stores.NoteLoss(s.state.Descriptor.Span)
 	}
+	s.offerStore()
 	s.meta.Known = successor
 	s.failReads(s.fault(protocol.Moved, "the seat has moved"))
 	s.remove(max(s.log.HardState().Term, successor.Changed.Term))

@@ -63,7 +63,7 @@ func (h *Host) checkOrphans(route *cluster.Route) {
 	h.tellNewAddress(route)
 	for _, st := range h.Stores.All() {
 		switch audit := h.orphans[st.ID()]; {
-		case !h.isLetGo(st, route):
+		case audit != nil && h.sendOffer(st, route), !h.isLetGo(st, route):
 		case route.Epoch > st.FedIn():
 			h.Logger.Warn("setting aside files from before an accepted loss; see `meterline aside list`", "range", route.ID.String())
 			h.Stores.WriteOff(st.ID())
@@ -112,7 +112,7 @@ func (s *seat) seesAllCopies() bool {
 func (h *Host) clearOrphans(route *cluster.Route, nonce uint64) {
 	for _, st := range h.Stores.All() {
 		audit := h.orphans[st.ID()]
-		if !h.isLetGo(st, route) || audit.nonce != nonce || route.Epoch > st.FedIn() || route.Floor < st.Through() {
+		if _, offered := h.offersUntil[st.ID()]; offered || !h.isLetGo(st, route) || audit.nonce != nonce || route.Epoch > st.FedIn() || route.Floor < st.Through() {
 			continue
 		}
 		audit.cleared, audit.findAt, audit.askAt = route.Span.End, 0, 0
@@ -145,6 +145,12 @@ func (h *Host) stepAboutFiles(from cluster.Node, m *Message) bool {
 		if m.Route != nil {
 			h.clearOrphans(m.Route, m.Nonce)
 		}
+	case KindOffer:
+		if s != nil && s.leader != nil {
+			s.hearOffer(from, m)
+		}
+	case KindOfferDeclined:
+		delete(h.offersUntil, m.Range)
 	case KindCleanAsk:
 		h.answerIfClean(from, m)
 	case KindClean, KindUnclean:

@@ -54,6 +54,7 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 // Purge hurries the log and the stores, and says what may still hold deleted points.
 func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	h.now, reply.Name = now, h.Self.Name
+	clear(h.offersUntil)
 	h.hurryExpunge()
 	h.Stores.HurryPurges()
 	reply.Leftovers.LogStart, reply.Leftovers.LogThrough = h.Log.Start(), h.expunging.through

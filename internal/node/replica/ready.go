@@ -109,6 +109,9 @@ func (s *seat) stepRaft(sender cluster.Seat, message *Message) {
 		if len(m.GetEntries()) == 0 {
 			break
 		}
+		if m.GetCommit() > s.log.Last().Index+farBehind {
+			s.host.behindAt = s.host.now
+		}
 		if s.host.backlogged() && slices.ContainsFunc(m.GetEntries(), hasPoints) {
 			return // the leader sends it again
 		}

@@ -7,8 +7,10 @@ type Tuning struct {
 	// CheckpointBytes of log, or CheckpointAge with any write, make the keepers flush.
 	CheckpointBytes int64
 	CheckpointAge   time.Duration
-	// MaxLogBytes bounds a range's log above the floor. Beyond it, point writes are refused, but for the time of a long copy.
+	// MaxLogBytes bounds a range's log above the floor. Beyond it, point writes are refused, unless a keeper is away or being copied.
 	MaxLogBytes int64
+	// LeastOffer is the size from which a returning machine offers a store to its range.
+	LeastOffer int64
 	// MaxHeadBytes bounds a machine's unflushed points. At half of it the largest heads are flushed.
 	MaxHeadBytes int64
 	// MaxUnsyncedBytes bounds the log that waits for a machine's disk.
@@ -28,6 +30,7 @@ func DefaultTuning() Tuning {
 		CheckpointBytes:  64 << 20,
 		CheckpointAge:    time.Hour,
 		MaxLogBytes:      512 << 20,
+		LeastOffer:       512 << 10,
 		MaxHeadBytes:     2 << 30,
 		MaxUnsyncedBytes: 64 << 20,
 		Clocks:           ClockLimits{Slack: time.Minute, Late: 5 * time.Second},
