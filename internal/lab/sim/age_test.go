@@ -22,7 +22,7 @@ var ageBugs = []plantedBug{
 	},
 	{
 		name: "spare a file that holds deleted points", file: "storage/store/spare.go", old: "return found || err != nil",
-		new: "return found && !BUG || err != nil", story: "TestDeletedBytesLeaveEveryDiskUnasked",
+		new: "return found && !BUG || err != nil", story: "TestDeletesThatGatherAreErasedInTimeUnasked",
 	},
 	{
 		name: "let deletes gather for ever", file: "storage/store/gathering.go", old: "g.ages >= s.engine.options.GatherAges",

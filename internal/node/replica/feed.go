@@ -173,6 +173,7 @@ func (s *seat) surelyShares(st *store.Store) bool {
 // what lies between them and the log as a hole.
 func (s *seat) openStore() {
 	stores := s.host.Stores
+	delete(s.host.offersUntil, s.rangeID)
 	if s.meta.FedAs != s.id {
 		if st := stores.Store(s.rangeID); st != nil && s.known().Epoch > max(s.meta.FedIn, st.FedIn()) && !s.surelyShares(st) {
 			s.writeOffStore()

@@ -41,8 +41,7 @@ func (s *seat) offerStore() {
 
 func (h *Host) expireOffers() {
 	maps.DeleteFunc(h.offersUntil, func(id cluster.RangeID, until time.Duration) bool {
-		s := h.seats[id]
-		return h.now >= until || h.draining || h.diskFull || h.Stores.Store(id) == nil || s != nil && s.isKeeper()
+		return h.now >= until || h.draining || h.diskFull || h.Stores.Store(id) == nil
 	})
 }
 
@@ -85,6 +84,9 @@ func (s *seat) hearOffer(from cluster.Node, m *Message) {
 
 func (s *seat) freshOffers() []Offer {
 	l := s.leader
-	l.offers = slices.DeleteFunc(l.offers, func(o Offer) bool { return s.host.now-o.heardAt > offerHeardFor })
+	l.offers = slices.DeleteFunc(l.offers, func(o Offer) bool {
+		seat, _ := s.state.Descriptor.SeatOn(o.Machine.Node.Name)
+		return seat.Keeper || s.host.now-o.heardAt > offerHeardFor // an offer is taken only once
+	})
 	return l.offers
 }
