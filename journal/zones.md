@@ -29,7 +29,32 @@ The wait is a setting of its own. As a multiple of `--repair-after` it would cha
 a last copy, a log that nears its bound, and a disk that the growing logs could fill. In the run above the zone was away for twice `--repair-after`. It kept its seats, and the cluster was healthy 2.5 s after its return.
 An hour's absence has been run only in the model, where nothing moved.
 
-**Not built:** a machine that returns after it was replaced still drops its files, and does not offer them.
+## A machine that returns after it was replaced
+
+It used to delete its files, and was then filled from nothing. It now offers each store to its range for a minute, and a keeper that has files already copies only its hole.
+
+| option | verdict |
+|---|---|
+| Offer every store that no seat feeds, and let the price of balance decide | Not built. A machine that has just returned still reports its old seats, so it would look full and be turned down. And every ordinary move would keep its files longer. |
+| Offer a store only if its seat went without its seeing the move begin, and take every offer that harms no zone | Chosen. The layout from before the absence was balanced. Offered bytes count as held, so nothing else is sent meanwhile. |
+
+Fifteen processes in five zones had 68 million points and a light, checked load, on busy cores. A zone of about 50 MB was killed for 25 s, with both waits for repair at 5 s. The figures are MB of `meterline_repair_bytes_total`, to 30 s after the cluster was healthy again. Every point was read back right.
+
+| | while it was away | after its return |
+|---|---|---|
+| 64309f2 | 49, 44 | 67, 91 |
+| With offers | 52, 51, 50 | 17, 9, 8. In each run 0.7 was for the offers, and the rest for later moves for balance. |
+| With offers, but the history's last part not yet flushed when the zone went | 47, 49, 50 | 30, 40, 24 |
+| With the default wait for a zone | 0 | 0, beside the log |
+
+A source sends whole files, so what a keeper missed begins at the last checkpoint before it left. That is an hour at most, but here it was much of the history. A real hour's absence was not run.
+A range that has split meanwhile takes an offer only for its left half, and one that has had a delete takes none.
+
+Three things were wrong at first.
+
+- Offers alone left 27 MB, since ranges moved keepers into the returning zone for the sake of a fifth zone. A witness does as well.
+- A leader remembered an offer after it had taken it, and made the same keeper again each time that it was dropped as spare.
+- In the simulator, a machine that was still catching up elsewhere was seated, given the lead, and refused the writes. It now offers only once it has kept up for a second.
 
 ## A drain that lasts
 
