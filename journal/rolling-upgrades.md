@@ -48,6 +48,17 @@ Only their sessions go stale. Ending all sessions would have spread the news soo
 
 The wait before a folder is converted stays, as it also serves whoever skips a release. The handshakes of earlier releases are gone. They only told a rehearsal's original from its peers, and a separated folder that has moved now asks its seeds alone.
 
+## What was measured
+
+`TestNoCallFailsInARollingUpgrade` makes 20 planned restarts of six or seven nodes, under about 55 writes and 175 reads a second. On four cores of a shared machine, 3,391 writes and 11,225 reads had to succeed, and all did.
+The other calls were given up on purpose, or were HTTP requests to the node that was stopped. At abbebab, all fail for the length of the stop.
+
+The same run was repeated 52 times on those four cores, up to three at once and beside other work. None gave a wrong answer, and 44 passed. Eight broke `no-service`, with 1 to 617 calls.
+Seven of those ran while a whole test suite had the cores at a higher priority, and the eighth beside two other such runs and more tests. Where it was measured, their median write took 123 to 398 ms, against 8 to 58 ms in all but one that passed.
+Two also failed calls long after the last restart. So the cause is taken to be starvation, and nothing was changed for it. No plain rolling restart was run under the same load to confirm that.
+
+The simulator passed 300 seeds of `--upgrade`, and catches four planted bugs.
+
 ## Wrong guesses
 
 - A story required that an earlier program could never join after `finish`. It can, through a restored disk that has yet to hear the version. It is then outdated like any other, and the story now requires that.
