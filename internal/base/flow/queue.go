@@ -91,8 +91,9 @@ func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
 		return work, c, false
 	}
 	k := &q.classes[c]
-	if last := len(k.jobs) - 1; c == Handshake {
+	if last := len(k.jobs) - 1; c == Handshake && k.jobs[last].since-k.jobs[k.first].since <= MaxPause {
 		// A sender who opens connections faster than they can be met soon has no need of them, and they must hold up nobody else's.
+		// Those that have been passed over for long come out too, to be refused.
 		work, k.jobs[last] = k.jobs[last].work, job[T]{}
 		k.jobs = k.jobs[:last]
 	} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -131,6 +132,9 @@ func (i *idleSockets) closeOldest() (closed bool) {
 	return true
 }
 
+// peerProtocol is offered in the handshakes of peers, and never chosen. It proves nothing, and gains only a place in line.
+const peerProtocol = "meterline-peer"
+
 // inTurns has TLS handshakes take turns at the cores, from the client's hello to the first answer.
 func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
 	config, choose := config.Clone(), config.GetConfigForClient
@@ -138,8 +142,10 @@ func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
 		sock, came := hello.Conn.(*socket), now()
 		sock.turn.Store(gate.Enter(flow.Handshake))
-		if waited := now() - came; waited > handshakeTimeout || waited > flow.Late && sock.readable() {
-			// Its sender has gone, or soon will. An alert would read as a verdict on the credentials, and the client would not try again.
+		waited, peer := now()-came, slices.Contains(hello.SupportedProtos, peerProtocol)
+		if waited > flow.MaxPause && !peer && gate.Crowded(flow.Handshake) || waited > flow.Late && sock.readable() {
+			// Its sender has gone, or would pile up requests behind it until none had time left.
+			// An alert would read as a verdict on the credentials, and the client would not try again.
 			gate.Refuse(flow.Handshake)
 			_ = sock.Close()
 			return nil, ErrOverloaded

@@ -26,7 +26,7 @@ func newWebSender(t *testing.T, security Security, addr string) webSender {
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	conn = security.secure(conn, addr)
+	conn = security.secure(conn, addr, "")
 	return webSender{t, conn, bufio.NewReader(conn)}
 }
 

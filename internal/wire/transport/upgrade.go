@@ -86,7 +86,7 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, 
 	} else {
 		sock.giveUpAfter(callSilence)
 	}
-	w := newWire(s.secure(sock, addr))
+	w := newWire(s.secure(sock, addr, path))
 	_ = w.SetDeadline(time.Now().Add(handshakeTimeout))
 	server, err := s.requestUpgrade(w, addr, path)
 	if err != nil {
@@ -107,12 +107,15 @@ func (s Security) Probe(ctx context.Context, addr string) error {
 	return err
 }
 
-func (s Security) secure(conn net.Conn, addr string) net.Conn {
+func (s Security) secure(conn net.Conn, addr, path string) net.Conn {
 	if s.DialTLS == nil {
 		return conn
 	}
 	config := s.DialTLS.Clone()
 	config.NextProtos = nil // HTTP/2 has no Upgrade
+	if path == messagesPath {
+		config.NextProtos = []string{"http/1.1", peerProtocol}
+	}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
