@@ -33,7 +33,7 @@ type visit struct {
 	deadline time.Time
 	memory   int
 	// shun may be nil.
-	shun func(time.Duration)
+	shun func(time.Duration) (can bool)
 }
 
 // admit gives the lease a place and memory, or else answers the request before anything is spent on it.
@@ -63,10 +63,10 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 		l.pass.StandAside()
 		err = errors.New("its memory for requests is in use")
 	}
-	if v.shun != nil && errors.Is(err, admission.ErrNoTurn) {
-		v.shun(door.Respite())
+	// A refusal that is held back costs a sender who does not wait another connection, so the port's brake comes first.
+	if v.shun == nil || !errors.Is(err, admission.ErrNoTurn) || !v.shun(door.Respite()) {
+		door.PaceRefusal(ctx, v.deadline)
 	}
-	door.PaceRefusal(ctx, v.deadline)
 	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
 }
 
@@ -107,8 +107,8 @@ func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *
 	work(admission.WithTurn(ctx, l.turn), l.turn)
 }
 
-func shunning(r *http.Request, writes bool) func(time.Duration) {
-	return func(length time.Duration) { transport.Shun(r, writes, length) }
+func shunning(r *http.Request, writes bool) func(time.Duration) bool {
+	return func(length time.Duration) bool { return transport.Shun(r, writes, length) }
 }
 
 // collectorOf stands in for a write's ranges, which are not known before its body is parsed.
@@ -124,7 +124,7 @@ func inLine(hasDoor bool, handler http.Handler) func(*statusRecorder, *http.Requ
 		if !hasDoor {
 			line.Pass()
 		}
-		if handler.ServeHTTP(w, r); hasDoor && w.status >= http.StatusBadRequest {
+		if handler.ServeHTTP(w, r); hasDoor && w.status >= http.StatusBadRequest && w.status != http.StatusServiceUnavailable {
 			line.Pass()
 		}
 	}

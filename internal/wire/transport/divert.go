@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"meterline/internal/base/admission"
 )
 
 // ConnHandler speaks another protocol on a connection from which nothing has been read. The context ends, and
@@ -22,6 +25,8 @@ type divertingListener struct {
 	accepted chan accepted
 	closed   context.Context
 	close    context.CancelFunc
+	// passing is held for reading by each connection that waits for net/http.
+	passing sync.RWMutex
 }
 
 type accepted struct {
@@ -33,7 +38,13 @@ func (s *Server) diverting(listener net.Listener) net.Listener {
 	l := &divertingListener{Listener: listener, server: s, accepted: make(chan accepted)}
 	l.closed, l.close = context.WithCancel(s.ctx)
 	go func() {
-		for l.closed.Err() == nil {
+		for count := 1; l.closed.Err() == nil; count++ {
+			// Those that net/http is not ready for stay in the kernel, where they count against no limit.
+			if count%acceptsAtOnce == 0 {
+				admission.GiveWay()
+				l.passing.Lock()
+				l.passing.Unlock() //nolint:staticcheck // it only waits
+			}
 			if conn, err := listener.Accept(); err != nil {
 				l.pass(accepted{err: err})
 			} else {
@@ -62,6 +73,8 @@ func (l *divertingListener) sort(sock *socket) {
 }
 
 func (l *divertingListener) pass(a accepted) (taken bool) {
+	l.passing.RLock()
+	defer l.passing.RUnlock()
 	select {
 	case l.accepted <- a:
 		return true

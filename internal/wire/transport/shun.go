@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,17 +50,19 @@ type shunned struct {
 }
 
 // Shun has the server refuse requests like this one for a while, unread. A connection whose last request was let in is spared.
-func Shun(r *http.Request, writes bool, length time.Duration) {
+// It reports false if such a request cannot be told by its first bytes.
+func Shun(r *http.Request, writes bool, length time.Duration) (can bool) {
 	c, served := r.Context().Value(connKey{}).(*webConn)
-	if !served {
-		return
+	begins := func(prefix string) bool { return strings.HasPrefix(r.Method+" "+r.RequestURI, prefix) }
+	if !served || r.ContentLength < 0 || r.ContentLength > maxShunnedBody || r.Header.Get("Expect") != "" || !writes && !slices.ContainsFunc(readStarts, begins) {
+		return false
 	}
 	c.spared = false
 	s, from := &c.server.shunned, flooder{c.sock.holding.addr, xxhash.Sum64String(r.Header.Get("Authorization")), writes}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.tooMany() {
-		return
+		return true
 	}
 	if until, known := s.until[from]; known || len(s.until) < maxShunned {
 		s.until[from] = max(until, now()+length)
@@ -67,6 +70,7 @@ func Shun(r *http.Request, writes bool, length time.Duration) {
 	} else {
 		maps.DeleteFunc(s.until, func(_ flooder, until time.Duration) bool { return until <= now() })
 	}
+	return true
 }
 
 // tooMany notes a refusal.
