@@ -77,6 +77,5 @@ Shunned connections at first pushed out collectors' idle ones, and 25 and 11 wri
 ## What is left
 
 - A Go client's tokens do not share a node fairly. Only HTTP's and SQL's do. No token can be given a limit.
-- A query that waits for a dead range keeps its memory, so enough of them get others refused for lack of it. No test shows that.
 - A cancelled write that is already queued at its leader is still saved.
-- Shunning goes by address, so callers behind one proxy share it. Its rule for TLS has been neither tested nor measured, and nor has any flood with TLS.
+- [Cheap refusals](cheap-refusals.md) later replaced the shunning of new connections, and has floods with TLS.
