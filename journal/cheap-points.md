@@ -100,11 +100,24 @@ Four builds ran side by side, each on 8 cores of a 32-core machine whose host wa
 **The log's names.** Each sync looked at every live file twice, which took 3.7% of the first profile. It now looks at their folder's time, once that has stood for longer than the file system's clock takes to tick. That gain is too small to show above.
 
 **Huge pages.** An earlier trial found no gain, but had not checked that the kernel gave any. With them a head takes a scattered point in 140 to 250 ns, where it took 220 to 420 (`BenchmarkSweeps`, two runs).
-The first version remade the whole heap every 2 s, and so raised the first round of small batches to as much as 10 µs a point. Now 16 pages are tried each quarter second, and only of memory that is in use.
+The first version remade the whole heap every 2 s, and so raised the first round of small batches to as much as 10 µs a point. [The second](../experiments/head-layout/huge-pages.patch) tries 16 pages each quarter second, and only of memory that is in use.
+It gained nothing in the run below, whose phases may be too short for it, and was taken out. It is worth a long scattered run on real machines.
 
 **A profile-guided build** gained nothing beyond the noise, and would have every build compile the standard library again. It was left out.
 
 **Import** is bound by the goroutine that parses rows: in a traced run it never waited for a write. So three writes in flight gained nothing on an idle machine either (3.0 to 3.3 s, against 3.1 to 3.3; six runs).
 Passing a third of the bytes to the next goroutine gained nothing, and splitting cells on the parser's own goroutine lost only a tenth. Only parsing blocks side by side would help, and the parser's checks carry state from row to row.
+
+Three builds then took turns on 16 cores of an idle machine, with phases of 1.5 s. Cells are the median and range of six phases, from three runs. The later builds also have the day's other work, such as that on gathered writes.
+
+| µs a point | 64309f2 | e4d67d42 without huge pages | with them |
+|---|---|---|---|
+| District, 1,000 | 1.8 (1.6 to 2.9) | 1.8 (1.4 to 2.0) | 1.8 (1.5 to 2.2) |
+| District, 10,000 | 1.0 (0.9 to 1.4) | 1.05 (0.95 to 1.4) | 1.1 (0.9 to 1.4) |
+| Scattered, 1,000 | 3.8 (3.5 to 4.3) | 3.1 (2.8 to 3.4) | 3.0 (2.6 to 3.6) |
+| Scattered, 10,000 | 2.2 (1.9 to 2.3) | 2.0 (1.6 to 2.2) | 2.05 (1.7 to 2.2) |
+| Median wait at 500 batches of 1,000 a second, ms | 4.7 (4.1 to 5.3) | | 4.8 (4.1 to 5.4) |
+
+So district lines cost what they did, and **every aim is still missed.** The peer was not in that run.
 
 Not tried: slots that hold the key, which would spare one of a scattered point's three cache misses; and reusing envelopes' buffers, which are 29% of the bytes allocated.

@@ -1,7 +1,7 @@
 // Package gcpace sets the garbage collector's pace by how fast the process
 // allocates. Go's default collects whenever the heap has doubled, which on a busy
 // node with a small heap is many times a second, and on one with a large heap
-// doubles its memory. It also has Linux back a large and busy heap with huge pages.
+// doubles its memory.
 package gcpace
 
 import (
@@ -29,8 +29,6 @@ const (
 	quietIntervals = 20
 	// Go's limit is a soft one, which large allocations during a collection may pass by about overshoot.
 	overshoot = 128 << 20
-	// A process that has minHugeHeap live, and allocates minHugeRate a second, gets huge pages.
-	minHugeHeap, minHugeRate = 64 << 20, 8 << 20
 )
 
 // Limit has the collector work harder as the process nears so many bytes. It does nothing if GOMEMLIMIT is set.
@@ -49,7 +47,7 @@ func Run(ctx context.Context) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var allocated, headroom, peak uint64
-	percent, quiet, huge := 100, 0, newHugePages()
+	percent, quiet := 100, 0
 	for {
 		select {
 		case <-ctx.Done():
@@ -65,9 +63,6 @@ func Run(ctx context.Context) {
 		if wanted := max(int(100*max(headroom, withPointers)/live), minPercent); 2*wanted > 3*percent || 3*wanted <= 2*percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
-		}
-		if live >= minHugeHeap && perSecond >= minHugeRate {
-			huge.step()
 		}
 		if peak, quiet = max(peak, headroom), quiet+1; headroom > peak/8 {
 			quiet = 0
