@@ -47,7 +47,9 @@ On separate machines, with TLS, in one run each:
 | 16 eight-core servers, 40 million meters | 38e630a | For 35 s a third was saved, while a few ranges of 400 to 670 MB were split and moved. Then all was, on 20 to 23 cores, with a p50 of 77 to 99 ms and a p99 of **580**. With two servers killed, one batch failed. |
 | 70 one-core servers, 854 ranges, a tenth of the load | ff5a83a | All were saved in the end, with a p99 of **1.6 s**, on **2.2** times the CPU of districts. Beside queries the p99 was 3.3 s, and in a burst a third were given up. |
 
-The 70 servers fell just under the slowest beat, and now get it. A wave took them about 200 ms, and a batch waits for the slowest of all ranges, on machines that lost 13% of their time to their hosts.
+Later runs did better. At 96ca10a the 16 servers saved all on 14 cores, with a p99 of 179 to 386 ms. At 9621947, which also has fewer packets between peers, the one-core servers had a p99 of 680 ms.
+
+In the first run the 70 servers fell just under the slowest beat, and now get it. A wave took them about 200 ms, and a batch waits for the slowest of all ranges, on machines that lost 13% of their time to their hosts.
 
 ## What is left
 
