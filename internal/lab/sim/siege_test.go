@@ -115,7 +115,7 @@ func (s *siege) loseUndecidedEntry() {
 	var appends []*node.Envelope
 	s.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
 		if from == leader && to == third && carries(e, replica.KindAppend) {
-			appends = append(appends, &node.Envelope{Header: e.Header, Cluster: e.Cluster, Seats: slices.Clone(e.Seats)})
+			appends = append(appends, &node.Envelope{Version: e.Version, Latest: e.Latest, Header: e.Header, Cluster: e.Cluster, Seats: slices.Clone(e.Seats)})
 		}
 		return s.holdUp(from, to, e)
 	}
@@ -147,7 +147,7 @@ func (s *siege) holdUp(from, to *machine, e *node.Envelope) bool {
 	e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
 		wait, held := s.delayed[delay{from, to, m.Kind}]
 		if held {
-			late := &node.Envelope{Header: e.Header, Cluster: e.Cluster, Seats: []replica.Message{m}}
+			late := &node.Envelope{Version: e.Version, Latest: e.Latest, Header: e.Header, Cluster: e.Cluster, Seats: []replica.Message{m}}
 			to.after(s.upTo(wait), func() { to.node.Receive(to.clock(), late) })
 		}
 		return held
