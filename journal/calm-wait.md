@@ -90,6 +90,19 @@ The servers used 24 to 28 cores, and **the target of 16 is missed.** The profile
 | A small call for copies is answered on the thread that ends its check | Within the noise. |
 | A meter's scan [prefers a keeper of its part of the directory](../experiments/small-reads/beside-the-directory.patch) | On five nodes, from 3% more packets to 26% fewer in three pairs of runs, and a worse p99 in each. Not kept. |
 
+Five nodes on eight cores of an idle machine, in closed loops of 1 s, took turns on three seeds. Other work's changes lie between the commits too.
+
+| server CPU, ms | 64309f2 | 35479676 |
+|---|---|---|
+| A meter's hour as JSON | 0.39 to 0.48 | 0.28 to 0.29 |
+| The same through the Go client | 0.16 to 0.17 | 0.12 to 0.16 |
+| 90 days, Go client | 1.26 to 1.51 | 0.89 to 1.07 |
+| A feeder's hour, Go client | 0.79 to 1.09 | 0.66 to 0.94 |
+
+The peer was not on that machine. On a busy one, in turns, the JSON hour took 1.5 to 1.6 times its CPU, so **the three targets against it are still missed.**
+
+**The collector does not set the p99.** At 2,000 `daily` queries a second, that was 14 to 21 ms in six runs, and 13 to 20 in six beside them with `GOGC=1500` in nodes and driver. It saved 4 to 8% of the nodes' CPU.
+
 ## One scan by default?
 
 No. [Turns](one-reading-one-value.md) do not change [the argument](skipping-the-directory.md#why-it-is-off). Unless ids are declared unique, two named feeders are not joined, so a moved meter's first write
