@@ -101,7 +101,8 @@ func (c *Cluster) refusesEarlier(ctx context.Context, n *node) error {
 	ctx, cancel := context.WithTimeout(ctx, hold)
 	defer cancel()
 	said, _ := exec.CommandContext(ctx, c.config.Binary, "node", "--dir", n.data(), "--listen", "127.0.0.1:0").CombinedOutput() // it is meant to fail
-	if !strings.Contains(string(said), "from a newer version") {
+	// One that takes the folder, and is then dismissed by its peers, also speaks of a newer version.
+	if !strings.Contains(string(said), "the folder has format") || !strings.Contains(string(said), "from a newer version") {
 		return fmt.Errorf("the earlier program takes the folder of %s: %s", n.addr, said)
 	}
 	return nil
