@@ -336,17 +336,18 @@ Other models checked these. The last two did not exist at be2dbd4.
 
 ## Since 64309f2
 
-A model that wrote none of these changes read every test that lost a line. One was weaker, and is restored.
+A model that wrote none of these changes read every test that lost a line, and the small additions to others. Two were weaker, and are restored.
 
 | test | what had gone |
 |---|---|
 | `TestAShunnedSenderIsRefusedUnreadAndNobodyElse` | Its forerunner required that refused connections stop counting against the limit. They are now kept open, so it closes them and requires the same. |
+| The fault `upgrade` | Once outdated nodes were made to exit, an earlier program that took an upgraded folder would have passed, as its last words are nearly the same. It must name the folder. |
 
 These stand. The verdicts come from reading, except where a run is named.
 
 | test | why |
 |---|---|
-| `TestNewHandshakesPassACrowdOfOldOnes` | Crowded handshakes are no longer dropped, on purpose. A client must now get in as well as a peer. |
+| `TestNewHandshakesPassACrowdOfOldOnes` | A client must now get in as well as a peer. The old claims, for a handshake that has waited, are in `TestAHandshakeThatACrowdHasHeldUpIsDroppedButNotAPeers`. |
 | `TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed` | It went with a function that had no caller. |
 | `TestSeatMessagesChangeOnlyWithTheEnvelopesVersion` | It pinned one message. The record of formats pins the fields of all. |
 | `TestVersion4` of digests, and the tests that name the folder's format | They follow formats that are not yet released. |
@@ -359,6 +360,9 @@ These stand. The verdicts come from reading, except where a run is named.
 | `TestPurgeDoesNotWaitForDeletesThatComeAfterIt` | It was allowed to fail, and now must pass. Its minute, in place of 10 s, could let the old bug pass by chance, so a test with no clock checks the exact round. |
 | `TestASecondProcessUnderASparesNameIsToldToStop` | It now forbids its symptom, but in 45 timings, where it looked for it in up to 200. `-namesake-timings` gives more. |
 | `TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte` | Its logs have reserves, as the server's do. Its disks let a file be overwritten, so the case that does not stays a known issue. |
+| The stories of upgrades | They require an outdated node to exit, where it only had to take no part. They no longer check that a new one never learns the cluster's id first. |
+| `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing` | A known bug became a test of a limit that the manual already had. Nothing was mended. It also requires that every point returns. |
+| The simulator's `calm` | Its stories get no offers of old files, as before those existed. Storms do. |
 | `TestAMeterThatMovesDuringAVastTotalCountsOnce` | The same figure. It required that a move after the window cost no second read, which was [the bug](bugs/refiled-day-counts-twice.md), and now requires one. |
 | The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |
 | The independent history checker's totals | It was wrong once. A lone reading borrows the id's interval if its neighbour has no feeder, and the checker took a write that never landed for that neighbour. It now looks as far as the nearest sure reading. By the manual the hold was 52.26 s, and the answer had exactly that. |

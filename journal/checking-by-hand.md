@@ -6,13 +6,14 @@ So a model that wrote none of them drove real processes through likely accidents
 ## What it found
 
 **An increase of `all` counted a day twice, with no mark.** Under unique ids, 1,500 meters had a day sent under a later feeder and deleted from the earlier one, 25 at a time, while increases ran.
-At 9f7bbdfa, 7 of 245 answers were too high. At 64309f2, none of 173 was. [It is mended](bugs/refiled-day-counts-twice.md).
+At 9f7bbdfa, 7 of 245 answers were too high. At 64309f2, none of 173 was. [It is mended](bugs/refiled-day-counts-twice.md), and none of 326 was at ea9aa793.
 No test had refiled a day between the reads of two ranges.
 
 Our first run seemed to show it in 25 answers of 130, with undeclared ids. That was our mistake: there, a day that is stored under two feeders is in both.
 
 **A node that had missed an upgrade blamed its peers.** Its `status` called the upgraded nodes silent, and advised forgetting them. `forget --missing --accept-loss` then went through, although the node was dropping their messages as too new.
 With no spare among the outdated nodes, nothing was served. One with no seat passed `/health` while it refused every write.
+Such a node now exits, as it did in the same trial at ea9aa793.
 
 ## What held
 
@@ -28,7 +29,7 @@ With no spare among the outdated nodes, nothing was served. One with no seat pas
 | A frozen process whose rank no disk took | With the log's writes stalled, and a replacement at the same address. In four runs the minority answered nothing, and three logged that they recovered again. Four runs without the rule lost nothing either, so this shows only that the rule is reached. |
 | The console's [eight outage cases](console-outages.md) | Each shows what it should, in Chromium. |
 
-Two small things are left. Limits that are written after a token's digest become part of its name, and limit nothing. The new program's `upgrade finish` succeeds, and changes nothing, while no node has that program.
+One small thing is left. Limits that are written after a token's digest are taken for part of its name, with no complaint.
 
 ## Runs
 
@@ -39,3 +40,4 @@ These are the [independent checks](../experiments/adapted-checks/README.md), on 
 | 62d7c1a7 | With a gateway, 10 faults | 4, shared with builds | No wrong answer. **1,023 `no-service`** of 41,748 owed calls, and **15 `slow-refusal`**. |
 | db06deee | The same | 4 | No wrong answer. **213 `no-service`** of 40,558, and **1 `slow-refusal`**. The first came from a delete that lost its consent. The rest came after the nodes began to log that they were held up, on the way to 350 ranges. |
 | 9f7bbdfa | 133 bug scripts, five at a time | 4, shared with the whole suite | 127 behaved. **The flood over HTTP failed.** Five could not tell: two lack a collector, one read a page that has moved, and two ran out of time or never reached their trigger. |
+| 361f91ac | 62 of the 71 faults, in five runs | 4, taken by the whole suite | No wrong answer in 137,716 reads. **16,288 `no-service` and 2,146 `slow-refusal`**, with each node on about 3% of a core. One run **stopped as `unhealthy`** after five faults, with stalled syncs. |
