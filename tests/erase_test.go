@@ -455,7 +455,7 @@ func TestRangesFollowARetentionThatNobodyToldThem(t *testing.T) {
 	encoded, _ := entry.Encode(nil, 0, 1, protocol.MaxPieceBytes)
 	request := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: 1, End: keys.Everything.End, Batch: encoded}}}
 	eventually(t, "the points to expire", func() error {
-		return errors.Join(pool.Ask(t.Context(), c.directory()[0].leader.addr, protocol.MethodWrite, request, new(protocol.WriteReply)), u.has(c.db))
+		return errors.Join(pool.Ask(t.Context(), c.firstLeader().addr, protocol.MethodWrite, request, new(protocol.WriteReply)), u.has(c.db))
 	})
 }
 

@@ -250,6 +250,16 @@ func (c *cluster) directory() []span {
 	return directory
 }
 
+// firstLeader waits for the first range to name its leader.
+func (c *cluster) firstLeader() (leader *node) {
+	c.t.Helper()
+	eventually(c.t, "a leader of the first range", func() error {
+		leader = c.directory()[0].leader
+		return expect(leader != nil, "it names none")
+	})
+	return leader
+}
+
 func (c *cluster) allRanges() (directory, points []span) {
 	c.t.Helper()
 	var spans []span

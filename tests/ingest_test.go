@@ -239,7 +239,7 @@ func (c *cluster) tryToSetWithAWriteToken() {
 	encoded, _ := entry.Encode(nil, 0, 1, protocol.MaxPieceBytes)
 	request, err := (&protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: 1, Batch: encoded}}}).MarshalMsg(nil)
 	check(c.t, err)
-	stream, err := pool.Call(c.t.Context(), c.directory()[0].leader.addr, protocol.MethodWrite, request)
+	stream, err := pool.Call(c.t.Context(), c.firstLeader().addr, protocol.MethodWrite, request)
 	check(c.t, err)
 	defer stream.Close()
 	_, err = stream.Recv()
