@@ -28,12 +28,13 @@ func allDigits(id string) bool {
 	return !strings.ContainsFunc(id, func(r rune) bool { return r < '0' || r > '9' })
 }
 
-// space is the first part of a key: the meter directory comes before the points.
+// space is the first part of a key: the meter directory and then the settings come before the points.
 type space int
 
 const (
 	beforeAll space = iota
 	directory
+	settings
 	points
 	afterAll
 )
@@ -113,6 +114,10 @@ func parsePlace(words string) (place, error) {
 		return place{space: beforeAll}, nil
 	case "end":
 		return place{space: afterAll}, nil
+	}
+	if strings.HasPrefix(words, "settings ") {
+		// No recorded call has a key among them, so one place stands for all.
+		return place{space: settings}, nil
 	}
 	m := placeWords.FindStringSubmatch(words)
 	if m == nil {

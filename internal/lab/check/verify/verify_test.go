@@ -378,7 +378,7 @@ func TestEveryViolationIsListed(t *testing.T) {
 func TestKeyOrder(t *testing.T) {
 	ascending := []string{
 		"start", "directory", `directory meter "9"`, `directory meter "9" feeder "1"`, `end of directory meter "9"`, `directory meter "10"`,
-		"points", `feeder ""`, `feeder "7"`, `feeder "007"`, `feeder "007" meter "a"`, `feeder "007" meter "a" channel "k\"w"`,
+		`settings ""`, "points", `feeder ""`, `feeder "7"`, `feeder "007"`, `feeder "007" meter "a"`, `feeder "007" meter "a" channel "k\"w"`,
 		`feeder "007" meter "a" channel "k\"w" at -5`, `end of feeder "007" meter "a"`, `end of feeder "007"`, `feeder "a"`, "end of points", "end",
 	}
 	var places []place
