@@ -22,6 +22,9 @@ func largePiece() (points []client.Point) {
 	return points
 }
 
+// A probe that is not answered promptly rightly draws a second copy.
+//
+//stage:deadlines
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 	t.Parallel()
 	f, c := start(t, 5)
