@@ -36,3 +36,19 @@ Each run had a fresh store, TLS, five zones and default settings. The commands a
 | 38e630a | 32 | 20,000 `daily` | All served, 96 to 98% on time, at a p99 of 42 to 52 ms on 27 cores |
 | | | The burst | 90% served, and 77 to 87% on time from the tenth second. Twelve drivers were over 99.9% on time, and **two never caught up**. 47 writes failed once two servers were killed. |
 | | | Scattered lines | **A bad first 35 s,** in which 55 batches were given up. Then all were saved, at a p99 of 580 ms on 20 to 23 cores; one more was given up when two servers were killed. |
+| ff5a83a | 100 | A tenth, scattered | **Did not hold.** Write p99 was 1.6 s alone and 3.3 s beside queries. In the burst a third of the batches were given up, and 10 to 16% of queries were on time. Eight drivers' reports and the record were lost. |
+| 96ca10a | 32 | The burst, scattered lines, and Arrow | In the manual. Two deliberate repeats of saved batches met the killed servers, and count as errors in the report. |
+| 9621947 | 100 | A tenth, scattered | In the manual. Its hosts took half as much from it as from the run before, so not all of the gain is ours. |
+
+## What one machine had hidden
+
+We expected the network to set every limit. Each collapse was in our own code, with cores to spare.
+
+| collapse | cause | entry |
+|---|---|---|
+| The burst | One goroutine ran a client's waves, in a convoy on one lock. Queries that gave up on their copies then filled the network. | [The whole burst](burst.md#on-32-machines) |
+| Scattered lines on 16 servers | A gatherer's window, which round trips of a few ms filled | [Waves on real networks](waves-on-real-networks.md) |
+| Their first 35 s | A move blocked a flooded range's splits | [The bug](bugs/flooded-range-moves-before-it-splits.md) |
+| Scattered lines on 70 servers | Packets: waves at twice the rate that was meant, each with its own commit notices | [Packets between nodes](peer-packets.md) |
+
+Three runs were spoiled by our own script: a driver that failed early went on to the next run, and so did the recorder. Every machine now waits for a run's end.
