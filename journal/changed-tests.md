@@ -362,6 +362,9 @@ These stand. The verdicts come from reading, except where a run is named.
 | `TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte` | Its logs have reserves, as the server's do. Its disks let a file be overwritten, so the case that does not stays a known issue. |
 | The stories of upgrades | They require an outdated node to exit, where it only had to take no part. They no longer check that a new one never learns the cluster's id first. |
 | `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing` | A known bug became a test of a limit that the manual already had. Nothing was mended. It also requires that every point returns. |
+| `TestAPieceThatIsSlowToSendIsSentOnce` | It must now pass. It needs prompt answers in real time, so it runs among the tests with deadlines. |
+| `TestSieges`, and two tests that ask the first range's leader | Held envelopes keep their version, and the two wait for a leader. No check changed. |
+| The history checker's order of keys | It can read a bound among the settings, where no recorded call has a key. |
 | The simulator's `calm` | Its stories get no offers of old files, as before those existed. Storms do. |
 | `TestAMeterThatMovesDuringAVastTotalCountsOnce` | The same figure. It required that a move after the window cost no second read, which was [the bug](bugs/refiled-day-counts-twice.md), and now requires one. |
 | The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |

@@ -33,7 +33,7 @@ One small thing is left. Limits that are written after a token's digest are take
 
 ## Runs
 
-These are the [independent checks](../experiments/adapted-checks/README.md), on one shared machine.
+All but `meterlab check` are the [independent checks](../experiments/adapted-checks/README.md). They ran on one shared machine.
 
 | commit | run | cores | result |
 |---|---|---|---|
@@ -41,3 +41,6 @@ These are the [independent checks](../experiments/adapted-checks/README.md), on 
 | db06deee | The same | 4 | No wrong answer. **213 `no-service`** of 40,558, and **1 `slow-refusal`**. The first came from a delete that lost its consent. The rest came after the nodes began to log that they were held up, on the way to 350 ranges. |
 | 9f7bbdfa | 133 bug scripts, five at a time | 4, shared with the whole suite | 127 behaved. **The flood over HTTP failed.** Five could not tell: two lack a collector, one read a page that has moved, and two ran out of time or never reached their trigger. |
 | 361f91ac | 62 of the 71 faults, in five runs | 4, taken by the whole suite | No wrong answer in 137,716 reads. **16,288 `no-service` and 2,146 `slow-refusal`**, with each node on about 3% of a core. One run **stopped as `unhealthy`** after five faults, with stalled syncs. |
+| ea9aa793 | The checker on a corrupted record, after 2 faults | 4 | The record was clean. 44 corruptions were caught, and one did not apply. |
+| a7e995b2 | The bug script about upgrades, adapted | 4 | It behaved. |
+| a7e995b2 | `meterlab check --erase`, seed 3801, 5 kinds of fault, with TLS | 4 | Passed, with 29,637 calls that had to succeed. |
