@@ -260,12 +260,15 @@ func (s *Server) adopt(conn *wire, access Access, forCalls bool, serve func(cont
 	}
 	s.upgraded.Go(func() {
 		ctx, cancel := context.WithCancel(parent)
-		defer cancel()
 		if revocable, ok := access.(Revocable); ok {
 			defer context.AfterFunc(revocable.Validity(), cancel)()
 		}
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		defer conn.Close()
+		// One closer, which Close waits for: a second would return while the first still held the socket open.
+		s.upgraded.Go(func() {
+			<-ctx.Done()
+			_ = conn.Close()
+		})
+		defer cancel()
 		serve(ctx)
 	})
 }
