@@ -19,6 +19,10 @@ Writes, copies and overload control were rebuilt on one 32-core machine, which c
 
 6. Does a machine's cost stay level, and what is the busiest node?
 
+No more than 500 were to be had. **500, with half of the load,** can still answer that for a fivefold growth, and this, which 100 cannot:
+
+7. Every gatherer hears from every batch. Does one core bear 400 batches a second, where 100 machines gave it 80?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
