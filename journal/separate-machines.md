@@ -43,10 +43,23 @@ Each run had a fresh store, TLS, five zones and default settings. The commands a
 | ff5a83a | 100 | A tenth, scattered | **Did not hold.** Write p99 was 1.6 s alone and 3.3 s beside queries. In the burst a third of the batches were given up, and 10 to 16% of queries were on time. Eight drivers' reports and the record were lost. |
 | 96ca10a | 32 | The burst, scattered lines, and Arrow | In the manual. Two deliberate repeats of saved batches met the killed servers, and count as errors in the report. |
 | 9621947 | 100 | A tenth, scattered | In the manual. Its hosts took half as much from it as from the run before, so not all of the gain is ours. |
+| e451b95 | 500 | Half, scattered | **Collapsed,** from the first measured second. See below. |
+
+## The collapse on 350 servers
+
+Founding and loading held: 1.2 billion points in 105 s, and 4,400 ranges. Then about 1% of the scattered batches were acknowledged. **The cause is not found.** These are from 30 to 50 s after the load began, beside 500 queries a second.
+
+- We had expected the gatherers to be the wall. The two of 34 whose counters we read took about 235 offers a second, and their nodes' load was a sixth of a core. Their profile is flat.
+- **Two offers in five or more came back as `again`,** after 0.33 s on average. A batch needs all of some 30 gatherers, so it nearly always needs several sequels, each of a 0.4 s beat or more. Why ranges turn so much back is the first thing to find.
+  The simulated fleet of [experiments/gathering](../experiments/gathering) has the counters.
+- The one door whose counters we read had 30 writes waiting, and failed all that it answered, after 3.3 s on average. Drivers sent them again each second.
+- The median machine was 39% busy, with 14% in the node, against 25% and 11% on 70 servers. At rest the node took 5.6% and 4.4%.
+- The five busiest were at the host's throttle, with 15,000 to 21,000 packets a second where the median had 5,000, and nearly all of their CPU outside the node. We suspect the refused uploads. Every batch needs a range of each such machine.
+  Each driver sent its batches to eight addresses.
 
 ## What one machine had hidden
 
-We expected the network to set every limit. Each collapse was in our own code, with cores to spare.
+We expected the network to set every limit. The collapses that we traced were in our own code.
 
 | collapse | cause | entry |
 |---|---|---|
