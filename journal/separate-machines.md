@@ -49,13 +49,13 @@ Each run had a fresh store, TLS, five zones and default settings. The commands a
 
 Founding and loading held: 1.2 billion points in 105 s, and 4,400 ranges. Then about 1% of the scattered batches were acknowledged. **The cause is not found.** These are from 30 to 50 s after the load began, beside 500 queries a second.
 
-- We had expected the gatherers to be the wall. The two of 34 whose counters we read took about 235 offers a second, and their nodes' load was a sixth of a core. Their profile is flat.
-- **Two offers in five or more came back as `again`,** after 0.33 s on average. A batch needs all of some 30 gatherers, so it nearly always needs several sequels, each of a 0.4 s beat or more. Why ranges turn so much back is the first thing to find.
-  The simulated fleet of [experiments/gathering](../experiments/gathering) has the counters.
+- Of 34 nodes that gathered, most saved about 125 offers a second, of 400 batches. Two saved none in those 8 s, and four others under 75. A batch needs every span.
+- **Up to half of a gatherer's offers came back as `again`,** after 0.33 s on average; on 70 servers a fifth did. So a batch nearly always needs several sequels, each of a 0.4 s beat or more.
+  Meters whose five minutes of history fell in a gap are new, and an offer of 160 points often has one. That may explain it. [experiments/gathering](../experiments/gathering) can simulate such a fleet.
 - The one door whose counters we read had 30 writes waiting, and failed all that it answered, after 3.3 s on average. Drivers sent them again each second.
 - The median machine was 39% busy, with 14% in the node, against 25% and 11% on 70 servers. At rest the node took 5.6% and 4.4%.
-- The five busiest were at the host's throttle, with 15,000 to 21,000 packets a second where the median had 5,000, and nearly all of their CPU outside the node. We suspect the refused uploads. Every batch needs a range of each such machine.
-  Each driver sent its batches to eight addresses.
+- **Twelve machines sent over 12,000 packets a second,** where the median sent 5,000. The five busiest were at the host's throttle, with only 13 to 16% of a core in the node. At least eight of the twelve were gatherers.
+  The three others that we looked at were so from the first 5 s, before any batch was repeated. A gatherer exchanges packets with every node that takes HTTP, and the tunnel may charge more for many peers than for many packets.
 
 ## What one machine had hidden
 
