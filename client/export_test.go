@@ -14,6 +14,8 @@ import (
 	"meterline/internal/points/declared"
 )
 
+var NewSecured = newSecured
+
 func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) {
 	return admin.SomeRangeIsWhole(t.Context(), c.remote)
 }

@@ -40,14 +40,21 @@ type handler func(call) ([][]byte, error)
 var plain transport.Security
 
 func newFake(t testing.TB, nodes int, security transport.Security) *fake {
-	f := new(fake)
 	var listeners []net.Listener
 	for range nodes {
 		listener, err := net.Listen("tcp", testport.NewHost()+":0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		listeners, f.addrs = append(listeners, listener), append(f.addrs, listener.Addr().String())
+		listeners = append(listeners, listener)
+	}
+	return newFakeOn(t, listeners, security)
+}
+
+func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Security) *fake {
+	f := new(fake)
+	for _, listener := range listeners {
+		f.addrs = append(f.addrs, listener.Addr().String())
 	}
 	f.Cluster = routetest.New(1, f.addrs)
 	f.handle(f.honest)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -22,12 +23,14 @@ func largePiece() (points []client.Point) {
 	return points
 }
 
-// A probe that is not answered promptly rightly draws a second copy.
-//
-//stage:deadlines
+// A late answer to a probe rightly draws a second copy, and the model answers none while it stores the piece. On virtual time that takes none.
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 	t.Parallel()
-	f, c := start(t, 5)
+	synctest.Test(t, sendASlowPiece)
+}
+
+func sendASlowPiece(t *testing.T) {
+	f, c := startOnVirtualTime(t, 5)
 	f.put("14", "1", "kw", 0, 1)
 	var copies atomic.Int64
 	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
@@ -41,7 +44,7 @@ func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 		return f.honest(c)
 	})
 	must(t, c.Write(t.Context(), largePiece()))
-	if n := copies.Load(); n > 1 {
+	if n := copies.Load(); n != 1 {
 		t.Errorf("it was sent %d times", n)
 	}
 }

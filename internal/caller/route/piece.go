@@ -186,7 +186,7 @@ func (p *piece) leaderIsBusy(e *env) bool {
 	if heavy {
 		// Any answer from its node will do. One that is asked for has some time to come.
 		aliveAt = max(aliveAt, e.router.aliveAt(call), p.probedAt)
-		if p.probedAt == 0 || e.router.aliveAt(call) > p.probedAt {
+		if p.probedAt == 0 || e.router.aliveAt(call) >= p.probedAt {
 			e.router.probe(e.now, call)
 			p.probedAt, aliveAt = e.now, e.now
 		}

@@ -8,8 +8,10 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
 	"time"
 )
@@ -39,6 +41,8 @@ type Security struct {
 	Admit func(*http.Request) (Access, error)
 	// Member says which cluster this side belongs to. A Pool with none keeps to the first cluster that it meets.
 	Member *Member
+	// Connect, if set, takes the place of TCP, for tests on virtual time.
+	Connect func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
 // Access is what an admitted connection may do. The other side is shown the errors.

@@ -74,7 +74,11 @@ type welcome struct {
 // dial connects to addr and upgrades the connection for the given path.
 func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: probeIdleAfter, Interval: time.Second}}
-	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	connect := dialer.DialContext
+	if s.Connect != nil {
+		connect = s.Connect
+	}
+	tcp, err := connect(ctx, "tcp", addr)
 	if err != nil {
 		return nil, welcome{}, err
 	}
