@@ -73,3 +73,13 @@ func TestAMeterThatWandersInItsOnlyFewReadingsIsEstimated(t *testing.T) {
 		}
 	}
 }
+
+// The gaps around it are uneven, and its feeder shows no interval. With a hold of its own, a minute, the meter would seem to go dark.
+func TestALoneReadingTakesOverTheHoldThatItCutsShort(t *testing.T) {
+	for _, filing := range []string{"1111 1 1 1 12 1111111111", "11 11111 1 12111 1 11111"} {
+		rows, loads := totalOfFiling(t, 1, filing)
+		if k := strings.Index(filing, "2"); math.Abs(rows[k].Sum-loads[k]) > 1e-9 || rows[k].Estimated != 1 {
+			t.Errorf("filed as %q: reading %d is %v, and gives %+v", filing, k, loads[k], rows[k])
+		}
+	}
+}
