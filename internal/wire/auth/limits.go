@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"meterline/internal/wire/protocol"
@@ -16,24 +14,6 @@ type limits struct {
 	// queries is how many may run at once, and time how long each may.
 	queries int
 	time    time.Duration
-}
-
-// set reads a word such as "queries=4".
-func (l *limits) set(word string) (err error) {
-	name, text, _ := strings.Cut(word, "=")
-	var positive bool
-	switch {
-	case name == "queries" && l.queries == 0:
-		l.queries, err = strconv.Atoi(text)
-		positive = l.queries > 0
-	case name == "time" && l.time == 0:
-		l.time, err = time.ParseDuration(text)
-		positive = l.time > 0
-	}
-	if err != nil || !positive {
-		return fmt.Errorf("%.32q is no limit; want each of queries=4 and time=30s at most once, and above zero", word)
-	}
-	return nil
 }
 
 // quota is some limits in use. places has an element for each query that runs.

@@ -3,13 +3,8 @@
 package auth
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"meterline/internal/wire/protocol"
 )
@@ -71,38 +66,3 @@ func (r Right) MayCall(method uint8) error {
 
 // MaySendMessages implements transport.Access.
 func (r Right) MaySendMessages() error { return r.check(Peer) }
-
-// digest is all that a node keeps of a token. Tokens are random and long, so
-// a fast hash will do, and the time of a look-up tells nothing of use.
-type digest [sha256.Size]byte
-
-func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
-
-// parseDigests reads lines of the form "RIGHT [LIMIT=VALUE...] SHA256 [NAME]". A token with no name goes by the start of its digest.
-func parseDigests(text string) (map[digest]*grant, error) {
-	rights := map[digest]*grant{}
-	for i, line := range strings.Split(text, "\n") {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		right := slices.IndexFunc(tokenRights, func(r Right) bool { return r.String() == fields[0] })
-		var bounds limits
-		for ; len(fields) > 1 && strings.Contains(fields[1], "="); fields = slices.Delete(fields, 1, 2) {
-			if err := bounds.set(fields[1]); err != nil {
-				return nil, fmt.Errorf("line %d: %w", i+1, err)
-			}
-		}
-		if right < 0 || len(fields) < 2 {
-			return nil, fmt.Errorf("line %d: want read, write, gateway or admin, and then a token's SHA-256", i+1)
-		}
-		sum, err := hex.DecodeString(fields[1])
-		if err != nil || len(sum) != sha256.Size {
-			return nil, fmt.Errorf("line %d: want a SHA-256 of 64 hex digits", i+1)
-		}
-		name := cmp.Or(strings.Join(fields[2:], " "), fmt.Sprintf("%s-%x", tokenRights[right], sum[:4]))
-		rights[digest(sum)] = newGrant(holder{tokenRights[right], name})
-		rights[digest(sum)].limit(bounds)
-	}
-	return rights, nil
-}
