@@ -34,7 +34,7 @@ func (s *strain) note(waited time.Duration) {
 
 // refuses is asked once for each query.
 func (s *strain) refuses(now time.Duration) bool {
-	if passed := now - s.gaugedAt; passed >= flow.Memory || passed >= gaugeEvery && s.queries.Load() >= flow.Few {
+	if passed := now - s.gaugedAt; passed >= flow.Memory || passed >= gaugeEvery && s.queries.Load() >= s.sample(now) {
 		s.gauge(now)
 	}
 	if s.owed += s.share; s.owed < 1 {
@@ -44,10 +44,18 @@ func (s *strain) refuses(now time.Duration) bool {
 	return true
 }
 
+// sample is how many waits make a reading. Shedding leaves few, and to wait for many would make it swing between none and most.
+func (s *strain) sample(now time.Duration) int64 {
+	if now < s.until {
+		return flow.Few / 8
+	}
+	return flow.Few
+}
+
 // gauge goes by the lesser of two readings, since one alone may show only that the process was held up.
 func (s *strain) gauge(now time.Duration) {
 	var mean time.Duration
-	if waited, queries := s.waited.Swap(0), s.queries.Swap(0); queries >= flow.Few {
+	if waited, queries := s.waited.Swap(0), s.queries.Swap(0); queries >= s.sample(now) {
 		mean = time.Duration(waited / queries)
 	}
 	wait := min(mean, s.last)
