@@ -23,6 +23,10 @@ No more than 500 were to be had. **500, with half of the load,** can still answe
 
 7. Every gatherer hears from every batch. Does one core bear 400 batches a second, where 100 machines gave it 80?
 
+It did not. **500 again,** once a model of that fleet had collapsed in the same way and been mended. The collapse does not show on 100, and the model only assumes what a packet costs.
+
+8. With couriers, are all 400 batches a second saved, how soon does the start's backlog drain, and what does the busiest machine send?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
