@@ -17,6 +17,9 @@ import (
 
 const maxLateCalls = 6
 
+// keptFor is longer than a leader keeps batches.
+const keptFor = 7 * time.Second
+
 // corrector writes a few keys again and again, from several processes in turn. It gives up half of its writes
 // while a call is on its way, and that call arrives later: just before, beside or after another write, or at a new leader.
 // Each write ends before the next begins, so the ledger knows which value must win.
@@ -35,6 +38,9 @@ type corrector struct {
 
 func (w *world) hireCorrector() (dismiss func()) {
 	c := &corrector{w: w, latest: 9, active: true}
+	if w.lingering {
+		c.latest = 10_000 // past the others' times, or any of their forgotten writes would turn its calls back
+	}
 	for i := range c.processes {
 		c.processes[i] = w.newClient()
 	}
@@ -60,6 +66,8 @@ func (c *corrector) work() {
 	correct := func(then func()) { abandon(func() { c.write(0, then) }) }
 	switch n := w.rand.IntN(28); {
 	case !c.active:
+	case w.lingering && n%2 == 1:
+		c.linger(nil)
 	case n == 0:
 		c.restore()
 	case n < 11:
@@ -220,6 +228,34 @@ func (c *corrector) crowd(then func()) {
 		points = append(points, point{series, 0})
 	}
 	pick(w, c.processes[:]...).write(points, func(error) { w.after(0, then) })
+}
+
+// linger gives up writes and corrects them, until it holds enough of their calls. Those arrive once the leader has forgotten the corrections.
+func (c *corrector) linger(held []*exchange) {
+	w := c.w
+	switch {
+	case !c.active:
+	case len(held) < maxLateCalls/2:
+		c.write(pick(w, 1, 2, 3), func() {
+			held = append(held, slices.DeleteFunc(c.late, func(x *exchange) bool { return !carriesPoints(x.method, x.request) })...)
+			c.late = nil
+			c.write(0, func() { w.later(0, func() { c.linger(held) }) })
+		})
+	default:
+		c.crowdUntil(w.now+keptFor, func() {
+			c.late = held
+			c.deliverSome(len(held))
+			c.readAfter(w.commitTime(), func([]reading) { c.rest() })
+		})
+	}
+}
+
+func (c *corrector) crowdUntil(end time.Duration, then func()) {
+	if c.w.now >= end {
+		then()
+	} else if c.active {
+		c.crowd(func() { c.w.later(c.w.upTo(time.Second), func() { c.crowdUntil(end, then) }) })
+	}
 }
 
 // readAfter passes on the answer, or rests if there is none.

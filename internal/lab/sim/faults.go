@@ -202,7 +202,7 @@ func (w *world) rollBack(m *machine) {
 			return
 		}
 		at := w.rand.IntN(len(m.images))
-		if m.restore(m.images[at]); at%2 == 0 {
+		if m.restore(m.images[at]); at%2 == 0 && !w.copiesNoFolder {
 			w.note("copied folder", m)
 			m.disk = m.disk.Copy()
 		}

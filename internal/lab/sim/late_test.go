@@ -105,9 +105,6 @@ func TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites(t *testing.T) {
 	})
 }
 
-// keptFor is longer than a leader keeps batches.
-const keptFor = 7 * time.Second
-
 // The abandoned copy is a second attempt, which the leader has asked for.
 func TestAWriteAbandonedAfterItWasTurnedBackUndoesNoCorrection(t *testing.T) {
 	script(t, func(w *world) {

@@ -36,7 +36,7 @@ var orderingBugs = []plantedBug{
 	},
 	{
 		name: "compare a late write with only the batches that are still kept", file: "node/replica/ordering/memory.go", old: "oldest.points = nil",
-		new: "if oldest.points = nil; BUG {\noldest.timeSpan = noTimes\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites",
+		new: "if oldest.points = nil; BUG {\noldest.timeSpan = noTimes\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites", seeds: lingeringSeeds,
 	},
 	{
 		name: "compare a late write with none in flight", file: "node/replica/ordering/trail.go", old: "return s.fate == pending &&",
@@ -80,7 +80,7 @@ var orderingBugs = []plantedBug{
 	},
 	{
 		name: "remember only the last forgotten write's times", file: "node/replica/ordering/memory.go", old: "last.absorb(next)",
-		new: "if last.absorb(next); BUG {\nlast.times = next.times\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites",
+		new: "if last.absorb(next); BUG {\nlast.times = next.times\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites", seeds: lingeringSeeds,
 	},
 	{
 		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "missed[0].Overlaps(meter)",

@@ -15,24 +15,26 @@ const healLimit = 90 * time.Second
 
 // Run simulates the cluster and the faults that a seed draws. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Counts, error) {
-	return play(seed, trace, func(w *world) {
-		w.scaleIndexLife()
-		w.found()
-		for range pick(w, 0, 1, 1, 2) {
-			w.addWatcher()
-		}
-		// A tiny retry table would turn back most late calls by itself.
-		dismiss := func() {}
-		if w.shape.tuning.RetryWriters > maxLateCalls {
-			dismiss = w.hireCorrector()
-		}
-		w.storm()
-		dismiss()
-		w.heal()
-		w.requireService("after healing")
-		w.counts["ranges"] += len(w.newestRoutes())
-		w.loseTwo()
-	})
+	return play(seed, trace, (*world).rideOutStorm)
+}
+
+func (w *world) rideOutStorm() {
+	w.scaleIndexLife()
+	w.found()
+	for range pick(w, 0, 1, 1, 2) {
+		w.addWatcher()
+	}
+	// A tiny retry table would turn back most late calls by itself.
+	dismiss := func() {}
+	if w.shape.tuning.RetryWriters > maxLateCalls {
+		dismiss = w.hireCorrector()
+	}
+	w.storm()
+	dismiss()
+	w.heal()
+	w.requireService("after healing")
+	w.counts["ranges"] += len(w.newestRoutes())
+	w.loseTwo()
 }
 
 func play(seed uint64, trace io.Writer, story func(*world)) (counts Counts, err error) {

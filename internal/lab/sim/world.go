@@ -48,6 +48,10 @@ type world struct {
 	skipping bool
 	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
 	hidesRollbacks bool
+	// copiesNoFolder has every old disk rolled back in place, where its own node cannot notice that.
+	copiesNoFolder bool
+	// lingering has some calls that were given up arrive after their leader has forgotten what came next.
+	lingering bool
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
