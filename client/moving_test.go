@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -43,8 +46,11 @@ type meterMinute struct {
 // value is that of the reading on any feeder. No two sets of a meter's readings have the same sum.
 func (m meterMinute) value() float64 { return float64(int64(1) << m.at) }
 
-// racingSite has readings with no feeder, and with one. Each of eight scans in a row is preceded by replacements.
-func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meterMinute]string) {
+// An answer that is read again outlasts fewScans.
+const fewScans, everyScan = 8, math.MaxInt
+
+// racingSite has readings with no feeder, and with one. Each of raced scans in a row is preceded by replacements.
+func racingSite(t *testing.T, seed uint64, raced int) (c *client.Client, feederOf map[meterMinute]string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	f, c := start(t, 5)
 	f.BlockPoints = 7
@@ -63,7 +69,7 @@ func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meter
 	f.Split(keys.EmptyFeeder.End)
 	now, quiet := maps.Clone(feederOf), r.IntN(4)
 	f.beforeScans(func(*protocol.ScanRequest) {
-		if quiet--; quiet >= 0 || quiet < -8 {
+		if quiet--; quiet >= 0 || quiet < -raced {
 			return
 		}
 		for range 1 + seed%8 {
@@ -76,10 +82,10 @@ func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meter
 	return c, feederOf
 }
 
-func forRacingSites(t *testing.T, check func(t *testing.T, c *client.Client, feederOf map[meterMinute]string)) {
+func forRacingSites(t *testing.T, raced int, check func(t *testing.T, c *client.Client, feederOf map[meterMinute]string)) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c, feederOf := racingSite(t, seed)
+			c, feederOf := racingSite(t, seed, raced)
 			check(t, c, feederOf)
 		})
 	}
@@ -104,7 +110,7 @@ func once(t *testing.T, rows []routetest.Row) map[meterMinute]string {
 }
 
 func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
-	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, everyScan, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{All: true})
 		if must(t, err); len(once(t, rows)) != len(feederOf) {
 			t.Errorf("%d of %d readings are given", len(rows), len(feederOf))
@@ -112,8 +118,23 @@ func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 	})
 }
 
+func TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder(t *testing.T) {
+	forRacingSites(t, everyScan, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
+		rows, err := read(t.Context(), c, client.Query{Feeders: emptyFeeder})
+		must(t, err)
+		given := once(t, rows)
+		rows, err = read(t.Context(), c, client.Query{All: true})
+		must(t, err)
+		for m, feeder := range once(t, rows) {
+			if _, found := given[m]; feeder == "" && !found {
+				t.Errorf("%v still has no feeder, and was left out", m)
+			}
+		}
+	})
+}
+
 func TestLastReadingsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
-	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, fewScans, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
 		must(t, err)
 		ends := map[keys.Series]int{}
@@ -134,7 +155,7 @@ func TestLastReadingsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 }
 
 func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
-	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, fewScans, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		const from, to, every = 2, 38, 5
 		want, got := map[meterMinute][2]float64{}, map[meterMinute][2]float64{}
 		for m := range feederOf {
@@ -158,6 +179,25 @@ func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	})
+}
+
+func TestLastReadingsAndSummariesAreServedWhileReadingsKeepGettingTheirFeeders(t *testing.T) {
+	var latest, summaries error
+	for seed := range uint64(16) {
+		c, _ := racingSite(t, seed, everyScan)
+		rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
+		once(t, rows)
+		latest = cmp.Or(latest, err)
+		c, _ = racingSite(t, seed, everyScan)
+		_, err = sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}})
+		summaries = cmp.Or(summaries, err)
+	}
+	for _, err := range []error{latest, summaries} {
+		if err != nil {
+			wantMention(t, err.Error(), "sent again with one during the query")
+		}
+	}
+	knownbug.Shows(t, errors.Join(latest, summaries))
 }
 
 var nine = keys.Feeders("9", "9")
@@ -233,6 +273,30 @@ func (f *fake) beforeTotalsOf(span keys.Span, meanwhile func()) {
 
 func (f *fake) removeMeter(meter string) {
 	f.Remove(func(row routetest.Row) bool { return row.Meter == meter })
+}
+
+// Meter "both" has been on both. Before every scan, two collectors write, and others' readings are deleted.
+func TestOrdinaryWritesAndDeletesFailNoIncrease(t *testing.T) {
+	f, c := start(t, 5)
+	f.register("", "kept")
+	f.register("", "both")
+	f.register("9", "both")
+	n := 0
+	f.beforeScans(func(*protocol.ScanRequest) {
+		n++
+		for feeder, meter := range map[string]string{"": "never", "9": "always"} {
+			f.put(feeder, meter, "kw", n%10, 1)
+			f.put(feeder, fmt.Sprint(meter, n), "kw", 0, 1)
+			f.removeMeter(fmt.Sprint(meter, n-1))
+		}
+	})
+	for _, q := range []client.SummaryQuery{growthByFeeder, {Query: client.Query{All: true}, Increase: true}, {Query: client.Query{Feeders: emptyFeeder}, Total: true, Increase: true}} {
+		if each := sums(t, c, q); each[""] != 10 {
+			t.Errorf("got %v for %+v", each, q)
+		}
+	}
+	_, err := read(t.Context(), c, client.Query{All: true})
+	must(t, err)
 }
 
 func TestATotalThatIsOvertakenEveryTimeFailsOrGoesWithoutTheEmptyFeeder(t *testing.T) {

@@ -67,9 +67,12 @@ func TestAMisfiledReadingAmongMissedOnesHoldsAsAnyOther(t *testing.T) {
 // Two meters with uneven clocks give the same readings.
 func TestAMeterThatWandersInItsOnlyFewReadingsIsEstimated(t *testing.T) {
 	rows, _ := totalOfFiling(t, 1, "21 2 1 2")
+	if len(rows) != 8 {
+		t.Fatalf("got %+v", rows)
+	}
 	for _, row := range rows {
-		if len(rows) != 8 || row.Estimated < max(row.Count, 1) {
-			t.Errorf("one of %d rows is %+v", len(rows), row)
+		if row.Estimated < max(row.Count, 1) {
+			t.Errorf("one row is %+v", row)
 		}
 	}
 }

@@ -186,19 +186,24 @@ func TestAColumnOfHoursAfterTheDateMovesNoNameLeft(t *testing.T) {
 func TestRowsThatOneFormatHasPrintedAreReadAsBetweenCommas(t *testing.T) {
 	dice := rand.New(rand.NewPCG(3, 4))
 	value := func() float64 { return (dice.Float64() - 0.2) * []float64{1, 100, 1e4}[dice.IntN(3)] }
-	for _, f := range []struct{ header, format string }{
-		{"time active_power reactive_power note", "%d %.1f %.1f %s\n"},
-		{"timestamp energy voltage note", "%d %.1f %.0f %s\n"},
-		{"time p q note", "%d % .2f % .2f %s\n"},
-		{" time    kw volts note ", "%5d %5.2f %5.1f %-5s\n"},
-		{"time   kw     volts  note  ", "%-6d %-6.3f %-6.1f %-6s\n"},
+	for _, f := range []struct {
+		header, format string
+		padded         bool
+	}{
+		{"time active_power reactive_power note", "%d %.1f %.1f %s\n", false},
+		{"timestamp energy voltage note", "%d %.1f %.0f %s\n", false},
+		{"time p q note", "%d % .2f % .2f %s\n", true},
+		{" time    kw volts note ", "%5d %5.2f %5.1f %-5s\n", true},
+		{"time   kw     volts  note  ", "%-6d %-6.3f %-6.1f %-6s\n", true},
 	} {
 		for size := range 60 {
 			text := f.header + "\n"
 			for i := range size + 1 {
 				text += fmt.Sprintf(f.format, 1767225600+900*i, value(), value(), []string{"ok", "x", "checked"}[dice.IntN(3)])
 			}
-			checkSound(t, text, Options{})
+			if checkSound(t, text, Options{}) && !f.padded {
+				t.Fatalf("no row has a second reading in\n%s", text)
+			}
 		}
 	}
 }
