@@ -334,6 +334,69 @@ Other models checked these. The last two did not exist at be2dbd4.
 | `TestAnUnnamedLastCellMovesNoNameRight` | As strict against wrong values. Two headers that read two ways must now be refused. |
 | `TestALaterFeederKeepsToWhatAnEarlierWasGiven` | Weaker: three cases may be refused again, since [their fix was undone](bugs/retention-failed-an-increase-by-feeder.md). The sums are checked as before. |
 
+## From abbebab to 64309f2
+
+A model that wrote none of these changes gave these verdicts, afterwards. Nobody has checked its own restorations.
+
+**Method.** Packages were regrouped, so files could not be compared. We parsed both commits with `go/ast`, dropped comments and package qualifiers, and paired declarations by name, or else by shared lines.
+Of 1,648 tests, 1,403 were the same, 16 only gained lines, 161 changed, 16 were renamed and 52 had no close twin. Of 2,246 helpers, constants and functions of the simulator, the checkers and the routing model, 163 differed.
+We read every difference, and the replacements of the tests of lost data and wrong answers.
+
+**Not read:** benchmarks, type declarations, experiments and the bugs planted on processes, the bodies of 25 removed helpers, most new tests and new helpers, and product constants from which an unchanged test takes a limit.
+Verdicts come from reading, except where a run is named.
+
+### Weaker, and restored
+
+| test | what had gone | now |
+|---|---|---|
+| `racingSite`, under three tests of readings that get their feeders | Replacements stopped after eight scans, where they had never stopped. | Points bear the old workload again. **Last readings and summaries fail it,** in 39 and 37 seeds of 48: they are refused after four reads, where abbebab answered. The manual said so, but no test or known issue did. One is now expected to fail. No answer was wrong. |
+| Two planted bugs in what a leader forgets | They went from the seeds to one story. None of the 150 seeds caught either. The removal of the whole ordering was still caught by seeds. | `TestLingeringSeeds`, below. |
+| The storms' old disks | Some became copied folders, which a node notices: 17 of 60 in 150 seeds. | The lingering seeds add 42 that nobody notices. |
+| `TestOrdinaryWritesAndDeletesFailNoQuery` | It moved to the simulator, and lost its three increases and their sums. | `TestOrdinaryWritesAndDeletesFailNoIncrease` passes. |
+| `TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement` | It went with such copies, but had also required every reading that stays. | `TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder` passes. |
+| `TestRowsThatOneFormatHasPrintedAreReadAsBetweenCommas` | Any file could ask for a flag, where none might. | The two formats with no padding may not. The three padded ones ask in 176 files of 180, which is the price of not guessing. |
+| `TestAMeterThatWandersInItsOnlyFewReadingsIsEstimated` | An answer with no rows passed. | It needs all eight. |
+
+The lingering storms took three tries. Holding a late call for 7 s caught the two bugs in 1 and 0 seeds of 60. With the corrected times apart from other clients', 2 of 48 caught each.
+Holding three calls, and keeping them from being delivered early, made it 22 of 48 for the second. All of 200 seeds passed with no bug planted. They are a set of their own, so that no other seed's schedule changed.
+
+### Weaker, and left so
+
+| test | why |
+|---|---|
+| `TestAFloodOverHTTPIsServedAtCapacity` | It could not fail before, and now can. But it skips each round's first third of a second, and adds rounds, up to 30, until the sum reaches 90%. A pass does not show a steady 90%. |
+| `TestSoundRowsBetweenSpacesAreReadAsBetweenCommas`, `TestPaddingThatLooksLikeABlankCellIsRead`, and files in `import`'s tests that gained a flag, a name or a row | Sound files may be refused with the flag named, by the rule that likelihood never decides. One name over a date and a time, between spaces, is such a file. Values are compared as exactly, or more so. |
+| `TestALostReplacementUncoversNoCopy` | Five cases on a mock became one story on real code. A loss of the directory and the partial answer's mark are no longer tried. |
+| About 30 tests of the search for replaced copies, its memory and the store's lists of deletions | They went with that code. The stories in `turns_test.go` and the joining seeds test what replaces it, but we did not pair every case. |
+
+### The 32 tests of lost data and unmarked guesses
+
+None is still expected to fail. We ran them or their replacements, and they pass.
+
+| tests | verdict |
+|---|---|
+| 20 that keep their names | Each forbids its symptom, or requires the mark or the refusal, on the same input. The collector's now has credentials, as its fix needs. The woken process's now has a copied folder; a rollback in place beside two forgotten nodes still loses a write, and is a stated limit with a test. |
+| 7 of estimates, renamed | As strict. A wrong figure must be marked, on the same readings and seeds. |
+| `TestAReadingThatIsCorrectedUnderAnotherFeederComesOnce` | With undeclared ids both points are now required, each under its feeder, and only summaries are marked. With unique ids the last value is required, on processes. |
+| `TestASummaryHasACorrectionUnderAnotherFeeder`, `TestAnEmptiedNodeJoinsNoCopyThatHasRun` | As strict: the mark, and the refusal. |
+| `TestAClientRefusesACopyTakenSinceItsLastNews`, `TestAPlaceRefusesACopyAtItsOriginalsAddresses` | `TestCopyAtItsOriginalsAddressesServesNobodyUntilItHasMoved` requires both refusals, on processes. It covers copied folders, and not clones of whole disks. |
+
+### These stand
+
+| change | why |
+|---|---|
+| The simulator's 74 planted bugs | All are still planted, with the same story and sign. Six must now be caught by seeds too. Plain seeds stay 150, stories' 8, and erasing ones went from 30 to 60. |
+| The eight tests of what no system can fix | Each is now an ordinary test of the manual's limit or remedy. |
+| Process tests that pause the balancer | Their limits are the same. `killFirstRange` lost its five tries, and the last copy's repair lost its allowance. |
+| Stories that clone disks, or say `node moved` | They keep a copy running, which is the harder case. |
+| The model of holds; `TestLosingAZone`; `TestFilesFromBeforeALossDoNotPassForPurged`; the order of a backup's reads; the console's figures; the tests of `purge` | They follow new rules, and compare as exactly. |
+| The doors' tests | They moved with the door. Refusals must be 5 ms apart, where 2 ms passed. |
+| `TestALivenessBlipWakesNoSleepingRange` | It also passes over entries that release a former holder. An election still shows in the term. |
+| The checker's summaries | Only SQL's rows are spared the check of first and last values. |
+
+The two restorations in the next section stand too. With the count of connections made to leak, the first fails at its new line.
+The second's words come only from the check of a folder's identity; a node that its peers dismiss names the cluster.
+
 ## Since 64309f2
 
 A model that wrote none of these changes read every test that lost a line, and the small additions to others. Two were weaker, and are restored.
