@@ -61,17 +61,18 @@ func keysWithin(names []keys.Series, spans keys.Spans) (within []string) {
 }
 
 // sharedMeters returns those that the directory has on several feeders of some spans, or all if it cannot tell.
-func (r *run) sharedMeters(spans keys.Spans) (shared sharedMeters) {
-	spans, size, charged := spans.Disjoint(), 0, 0
+// charged is the memory that has been taken for the lists that this one replaces.
+func (r *run) sharedMeters(spans keys.Spans, charged *int) (shared sharedMeters) {
+	spans, size := spans.Disjoint(), 0
 	if !r.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series) bool {
 		if on := keysWithin(names, spans); len(on) > 1 {
 			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
 		}
-		if shared.crowded = shared.crowded || len(names) > route.MaxOtherFeeders; size <= charged+heldBytes {
+		if shared.crowded = shared.crowded || len(names) > route.MaxOtherFeeders; size <= *charged+heldBytes {
 			return true
 		}
-		more := size - charged
-		charged = size
+		more := size - *charged
+		*charged = size
 		return size <= sharedBytes && r.host.Charge(r.ctx, more) == nil
 	}) {
 		return sharedMeters{SeriesSet: digest.SeriesSet{All: true}}

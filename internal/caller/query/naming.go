@@ -1,7 +1,6 @@
 package query
 
 import (
-	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -30,27 +29,4 @@ func (n *naming) add(series keys.Series) {
 	if n.last = meter; n.among == nil || n.among.Has(key) {
 		n.keys, n.bytes = append(n.keys, key), n.bytes+outageNameBytes+len(key)
 	}
-}
-
-// known leaves to the keepers each meter that has points on only one of its feeders, as most do that have moved.
-func (n *naming) known() *route.Known {
-	if n.among == nil {
-		return &route.Known{Meters: n.keys}
-	}
-	meterOf := func(key string) string { return key[len(keys.FirstID(key)):] }
-	known, feeders := &route.Known{OnlyShared: true}, map[string]int{}
-	for _, key := range n.keys {
-		feeders[meterOf(key)]++
-	}
-	active := n.keys
-	for _, key := range n.among.Keys {
-		if len(active) == 0 || active[0] != key {
-			known.Idle = append(known.Idle, key)
-			continue
-		}
-		if active = active[1:]; feeders[meterOf(key)] > 1 {
-			known.Meters = append(known.Meters, key)
-		}
-	}
-	return known
 }

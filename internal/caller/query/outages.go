@@ -46,7 +46,7 @@ const (
 	beyondMargin
 )
 
-// findOutages sets the Outages and Exchanges of an increase, and may set its Known.
+// findOutages sets the Outages and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
 func (r *run) findOutages(increase *route.Request) error {
 	if increase.From >= increase.To {
 		return nil
@@ -123,7 +123,7 @@ func (s *outageSearch) scout() error {
 	}
 	spec.Unsure = spec.Unsure || len(exchanges) > MaxExchanges
 	if spec.Exchanges.Set(exchanges); names.isWhole() {
-		r.Known = names.known()
+		r.Known = &route.Known{Meters: names.keys}
 	}
 	return s.endRead(rows)
 }

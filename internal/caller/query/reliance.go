@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,18 +12,19 @@ import (
 // Nothing on a feeder shows that a meter is also on another. A read may rely on the directory's list of such meters, so that keepers can
 // finish all others by themselves. Its answer is then held back until a second list confirms the first.
 
-// reliedBytes of an answer are held back for that, unless it cannot be made in any other way.
-const reliedBytes = 32 << 20
+// ReliedBytes of an answer are held back for that, unless it cannot be made in any other way. Only tests change it.
+var ReliedBytes = 32 << 20
 
 var (
-	errMeterMoved = fmt.Errorf("%w: a meter came to another feeder", route.ErrMoved)
-	errHoldsMuch  = fmt.Errorf("%w: the answer is too long to hold back", route.ErrMoved)
+	errMeterMoved  = fmt.Errorf("%w: a meter came to another feeder", route.ErrMoved)
+	errUnconfirmed = fmt.Errorf("%w: the directory cannot tell which meters are on several feeders", route.ErrMoved)
+	errHoldsMuch   = fmt.Errorf("%w: the answer is too long to hold back", route.ErrMoved)
 )
 
 // rely returns the meters that are on several of a request's feeders, or all if the read is not to rely on the directory.
 func (s *source) rely(request *route.Request) sharedMeters {
 	if s.relied == nil && !s.untrusted && s.reads < maxReads {
-		shared := s.run.sharedMeters(request.Spans)
+		shared := s.run.sharedMeters(request.Spans, &s.listsCharged[0])
 		if s.untrusted = shared.All; !shared.All {
 			s.relied = &shared
 		}
@@ -47,7 +49,7 @@ func (s *source) spareListing(request *route.Request) {
 		return
 	}
 	if shared := s.rely(request); !shared.All && (!shared.crowded || s.manyMeters) {
-		request.Known = &route.Known{Meters: shared.Keys, OnlyShared: true}
+		request.Known, s.fleet = &route.Known{Meters: shared.Keys}, &fleet{source: s, ledger: newLedger()}
 	} else if !s.judgesMeters() {
 		s.relied = nil
 	}
@@ -59,7 +61,7 @@ func (s *source) judgesMeters() bool { return s.steps != nil && s.steps.steps.Ju
 // giveUpRelying begins the read again in a way that can stream.
 func (s *source) giveUpRelying() {
 	s.rows.Close()
-	if s.untrusted = true; s.endRead(errHoldsMuch) {
+	if s.endRead(errHoldsMuch) {
 		s.read()
 	}
 }
@@ -67,10 +69,17 @@ func (s *source) giveUpRelying() {
 // confirm fails if keepers may have judged a meter by one feeder, while it had rows on another too.
 // A meter's entry is saved before its first point there, and is never removed. Its readings can be, so what they are now excuses nothing.
 func (s *source) confirm() error {
-	now := s.run.sharedMeters(s.request.Spans)
-	if !now.All && !slices.ContainsFunc(now.Keys, func(key string) bool { return !s.relied.Has(key) }) {
-		return nil
+	now := s.run.sharedMeters(s.request.Spans, &s.listsCharged[1])
+	if now.All {
+		return errUnconfirmed
 	}
-	s.untrusted = now.All || !s.judgesMeters()
-	return errMeterMoved
+	if slices.ContainsFunc(now.Keys, func(key string) bool { return !s.relied.Has(key) }) {
+		return errMeterMoved
+	}
+	return nil
+}
+
+// distrusts reports whether a read's error leaves the next no reason to rely on the directory.
+func (s *source) distrusts(err error) bool {
+	return errors.Is(err, errHoldsMuch) || errors.Is(err, errUnconfirmed) || errors.Is(err, errMeterMoved) && !s.judgesMeters()
 }

@@ -38,12 +38,15 @@ type source struct {
 	streaming bool
 	// relied, if set, is what the read takes to be all the meters that are on several feeders. Nothing is given until that is confirmed.
 	relied *sharedMeters
+	// fleet, if set, does that for a total, of which rows is then only the last read.
+	fleet *fleet
 	// untrusted says that no later read is to rely on the directory.
 	untrusted bool
 	// mayYield says that the first read may end with route.ErrManyMeters, and manyMeters that it has.
 	mayYield, manyMeters bool
-	// charged is the memory that it has taken beyond heldBytes.
-	charged int
+	// charged is the memory that it has taken beyond heldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
+	charged      int
+	listsCharged [2]int
 	// ready is what is held back. It follows current, which is nil while the read's own run is current.
 	ready   []piece
 	current *piece
@@ -107,7 +110,7 @@ func (s *source) begin() {
 }
 
 func (s *source) read() {
-	s.reads, s.relied = s.reads+1, nil
+	s.reads, s.relied, s.fleet = s.reads+1, nil, nil
 	if s.search == nil && s.steps == nil {
 		s.rows = s.run.read(s.request)
 		return
@@ -118,6 +121,15 @@ func (s *source) read() {
 	}
 	if s.err == nil && s.steps != nil {
 		s.steps.begin(&request)
+	}
+	if s.err == nil && s.fleet != nil {
+		var err error
+		if request, err = s.fleet.sweep(request); err != nil {
+			if s.mayReadAgain(err) {
+				s.read()
+			}
+			return
+		}
 	}
 	if s.err == nil {
 		s.rows = s.run.read(request)
@@ -137,7 +149,7 @@ func (s *source) complete(request *route.Request) error {
 
 // outcome is that of a read that has no more to give.
 func (s *source) outcome() error {
-	if err := s.rows.Query.Err(); err != nil || s.relied == nil {
+	if err := s.rows.Query.Err(); err != nil || s.relied == nil || s.fleet != nil {
 		return err
 	}
 	return s.confirm()
@@ -155,9 +167,13 @@ func (s *source) charge(bytes int) error {
 
 // endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
 func (s *source) endRead(err error) (again bool) {
-	switch s.gaps, s.rows = s.rows.Gaps(), nil; {
-	case err == nil:
-		return false
+	s.gaps, s.rows = s.rows.Gaps(), nil
+	return err != nil && s.mayReadAgain(err)
+}
+
+// mayReadAgain takes the error of a read, and ends the answer with it unless another read can do better.
+func (s *source) mayReadAgain(err error) bool {
+	switch s.untrusted = s.untrusted || s.distrusts(err); {
 	case errors.Is(err, route.ErrManyMeters):
 		s.manyMeters = true
 	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads == maxReads && !s.request.Partial:
@@ -193,17 +209,16 @@ func (s *source) next() bool {
 
 // holdBack reports whether the read has ended before it held too much.
 func (s *source) holdBack() (ended bool) {
+	if s.fleet != nil {
+		s.fleet.finish()
+		return true
+	}
 	for held := 0; s.rows.Next(); {
 		c, d := *s.columns(), *s.digested()
 		c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
 		s.ready = append(s.ready, piece{c, d})
 		held += pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
-		if s.relied == nil {
-			if s.streaming = held > heldBytes; s.streaming {
-				return false
-			}
-		} else if held > reliedBytes || s.charge(held) != nil {
-			s.giveUpRelying()
+		if s.streaming = held > heldBytes; s.streaming {
 			return false
 		}
 	}
@@ -243,6 +258,9 @@ func (s *source) stop(cause error) {
 	if s.rows != nil {
 		s.rows.Close()
 		cause, s.gaps, s.rows = cmp.Or(cause, s.rows.Query.Err()), s.rows.Gaps(), nil
+	}
+	if errors.Is(cause, plan.ErrTooLarge) {
+		cause = route.Invalid(cause)
 	}
 	s.ready, s.current, s.err = nil, nil, cmp.Or(s.err, cause)
 }

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"errors"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
@@ -49,6 +48,8 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 		return shared, true
 	case !s.steps.JudgesMeters():
 		return all, true
+	case s.source.fleet != nil:
+		return shared, true // its sweep has each meter on one feeder
 	}
 	return s.source.rely(request).SeriesSet, true
 }
@@ -56,7 +57,7 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 // next moves to the next rows of the answer.
 func (s *steps) next() bool {
 	for src := s.source; src.err == nil && s.merger != nil; s.fetch() {
-		if src.relied != nil && src.rows != nil && s.merger.Ready() > reliedBytes && !src.judgesMeters() {
+		if src.relied != nil && src.rows != nil && s.holdsMuch() {
 			if src.giveUpRelying(); src.err != nil {
 				return false
 			}
@@ -81,6 +82,9 @@ func (s *steps) next() bool {
 	return false
 }
 
+// holdsMuch reports whether the answer is too long to hold back, and could be made without.
+func (s *steps) holdsMuch() bool { return s.merger.Ready() > ReliedBytes && !s.steps.JudgesMeters() }
+
 // fetch gives the merger more of the source, or ends the read.
 func (s *steps) fetch() {
 	src := s.source
@@ -97,13 +101,13 @@ func (s *steps) fetch() {
 			src.stop(err)
 		}
 	default:
-		if src.endRead(src.outcome()) {
-			src.read()
-		} else if src.err == nil {
-			s.merger.Finish()
+		if err = src.outcome(); err == nil {
+			if s.merger.Finish(); s.merger.FallsShort() {
+				err = errMeterMoved
+			}
 		}
-	}
-	if errors.Is(src.err, plan.ErrTooLarge) {
-		src.err = route.Invalid(src.err)
+		if src.endRead(err) {
+			src.read()
+		}
 	}
 }

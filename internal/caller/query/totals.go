@@ -25,6 +25,8 @@ type totals struct {
 	total              digest.Total
 	group, summedGroup keys.Series
 	summed             []digest.ChannelLoads
+	// Each is also of one stretch, if the read is in those.
+	stretch, summedStretch int
 	// stays has each channel's feeders, for a meter that was asked for and is on several.
 	stays, summedStays map[string][]digest.Stay
 	ended              bool
@@ -46,12 +48,12 @@ func (t *totals) next(out *route.Digested) progress {
 			}
 		}
 		group := t.spec.Group.Of(t.part.Series)
-		if t.state == finished || t.leaves(group) {
+		if t.state == finished || t.leaves(group) || t.part.InStretch != t.stretch {
 			t.endSeries()
-			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
+			t.summed, t.summedGroup, t.summedStretch, t.summedStays, t.stays = t.total.Take(), t.group, t.stretch, t.stays, nil
 		}
 		if t.ended = t.state == finished; !t.ended {
-			t.group, t.state = group, waiting
+			t.group, t.stretch, t.state = group, t.part.InStretch, waiting
 			t.add(&t.part)
 		}
 		if t.query.Err() != nil {
@@ -68,7 +70,7 @@ func (t *totals) next(out *route.Digested) progress {
 // giveOut takes the next channel's loads, as far as they are under one feeder.
 func (t *totals) giveOut(out *route.Digested) {
 	next := &t.summed[0]
-	*out = route.Digested{Series: t.summedGroup, Loads: next.Loads}
+	*out = route.Digested{Series: t.summedGroup, Loads: next.Loads, InStretch: t.summedStretch}
 	out.Channel = next.Channel
 	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
 		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {

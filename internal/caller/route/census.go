@@ -23,8 +23,8 @@ var ErrManyMeters = fmt.Errorf("%w: the meters are too many to list", ErrUnavail
 // A meter that comes to a feeder after the listing is left out there. All its points on that feeder were written during the
 // query, so none is owed. No move or delete can therefore count a meter twice, and nothing is read again.
 //
-// If the meters are too many to hold, its caller may ask again with those that are Known to be on several feeders. It then lists only those, and keepers
-// add up all others. Or else it lists the directory, where a meter's feeders lie side by side. That can go a part at a time.
+// If the meters are too many to hold, its caller may have keepers add up most by themselves, and ask again for only some that are Known.
+// Or else it lists the directory, where a meter's feeders lie side by side. That can go a part at a time.
 type census struct {
 	// cursor has no scan while the total is being read.
 	cursor
@@ -54,14 +54,12 @@ func newCensus(q *Query, request *Request) *census {
 		}
 	}
 	c, spec, spans := &census{query: q, known: request.Known, yields: request.YieldsCensus}, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))
-	if c.onlyShared() {
-		spec, spans = onlyOf(spec, c.known.Meters), partsWith(spans, c.known.Meters)
+	if c.known != nil {
+		spec, spans = onlyOf(spec, c.known.Meters), partsWith(c.known.narrow(spans), c.known.Meters)
 	}
 	c.scan = newScan(q, q.selection, spec, spans...)
 	return c
 }
-
-func (c *census) onlyShared() bool { return c.known != nil && c.known.OnlyShared }
 
 func (c *census) listDirectory() {
 	c.cursor = cursor{scan: newScan(c.query, keys.All(directory), &digest.Spec{Kind: digest.Meters}, c.entries)}
@@ -85,7 +83,7 @@ func (c *census) step() {
 			c.end()
 		case c.inDirectory:
 			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
-		case c.bytes < censusBytes || c.onlyShared():
+		case c.bytes < censusBytes || c.known != nil:
 			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
 		case c.yields:
 			c.query.fail(ErrManyMeters)
@@ -142,7 +140,7 @@ func (c *census) end() {
 	if !c.inDirectory {
 		// The listing was of the margins, in which these may have no reading.
 		for _, series := range c.query.far.Series {
-			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); !c.onlyShared() || c.known.has(name) {
+			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); c.known == nil || c.known.has(name) {
 				c.count(name)
 			}
 		}
@@ -162,21 +160,12 @@ func (c *census) end() {
 	slices.Sort(single)
 
 	q := c.query
-	spans := without(q.spans, q.holes)
+	spans := c.known.narrow(without(q.spans, q.holes))
 	if c.names = nil; q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans, &Known{Meters: single, counted: true})
 		return
 	}
-	spec, parts := onlyOf(q.digest, single), partsWith(spans, single)
-	if c.onlyShared() {
-		spec = new(*q.digest)
-		spec.Aside = slices.DeleteFunc(slices.Clone(c.known.Meters), func(name string) bool {
-			_, alone := slices.BinarySearch(single, name)
-			return alone
-		})
-		parts = cutAmong(spans, spec.Aside)
-	}
-	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, spec, false, parts)}
+	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single))}
 	if len(c.moved) > 0 && q.far.Sequels {
 		spec, from, to := q.digest.Sequels()
 		moved := slices.Sorted(slices.Values(c.moved))

@@ -221,7 +221,7 @@ func TestAMeterThatMovesDuringAVastTotalCountsOnce(t *testing.T) {
 				return w.honest(call)
 			}
 			rows, _ := w.runPlan(ofTheDay(source, plan.PerSelection))
-			if got := sumOfFigure(rows, plan.FigureHeld); math.Abs(got-20) > 1e-9 || listings == 0 {
+			if got := sumOfFigure(rows, plan.FigureHeld); math.Abs(got-20) > 1e-9 || listings > 0 {
 				t.Errorf("with a move %s, source %d counts %v meters, after %d listings of the directory", name, source, got, listings)
 			}
 		}

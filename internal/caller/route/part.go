@@ -19,6 +19,8 @@ type Digested struct {
 	Adjoins bool
 	// Course is that of a part of the series too.
 	Course digest.Course
+	// InStretch is how often Request.Stretched had been called when its frames were read.
+	InStretch int
 }
 
 // Part is a piece of a digest as it arrives. Unless it is loads, its series may go on in the parts next to it.
@@ -74,13 +76,40 @@ func (q *Query) prepareDigest(request *Request) {
 	}
 }
 
+// cutForNames divides spans so that no call has too many of the meters that a total sets aside, or that a listing is narrowed to.
+func (q *Query) cutForNames(spans []keys.Span) []keys.Span {
+	switch spec := q.digest; {
+	case spec != nil && len(spec.Aside) > 0:
+		return cutAmong(spans, spec.Aside)
+	case digest.KindOf(spec) == digest.Meters && spec.Listed:
+		return partsWith(spans, spec.Meters)
+	}
+	return spans
+}
+
+// noteStretches takes a Request.Stretched.
+func (q *Query) noteStretches(stretched func(keys.Key)) {
+	q.all.scan.opened = func(f *frame) {
+		if start := f.selection.Span.Start; !cutsMeter(start) {
+			q.stretches++
+			stretched(start)
+		}
+	}
+}
+
+func cutsMeter(at keys.Key) bool {
+	_, _, channel, ok := keys.Cut(at.Series)
+	meter := keys.Under(at.Series[:len(at.Series)-len(channel)])
+	return ok && at != meter.Start && meter.Contains(at)
+}
+
 // NextPart takes the place of Next for summaries and totals, whose parts are still to be put together. Their points are valid until the next call.
 // Once they have ended, the query may still have its watch to finish.
 func (q *Query) NextPart(out *Part) (given, ended bool) {
 	if q.readable() && !q.partsEnded {
 		state := q.nextPart(out)
 		if given, q.partsEnded = q.settle(state), state == finished && q.err == nil; given {
-			q.trace.Points++
+			q.trace.Points, out.InStretch = q.trace.Points+1, q.stretches
 			q.given.passRows(q, out)
 		}
 	}

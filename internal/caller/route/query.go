@@ -61,8 +61,11 @@ type Request struct {
 	ManyFeeders bool
 	// Far is for a total of loads.
 	Far Far
-	// Known, if set, spares a total of spans the listing of their meters. A census goes by it only if it is OnlyShared.
+	// Known, if set, spares a total of spans the listing of their meters.
 	Known *Known
+	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.
+	// The keys from one to the next are a stretch, and have totals of their own.
+	Stretched func(start keys.Key)
 	// YieldsCensus has a census of too many meters end with ErrManyMeters.
 	YieldsCensus bool
 	// Interrupted, if set, is asked during long work between two calls. Its error fails the query.
@@ -93,6 +96,7 @@ type Query struct {
 	lastName   keys.Series
 	listed     bool
 	partsEnded bool
+	stretches  int
 	noteGiven  func(first, last int64) bool
 	last       *lastOfSeries
 	copies     copyRule
@@ -174,7 +178,9 @@ func (q *Query) start(request *Request) {
 	case request.TakesCensus():
 		q.census = newCensus(q, request)
 	default:
-		q.readSpans(request.Known)
+		if q.readSpans(request.Known); request.Stretched != nil {
+			q.noteStretches(request.Stretched)
+		}
 	}
 }
 
@@ -213,7 +219,7 @@ func (q *Query) readSpans(known *Known) {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans, known)
 	} else {
-		q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, q.digest, false, spans)}
+		q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, q.digest, false, q.cutForNames(spans))}
 	}
 }
 

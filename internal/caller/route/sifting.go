@@ -28,16 +28,20 @@ func newSifting(q *Query, meters []keys.Series) *sifting {
 	slices.Sort(wanted)
 	wanted = slices.Compact(wanted)
 	// The feeders between them may be down or marked.
-	var spans []keys.Span
-	for i, meter := range wanted {
-		if i > 0 && keys.FirstID(meter) == keys.FirstID(wanted[i-1]) {
+	scan := newScan(q, q.selection, &digest.Spec{Kind: digest.Courses, Meters: wanted}, without(SpansByFeeder(wanted), q.holes)...)
+	return &sifting{cursor: cursor{scan: scan}, courses: map[keys.Series]map[string]digest.Course{}}
+}
+
+// SpansByFeeder takes the ascending starts of meters' keys, and returns a span for those of each feeder.
+func SpansByFeeder(meters []string) (spans keys.Spans) {
+	for i, meter := range meters {
+		if i > 0 && keys.FirstID(meter) == keys.FirstID(meters[i-1]) {
 			spans[len(spans)-1].End = keys.Under(meter).End
 		} else {
 			spans = append(spans, keys.Under(meter))
 		}
 	}
-	scan := newScan(q, q.selection, &digest.Spec{Kind: digest.Courses, Meters: wanted}, without(spans, q.holes)...)
-	return &sifting{cursor: cursor{scan: scan}, courses: map[keys.Series]map[string]digest.Course{}}
+	return spans
 }
 
 // read reports whether it has ended.

@@ -26,11 +26,8 @@ var knownPerBatch = 1 << 15
 type Known struct {
 	// Meters are the ascending starts of their keys. They were listed after the query began, and any other is left out.
 	Meters []string
-	// OnlyShared says that they are only those which the directory had on several feeders, and that keepers add up all others.
-	// The caller must then make sure that no meter which has joined them since can have counted twice.
-	OnlyShared bool
-	// Idle are others that it had on several, under each feeder where they have since been seen to have no point. Those are left out. It is not for a census.
-	Idle []string
+	// Within, if set, has disjoint spans that have them all. No other keys are read.
+	Within *keys.Spans
 	// counted says that a census found each on just one of the feeders that are read.
 	counted bool
 }
@@ -40,6 +37,14 @@ func (k *Known) has(meter string) bool {
 	return found
 }
 
+// narrow returns the parts of ascending spans that may have its meters. It may be nil.
+func (k *Known) narrow(spans []keys.Span) []keys.Span {
+	if k != nil && k.Within != nil {
+		spans, _ = k.Within.Divide(spans)
+	}
+	return spans
+}
+
 // survey reads the increase of some spans. Nothing on a feeder shows that a meter was also on another, so it lists the meters,
 // some at a time, and looks them up in the directory. Keepers add up those that are on no other, or on none that a sifting leaves.
 // The rest are set aside, and read with their other feeders. One that was not listed is left out, as it came during the query and has not been looked up.
@@ -47,9 +52,10 @@ type survey struct {
 	query *Query
 	// rest is the keys that are in no read yet.
 	rest []keys.Span
-	// The meters come from listing or, if that is nil, from known, which loses them once they are planned.
+	// The meters come from listing or, if that is nil, from known, which loses them once they are planned. all keeps them.
 	listing *cursor
 	known   Known
+	all     *Known
 	listed  bool
 	// batch is in key order, and names has its keys. While entries is set, the directory is adding to feeders. Then sifting is set.
 	batch   []keys.Series
@@ -98,7 +104,7 @@ type partReader interface {
 func newSurvey(q *Query, spans []keys.Span, known *Known) *survey {
 	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
 	if known != nil {
-		s.known = *known
+		s.known, s.all = *known, known
 	} else {
 		s.listing = &cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)}
 	}
@@ -274,20 +280,17 @@ func (s *survey) plan() {
 	if !s.listed {
 		passed.End = keys.Under(s.names[len(s.names)-1]).End
 	}
-	surveyed, unsurveyed := new(*s.query.digest), new(*s.query.unsurveyed)
-	if !s.known.OnlyShared {
-		surveyed, unsurveyed = onlyOf(surveyed, s.names), onlyOf(unsurveyed, s.names)
-	}
+	surveyed, unsurveyed := onlyOf(s.query.digest, s.names), onlyOf(s.query.unsurveyed, s.names)
 	// A feeder that has only been given the meter since it was listed is not read, and so must claim no step.
 	unlisted := func(name keys.Series) bool {
 		_, found := slices.BinarySearch(s.names, name.Key())
 		span := keys.Meter(name.Feeder, name.Meter)
-		return !found && passed.Covers(span) && s.query.admits(span)
+		return !found && (passed.Covers(span) || s.all != nil && len(s.query.gaps) == 0 && !s.all.has(name.Key())) && s.query.admits(span)
 	}
-	spec, planned := surveyed, len(s.reads)
+	spec := surveyed
 	var asides []*surveyRead
 	changeTo := func(next *digest.Spec, at keys.Key) {
-		if spans := s.take(at); len(spans) > 0 {
+		if spans := s.known.narrow(s.take(at)); len(spans) > 0 {
 			s.reads = append(s.reads, &surveyRead{spans: spans, spec: spec, asides: len(asides)})
 		}
 		s.reads, asides, spec = append(s.reads, asides...), nil, next
@@ -310,19 +313,9 @@ func (s *survey) plan() {
 				asides = append(asides, new(r))
 			}
 		}
-		if crowded && s.known.OnlyShared {
-			changeTo(surveyed, keys.Under(key).End)
-		}
 	}
 	changeTo(nil, passed.End)
 	s.known.Meters = s.known.Meters[min(len(s.names), len(s.known.Meters)):]
-	if idle, _ := slices.BinarySearch(s.known.Idle, passed.End.Series); idle > 0 {
-		surveyed.Aside, s.known.Idle = append(surveyed.Aside, s.known.Idle[:idle]...), s.known.Idle[idle:]
-		slices.Sort(surveyed.Aside)
-		for _, r := range s.reads[planned:] {
-			r.spans = cutAmong(r.spans, surveyed.Aside)
-		}
-	}
 }
 
 // decide sets which of a meter's other feeders are read with its own, and what that read goes by.

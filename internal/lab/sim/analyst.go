@@ -70,12 +70,13 @@ type analyst struct {
 		register        float64
 	}
 	// loads are those of stored that may be corrected.
-	loads     []point
-	violation error
+	loads []point
+	// writesBefore counts down to the read before which it moves a meter.
+	writesBefore int
+	violation    error
 }
 
 func (a *analyst) Router() *route.Router                  { return a.router }
-func (a *analyst) Drive(context.Context) query.Driver     { return a }
 func (a *analyst) Now() time.Duration                     { return a.w.now }
 func (*analyst) TimeOfDay() int64                         { return int64(1000 * 24 * time.Hour) }
 func (a *analyst) Present(context.Context) (int64, error) { return a.TimeOfDay(), nil }
@@ -83,6 +84,14 @@ func (*analyst) Charge(context.Context, int) error        { return nil }
 func (*analyst) Yield()                                   {}
 func (*analyst) Vast() bool                               { return false }
 func (*analyst) End()                                     {}
+
+func (a *analyst) Drive(context.Context) query.Driver {
+	if a.writesBefore--; a.writesBefore == 0 {
+		a.meters[0].moves++
+		a.write(0)
+	}
+	return a
+}
 
 func (*analyst) Declarations(context.Context) (declared.Facts, query.Explanation) {
 	return declared.Facts{}, query.Explanation{}
@@ -110,16 +119,19 @@ func (a *analyst) rest(length time.Duration) {
 	}
 }
 
-// write adds readings to some meters, moves a few to other feeders, and corrects some loads.
-func (a *analyst) write() {
+// write adds readings to some meters, any that are given first, moves a few to other feeders, and corrects some loads.
+func (a *analyst) write(first ...int) {
 	w := a.w
 	var points batch.Builder
 	add := func(p point, value float64) {
 		a.stored[p] = value
 		points.Add([]byte(p.Key()), p.time, value)
 	}
-	for range 1 + w.rand.IntN(6) {
+	for i := range 1 + w.rand.IntN(6) {
 		number := w.rand.IntN(analystsMeters)
+		if i < len(first) {
+			number = first[i]
+		}
 		m := &a.meters[number]
 		// Only the first few move, so that the others' totals need no guess.
 		if number < 3 && w.chance(0.3) {
@@ -184,7 +196,11 @@ func (a *analyst) drawPlan() *plan.Plan {
 // ask runs a plan, and reports whether it was answered.
 func (a *analyst) ask() bool {
 	p := a.drawPlan()
+	if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
+		a.writesBefore = 3 // after the watch's look and the directory's list, so that the answer is still of all that is stored
+	}
 	got, err := a.answer(p)
+	a.writesBefore = 0
 	var source []naive.Row
 	if err == nil && p.Source == plan.Increases {
 		source, err = a.answer(&plan.Plan{Select: p.Select, Source: p.Source, Bucket: p.Bucket, Per: p.Per})

@@ -40,6 +40,10 @@ var planBugs = []plantedBug{
 		new: "case BUG || !p.Select.HasManyFeeders():", seeds: analysingSeeds,
 	},
 	{
+		name: "take nothing back for a meter that has moved", file: "caller/query/fleet.go", old: "return !f.relied.Has(key)",
+		new: "return !BUG && !f.relied.Has(key)", seeds: analysingSeeds,
+	},
+	{
 		name: "add up a meter that is set aside", file: "points/digest/builder.go", old: "b.skipAside(r.Series); skipTo != nil",
 		new: "b.skipAside(r.Series); !BUG && skipTo != nil", seeds: analysingSeeds,
 	},

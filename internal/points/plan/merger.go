@@ -26,6 +26,8 @@ type Merger struct {
 	maxBytes int
 	// width is how many figures the answer's rows have.
 	width int
+	// floor, if set, is a bar by which rows were left out before it began.
+	floor *Rank
 	err   error
 
 	// given is how much of out has been.
@@ -50,6 +52,31 @@ func NewMerger(p *Plan, steps Steps, shared digest.SeriesSet, inOrder bool) *Mer
 
 // ForKeepers returns what a scan's digest needs to have keepers take the steps. The Merger keeps it up to date.
 func (m *Merger) ForKeepers() *digest.Steps { return &m.sent }
+
+// KeepTop changes how many rows a Top has, if there is one. It may be raised only before the first row.
+func (m *Merger) KeepTop(rows int) {
+	if m.Top.K > 0 {
+		m.Top.K = min(rows, MaxTop)
+		m.top.Top, m.top.trimmed = m.Top, 0
+		m.encode()
+	}
+}
+
+// Anew returns an empty Merger, which may be given some of what keepers sent to this one. Its Top may then fall short.
+func (m *Merger) Anew() *Merger {
+	m.top.trim()
+	next := &Merger{sent: m.sent, inOrder: m.inOrder, maxBytes: m.maxBytes, width: m.width, floor: m.top.bar}
+	steps := *m.Steps
+	steps.Bar = nil
+	next.init(&steps, next)
+	next.encode()
+	return next
+}
+
+// FallsShort reports, after Finish, whether the Top may lack rows that keepers left out before Anew.
+func (m *Merger) FallsShort() bool {
+	return m.floor != nil && (m.top.bar == nil || !(&ranking{Top: m.Top, bar: m.floor}).admits(m.top.bar))
+}
 
 func (m *Merger) encode() {
 	m.Bar = m.top.bar

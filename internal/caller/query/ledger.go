@@ -1,0 +1,154 @@
+package query
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+// ledger keeps apart what each stretch of a read has given, so that it can be taken back. See route.Request.Stretched.
+// It stays within ReliedBytes by adding up the sums of neighbours. What is for a plan's steps cannot be added up, and is then forgotten.
+type ledger struct {
+	// Each page has 1<<shift stretches.
+	pages            []*page
+	stretches, shift int
+	bytes            int
+	forgotten        bool
+}
+
+// page has what the keys from start up to the next page's have given.
+type page struct {
+	start     keys.Key
+	takenBack bool
+	// sums has each feeder's, or else entries and loads have what was given to the steps.
+	sums    map[string]*digest.Total
+	entries [][]byte
+	loads   []route.Digested
+}
+
+func newLedger() ledger { return ledger{pages: []*page{{start: keys.Everything.Start}}} }
+
+func (l *ledger) begin(stretch keys.Key) {
+	if l.stretches++; l.stretches>>l.shift == len(l.pages) {
+		l.pages = append(l.pages, &page{start: stretch})
+	}
+}
+
+// add takes the loads of a feeder, or of all.
+func (l *ledger) add(d *route.Digested) error {
+	err := l.addTo(l.pages[d.InStretch>>l.shift], d.Feeder, digest.ChannelLoads{Channel: d.Channel, Loads: d.Loads})
+	for ; err == nil && l.bytes > ReliedBytes; l.shift++ {
+		if len(l.pages) == 1 {
+			return errHoldsMuch
+		}
+		err = l.join(2)
+	}
+	return err
+}
+
+func (l *ledger) addTo(p *page, feeder string, more digest.ChannelLoads) error {
+	if p.sums == nil {
+		p.sums = map[string]*digest.Total{}
+	}
+	sum := p.sums[feeder]
+	if sum == nil {
+		sum = new(digest.Total)
+		p.sums[feeder] = sum
+	}
+	before := sum.Len()
+	sum.AddLoads([]byte(more.Channel), more.Loads)
+	if l.bytes += rowBytes * (sum.Len() - before); sum.Len()-before == len(more.Loads) {
+		l.bytes += pieceBytes + len(feeder) + len(more.Channel)
+	}
+	if sum.Len() > digest.MaxRows {
+		return route.ErrTotalTooLarge
+	}
+	return nil
+}
+
+// join makes one page of every so many.
+func (l *ledger) join(pages int) error {
+	old := l.pages
+	l.pages, l.bytes = nil, 0
+	for i, p := range old {
+		if old[i] = nil; i%pages == 0 {
+			l.pages = append(l.pages, &page{start: p.start})
+		}
+		for _, each := range p.pieces() {
+			d := &each.digested
+			if err := l.addTo(l.pages[i/pages], d.Feeder, digest.ChannelLoads{Channel: d.Channel, Loads: d.Loads}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pieces takes its sums, in key order.
+func (p *page) pieces() (all []piece) {
+	for _, feeder := range slices.SortedFunc(maps.Keys(p.sums), keys.CompareIDs) {
+		for _, c := range p.sums[feeder].Take() {
+			all = append(all, piece{digested: route.Digested{Series: keys.Series{Feeder: feeder, Channel: c.Channel}, Loads: c.Loads}})
+		}
+	}
+	return all
+}
+
+// keepEntries takes those of the latest stretch.
+func (l *ledger) keepEntries(entries []byte) {
+	if l.hasRoom(len(entries)) {
+		p := l.pages[len(l.pages)-1]
+		p.entries = append(p.entries, slices.Clone(entries))
+	}
+}
+
+func (l *ledger) keepLoads(d *route.Digested) {
+	if l.hasRoom(pieceBytes + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*len(d.Loads)) {
+		p := l.pages[d.InStretch]
+		p.loads = append(p.loads, route.Digested{Series: d.Series, Loads: slices.Clone(d.Loads)})
+	}
+}
+
+func (l *ledger) hasRoom(bytes int) bool {
+	if l.bytes += bytes; l.forgotten || l.bytes > ReliedBytes {
+		l.forget()
+	}
+	return !l.forgotten
+}
+
+func (l *ledger) forget() { *l = ledger{forgotten: true} }
+
+// takeBack empties the page that has a key, and returns its span. That is empty if it has been taken back before.
+func (l *ledger) takeBack(key keys.Key) (span keys.Span) {
+	next := sort.Search(len(l.pages), func(i int) bool { return key.Less(l.pages[i].start) })
+	p := l.pages[next-1]
+	if p.takenBack {
+		return span
+	}
+	if *p, span = (page{start: p.start, takenBack: true}), (keys.Span{Start: p.start, End: keys.Everything.End}); next < len(l.pages) {
+		span.End = l.pages[next].start
+	}
+	return span
+}
+
+// replay gives steps all that has not been taken back.
+func (l *ledger) replay(m *plan.Merger) error {
+	for _, p := range l.pages {
+		for _, entries := range p.entries {
+			if err := m.AddEntries(entries); err != nil {
+				return err
+			}
+		}
+		for _, d := range p.loads {
+			if err := m.AddBuckets(d.Series, nil, d.Loads); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
