@@ -14,5 +14,7 @@ A separated copy has those addresses too, and so never answers, and nor does a n
 **Rejected.** An id in the nodes' credentials: those are handed out before `init`, so it would be as much work as `--cluster`.
 
 **What it risks.** A new cluster's first node may take an address, and name seeds, of an old one that still runs elsewhere. If it is alone for 10 s it joins the old one, and `init` then refuses.
+It must have the old one's credentials too, or both must be on loopback. Its disk, its flags and all that it hears are then those of an emptied member, so no rule can tell the two apart.
+Requiring `--cluster` again would, but an emptied node would then need an operator. `TestANewClustersFirstNodeOnOldAddressesStaysOutOfTheOldOne` is expected to fail.
 
 **Tests.** `TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed`, `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown`, `TestAnEmptiedNodeFollowsNoCallerThatDoesNotKnowItsSeeds`, `TestAnEmptiedNodeFollowsNoSeparatedCopyThatKnowsItsSeeds`.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 )
@@ -70,4 +72,15 @@ func TestAnEmptiedNodeFollowsNoSeparatedCopyThatKnowsItsSeeds(t *testing.T) {
 			w.failf("it has joined the copy")
 		}
 	})
+}
+
+// The machine is meant to be the first of a new cluster, and the two that are down its next. All that it and its callers can see is as in
+// TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown, so a fix needs a word from the operator.
+func TestANewClustersFirstNodeOnOldAddressesStaysOutOfTheOldOne(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.shape.machines = 7 }, func(w *world) error {
+		if w.emptyAmidSilence() {
+			return errors.New("it has joined the old cluster")
+		}
+		return nil
+	}))
 }
