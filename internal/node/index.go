@@ -77,6 +77,12 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	return reply
 }
 
+// GatherersAmong returns those of some addresses to which this node may carry requests.
+func (n *Node) GatherersAmong(addrs []string) []string {
+	n.index.publish()
+	return n.index.GatherersAmong(addrs)
+}
+
 // Ready reports whether the node can route requests.
 func (n *Node) Ready() bool {
 	return n.settings.ID != "" && !n.isCopy() && !n.awaitsExposure() && n.index.Ready()

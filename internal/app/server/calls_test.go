@@ -55,6 +55,8 @@ func FuzzCalls(f *testing.F) {
 	add(protocol.MethodWrite, write)
 	add(protocol.MethodWave, &protocol.GatherRequest{Span: span, Pace: -1})
 	add(protocol.MethodGather, &protocol.GatherRequest{Ticket: receipts.Ticket{Gatherer: 1}, Batch: onePoint()})
+	add(protocol.MethodParcel, &protocol.Parcel{})
+	add(protocol.MethodParcel, &protocol.Parcel{Items: []protocol.ParcelItem{{}, {To: addrs[0]}, {To: addrs[1], Request: protocol.GatherRequest{Ticket: receipts.Ticket{Gatherer: 1}, Batch: onePoint()}}}})
 	add(protocol.MethodCopy, &protocol.CopyRequest{Hole: protocol.Hole{Span: span, Through: 1, To: 1}})
 	add(protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start})
 	add(protocol.MethodInspect, &protocol.InspectRequest{Range: pointRange, Start: span.Start})

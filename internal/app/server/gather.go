@@ -3,8 +3,11 @@ package server
 import (
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -18,29 +21,86 @@ type gatherCall struct {
 
 // Run implements admission.Job.
 func (c gatherCall) Run(turn *admission.Turn) {
-	s, reply := c.server, c.reply
-	var request protocol.GatherRequest
+	item := protocol.ParcelItem{Begun: c.reply.Method == protocol.MethodGather}
+	if decodeIfWanted(turn, c.reply, &item.Request) {
+		c.server.gather(&item, func(outcome *protocol.GatherReply) { c.reply.End(finish(c.reply, outcome)) })
+	}
+}
+
+// decodeIfWanted ends the call, unless it reports true.
+func decodeIfWanted(turn *admission.Turn, reply *transport.Reply, request msgp.Unmarshaler) bool {
 	_, err := request.UnmarshalMsg(reply.Request)
 	if transport.Release(reply.Request); err != nil || reply.DropIfExpired() {
 		reply.End(err)
 		turn.FlushSoon(reply.Flusher())
-		return
+		return false
 	}
-	answer := func(outcome *protocol.GatherReply) { reply.End(finish(reply, outcome)) }
-	if len(request.Batch) > 0 {
+	return true
+}
+
+func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+	switch {
+	case item.To == "" && len(item.Request.Batch) > 0:
 		s.metrics.offers.Inc()
-		began, send := time.Now(), answer
+		began, send, carried := time.Now(), answer, item.Carried
 		answer = func(outcome *protocol.GatherReply) {
 			s.metrics.offerSeconds.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
 			// A spare ticket would take its holder past the door.
-			if s.gate.Load(flow.Write).Congested {
+			if load := s.gate.Load(flow.Write); load.Congested && (!carried || load.RetryAfter >= route.CarriedQueueLimit) {
 				outcome.Spare = receipts.Ticket{}
 			}
 			send(outcome)
 		}
-	} else if !s.ready() {
-		answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Unavailable, Message: "it does not reach its peers"}})
+	case !s.ready():
+		answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Unavailable, Message: s.Advertise + " does not reach its peers"}})
 		return
+	case item.To != "":
+		s.metrics.carried.Inc()
 	}
-	s.gatherer.Take(&request, reply.Method == protocol.MethodGather, answer)
+	s.gatherer.Take(item, answer)
+}
+
+// parcelCall is many such requests, for this node to gather or to carry.
+type parcelCall struct {
+	runner *runner
+	reply  *transport.Reply
+	// parcel is nil until it has first run.
+	parcel *protocol.Parcel
+}
+
+// Run implements admission.Job. It runs again if the loop must first say which addresses are those of nodes.
+func (c *parcelCall) Run(turn *admission.Turn) {
+	r := c.runner
+	if c.parcel == nil {
+		if c.parcel = new(protocol.Parcel); !decodeIfWanted(turn, c.reply, c.parcel) {
+			return
+		}
+		if strangers := r.gatherer.Strangers(c.parcel); len(strangers) > 0 {
+			r.post(func(time.Duration) {
+				r.gatherer.Meet(r.node.GatherersAmong(strangers))
+				r.followUps.run(flow.Write, c)
+			})
+			return
+		}
+	}
+	r.metrics.parcels.Inc()
+	// The door lets every parcel in, so new writes are turned away here.
+	busy := r.gate.Load(flow.Write).RetryAfter >= route.CarriedQueueLimit
+	r.gatherer.Open(c.parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+		if busy && !item.Begun {
+			r.gate.Refuse(flow.Write)
+			answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded, Message: r.Advertise + " is busy"}})
+		} else {
+			r.gather(item, answer)
+		}
+	}, c.send)
+	c.parcel.Items = nil
+}
+
+func (c *parcelCall) send(frame *protocol.ParcelReply, last bool) {
+	encoded, _ := frame.MarshalMsg(nil) // cannot fail: all fields are plain
+	if err := c.reply.Queue(last, encoded); err != nil {
+		c.reply.End(err)
+	}
+	c.reply.Flusher().Flush()
 }

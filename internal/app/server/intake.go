@@ -18,7 +18,7 @@ import (
 // classOf holds a call to the classes that its method may use.
 func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 	switch method {
-	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather:
+	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel:
 		return flow.Write, true
 	case protocol.MethodScan, protocol.MethodLookUp:
 		return max(asked, flow.Small), true
@@ -33,7 +33,7 @@ func (s *server) Admit(method uint8, asked flow.Class, age time.Duration) (take 
 	class, take := classOf(method, asked)
 	r := s.current.Load()
 	// A write that has been let in is finished, and its gatherer has a bound of its own.
-	if !take || r == nil || method == protocol.MethodGather {
+	if !take || r == nil || method == protocol.MethodGather || method == protocol.MethodParcel {
 		return take, 0
 	}
 	if retryAfter = s.gate.Busy(class, age); retryAfter == 0 && class == flow.Write {
@@ -87,6 +87,8 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 		r.gate.Go(reply.Class, &copying{r, reply})
 	case reply.Method == protocol.MethodWave || reply.Method == protocol.MethodGather:
 		r.gate.Go(reply.Class, gatherCall{r.server, reply})
+	case reply.Method == protocol.MethodParcel:
+		r.gate.Go(reply.Class, &parcelCall{runner: r, reply: reply})
 	default:
 		r.gate.Go(reply.Class, newWrite(r, reply))
 	}

@@ -19,6 +19,7 @@ type metrics struct {
 
 	pointsWritten, pointsRead, scans, follows, offers prometheus.Counter
 	searches, packets, bytesCopied, diskFailures      prometheus.Counter
+	parcels, carried                                  prometheus.Counter
 	syncSeconds                                       prometheus.Histogram
 	offerSeconds                                      *prometheus.HistogramVec
 	badMessage                                        rate.Sometimes
@@ -45,6 +46,8 @@ func newMetrics(s *server) *metrics {
 		registry:      registry,
 		pointsWritten: counter("points_written_total", "Points that this node acknowledged as a leader."),
 		offers:        counter("gathered_offers_total", "Parts of scattered writes that this node was offered as a gatherer."),
+		parcels:       counter("parcels_total", "Calls that brought this node, as a courier or a gatherer, many requests of scattered writes."),
+		carried:       counter("carried_requests_total", "Requests of scattered writes that this node was given as a courier."),
 		pointsRead:    counter("points_read_total", "Points in the blocks that this node sent to readers."),
 		scans:         counter("scans_total", "Scans that this node answered."),
 		follows:       counter("follows_total", "Calls from clients that keep copies, for what has been written since."),

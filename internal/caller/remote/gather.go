@@ -6,16 +6,16 @@ import (
 	"meterline/internal/caller/route"
 )
 
-// NewGatherer returns a node's gatherer, each of whose waves has a goroutine.
+// NewGatherer returns a node's gatherer, each of whose tasks has a goroutine.
 func (c *Cluster) NewGatherer(maxBytes int) *route.Gatherer {
-	return c.router.NewGatherer(c.Now, maxBytes, func(wave *route.Wave) {
+	return c.router.NewGatherer(c.Now, maxBytes, func(task route.Task) {
 		c.Spawn(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), route.WaveLife)
+			ctx, cancel := context.WithTimeout(context.Background(), task.Life())
 			defer cancel()
 			d := c.NewDriver(ctx)
 			defer d.End()
-			for wave.Over(d); !wave.Done(); {
-				d.Step(wave, nil)
+			for task.Over(d); !task.Done(); {
+				d.Step(task, nil)
 			}
 		})
 	})

@@ -62,7 +62,9 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 	}
 	if in.gate == nil {
 		in.gate, in.ticket = gate, flow.Ticket{Lane: flow.Lane{Part: part}, Deadline: deadline, Wake: e.net.Wake}
-		gate.NarrowIfSilent(e.now)
+		if !e.isWrite() || !r.throttle.inUse() { // carried writes are long silent on purpose
+			gate.NarrowIfSilent(e.now)
+		}
 		refused = !gate.Enter(e.now, &in.ticket)
 	}
 	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {

@@ -37,19 +37,20 @@ const (
 )
 
 // Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and puts the offers that come with them in waves.
-// It stores nothing. Any goroutine may use it.
+// It is also the node's courier. It stores nothing. Any goroutine may use it.
 type Gatherer struct {
 	router   *Router
 	clock    func() time.Duration
-	run      func(*Wave)
+	run      func(Task)
 	maxBytes int
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering
 	// issues ascend by date.
 	issues []*issue
-	// waves counts those that have not ended, and bytes what they hold.
-	waves, bytes int
+	roads  map[string]*road
+	// waves and trips count those that have not ended, and bytes what they hold.
+	waves, trips, bytes int
 	// last has the latest ticket's number, and the latest issue's date.
 	last     receipts.Ticket
 	stopping bool
@@ -86,6 +87,8 @@ type issue struct {
 	// awaited counts the holders that have not come. apart is the latest wave to take only these.
 	awaited int
 	apart   *Wave
+	// offers has the carried ones, by their tickets' numbers.
+	offers map[uint64]*offer
 }
 
 // boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
@@ -95,25 +98,33 @@ type boarding struct {
 	firstNumber, lastNumber uint64
 	members                 []*member
 	points, bytes           int
-	leaveAt, pace           time.Duration
-	closed                  bool
-	wakeUp                  func()
+	pace                    time.Duration
+	// carried means that some member came by a courier.
+	carried bool
+	departure
 }
 
-// NewGatherer returns one that holds up to maxBytes, and passes each new wave to run. That must neither block nor step it, and must see that it is driven to its end.
-func (r *Router) NewGatherer(clock func() time.Duration, maxBytes int, run func(*Wave)) *Gatherer {
+// NewGatherer returns one that holds up to maxBytes, and passes each new task to run. That must neither block nor step it, and must see that it is driven to its end.
+func (r *Router) NewGatherer(clock func() time.Duration, maxBytes int, run func(Task)) *Gatherer {
 	return &Gatherer{
 		router: r, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
-		spans: map[keys.Span]*gathering{}, last: receipts.Ticket{Gatherer: r.newID()},
+		spans: map[keys.Span]*gathering{}, roads: map[string]*road{}, last: receipts.Ticket{Gatherer: r.newID()},
 	}
 }
 
-// Take calls answer once, at once or from a wave's Step. begun is false for MethodWave.
-func (g *Gatherer) Take(request *protocol.GatherRequest, begun bool, answer func(*protocol.GatherReply)) {
-	if request.Ticket.Gatherer == 0 {
-		answer(g.giveTicket(g.clock(), request, begun))
-	} else if refusal := g.board(request, answer); refusal != nil {
-		answer(refusal)
+// Take calls answer once, at once or from a task's Step.
+func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+	var reply *protocol.GatherReply
+	switch {
+	case item.To != "":
+		reply = g.carry(*item, answer)
+	case item.Request.Ticket.Gatherer == 0:
+		reply = g.giveTicket(g.clock(), item)
+	default:
+		reply = g.board(item, answer)
+	}
+	if reply != nil {
+		answer(reply)
 	}
 }
 
@@ -123,7 +134,8 @@ func refuseToGather(code protocol.Code, why string) *protocol.GatherReply {
 
 const gathererBehind = "scattered writes are arriving faster than their ranges take them"
 
-func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest, begun bool) *protocol.GatherReply {
+func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {
+	request := &item.Request
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := g.spans[request.Span]
@@ -133,11 +145,14 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 		if request.Pace == protocol.MaxWavePace {
 			at.warmAt = now + warmUp
 		}
+		if item.Carried {
+			at.took = longestBeat // until one is answered, each wave would search for the same ranges
+		}
 	}
 	switch {
 	case g.stopping:
 		return refuseToGather(protocol.Unavailable, "it is stopping")
-	case max(g.waves, len(g.spans)) >= maxWaves, !begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
+	case max(g.waves, len(g.spans)) >= maxWaves, !item.Begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
 	g.spans[at.span] = at
@@ -147,7 +162,11 @@ func (g *Gatherer) giveTicket(now time.Duration, request *protocol.GatherRequest
 
 func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
 	at.askedAt, at.senders[request.Sender] = now, now
-	at.pace = min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+	at.pace = paceOf(request)
+}
+
+func paceOf(request *protocol.GatherRequest) time.Duration {
+	return min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
 }
 
 // freshTicket needs mu.
@@ -165,7 +184,7 @@ func (g *Gatherer) newIssue(now time.Duration, at *gathering) *issue {
 		g.issues[0], g.issues = nil, g.issues[1:]
 	}
 	g.last.Date = max(g.last.Date+1, min(g.router.timeOfDay(), keys.MaxTime/2))
-	next := &issue{gathering: at, date: g.last.Date, at: now, known: g.router.indexes(now, at.span)}
+	next := &issue{gathering: at, date: g.last.Date, at: now, known: g.router.indexes(now, at.span), offers: map[uint64]*offer{}}
 	g.issues = append(g.issues, next)
 	return next
 }
@@ -177,7 +196,9 @@ func (g *Gatherer) ticketOf(i *issue) receipts.Ticket {
 	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: i.date}
 }
 
-func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.GatherReply)) (refusal *protocol.GatherReply) {
+// board returns the answer to an offer, unless that is to come from a wave.
+func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	request := &item.Request
 	points, ticket := batch.Batch(request.Batch), request.Ticket
 	bytes, err := weighOffer(points)
 	if err != nil {
@@ -186,22 +207,31 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	place, found := slices.BinarySearchFunc(g.issues, ticket.Date, func(i *issue, date int64) int { return cmp.Compare(i.date, date) })
-	switch {
-	case !found || ticket.Gatherer != g.last.Gatherer || ticket.Number > g.last.Number:
+	if !found || ticket.Gatherer != g.last.Gatherer || ticket.Number > g.last.Number {
 		return refuseToGather(protocol.Overtaken, "the ticket is too old")
+	}
+	of, now := g.issues[place], g.clock()
+	switch earlier := of.offers[ticket.Number]; {
+	case earlier != nil:
+		return earlier.repeat(answer)
 	case g.stopping:
 		return refuseToGather(protocol.Unavailable, "it is stopping")
 	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves:
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
-	of, now := g.issues[place], g.clock()
 	of.hear(now, request)
 	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
+	if apart && !of.sequel && item.Carried {
+		return refuseToGather(protocol.Overtaken, "the ticket is too old") // in a backlog, each such date would have a whole wave
+	}
 	w := g.waveFor(now, of, apart, ticket.Number)
 	if of.awaited--; of.date < w.oldest.date {
 		w.oldest = of
 	}
 	w.firstNumber, w.lastNumber = min(w.firstNumber, ticket.Number), max(w.lastNumber, ticket.Number)
+	if item.Carried {
+		w.carried, answer = true, g.remember(of, ticket.Number, answer)
+	}
 	w.members = append(w.members, &member{ticket: ticket, early: request.Early, points: points, answer: answer})
 	w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
 	switch {
@@ -209,7 +239,7 @@ func (g *Gatherer) board(request *protocol.GatherRequest, answer func(*protocol.
 		w.closed = true
 		fallthrough
 	case apart && of.awaited <= 0, !apart && len(w.members) >= len(of.senders): // nobody else is likely to come
-		w.leaveNow(now)
+		w.leaveBy(now)
 	}
 	return nil
 }
@@ -223,12 +253,12 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	if w := *open; w != nil && !w.closed && max(w.lastNumber, number)-min(w.firstNumber, number) < maxTickets {
 		return w
 	}
-	b := boarding{oldest: of, firstNumber: number, leaveAt: now, pace: of.pace}
+	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
 	if beat := of.beat(); apart {
 		b.leaveAt += min(beat, flow.Late)
 	} else if now < of.leftAt+2*beat {
 		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
-		b.leaveAt += beat - (time.Duration(g.router.timeOfDay()) % beat).Abs()
+		b.leaveAt += g.router.until(beat, 0)
 	}
 	g.waves++
 	*open = &Wave{env: env{router: g.router}, gatherer: g, gathering: of.gathering, boarding: b}
@@ -243,12 +273,6 @@ func (at *gathering) beat() time.Duration {
 		beat *= 2
 	}
 	return beat
-}
-
-func (b *boarding) leaveNow(now time.Duration) {
-	if b.leaveAt = now; b.wakeUp != nil {
-		b.wakeUp()
-	}
 }
 
 // weighOffer returns the memory that an offer will take. It refuses all but readings, since the gatherer writes with a node's rights.
@@ -270,10 +294,10 @@ func weighOffer(points batch.Batch) (bytes int, err error) {
 func (g *Gatherer) depart(w *Wave) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if w.wakeUp = w.net.Wake; !w.due(w.leaveAt) {
+	if !w.leaves(&w.env) {
 		return false
 	}
-	w.closed, w.wakeUp, w.gathering.leftAt = true, nil, w.now
+	w.gathering.leftAt = w.now
 	w.forget()
 	return true
 }
@@ -297,7 +321,7 @@ func (g *Gatherer) giveTickets(w *Wave, members []*member) {
 	hasRoom := at.behind == 0 && g.bytes-w.bytes <= g.maxBytes/4 && !g.stopping
 	var sequel *issue
 	for _, m := range members {
-		if m.returns() {
+		if m.reply.Strained = at.took > at.pace; m.returns() {
 			if sequel == nil {
 				sequel = g.newIssue(w.now, at)
 				sequel.sequel, sequel.vouched = true, slices.Clone(w.vouching)
@@ -338,10 +362,10 @@ func (g *Gatherer) end(w *Wave) {
 	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
 }
 
-// Stop takes no more offers, and reports whether all waves have ended.
+// Stop takes no more offers, and reports whether all waves and trips have ended.
 func (g *Gatherer) Stop() (idle bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stopping = true
-	return g.waves == 0
+	return g.waves+g.trips == 0
 }

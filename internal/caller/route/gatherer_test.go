@@ -12,9 +12,9 @@ import (
 
 // idleGatherer returns a way to call one whose waves never leave. The reply is nil if the call waits for its wave.
 func idleGatherer() (*Gatherer, func(protocol.GatherRequest) *protocol.GatherReply) {
-	g := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}).NewGatherer(func() time.Duration { return time.Second }, 0, func(*Wave) {})
+	g := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}).NewGatherer(func() time.Duration { return time.Second }, 0, func(Task) {})
 	return g, func(request protocol.GatherRequest) (reply *protocol.GatherReply) {
-		g.Take(&request, false, func(answer *protocol.GatherReply) { reply = answer })
+		g.Take(&protocol.ParcelItem{Request: request}, func(answer *protocol.GatherReply) { reply = answer })
 		return reply
 	}
 }

@@ -58,6 +58,9 @@ type node struct {
 	heardAt, wroteAt time.Duration
 	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting may have one made at askAt.
 	reachedAt, askAt time.Duration
+	// shunnedUntil is a while after a courier said that it could not gather.
+	shunnedUntil time.Duration
+	doubts       doubts
 }
 
 func (h *health) node(addr string) *node {
@@ -202,6 +205,7 @@ func (r *Router) Reached(now time.Duration, addr string, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := r.health.node(addr); answered {
+		n.doubts.settle(now)
 		n.strikes, n.reachedAt = min(n.strikes, suspectStrikes-1), now
 	} else {
 		n.strike(now, suspectStrikes)

@@ -59,7 +59,10 @@ func (e *env) enter(call *Call) bool {
 	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
 		r.budget.Earn()
 	}
-	if call.window().NarrowIfSilent(e.now); !call.window().Enter(e.now, &call.ticket) {
+	if call.Method != protocol.MethodParcel {
+		call.window().NarrowIfSilent(e.now)
+	}
+	if !call.window().Enter(e.now, &call.ticket) {
 		call.Fail(Busy, errInLine)
 		e.stepAgain()
 	} else if call.ticket.Granted() {
@@ -82,7 +85,7 @@ func (c *Call) window() *flow.Window {
 	switch c.Method {
 	case protocol.MethodWave:
 		return &c.node.tickets
-	case protocol.MethodGather:
+	case protocol.MethodGather, protocol.MethodParcel:
 		return &c.node.offers
 	case protocol.MethodFollow:
 		return &c.node.follows
@@ -132,7 +135,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.sentAt-c.started+wait > flow.Late {
 		in.renew(now)
 	}
-	if c.Unhurried || c.Method == protocol.MethodGather || c.Method == protocol.MethodFollow {
+	if c.Unhurried || c.Method == protocol.MethodGather || c.Method == protocol.MethodParcel || c.Method == protocol.MethodFollow {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
 	c.window().Answered(now, c.sentAt, wait, report.Congested)
@@ -194,6 +197,13 @@ func (r *Router) progress(call *Call) (sentAt, heardAt time.Duration) {
 	defer r.unlock(call.env.now)
 	call.window().Advance(call.env.now)
 	return call.sentAt, call.node.heardAt
+}
+
+// wasDelayed reports whether all of an operation's answers have been held up on the way, in queues that neither end sees.
+func (e *env) wasDelayed() bool {
+	e.router.mu.Lock()
+	defer e.router.mu.Unlock()
+	return e.entrance.onTheWay > flow.Late
 }
 
 // heldBack reports whether a call has had to wait in line, or been refused.

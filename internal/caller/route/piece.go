@@ -78,6 +78,8 @@ type piece struct {
 	forgiveAt        time.Duration
 	// referredAt is when a seat last named as its leader a node that has the piece, or zero.
 	referredAt time.Duration
+	// heardAt is when a seat last answered it, or it was cut at a range that had just been found.
+	heardAt time.Duration
 	// heldAt is when a node first had no room for it, or zero.
 	heldAt time.Duration
 	// probedAt is when the leader that has a heavy piece was last asked whether it is alive.

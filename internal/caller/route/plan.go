@@ -52,6 +52,14 @@ func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 	p.plan, p.renewAt = plan, now+min(leastPlanLife+time.Duration(plan.Ranges)*planLifePerRange, longestPlanLife)
 }
 
+// leastTimeout is the shortest with which a write is gathered.
+func leastTimeout(plan *protocol.GatherPlan) time.Duration {
+	if len(plan.Couriers) > 0 {
+		return 4 * plan.Pace
+	}
+	return 2 * plan.Pace
+}
+
 // width counts the cached ranges that some sorted points meet, up to enough, and the points that meet none.
 func (r *Router) width(points *batch.Builder, enough int) (ranges, unplaced int) {
 	for i := 0; i < points.Len() && ranges < enough; {
@@ -76,6 +84,9 @@ func sharesOf(plan *protocol.GatherPlan, points *batch.Builder) (shares []*share
 		s := &share{from: from, to: points.Len(), span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, gatherers: spans[next-1].Gatherers}
 		if next < len(spans) {
 			s.to, s.span.End = points.Search(spans[next].Start), spans[next].Start
+		}
+		if len(plan.Couriers) > 0 { // the next span's are a last resort, since the ranges are too many to call
+			s.gatherers = slices.Concat(s.gatherers, spans[next%len(spans)].Gatherers)
 		}
 		shares = append(shares, s)
 	}

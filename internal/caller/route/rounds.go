@@ -228,6 +228,10 @@ func (r *rounds) place(i int) (place, bool) {
 	}
 	if at.route == nil || at.route.Span.Start.Less(p.floor) {
 		if p.route = nil; !r.putOff(p, at) {
+			if p.search == nil && r.tickets != nil { // a wave or a recall goes on through many ranges
+				p.search = newSearch(r.env, p.first)
+				p.search.until = r.spanOf(p.from, p.to).End
+			}
 			p.locate(r.env)
 		}
 		return at, false
@@ -252,6 +256,7 @@ func (r *rounds) cut(i int, at place) {
 		return
 	}
 	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered, joined: p.joined, proviso: p.proviso}
+	half.heardAt = r.env.now
 	if len(p.open) > 0 {
 		half.whole = p
 	}
@@ -309,6 +314,9 @@ func (r *rounds) receive(a *attempt) {
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
+		if call.err == nil {
+			p.heardAt = r.env.now
+		}
 		asked := a.request.Pieces[i].Asks
 		switch {
 		case asked:

@@ -52,10 +52,13 @@ type Router struct {
 	cluster   format.Speaker
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
-	guesses guesses
-	alarmed alarmed
-	plans   plans
-	spares  spares
+	guesses  guesses
+	alarmed  alarmed
+	plans    plans
+	spares   spares
+	throttle throttle
+	// consignments.mu may be held while mu is taken.
+	consignments consignments
 	// proofMeters is how many meters the next proof may take.
 	proofMeters atomic.Int64
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.

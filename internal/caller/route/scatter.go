@@ -1,9 +1,7 @@
 package route
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -22,8 +20,6 @@ const (
 	maxOffers = 5
 	// A write's first offers wait so long for a ticket from a gatherer that has not said that it is busy.
 	ticketPatience = flow.Late / 2
-	// In a large cluster a first call can be slow, and those to the next gatherers and to the ranges would be first calls too.
-	firstCallPatience = 1500 * time.Millisecond
 )
 
 // scatter is the stage of a write at which gatherers have its points.
@@ -43,6 +39,14 @@ type scatter struct {
 	recalls []*rounds
 	// begun means that no gatherer is too busy. Until then nothing is offered, so that overload refuses whole writes.
 	begun bool
+	// carried means that the plan has couriers. passage is then set once the throttle has let the write in.
+	carried bool
+	passage *passage
+	// couriers are those that have not failed it, of which the first takes its requests. parcels are those that have not ended.
+	couriers []string
+	parcels  []*consignment
+	// retryAt is when the shares that were refused go to the courier again, in one parcel.
+	retryAt time.Duration
 }
 
 // share is the points of a write that lie in one span.
@@ -55,15 +59,23 @@ type share struct {
 	ticketAt  time.Duration
 	// early means that the ticket is a spare.
 	early bool
-	// call offers the points if there is a ticket, and otherwise asks for one.
+	// strained means that an answer by a courier has shown load.
+	strained bool
+	// repeats means that the ticket has been offered, by a courier that has then failed.
+	repeats bool
+	// call offers the points if there is a ticket, and otherwise asks for one. It may be a parcel's.
 	call             *Call
 	offers, refusals int
-	nextAt, probedAt time.Duration
+	nextAt           time.Duration
 	ended            bool
 	complaints       complaints
 }
 
+var noTicket receipts.Ticket
+
 func (sh *share) hasTicket() bool { return sh.ticket.Gatherer != 0 }
+
+func (sh *share) callsItself() bool { return sh.call != nil && sh.call.Method != protocol.MethodParcel }
 
 func (r *rounds) spanOf(from, to int) keys.Span {
 	return keys.Span{Start: r.points.Key(from), End: r.points.Key(to - 1).Next()}
@@ -88,6 +100,10 @@ func (s *scatter) step(maySend bool) (over bool) {
 	if len(s.shares) == 0 && len(s.recalls) == 0 {
 		return !s.undecided
 	}
+	if !s.passesThrottle() {
+		return false
+	}
+	s.parcels = slices.DeleteFunc(s.parcels, func(c *consignment) bool { return c.listen(s.env, tripLife, maySend) })
 	for _, sh := range s.shares {
 		s.listen(sh, maySend)
 	}
@@ -97,6 +113,7 @@ func (s *scatter) step(maySend bool) (over bool) {
 			s.send(sh)
 		}
 	}
+	s.sendParcels()
 	s.stepRecalls(maySend)
 	if s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.ended }); len(s.shares) > 0 || len(s.recalls) > 0 {
 		return false
@@ -119,14 +136,17 @@ func (s *scatter) decide() {
 		s.planning = newSearch(s.env, points.Key(0))
 		s.planning.wantsPlan = true
 	}
-	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < 2*plan.Pace {
+	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < leastTimeout(plan) {
 		return
 	}
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
 	shares := sharesOf(plan, points)
 	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans), enough) {
 		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
-		s.takeSpares()
+		s.couriers = s.router.couriersFor(s.now, plan, points.Len())
+		if s.carried = len(s.couriers) > 0; !s.carried {
+			s.takeSpares()
+		}
 	}
 }
 
@@ -135,14 +155,14 @@ func (s *scatter) decide() {
 func (s *scatter) takeSpares() {
 	for _, sh := range s.shares {
 		if s.passSuspects(sh); len(sh.gatherers) > 0 {
-			sh.ticket, sh.ticketAt = s.router.spares.take(spot{sh.span, sh.gatherers[0]}, s.now-spareLife(s.pace)), s.now
+			sh.ticket, sh.ticketAt = s.router.spares.take(spot{sh.span, sh.gatherers[0]}, s.now-spareLife(s.pace)+3*s.detour()), s.now
 			sh.early = sh.hasTicket()
 		}
 	}
 }
 
 func (s *scatter) passSuspects(sh *share) {
-	for len(sh.gatherers) > 0 && s.router.avoids(s.now, sh.gatherers[0]) {
+	for len(sh.gatherers) > 0 && (s.router.avoids(s.now, sh.gatherers[0]) || s.shuns(sh)) {
 		sh.gatherers = sh.gatherers[1:]
 	}
 }
@@ -151,27 +171,48 @@ func (s *scatter) holdsUp(sh *share) bool {
 	if sh.ended || sh.hasTicket() {
 		return false
 	}
-	return sh.call == nil || sh.refusals > 0 || !s.due(sh.call.started+ticketPatience) || s.router.heldBack(sh.call)
+	// By way of a courier, the refusals of an overload would come too late for any patience.
+	return !sh.callsItself() || sh.refusals > 0 || !s.due(sh.call.started+ticketPatience) || s.router.heldBack(sh.call)
+}
+
+// detour is about how much longer an answer may take by way of a courier.
+func (s *scatter) detour() time.Duration {
+	if len(s.couriers) == 0 {
+		return 0
+	}
+	return s.pace
 }
 
 func (s *scatter) send(sh *share) {
+	if sh.repeats {
+		s.repeat(sh)
+		return
+	}
 	if sh.hasTicket() && !s.begun {
 		return
 	}
-	if sh.hasTicket() && s.now <= sh.ticketAt+flow.MaxPause/2 {
+	if sh.hasTicket() && s.now <= sh.ticketAt+flow.MaxPause/2+s.detour() {
 		s.offer(sh)
 		return
 	}
 	s.passSuspects(sh)
-	if sh.ticket, sh.early, sh.ended = (receipts.Ticket{}), false, len(sh.gatherers) == 0; sh.ended {
+	if sh.ticket, sh.early, sh.ended = noTicket, false, len(sh.gatherers) == 0; sh.ended {
 		s.stepAgain()
+		return
+	}
+	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id})
+}
+
+func (s *scatter) ask(sh *share, request *protocol.GatherRequest) {
+	if len(s.couriers) > 0 {
+		s.consign(sh, request)
 		return
 	}
 	call := &Call{Addr: sh.gatherers[0], Method: protocol.MethodWave, Class: flow.Write}
 	if s.begun {
 		call.Method = protocol.MethodGather
 	}
-	sh.call = s.env.send(call, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id})
+	sh.call = s.env.send(call, request)
 }
 
 func (s *scatter) offer(sh *share) {
@@ -192,87 +233,74 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	request := protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
-	sh.call = s.env.send(&Call{Addr: sh.gatherers[0], Method: protocol.MethodGather, Class: flow.Write}, &request)
+	s.ask(sh, &protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded})
 }
 
-var errSilent = errors.New("no answer")
-
-// listen acts on the end of a share's call.
+// listen acts on the end of a share's own call.
 func (s *scatter) listen(sh *share, maySend bool) {
 	call := sh.call
 	switch {
-	case call == nil:
+	case !sh.callsItself():
 		return
 	case call.ended():
 	case !maySend && call.stream.Withdraw():
 		call.Fail(Busy, errNeverSent)
 	case maySend && s.silent(sh):
-		call.Fail(Broken, errSilent)
+		call.failAsSilent()
 	default:
 		return
 	}
-	var reply protocol.GatherReply
-	call.decode(&reply)
+	reply := new(protocol.GatherReply)
+	if !call.decode(reply) {
+		reply = replyFor(call, sh.hasTicket())
+	}
 	s.end(call)
-	offeredTo := sh.ticket
-	sh.call, sh.ticket, sh.early, sh.ticketAt = nil, receipts.Ticket{}, false, s.now
+	s.take(sh, reply)
+}
+
+// take acts on the answer to a share's request.
+func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
+	offeredTo, addr := sh.ticket, sh.gatherers[0]
+	sh.call, sh.ticket, sh.early, sh.repeats, sh.ticketAt = nil, noTicket, false, false, s.now
 	switch code := reply.Fault.Code; {
-	case call.err != nil && call.failure == Broken && offeredTo.Gatherer != 0:
-		s.takeOutcome(sh, offeredTo, &allDoubted)
-	case call.err != nil && call.failure == Busy:
-		sh.complaints.failed(call)
-		s.backOff(sh)
-	case call.err != nil:
-		sh.complaints.failed(call)
-		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
 	case code == protocol.OK && offeredTo.Gatherer != 0:
-		s.takeOutcome(sh, offeredTo, &reply)
-		s.router.spares.keep(spot{sh.span, call.Addr}, reply.Spare, s.now)
+		s.takeOutcome(sh, offeredTo, reply)
+		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	case code == protocol.OK:
 		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
 	case code == protocol.Overtaken:
 	case code == protocol.Overloaded:
-		sh.complaints.note(call.Addr, FaultText(reply.Fault))
+		sh.complaints.note(addr, FaultText(reply.Fault))
 		s.backOff(sh)
 	case code == protocol.Unavailable:
+		sh.complaints.note(addr, FaultText(reply.Fault))
 		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
 	default:
 		sh.ended = true
 	}
-	sh.ended = sh.ended || sh.offers == maxOffers
+	sh.ended = sh.ended || sh.offers >= maxOffers && reply.Fault.Code != protocol.Overloaded
 }
 
-// silent reports whether a gatherer has said nothing, even to a Hello, for too long, or has kept a call for longer than it can have reason to.
-// To pass over one that has only been asked for a ticket costs nothing, so that is done sooner.
+// silent reports whether a gatherer is to be given up. That costs nothing if it has only been asked for a ticket, and is then done sooner.
 func (s *scatter) silent(sh *share) bool {
-	call, expected, patience := sh.call, sh.call.started, s.router.leaderPatience()
+	expected, patience, life := time.Duration(0), s.router.leaderPatience(), time.Duration(0)
 	if sh.hasTicket() {
-		expected, patience = expected+s.pace, flow.Memory
+		expected, patience, life = s.pace, flow.Memory, WaveLife
 	}
-	if s.pace == protocol.MaxWavePace && s.router.aliveAt(call) == 0 {
-		patience = firstCallPatience
+	if s.pace == protocol.MaxWavePace {
+		patience = s.firstOr(sh.call, patience)
 	}
-	if !s.due(expected + flow.Silence) {
-		return false
-	}
-	// Each other share's answer brings a step, and a gatherer that is only slow must not be asked at every one.
-	aliveAt := s.router.aliveAt(call)
-	if s.due(max(aliveAt, sh.probedAt) + patience/4) {
-		sh.probedAt = s.now
-		s.router.probe(s.now, call)
-	}
-	sentAt, _ := s.router.progress(call)
-	lost := sentAt + flow.Memory
-	if sh.hasTicket() {
-		lost += WaveLife
-	}
-	return s.due(max(call.started, sentAt, aliveAt)+patience) || sentAt != 0 && s.due(lost)
+	return s.hasFallenSilent(sh.call, expected, patience, life)
 }
 
 func (s *scatter) backOff(sh *share) {
 	sh.nextAt = s.now + s.pause(sh.refusals+2, flow.MaxPause)
-	sh.refusals++
+	if sh.refusals++; len(s.couriers) > 0 {
+		if s.retryAt <= s.now {
+			s.retryAt = sh.nextAt + s.pace
+		}
+		sh.nextAt = s.retryAt
+	}
 }
 
 // takeOutcome goes through the points that were offered.
@@ -307,9 +335,6 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 	}
 }
 
-// allDoubted stands for the reply of a gatherer that has given none.
-var allDoubted = protocol.GatherReply{Unsaved: []protocol.Stretch{{To: math.MaxUint32, Fate: protocol.Doubted}}}
-
 // awaitsOutcome reports whether a call is out that may tell what has become of some of the points.
 func (s *scatter) awaitsOutcome() bool {
 	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && sh.hasTicket() }) ||
@@ -317,7 +342,9 @@ func (s *scatter) awaitsOutcome() bool {
 }
 
 // maybeSaved reports whether a wave may have saved points that have no outcome yet, or still can.
-func (s *scatter) maybeSaved() bool { return len(s.recalls) > 0 || s.awaitsOutcome() }
+func (s *scatter) maybeSaved() bool {
+	return len(s.recalls) > 0 || s.awaitsOutcome() || slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.repeats })
+}
 
 // explain adds to cause what the stage is waiting for, if anything.
 func (s *scatter) explain(cause error) error {
@@ -340,13 +367,17 @@ func (s *scatter) explain(cause error) error {
 }
 
 func (s *scatter) close() {
+	s.leaveThrottle()
 	s.planning.close()
 	for _, recall := range s.recalls {
 		recall.close()
 	}
 	for _, sh := range s.shares {
-		if sh.call != nil {
+		if sh.callsItself() {
 			s.end(sh.call)
 		}
+	}
+	for _, c := range s.parcels {
+		s.end(c.call)
 	}
 }

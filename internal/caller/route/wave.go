@@ -37,7 +37,7 @@ const (
 	WaveLife = longestBeat + longestWave
 )
 
-// Wave is an Operation that a Gatherer has begun.
+// Wave is the Task that saves some offers.
 type Wave struct {
 	env
 	boarding
@@ -74,8 +74,11 @@ func (r *Router) indexes(now time.Duration, span keys.Span) map[cluster.RangeID]
 	return known
 }
 
-// Over gives the wave its network. It is for before the first Step.
+// Over implements Task.
 func (w *Wave) Over(net Network) { w.net = net }
+
+// Life implements Task.
+func (w *Wave) Life() time.Duration { return WaveLife }
 
 // Step waits for the wave to fill, and then takes in replies and makes the calls that are due.
 func (w *Wave) Step(now time.Duration) {
@@ -88,7 +91,7 @@ func (w *Wave) Step(now time.Duration) {
 			return
 		}
 		w.load(w.members)
-		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+flow.Late
+		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+w.answerGap()
 		r.wave, r.onSaved, r.tickets = w, w.noteSaved, &w.tickets
 		r.init(&w.env, w.merged)
 		r.beginRound()
@@ -125,12 +128,13 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	w.pieces = len(r.pieces)
 	impatient := w.due(w.leftAt+wavePatience) && (len(r.pieces) < manyPieces || w.due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
-		switch {
+		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p); {
 		case p.settled:
 		case p.returning && (!p.maybeSaved() || p.inDoubt()):
 			w.giveBack(p, protocol.Again)
-		case impatient && !w.isOnlyBusy(p):
+		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)
+		case stuck: // which is no sign that the gatherer is behind
 		default:
 			// Known meters do not need the directory, and must not wait long for it.
 			if p.unregistered != nil && !p.sifted && !p.maybeSaved() && w.due(w.leftAt+flow.Silence) {
@@ -144,6 +148,12 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 		return p.settled
 	})
 	return unsettled, unanswered
+}
+
+// doesBetterThanSenders reports whether a piece is to stay with a wave of carried offers. Hundreds of senders would each have to find its
+// range and connect to it, and could then only wait as the wave does. So they get it only if this node does not reach the range at all.
+func (w *Wave) doesBetterThanSenders(p *piece) bool {
+	return w.carried && !w.due(max(w.gathering.warmAt, p.heardAt+wavePatience))
 }
 
 // isOnlyBusy reports whether a piece waits for a leader that answers and is behind, or for a directory whose leaders answer.
@@ -244,7 +254,15 @@ func (w *Wave) answer() {
 		m.reply.Horizon = w.horizon
 		m.answer(&m.reply)
 	}
-	w.news, w.answerAt = false, w.now+flow.Late
+	w.news, w.answerAt = false, w.now+w.answerGap()
+}
+
+// answerGap parts its answers, each of which may bring a sequel, and costs a packet to every courier.
+func (w *Wave) answerGap() time.Duration {
+	if w.carried {
+		return max(w.pace, flow.Late)
+	}
+	return flow.Late
 }
 
 // Done reports whether every member has been answered.
@@ -266,7 +284,7 @@ func (w *Wave) Close(error) {
 		return
 	}
 	fate := protocol.Alone
-	if w.now < w.gathering.warmAt && len(w.rounds.pieces) >= manyPieces {
+	if w.carried || w.now < w.gathering.warmAt && len(w.rounds.pieces) >= manyPieces {
 		fate = protocol.Again
 	}
 	for _, p := range w.rounds.pieces {

@@ -51,6 +51,8 @@ type client struct {
 	timeout time.Duration
 	// straggles has half of its write calls arrive late, on a connection that has closed.
 	straggles bool
+	// deaf leaves its probes unanswered.
+	deaf bool
 	// carry, if set, takes its write calls in place of the network.
 	carry func(addr string, x *exchange)
 	// within, if set, runs its steps, for a client that is part of a node.
@@ -184,7 +186,9 @@ func (c *client) answerProbes() {
 
 func (c *client) probe() {
 	for _, addr := range c.router.Probes() {
-		c.router.Reached(c.w.now, addr, c.w.byAddr[addr].answers())
+		if !c.deaf {
+			c.router.Reached(c.w.now, addr, c.w.byAddr[addr].answers())
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, gather, plans, upgrade bool
+	var trace, erase, join, gather, carry, plans, upgrade bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -36,6 +36,9 @@ func Command() *cobra.Command {
 			if gather {
 				first |= GatheringSeeds
 			}
+			if carry {
+				first |= CourierSeeds
+			}
 			if trace {
 				_, err := run(first, out)
 				return err
@@ -49,6 +52,7 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
 	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
 	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
+	command.Flags().BoolVar(&carry, "carry", false, "the same, by way of couriers; adds 2^32 + 2^31")
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
 	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
 	command.MarkFlagsMutuallyExclusive("erase", "join", "plans", "upgrade")

@@ -167,7 +167,7 @@ func (c *corrector) deliver() {
 
 // deliverLate has a write's call arrive at the machine that now leads its range, if any. Its sender might have tried any seat.
 func (w *world) deliverLate(x *exchange) bool {
-	if x.method == protocol.MethodGather {
+	if x.method != protocol.MethodWrite {
 		w.counts["abandoned offers delivered"]++
 		w.resend(x.addr, x)
 		return true

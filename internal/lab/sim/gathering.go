@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -18,14 +20,41 @@ func (w *world) gatherEverything() {
 	w.shape.policy.MinSplitBytes = min(w.shape.policy.MinSplitBytes, pick[int64](w, 3000, 8000, 1<<30))
 }
 
-// carriesPoints reports whether a call is a write's to a leader, or its offer to a gatherer.
-func carriesPoints(method protocol.Method, request []byte) bool {
-	if method != protocol.MethodGather {
-		return method == protocol.MethodWrite
+// CourierSeeds is the first of those whose writes also go by couriers.
+const CourierSeeds = GatheringSeeds + 1<<31
+
+// enlarge makes a small cluster's plan like that of a large one, if the world asks for that.
+func (w *world) enlarge(plan *protocol.GatherPlan) {
+	if plan == nil {
+		return
 	}
-	var offer protocol.GatherRequest
-	_, err := offer.UnmarshalMsg(request)
-	return err == nil && offer.Ticket.Gatherer != 0
+	plan.Pace = cmp.Or(w.wavePace, plan.Pace)
+	for _, m := range w.machines[:min(w.couriers, len(w.machines))] {
+		plan.Couriers = append(plan.Couriers, m.self.Addr)
+	}
+}
+
+// carriesPoints reports whether a call is a write's to a leader, or has an offer to a gatherer.
+func carriesPoints(method protocol.Method, request []byte) bool {
+	return method == protocol.MethodWrite ||
+		slices.ContainsFunc(itemsOf(method, request), func(item protocol.ParcelItem) bool { return item.Request.Ticket.Gatherer != 0 })
+}
+
+// itemsOf returns what a call asks of gatherers.
+func itemsOf(method protocol.Method, request []byte) []protocol.ParcelItem {
+	var parcel protocol.Parcel
+	var err error
+	switch method {
+	case protocol.MethodWave, protocol.MethodGather:
+		parcel.Items = []protocol.ParcelItem{{Begun: method == protocol.MethodGather}}
+		_, err = parcel.Items[0].Request.UnmarshalMsg(request)
+	case protocol.MethodParcel:
+		_, err = parcel.UnmarshalMsg(request)
+	}
+	if err != nil {
+		panic(err)
+	}
+	return parcel.Items
 }
 
 func (m *machine) takeGather(x *exchange) {
@@ -33,17 +62,27 @@ func (m *machine) takeGather(x *exchange) {
 	if m.gatherer == nil {
 		m.openGatherer()
 	}
-	gatherer := m.gatherer
-	m.compute(flow.Write, prices.packet+prices.moving(len(x.request))+time.Duration(len(x.request))*prices.storedByte, func() {
-		var request protocol.GatherRequest
-		m.decode(x, &request)
-		gatherer.Take(&request, x.method == protocol.MethodGather, func(reply *protocol.GatherReply) {
-			w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply)
-			if request.Ticket.Gatherer != 0 {
+	gatherer, parcel := m.gatherer, &protocol.Parcel{Items: itemsOf(x.method, x.request)}
+	if strangers := gatherer.Strangers(parcel); len(strangers) > 0 {
+		gatherer.Meet(m.node.GatherersAmong(strangers))
+	}
+	take := func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+		gatherer.Take(item, func(reply *protocol.GatherReply) {
+			if request := &item.Request; item.To != "" {
+				w.logf("%s carries %d bytes to %s for ticket %x: %+v", m, len(request.Batch), item.To, request.Ticket, *reply)
+				w.counts["requests carried"]++
+			} else if w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply); request.Ticket.Gatherer != 0 {
 				w.countOffer(reply)
 			}
-			x.answer(reply)
+			answer(reply)
 		})
+	}
+	m.compute(flow.Write, prices.packet+prices.moving(len(x.request))+time.Duration(len(x.request))*prices.storedByte, func() {
+		if x.method == protocol.MethodParcel {
+			gatherer.Open(parcel, take, func(frame *protocol.ParcelReply, _ bool) { x.answer(frame) })
+		} else {
+			take(&parcel.Items[0], func(reply *protocol.GatherReply) { x.answer(reply) })
+		}
 	})
 }
 
@@ -60,11 +99,11 @@ func (w *world) countOffer(reply *protocol.GatherReply) {
 	}
 }
 
-// openGatherer has each wave driven by a client of its own, which stands still with the process. They share one router.
+// openGatherer has each task driven by a client of its own, which stands still with the process. They share one router.
 func (m *machine) openGatherer() {
 	w, p := m.w, m.process
 	router := route.New(route.Config{Seeds: []string{m.self.Addr}, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
-	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(wave *route.Wave) {
+	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(task route.Task) {
 		c := &client{w: w, router: router, within: func(step func()) {
 			switch {
 			case m.process != p:
@@ -80,7 +119,7 @@ func (m *machine) openGatherer() {
 				w.call(addr, x)
 			}
 		}
-		wave.Over(c)
-		w.after(0, func() { c.run(wave, route.WaveLife, func() {}, func() {}) })
+		task.Over(c)
+		w.after(0, func() { c.run(task, task.Life(), func() {}, func() {}) })
 	})
 }

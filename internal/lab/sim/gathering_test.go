@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -86,6 +87,18 @@ var gatheringBugs = []plantedBug{
 	{
 		name: "keep a wave waiting for a silent leader", file: "caller/route/wave.go", old: "return answers &&",
 		new: "return (BUG || answers) &&", story: "TestAGathererThatReachesNoLeaderFailsNoWrite",
+	},
+	{
+		name: "hurry a first call in a large cluster", file: "caller/route/silence.go", old: "if e.router.aliveAt(call) == 0 {",
+		new: "if !BUG && e.router.aliveAt(call) == 0 {", story: "TestAFirstCallInALargeClusterMayBeSlow",
+	},
+	{
+		name: "give spare tickets while behind", file: "caller/route/gatherer.go", old: "hasRoom := at.behind == 0",
+		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindGivesNoSpareTicket",
+	},
+	{
+		name: "keep the beat for slow ranges", file: "caller/route/gatherer.go", old: "for 2*beat <=",
+		new: "for !BUG && 2*beat <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
 	},
 	{
 		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/route/turns.go", old: "r.wave.bar(r.indexesOf(pair))",
@@ -401,5 +414,82 @@ func TestAWaveOfALargeClusterWaitsForASlowLeader(t *testing.T) {
 		if w.complain(w.write(w.newClient(), w.spread())); w.counts["offers in doubt"] > doubted {
 			w.failf("the wave gave its points back")
 		}
+	})
+}
+
+func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		var gatherer *machine
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method != protocol.MethodWave && x.method != protocol.MethodGather {
+				return false
+			}
+			if gatherer = cmp.Or(gatherer, to); to != gatherer {
+				w.failf("the write has gone on to another gatherer")
+			}
+			return false
+		}
+		w.complain(w.write(w.newClient(), w.spread()))
+		other := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != gatherer })]
+		c := &client{w: w, router: route.New(route.Config{Seeds: []string{other.self.Addr}, Rand: w.fork(), Scattered: 1}), deaf: true}
+		connectedAt := w.now + time.Second
+		w.wavePace, c.detains = protocol.MaxWavePace, func(call *route.Call) bool { return call.Addr == gatherer.self.Addr && w.now < connectedAt }
+		w.complain(w.write(c, w.spread()))
+	})
+}
+
+// A spare would take its holder's next write past the refusal.
+func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		leader, c, asked := w.settled(pointsRange).leader, w.newClient(), false
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if asked = asked || x.method == protocol.MethodWave; x.method != protocol.MethodWrite {
+				return slowWaves(to, x)
+			}
+			request := routetest.Decode[protocol.WriteRequest](x.request)
+			return len(request.Pieces[0].Batch) > 0 && batch.Batch(request.Pieces[0].Batch).Len() > 500 && (to == leader || request.Relay)
+		}
+		for range 3 {
+			var many []point
+			for range 35 {
+				many = append(many, w.spread()...)
+			}
+			w.newClient().write(many, func(error) {})
+		}
+		w.runFor(protocol.MaxWavePace + flow.Late)
+		w.complain(w.write(c, w.spread()))
+		asked = false
+		for end := w.now + 2*time.Second; w.now < end; {
+			_ = w.write(c, w.spread()) // it may be refused
+		}
+		if !asked {
+			w.failf("every write had a spare ticket")
+		}
+	})
+}
+
+func TestWavesThinOutWhileTheirRangesAreSlow(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		delayed := map[*exchange]bool{}
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			first := x.method == protocol.MethodWrite && !delayed[x]
+			if first {
+				delayed[x] = true
+				w.after(2*flow.Late, func() { w.call(to.self.Addr, x) })
+			}
+			return first
+		}
+		var before int
+		for i := range 80 {
+			if i == 40 {
+				before = len(delayed)
+			}
+			w.newClient().write(w.spread(), w.complain)
+			w.runFor(100 * time.Millisecond)
+		}
+		if pieces := len(delayed) - before; pieces > 15 {
+			w.failf("40 writes took %d pieces", pieces)
+		}
+		w.runFor(writeTimeout)
 	})
 }

@@ -24,7 +24,7 @@ func (m *machine) admit(x *exchange) {
 	if retryAfter == 0 && x.class == flow.Write {
 		retryAfter = m.writes.Load(now).For(x.age)
 	}
-	if retryAfter > 0 && x.method != protocol.MethodGather {
+	if retryAfter > 0 && x.method != protocol.MethodGather && x.method != protocol.MethodParcel {
 		m.refused++
 		m.w.counts["calls refused"]++
 		x.later(func() { x.busy(retryAfter) })

@@ -200,7 +200,11 @@ func (m *machine) serve(x *exchange) {
 	case protocol.MethodLocate:
 		var request protocol.LocateRequest
 		m.decode(x, &request)
-		m.post(node.Control, 0, func() { x.answer(new(n.Locate(&request))) })
+		m.post(node.Control, 0, func() {
+			reply := n.Locate(&request)
+			w.enlarge(reply.Plan)
+			x.answer(&reply)
+		})
 	case protocol.MethodScan, protocol.MethodLookUp:
 		var request protocol.ScanRequest
 		m.decode(x, &request)
@@ -215,7 +219,7 @@ func (m *machine) serve(x *exchange) {
 			})
 		}
 		m.post(node.Control, 0, func() { n.Seats.ReadFor(m.clock(), &request, granted) })
-	case protocol.MethodWave, protocol.MethodGather:
+	case protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel:
 		m.takeGather(x)
 	case protocol.MethodFollow:
 		m.serveFollow(x)

@@ -89,6 +89,9 @@ type world struct {
 	// indexLife and scattered are those of new clients.
 	indexLife time.Duration
 	scattered int
+	// So many of the first machines are couriers. wavePace, unless zero, replaces the plan's.
+	couriers int
+	wavePace time.Duration
 	// heals counts the times that all faults were ended.
 	heals int
 	// finishOrdered means that the cluster may have gone on to nextVersion.
@@ -108,6 +111,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if w.shape = drawShape(w); seed >= GatheringSeeds {
 		w.gatherEverything()
+	}
+	if seed >= CourierSeeds {
+		w.couriers = 3
 	}
 	return w
 }

@@ -19,7 +19,11 @@ const (
 )
 
 // leastSpan times the root of all ranges is the least that a span has. The mean is a third more.
-const leastSpan = 1.25
+// Couriers take most of a span's cost from the writes, so with them it is smaller.
+const leastSpan, leastCarriedSpan = 1.25, 0.7
+
+// A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
+const courierNodes = 100
 
 // GatherPlan cuts the points' keys at ranges of the top. Machines with the same copy of that give the same plan.
 //
@@ -30,11 +34,46 @@ func (t *Tree) GatherPlan() *protocol.GatherPlan {
 	for 2*plan.Pace <= min(max(time.Duration(totals.Nodes)*pacePerNode, time.Duration(totals.Ranges)*pacePerRange), protocol.MaxWavePace) {
 		plan.Pace *= 2
 	}
-	for _, cut := range t.top.cuts(math.Sqrt(float64(totals.Ranges)) * leastSpan) {
+	least := leastSpan
+	if totals.Nodes >= courierNodes {
+		least = leastCarriedSpan
+	}
+	for _, cut := range t.top.cuts(math.Sqrt(float64(totals.Ranges)) * least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
+	}
+	if totals.Nodes >= courierNodes {
+		plan.Couriers = couriersOf(plan.Spans)
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
 	return plan
+}
+
+// couriersOf chooses one for every two spans, from nodes that gather none. The spans are in the order of their cuts, so the choice seldom changes.
+func couriersOf(spans []protocol.GatherSpan) (couriers []string) {
+	taken := map[string]bool{}
+	for _, span := range spans {
+		taken[span.Gatherers[0]] = true
+	}
+	for _, span := range spans {
+		for _, addr := range slices.Backward(span.Gatherers) {
+			if !taken[addr] && 2*len(couriers) < len(spans) {
+				couriers, taken[addr] = append(couriers, addr), true
+				break
+			}
+		}
+	}
+	return couriers
+}
+
+// GatherersAmong returns those of some addresses that a plan could name.
+func (t *Tree) GatherersAmong(addrs []string) []string {
+	seated := map[string]bool{}
+	for _, e := range t.top.entries {
+		for _, seat := range e.Route.Seats {
+			seated[seat.Node.Addr] = true
+		}
+	}
+	return slices.DeleteFunc(addrs, func(addr string) bool { return !seated[addr] })
 }
 
 // cuts returns the first range of each span, such that none has under about `least` ranges, and none that has twice as many could be cut again.

@@ -89,6 +89,7 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodStatus:  "read admin node",
 		protocol.MethodWrite:   "write admin node",
 		protocol.MethodWave:    "write admin node",
+		protocol.MethodParcel:  "write admin node",
 		protocol.MethodGather:  "write admin node",
 		protocol.MethodInit:    "admin node",
 		protocol.MethodLeave:   "admin node",

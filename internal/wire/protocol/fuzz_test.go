@@ -27,6 +27,7 @@ func samples() []message {
 		&ForgetRequest{Seats: make([]ForgottenSeat, 1)}, &InspectRequest{}, &InspectReply{Near: routes},
 		&FollowRequest{Asks: make([]FollowAsk, 1)}, &FollowReply{Results: []FollowResult{{Fault: fault, Points: make([]byte, 2000)}}},
 		&GatherPlan{Spans: []GatherSpan{{Gatherers: []string{"a"}}}}, &GatherRequest{Batch: []byte{1}}, &GatherReply{Unsaved: make([]Stretch, 1)},
+		&Parcel{Items: make([]ParcelItem, 1)}, &ParcelReply{Answers: make([]ParcelAnswer, 1)},
 	}
 }
 

@@ -21,6 +21,8 @@ type GatherPlan struct {
 	// Ranges is how many the cluster has, and Pace the longest that a wave should wait for writes.
 	Ranges int
 	Pace   time.Duration
+	// Couriers, if there are any, are the addresses of the nodes through which gatherers should be called.
+	Couriers []string
 }
 
 // GatherSpan is some neighbouring ranges, with the addresses of the nodes to try, in order.
@@ -54,6 +56,8 @@ type GatherReply struct {
 	Unsaved []Stretch
 	// Horizon is a time that all Expired points lie before.
 	Horizon int64
+	// Strained means that the span's waves, or the courier's calls to its gatherer, are slow for load.
+	Strained bool
 }
 
 // Outcome names the worst that has become of an offer's points.

@@ -42,8 +42,8 @@ func (z Fate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 2
@@ -60,6 +60,10 @@ func (z *GatherPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Ranges)
 	o = msgp.AppendDuration(o, z.Pace)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Couriers)))
+	for za0003 := range z.Couriers {
+		o = msgp.AppendString(o, z.Couriers[za0003])
+	}
 	return
 }
 
@@ -71,8 +75,8 @@ func (z *GatherPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -139,6 +143,28 @@ func (z *GatherPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pace")
 		return
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Couriers")
+		return
+	}
+	if zb0005 > z346cb9e2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Couriers) >= int(zb0005) {
+		z.Couriers = (z.Couriers)[:zb0005]
+	} else {
+		z.Couriers = make([]string, zb0005)
+	}
+	for za0003 := range z.Couriers {
+		z.Couriers[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Couriers", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -152,15 +178,18 @@ func (z *GatherPlan) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Spans[za0001].Gatherers[za0002])
 		}
 	}
-	s += msgp.IntSize + msgp.DurationSize
+	s += msgp.IntSize + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Couriers {
+		s += msgp.StringPrefixSize + len(z.Couriers[za0003])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -185,6 +214,7 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Horizon)
+	o = msgp.AppendBool(o, z.Strained)
 	return
 }
 
@@ -196,8 +226,8 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -242,6 +272,11 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Horizon")
 		return
 	}
+	z.Strained, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Strained")
+		return
+	}
 	o = bts
 	return
 }
@@ -252,7 +287,7 @@ func (z *GatherReply) Msgsize() (s int) {
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -45,6 +45,7 @@ const (
 	MethodWave                      // GatherRequest that begins a write, and asks for a ticket: GatherReply
 	MethodGather                    // any later GatherRequest: GatherReply
 	MethodUpgrade                   // UpgradeRequest: Fault
+	MethodParcel                    // Parcel: ParcelReply, ...
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// machine has a real router and gatherer. Its ranges are stand-ins that store nothing.
+type machine struct {
+	addr     string
+	router   *route.Router
+	gatherer *route.Gatherer
+	links    map[*machine]*link
+	slowness float64
+	dead     bool
+
+	freeAt, used, diedAt time.Duration
+	packets              int
+}
+
+func newMachine(addr string) *machine {
+	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
+	m.router = route.New(route.Config{
+		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, TimeOfDay: func() int64 { return int64(now) },
+	})
+	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task route.Task) {
+		d := &driver{machine: m, op: task, ended: func() {}}
+		task.Over(d)
+		d.Wake()
+	})
+	return m
+}
+
+func (m *machine) behind() time.Duration { return m.freeAt - now }
+
+func (m *machine) serve(call *route.Call, send func([]byte)) {
+	switch call.Method {
+	case protocol.MethodLocate:
+		tally["searches"]++
+		request := routetest.Decode[protocol.LocateRequest](call.Request)
+		at := sort.Search(len(ranges), func(i int) bool { return request.Key.Less(ranges[i].Span.End) })
+		reply := protocol.LocateReply{Routes: []cluster.Route{*elect(&ranges[at])}}
+		reply.Between = ranges[at/siblings*siblings : min((at/siblings+1)*siblings, len(ranges))]
+		if request.Plan {
+			reply.Plan = &plan
+		}
+		send(routetest.Encode(&reply))
+	case protocol.MethodWrite:
+		m.lead(routetest.Decode[protocol.WriteRequest](call.Request), send)
+	case protocol.MethodParcel:
+		parcel := routetest.Decode[protocol.Parcel](call.Request)
+		m.gatherer.Meet(m.gatherer.Strangers(parcel))
+		busy := m.behind() >= *queueLimit
+		m.gatherer.Open(parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+			if busy && !item.Begun {
+				tally["busy"]++
+				answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}})
+			} else if item.To == "" {
+				m.gatherer.Take(item, m.counted(&item.Request, *queueLimit, answer))
+			} else {
+				m.gatherer.Take(item, answer)
+			}
+		}, func(frame *protocol.ParcelReply, _ bool) { send(routetest.Encode(frame)) })
+	default:
+		request := routetest.Decode[protocol.GatherRequest](call.Request)
+		answer := m.counted(request, flow.QueueTarget, func(reply *protocol.GatherReply) { send(routetest.Encode(reply)) })
+		m.gatherer.Take(&protocol.ParcelItem{Begun: call.Method == protocol.MethodGather, Request: *request}, answer)
+	}
+}
+
+func (m *machine) counted(request *protocol.GatherRequest, limit time.Duration, answer func(*protocol.GatherReply)) func(*protocol.GatherReply) {
+	if len(request.Batch) == 0 {
+		tally["tickets"]++
+		return answer
+	}
+	m.work(time.Duration(batch.Batch(request.Batch).Len()*fullBatch / *batchPoints)*pointCost, func() {})
+	return func(reply *protocol.GatherReply) {
+		if tally[reply.Outcome()]++; m.behind() >= limit {
+			reply.Spare = receipts.Ticket{}
+		}
+		answer(reply)
+	}
+}
+
+// elect gives a range its next live seat as leader, once the last has been dead for long enough.
+func elect(r *cluster.Route) *cluster.Route {
+	if m := byAddr[r.Seats[r.Leader-1].Node.Addr]; m.dead && now > m.diedAt+failover {
+		r.Leader = r.Leader%cluster.Voters + 1
+	}
+	return r
+}
+
+func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
+	if request.Pieces[0].Kind == whereabouts.Recall {
+		tally["recalls"]++
+	} else if request.Nodes > 0 {
+		tally["direct"]++
+	} else {
+		tally["pieces"] += len(request.Pieces)
+	}
+	var reply protocol.WriteReply
+	for _, piece := range request.Pieces {
+		r := elect(&ranges[piece.Range-1])
+		result := protocol.WriteResult{Index: whereabouts.Stamp(now / time.Microsecond), Recalled: piece.Kind == whereabouts.Recall}
+		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
+		case leader != m && (!request.Relay || leader.dead):
+			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}
+		case piece.Asks:
+			result.Fault.Code = protocol.Forgotten
+		case piece.Kind == whereabouts.Points:
+			if result.Unregistered = newMeters(piece.Batch, piece.Registered != 0); len(result.Unregistered) > 0 {
+				result.Fault.Code = protocol.Unregistered
+			}
+		}
+		result.Relayed, result.Sifted = request.Relay, true
+		reply.Results = append(reply.Results, result)
+	}
+	var wait time.Duration
+	if slices.ContainsFunc(reply.Results, func(r protocol.WriteResult) bool { return r.Fault.Code == protocol.OK }) {
+		wait = 30*time.Millisecond + time.Duration(dice.ExpFloat64()*float64(20*time.Millisecond))
+	}
+	after(wait, func() { send(routetest.Encode(&reply)) })
+}
+
+// stored has the series that were new.
+var stored = map[string]bool{}
+
+func newMeters(points batch.Batch, registered bool) (positions []uint32) {
+	reader := points.Reader()
+	for at := uint32(0); reader.Next(); at++ {
+		if series := reader.Series(); series[0] == keys.SpacePoints && bytes.Contains(series, []byte(newChannel)) {
+			if registered {
+				stored[string(series)] = true
+			} else if !stored[string(series)] {
+				positions = append(positions, at)
+			}
+		}
+	}
+	return positions
+}

@@ -1,0 +1,182 @@
+package route
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// This is a scattered write's side of couriers.
+
+// A client's writes go on to its next courier once they have given one so many points in a beat.
+const pointsPerCourier = 32 << 10
+
+// consignments spreads a client's writes over as few couriers as will do, so that its links to them stay in use.
+type consignments struct {
+	mu sync.Mutex
+	// order has the couriers of plan by their lots, which salt makes this client's own. Few clients change theirs when the plan changes.
+	plan  *protocol.GatherPlan
+	order []string
+	salt  uint64
+	// points have been sent in the beat of this number.
+	beat   time.Duration
+	points int
+}
+
+// couriersFor returns those that a write is to try, in order.
+func (r *Router) couriersFor(now time.Duration, plan *protocol.GatherPlan, points int) (addrs []string) {
+	if len(plan.Couriers) == 0 {
+		return nil
+	}
+	c := &r.consignments
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.salt == 0 {
+		c.salt = r.newID()
+	}
+	if c.plan != plan {
+		c.plan, c.order = plan, slices.SortedFunc(slices.Values(plan.Couriers), func(a, b string) int { return cmp.Compare(c.lot(a), c.lot(b)) })
+	}
+	if beat := now / protocol.MaxWavePace; beat != c.beat {
+		c.beat, c.points = beat, 0
+	}
+	var suspects []string
+	for i := range c.order {
+		if addr := c.order[(c.points/pointsPerCourier+i)%len(c.order)]; r.avoids(now, addr) {
+			suspects = append(suspects, addr)
+		} else {
+			addrs = append(addrs, addr)
+		}
+	}
+	c.points += points
+	return append(addrs, suspects...)
+}
+
+func (c *consignments) lot(addr string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(addr))
+	return rand.NewPCG(hash.Sum64(), c.salt).Uint64()
+}
+
+// consignment is a parcel of one write's requests.
+type consignment struct {
+	parcel
+	shares []*share
+}
+
+// consign puts a request in the parcel that leaves at the end of this step.
+func (s *scatter) consign(sh *share, request *protocol.GatherRequest) {
+	if last := len(s.parcels) - 1; last < 0 || s.parcels[last].call != nil || s.parcels[last].isFull() {
+		s.parcels = append(s.parcels, new(consignment))
+	}
+	c := s.parcels[len(s.parcels)-1]
+	c.shares = append(c.shares, sh)
+	item := protocol.ParcelItem{To: sh.gatherers[0], Begun: s.begun, First: sh.hasTicket() && sh.offers == 1, Request: *request}
+	c.add(item, func(reply *protocol.GatherReply) { s.takeCarried(c, sh, reply) })
+}
+
+func (s *scatter) sendParcels() {
+	for _, c := range s.parcels {
+		if c.call != nil {
+			continue
+		}
+		c.send(s.env, s.couriers[0])
+		for _, sh := range c.shares {
+			sh.call = c.call
+		}
+	}
+}
+
+// takeCarried acts on an answer that has come by a courier, or stands for one.
+func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherReply) {
+	call := c.call
+	if at := slices.Index(s.couriers, call.Addr); at >= 0 && c.failed && call.failure != Busy {
+		s.couriers = slices.Delete(s.couriers, at, at+1)
+	} else if at >= 0 && reply.Fault.Code == protocol.Unavailable {
+		// Nobody can tell whose fault it is that a courier does not reach a gatherer, so the next of each is tried.
+		s.couriers = append(slices.Delete(s.couriers, at, at+1), call.Addr)
+	}
+	if c.failed && call.failure != Busy {
+		sh.complaints.failed(call)
+		if sh.call, sh.repeats = nil, sh.repeats || sh.hasTicket() && call.failure == Broken; !sh.repeats {
+			sh.ticket = noTicket
+		}
+		return
+	}
+	if reply.Fault.Code == protocol.Unavailable {
+		s.router.shun(s.now, sh.gatherers[0])
+	}
+	s.noteLoad(sh, reply)
+	if sh.repeats && reply.Fault.Code != protocol.OK {
+		reply = doubtAll() // it says nothing of the first copy
+	}
+	s.take(sh, reply)
+}
+
+// repeat makes an offer again whose courier has failed. A gatherer remembers only carried ones.
+func (s *scatter) repeat(sh *share) {
+	if len(s.couriers) > 0 {
+		s.offer(sh)
+	} else {
+		s.take(sh, doubtAll())
+	}
+}
+
+// shun sends the next writes straight to another gatherer. It is no strike, as this client may well reach the node.
+func (r *Router) shun(now time.Duration, addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.health.node(addr).shunnedUntil = now + lastProbe
+}
+
+// shuns always leaves a share some gatherers, or a courier that reaches none would send the next writes to the ranges.
+func (s *scatter) shuns(sh *share) bool {
+	if !s.carried || len(sh.gatherers) <= cluster.Voters {
+		return false
+	}
+	s.router.mu.Lock()
+	defer s.router.mu.Unlock()
+	return s.now < s.router.health.node(sh.gatherers[0]).shunnedUntil
+}
+
+var errThrottled = fmt.Errorf("%w: %s", ErrUnavailable, gathererBehind)
+
+// passesThrottle reports whether a write may make calls. One that has waited until it could hardly finish is refused.
+func (s *scatter) passesThrottle() bool {
+	if !s.carried || s.passage != nil {
+		return true
+	}
+	if s.router.throttle.enter(s.now) {
+		s.passage = &passage{enteredAt: s.now}
+		s.takeSpares()
+		return true
+	}
+	if s.due(s.now + flow.Late/2); s.due(s.deadline - min((beatsNeeded+1)*s.pace, s.timeout/4*3)) {
+		s.rounds.fail(errThrottled)
+	}
+	return false
+}
+
+func (s *scatter) noteLoad(sh *share, reply *protocol.GatherReply) {
+	withheld := reply.Fault.Code == protocol.OK && len(reply.Unsaved) == 0 && reply.Ticket == noTicket && reply.Spare == noTicket
+	refused := withheld || reply.Fault.Code == protocol.Overloaded
+	s.passage.refused, sh.strained = s.passage.refused || refused, sh.strained || refused || reply.Strained
+	if sh.strained && s.now > s.passage.enteredAt+beatsNeeded*protocol.MaxWavePace {
+		s.passage.slow = true
+	}
+}
+
+func (s *scatter) leaveThrottle() {
+	if p := s.passage; p != nil {
+		p.failed = s.now >= s.deadline && slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.strained })
+		s.router.throttle.leave(s.now, *p)
+	}
+}

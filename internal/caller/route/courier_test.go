@@ -1,0 +1,49 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/wire/protocol"
+)
+
+func refusalOf(g *Gatherer, item protocol.ParcelItem) (code protocol.Code) {
+	g.Take(&item, func(reply *protocol.GatherReply) { code = reply.Fault.Code })
+	return code
+}
+
+func TestACourierCallsOnlyNodes(t *testing.T) {
+	g, _ := idleGatherer()
+	g.Meet([]string{"node"})
+	if stranger, node := refusalOf(g, protocol.ParcelItem{To: "stranger"}), refusalOf(g, protocol.ParcelItem{To: "node"}); stranger != protocol.Unavailable || node != protocol.OK || g.trips != 1 {
+		t.Errorf("codes %d and %d, and %d trips", stranger, node, g.trips)
+	}
+}
+
+func TestAFullCourierRefusesNewWritesBeforeBegunOnes(t *testing.T) {
+	g, _ := idleGatherer()
+	g.Meet([]string{"node"})
+	item := protocol.ParcelItem{To: "node", Request: protocol.GatherRequest{Batch: make([]byte, 100<<10)}}
+	for _, limit := range []int{g.maxBytes / 2, g.maxBytes} {
+		for refusalOf(g, item) == protocol.OK {
+			if g.bytes > 2*limit {
+				break
+			}
+		}
+		if item.Begun = true; g.bytes < limit-1<<20 || g.bytes > limit+1<<20 {
+			t.Errorf("it holds %d bytes, and not about %d", g.bytes, limit)
+		}
+	}
+}
+
+func TestWritesThatWaitForANodeShareTheirHellos(t *testing.T) {
+	g, _ := idleGatherer()
+	r, hellos := g.router, 0
+	for now := time.Second; now < 2*time.Second; now += time.Millisecond {
+		r.probeEvery(now, &Call{Addr: "node", paced: paced{node: r.health.node("node")}}, time.Second/4)
+		hellos += len(r.Probes())
+	}
+	if hellos != 4 {
+		t.Errorf("%d in a second", hellos)
+	}
+}

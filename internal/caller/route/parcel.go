@@ -1,0 +1,124 @@
+package route
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
+)
+
+// A parcel of fullParcelBytes takes no more items.
+const fullParcelBytes = 1 << 20
+
+// parcel is the sender's side of a protocol.Parcel.
+type parcel struct {
+	items []protocol.ParcelItem
+	bytes int
+	// answers has one for each item, which is nil once it has been called. awaited counts the others.
+	answers []func(*protocol.GatherReply)
+	awaited int
+	call    *Call
+	// failed means that the answers from now on stand for the call's failure.
+	failed bool
+}
+
+func (p *parcel) add(item protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+	p.items, p.answers = append(p.items, item), append(p.answers, answer)
+	p.bytes, p.awaited = p.bytes+itemBytes(&item), p.awaited+1
+}
+
+func itemBytes(item *protocol.ParcelItem) int {
+	const fixed = 128
+	return fixed + len(item.To) + len(item.Request.Batch) + len(item.Request.Span.Start.Series) + len(item.Request.Span.End.Series)
+}
+
+func (p *parcel) isFull() bool {
+	return p.bytes >= fullParcelBytes || len(p.items) == protocol.MaxParcelItems
+}
+
+func (p *parcel) send(e *env, addr string) {
+	p.call = e.send(&Call{Addr: addr, Method: protocol.MethodParcel, Class: flow.Write}, &protocol.Parcel{Items: p.items})
+	for i := range p.items {
+		p.items[i].Request.Batch = nil
+	}
+}
+
+var errStrayAnswer = errors.New("bad reply: it answers no item of the parcel")
+
+// listen hands out the answers that have come, and reports whether every item has had one. Its node has no reason to keep it for over life.
+func (p *parcel) listen(e *env, life time.Duration, maySend bool) (over bool) {
+	call := p.call
+	for p.awaited > 0 && len(call.frames) > 0 {
+		if err := p.takeFrame(e); err != nil {
+			call.Fail(Broken, err)
+			break
+		}
+	}
+	switch {
+	case p.awaited == 0:
+		call.err = nil
+	case call.err != nil:
+	case !maySend && call.stream.Withdraw():
+		call.Fail(Busy, errNeverSent)
+	case maySend && e.hasFallenSilent(call, protocol.MaxWavePace, e.firstOr(call, e.router.parcelPatience(e.now, call)), life):
+		call.failAsSilent()
+	default:
+		return false
+	}
+	p.end(e)
+	return true
+}
+
+func (p *parcel) takeFrame(e *env) error {
+	var reply protocol.ParcelReply
+	frame, _ := p.call.take()
+	_, err := reply.UnmarshalMsg(frame)
+	if p.call.stream.Release(frame); err != nil {
+		return err
+	}
+	e.router.Reached(e.now, p.call.Addr, true)
+	delayed := e.wasDelayed()
+	for i := range reply.Answers {
+		reply.Answers[i].Reply.Strained = reply.Answers[i].Reply.Strained || delayed
+		item := int(reply.Answers[i].Item)
+		if item >= len(p.answers) || p.answers[item] == nil {
+			return errStrayAnswer
+		}
+		p.answer(item, &reply.Answers[i].Reply)
+	}
+	return nil
+}
+
+func (p *parcel) answer(item int, reply *protocol.GatherReply) {
+	answer := p.answers[item]
+	p.answers[item], p.awaited = nil, p.awaited-1
+	answer(reply)
+}
+
+// end has the call's failure answer the items that are left.
+func (p *parcel) end(e *env) {
+	p.failed = p.awaited > 0
+	for i, answer := range p.answers {
+		if answer != nil {
+			p.answer(i, replyFor(p.call, p.items[i].Request.Ticket.Gatherer != 0))
+		}
+	}
+	e.end(p.call)
+}
+
+// replyFor stands for the reply of a gatherer or courier that has given none.
+func replyFor(failed *Call, offered bool) *protocol.GatherReply {
+	switch {
+	case failed.failure == Broken && offered:
+		return doubtAll()
+	case failed.failure == Busy:
+		return refuseToGather(protocol.Overloaded, failed.err.Error())
+	}
+	return refuseToGather(protocol.Unavailable, failed.err.Error())
+}
+
+func doubtAll() *protocol.GatherReply {
+	return &protocol.GatherReply{Unsaved: []protocol.Stretch{{To: math.MaxUint32, Fate: protocol.Doubted}}}
+}

@@ -1,0 +1,38 @@
+package route
+
+import "time"
+
+// Task is an Operation that a Gatherer has begun.
+type Task interface {
+	Operation
+	// Over gives it its network. It is for before the first Step.
+	Over(Network)
+	// Life bounds the time that it and its calls may take.
+	Life() time.Duration
+}
+
+// departure is when a task is to send what others are adding to it. A lock of theirs guards it.
+type departure struct {
+	leaveAt time.Duration
+	// closed means that it takes no more.
+	closed bool
+	wakeUp func()
+}
+
+func (d *departure) leaveBy(at time.Duration) {
+	if at >= d.leaveAt {
+		return
+	}
+	if d.leaveAt = at; d.wakeUp != nil {
+		d.wakeUp()
+	}
+}
+
+// leaves is for the task's Step. It reports whether the time has come, and if so closes.
+func (d *departure) leaves(e *env) bool {
+	if d.wakeUp = e.net.Wake; !e.due(d.leaveAt) {
+		return false
+	}
+	d.closed, d.wakeUp = true, nil
+	return true
+}

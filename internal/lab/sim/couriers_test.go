@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+func TestCourierSeeds(t *testing.T) {
+	for flag, run := range map[string]func(uint64, io.Writer) (Counts, error){"": Run, " --erase": RunErasing, " --join": RunJoining} {
+		t.Run("--carry"+flag, func(t *testing.T) {
+			t.Parallel()
+			const seeds = 10
+			carried, saved := 0, 0
+			for seed := uint64(CourierSeeds + 1); seed <= CourierSeeds+seeds; seed++ {
+				counts, err := run(seed, nil)
+				if carried, saved = carried+counts["requests carried"], saved+counts["offers saved"]; err != nil {
+					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(seed, false), flag)
+				}
+			}
+			if saved < 10*seeds || carried < saved {
+				t.Errorf("couriers carried only %d requests, and gatherers saved %d offers", carried, saved)
+			}
+		})
+	}
+}
+
+var courierBugs = []plantedBug{
+	{
+		name: "make a trip for each request", file: "caller/route/courier.go", old: "t.closed = t.parcel.isFull();",
+		new: "t.closed = BUG || t.parcel.isFull();", story: "TestWritesThatShareACourierShareItsCalls",
+	},
+	{
+		name: "take both copies of a repeated offer", file: "caller/route/gatherer.go", old: "case earlier != nil:",
+		new: "case !BUG && earlier != nil:", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
+	},
+	{
+		name: "take a repeat's refusal for the first offer's", file: "caller/route/consign.go", old: "if sh.repeats && reply.Fault.Code",
+		new: "if !BUG && sh.repeats && reply.Fault.Code", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
+	},
+	{
+		name: "answer no item of a parcel before all", file: "caller/route/answers.go", old: "!a.closed && a.due(a.leaveAt)",
+		new: "!BUG && !a.closed && a.due(a.leaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
+	},
+	{
+		name: "throttle for a stuck range", file: "caller/route/consign.go", old: "{ return sh.strained }",
+		new: "{ return BUG || sh.strained }", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
+	},
+	{
+		name: "begin every carried write in an overload", file: "caller/route/throttle.go", old: "if now < t.openAt &&",
+		new: "if !BUG && now < t.openAt &&", story: "TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime",
+	},
+	{
+		name: "give back the carried points of a range that answers", file: "caller/route/rounds.go", old: "p.heardAt = r.env.now",
+		new: "if !BUG {\np.heardAt = r.env.now\n}", story: "TestACarriedWaveWaitsForAnElection",
+	},
+	{
+		name: "keep the carried points of a range that is out of reach", file: "caller/route/wave.go", old: "return w.carried && !w.due(",
+		new: "return BUG || w.carried && !w.due(", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
+	},
+	{
+		name: "give a new gatherer no time to connect", file: "caller/route/gatherer.go", old: "at.warmAt = now + warmUp",
+		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
+	},
+}
+
+// tellCarried begins a story with the plan of a large cluster, and a gatherer that has warmed up.
+func tellCarried(t *testing.T, couriers int, story func(*world)) {
+	t.Helper()
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.scattered, w.couriers, w.wavePace = 1, couriers, protocol.MaxWavePace
+		for warmAt := w.now + 5*time.Second; w.now < warmAt; {
+			w.complain(w.write(w.newClient(), w.spread()))
+		}
+		story(w)
+	})
+}
+
+// twin can work beside c, with all that c knows.
+func (c *client) twin() *client { return &client{w: c.w, router: c.router} }
+
+func isTrip(x *exchange) bool {
+	return x.method == protocol.MethodParcel && itemsOf(x.method, x.request)[0].Carried
+}
+
+// forbidSenders fails the story if a write takes its points or its recall to a range itself. Only a wave's calls name no width.
+func (w *world) forbidSenders(x *exchange) {
+	if x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes > 0 {
+		w.failf("a sender has called a range")
+	}
+}
+
+func TestWritesThatShareACourierShareItsCalls(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		const writes = 30
+		trips, saved := 0, 0
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if w.forbidSenders(x); isTrip(x) {
+				trips++
+			}
+			return false
+		}
+		for i := range time.Duration(writes) {
+			w.after(i*10*time.Millisecond, func() {
+				w.newClient().write(w.spread(), func(err error) { w.complain(err); saved++ })
+			})
+		}
+		if w.until("all are saved", func() bool { return saved == writes }); trips == 0 || trips > 6 {
+			w.failf("%d writes took %d trips", writes, trips)
+		}
+		w.complain(w.read())
+	})
+}
+
+func TestACourierThatFailsIsPassedOver(t *testing.T) {
+	for name, strike := range map[string]func(*machine){"killed": func(m *machine) { m.stop(true) }, "paused": func(m *machine) { m.paused = true }} {
+		for _, offered := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " with an offer: ", offered), func(t *testing.T) {
+				tellCarried(t, 3, func(w *world) {
+					w.weather.intercept = func(to *machine, x *exchange) bool {
+						if x.method == protocol.MethodParcel && carriesPoints(x.method, x.request) == offered {
+							w.weather.intercept = nil
+							w.after(0, func() { strike(to) })
+						}
+						return false
+					}
+					if w.complain(w.write(w.newClient(), w.spread())); w.weather.intercept != nil {
+						w.failf("the story is stuck before a courier is struck")
+					}
+					w.complain(w.read())
+				})
+			})
+		}
+	}
+}
+
+func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"at once": 0, "when its gatherer has forgotten it": 6 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			tellCarried(t, 3, func(w *world) {
+				var offer *exchange
+				points, c, answered := w.spread(), w.newClient(), false
+				c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
+					offer, c.carry, c.detains = x, nil, func(*route.Call) bool { return true }
+					x.deliver = func([]byte, flow.Report) { answered = true }
+					w.call(addr, x)
+				}
+				c.write(points, w.complain)
+				w.until("the wave is saved", func() bool { return answered })
+				w.complain(w.read())
+				w.runFor(wait)
+				w.complain(w.write(w.newClient(), points))
+				if w.complain(w.read()); wait == 0 {
+					w.weather.intercept = func(_ *machine, x *exchange) bool { w.forbidSenders(x); return false }
+				}
+				c.detains = nil
+				offer.broken(route.Broken)
+				w.until("the write ends", func() bool { return !c.busy })
+				w.readOften()
+			})
+		})
+	}
+}
+
+func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		directory := w.newestRoutes()[slices.IndexFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Span.Overlaps(keys.Directory("77")) })].ID
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			return x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Range == directory
+		}
+		c := w.newClient()
+		for range 30 {
+			began := w.now
+			c.twin().write(w.readingOf("1", "77"), func(error) {})
+			c.twin().write(w.spread(), func(err error) {
+				if w.complain(err); w.now-began > 2*time.Second {
+					w.failf("a write of known meters took %v", w.now-began)
+				}
+			})
+			w.runFor(200 * time.Millisecond)
+		}
+		w.runFor(writeTimeout)
+	})
+}
+
+func TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		c, senders := w.newClient(), map[uint64]bool{}
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			var reply protocol.ParcelReply
+			for i, item := range itemsOf(x.method, x.request) {
+				senders[item.Request.Sender] = true
+				refusal := protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}}
+				reply.Answers = append(reply.Answers, protocol.ParcelAnswer{Item: uint32(i), Reply: refusal})
+			}
+			if x.arrived = w.now; len(reply.Answers) > 0 {
+				x.answer(&reply)
+			}
+			return len(reply.Answers) > 0
+		}
+		flood := func(writes int, then func(error)) {
+			for range writes {
+				c.twin().write(w.spread(), then)
+				w.runFor(100 * time.Millisecond)
+			}
+		}
+		flood(100, func(error) {})
+		clear(senders)
+		if flood(20, func(error) {}); len(senders) > 8 {
+			w.failf("%d writes are still calling", len(senders))
+		}
+		w.weather.intercept = nil
+		flood(50, func(error) {})
+		flood(20, w.complain)
+		w.runFor(writeTimeout)
+	})
+}
+
+func TestACarriedWaveWaitsForAnElection(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		electedAt := w.now + 2200*time.Millisecond
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			leaderless := x.method == protocol.MethodWrite && w.now < electedAt
+			if w.forbidSenders(x); leaderless {
+				x.answer(&protocol.WriteReply{Results: []protocol.WriteResult{{Fault: protocol.Fault{Code: protocol.NotLeader}}}})
+			}
+			return leaderless
+		}
+		w.complain(w.write(w.newClient(), w.spread()))
+	})
+}
+
+func TestACarriedWaveThatReachesNoSeatFailsNoWrite(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			return x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes == 0
+		}
+		w.complain(w.write(w.newClient(), w.spread()))
+	})
+}
+
+func TestANewGathererHasTimeToConnect(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.scattered, w.couriers, w.wavePace = 1, 1, protocol.MaxWavePace
+		connectedAt := w.now + 2*time.Second
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			dialling := x.method == protocol.MethodWrite && w.now < connectedAt
+			if w.forbidSenders(x); dialling {
+				w.after(connectedAt-w.now, func() { w.call(to.self.Addr, x) })
+			}
+			return dialling
+		}
+		c := w.newClient()
+		c.timeout = 2 * writeTimeout
+		w.complain(w.write(c, w.spread()))
+	})
+}

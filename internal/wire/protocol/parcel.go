@@ -1,0 +1,31 @@
+package protocol
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Parcel ParcelItem ParcelReply ParcelAnswer
+//msgp:limit arrays:4096
+
+// MaxParcelItems is the most that a Parcel may have.
+const MaxParcelItems = 4096
+
+// Parcel is many requests to gatherers in one call: those of one write on their way to a courier, or of many from there to one gatherer.
+type Parcel struct{ Items []ParcelItem }
+
+// ParcelItem is one of them.
+type ParcelItem struct {
+	// To is the gatherer's address, or empty if that is the node which is called.
+	To string
+	// Begun is false for what would be a MethodWave. First marks a share's first offer, which would only wait at its gatherer for the beat.
+	Begun, First bool
+	// Carried is set by the courier. It tells the gatherer that the cluster is too large for senders to go to many ranges.
+	Carried bool
+	Request GatherRequest
+}
+
+// ParcelReply is one frame. The frames answer each item once, in any order.
+type ParcelReply struct{ Answers []ParcelAnswer }
+
+// ParcelAnswer is for the item at a position.
+type ParcelAnswer struct {
+	Item  uint32
+	Reply GatherReply
+}
