@@ -19,6 +19,11 @@ func aDayAhead(t *testing.T) (f *fake, from time.Time) {
 
 // withClocks is aDayAhead with any lead, and with nodes that may not tell their time.
 func withClocks(t *testing.T, lead time.Duration, tells func(node int) bool) (f *fake, from time.Time) {
+	return withClocksFrom(t, 1, lead, tells)
+}
+
+// withClocksFrom gives the lead to the nodes from first on.
+func withClocksFrom(t *testing.T, first int, lead time.Duration, tells func(node int) bool) (f *fake, from time.Time) {
 	f = newFake(t, 5, plain)
 	f.on(protocol.MethodHello, func(c call) ([][]byte, error) {
 		if !tells(c.node) {
@@ -29,7 +34,7 @@ func withClocks(t *testing.T, lead time.Duration, tells func(node int) bool) (f 
 		if _, err := hello.UnmarshalMsg(frames[0]); err != nil {
 			return nil, err
 		}
-		if hello.Time = time.Now().UnixNano(); c.node > 0 {
+		if hello.Time = time.Now().UnixNano(); c.node >= first {
 			hello.Time += int64(lead)
 		}
 		frames[0], _ = hello.MarshalMsg(nil)
@@ -104,4 +109,17 @@ func TestAClientThatWasSuspendedAsksForThePresentAgain(t *testing.T) {
 	wantLastReading(t, c, from.Add(23*time.Hour))
 	c.AsIfSuspended(20 * time.Hour)
 	wantLastReading(t, c, from.Add(23*time.Hour))
+}
+
+func TestAnAskerWhoseClockIsALittleSlowGetsTheLastReading(t *testing.T) {
+	const lead = 1500 * time.Millisecond
+	f, _ := withClocks(t, lead, func(int) bool { return true })
+	c, now := f.client(t, client.Config{Addrs: f.addrs}), time.Now().Add(lead)
+	f.Load(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, []int64{now.UnixNano()}, []float64{2})
+	wantLastReading(t, c, now)
+}
+
+func TestTwoSlowClocksOfTheThreeThatAnswerHideNoLastReading(t *testing.T) {
+	f, from := withClocksFrom(t, 2, 24*time.Hour, func(node int) bool { return node < 3 })
+	wantLastReading(t, f.client(t, client.Config{Addrs: f.addrs}), from.Add(23*time.Hour))
 }

@@ -56,7 +56,7 @@ func (r *run) findOutages(increase *route.Request) error {
 	all := stretch{keys.MinTime, keys.MaxTime}
 	if to < all.to {
 		// A reading that is dated ahead ends no outage. If the present is not known, it may.
-		if now, err := r.host.Present(r.ctx); err == nil {
+		if _, now, err := r.host.Present(r.ctx); err == nil {
 			all.to = now
 		}
 	}

@@ -19,8 +19,8 @@ type Host interface {
 	// Now is the router's clock, and TimeOfDay is this machine's, in nanoseconds since 1970.
 	Now() time.Duration
 	TimeOfDay() int64
-	// Present is the time of day that most nodes agree on.
-	Present(context.Context) (int64, error)
+	// Present is the time of day that most nodes agree on. latest is what it may be, if too few have answered to outvote two slow clocks.
+	Present(context.Context) (now, latest int64, err error)
 	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.
 	Charge(ctx context.Context, bytes int) error
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.

@@ -66,7 +66,7 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 	switch {
 	case p.Source == plan.Latest && p.Select.UntilNow:
 		// Too late a bound lets in a reading that is dated ahead, but too early a one hides true readings.
-		request.To, err = r.host.Present(r.ctx)
+		_, request.To, err = r.host.Present(r.ctx)
 		request.To = max(request.To, r.host.TimeOfDay())
 	case p.Source == plan.Loads || p.Source == plan.Increases:
 		var facts declared.Facts
@@ -74,7 +74,7 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 		request.Digest.Declare(facts, request.Channels)
 		if r.outages, s.search = (route.Outages{}), r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar
-			request.Digest.Window.Now, err = r.host.Present(r.ctx)
+			request.Digest.Window.Now, _, err = r.host.Present(r.ctx)
 		}
 	}
 	return err

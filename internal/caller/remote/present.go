@@ -37,6 +37,8 @@ type clusterClock struct {
 type clockReading struct {
 	// epoch is what the clocks showed when Cluster.Now was zero.
 	epoch int64
+	// doubt is how much later that is, if two of those that answered are slow.
+	doubt int64
 	// ownEpoch is the same for this machine's clock.
 	ownEpoch int64
 	at       time.Duration
@@ -53,15 +55,17 @@ func (c *Cluster) lastReading() *clockReading {
 }
 
 // Present returns the time in nanoseconds since 1970. It never relies on this machine's clock alone.
-func (c *Cluster) Present(ctx context.Context) (now int64, err error) {
+// latest is later than now if only three nodes have answered, and the two that outvote the third may be slow.
+func (c *Cluster) Present(ctx context.Context) (now, latest int64, err error) {
 	admission.TurnOf(ctx).Aside(func() { err = c.awaitClocks(ctx) })
 	if err != nil {
-		return 0, fmt.Errorf("the present time is not known: %w", err)
+		return 0, 0, fmt.Errorf("the present time is not known: %w", err)
 	}
-	if epoch := c.clock.last.Load().epoch; !c.agreesWith(epoch) {
-		return epoch + int64(c.Now()), nil
+	last := c.clock.last.Load()
+	if now = last.epoch + int64(c.Now()); c.agreesWith(last.epoch) {
+		now = max(now, time.Now().UnixNano())
 	}
-	return time.Now().UnixNano(), nil
+	return now, now + last.doubt, nil
 }
 
 // awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
@@ -88,12 +92,12 @@ func (c *Cluster) awaitClocks(ctx context.Context) error {
 }
 
 func (c *Cluster) readClocks() error {
-	epoch, err := c.medianClock()
+	epoch, doubt, err := c.medianClock()
 	if last := c.lastReading(); err != nil && last != nil {
-		epoch, err = last.epoch, nil
+		epoch, doubt, err = last.epoch, last.doubt, nil
 	}
 	if err == nil {
-		c.clock.last.Store(&clockReading{epoch, c.ownEpoch(), c.Now()})
+		c.clock.last.Store(&clockReading{epoch, doubt, c.ownEpoch(), c.Now()})
 	}
 	return err
 }
@@ -103,10 +107,10 @@ func (c *Cluster) agreesWith(epoch int64) bool {
 }
 
 // medianClock stops waiting once most of the nodes have agreed with this machine.
-func (c *Cluster) medianClock() (epoch int64, err error) {
+func (c *Cluster) medianClock() (epoch, doubt int64, err error) {
 	addrs, err := c.nodesWithClocks()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	type answer struct {
 		node  string
@@ -119,7 +123,7 @@ func (c *Cluster) medianClock() (epoch int64, err error) {
 			node, epoch, err := c.readClock(func() (protocol.HelloReply, error) { return c.Hello(c.Closed, addr) })
 			answers <- answer{node, epoch, err}
 		}) {
-			return 0, ErrClosed
+			return 0, 0, ErrClosed
 		}
 	}
 	// A node that has two addresses has one vote.
@@ -136,9 +140,11 @@ func (c *Cluster) medianClock() (epoch int64, err error) {
 		}
 	}
 	if len(epochs) < clockMajority {
-		return 0, tooFewClocks(len(epochs), failures)
+		return 0, 0, tooFewClocks(len(epochs), failures)
 	}
-	return slices.Sorted(maps.Values(epochs))[len(epochs)/2], nil
+	sorted := slices.Sorted(maps.Values(epochs))
+	epoch = sorted[len(sorted)/2]
+	return epoch, max(sorted[clockMajority-1]-epoch, 0), nil
 }
 
 // readClock refuses a late answer, which a pause of this process can leave: the time in it may be that much out of date.
@@ -149,7 +155,12 @@ func (c *Cluster) readClock(ask func() (protocol.HelloReply, error)) (node strin
 	if err == nil && took > QuickAnswer {
 		err = Unavailable(fmt.Sprintf("node %s: its clock was read %s after it was asked", hello.Node.Name, took.Round(time.Millisecond)))
 	}
-	return hello.Node.Name, hello.Time - int64(sent+took/2), err
+	// The clock was read at some moment of the call. Unless this machine's fits that, it errs late, which hides no reading.
+	epoch = hello.Time - int64(sent)
+	if own := c.ownEpoch(); epoch-int64(took) <= own && own <= epoch {
+		epoch = own
+	}
+	return hello.Node.Name, epoch, err
 }
 
 func tooFewClocks(answered int, failures []error) error {

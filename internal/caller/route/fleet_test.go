@@ -23,16 +23,19 @@ type engineHost struct {
 	awake bool
 }
 
-func (h *engineHost) Router() *route.Router                  { return h.router }
-func (h *engineHost) Drive(context.Context) engine.Driver    { return h }
-func (h *engineHost) Now() time.Duration                     { return h.now }
-func (*engineHost) TimeOfDay() int64                         { return 400 * dayLength * second }
-func (h *engineHost) Present(context.Context) (int64, error) { return h.TimeOfDay(), nil }
-func (*engineHost) Charge(context.Context, int) error        { return nil }
-func (*engineHost) Stopped() error                           { return nil }
-func (*engineHost) Yield()                                   {}
-func (*engineHost) Vast() bool                               { return false }
-func (*engineHost) End()                                     {}
+func (h *engineHost) Router() *route.Router               { return h.router }
+func (h *engineHost) Drive(context.Context) engine.Driver { return h }
+func (h *engineHost) Now() time.Duration                  { return h.now }
+func (*engineHost) TimeOfDay() int64                      { return 400 * dayLength * second }
+func (*engineHost) Charge(context.Context, int) error     { return nil }
+func (*engineHost) Stopped() error                        { return nil }
+func (*engineHost) Yield()                                {}
+func (*engineHost) Vast() bool                            { return false }
+func (*engineHost) End()                                  {}
+
+func (h *engineHost) Present(context.Context) (now, latest int64, err error) {
+	return h.TimeOfDay(), h.TimeOfDay(), nil
+}
 
 func (h *engineHost) Declarations(context.Context) (declared.Facts, engine.Explanation) {
 	return declared.Facts{IDs: h.cluster.IDs}, engine.Explanation{}

@@ -76,14 +76,13 @@ type analyst struct {
 	violation    error
 }
 
-func (a *analyst) Router() *route.Router                  { return a.router }
-func (a *analyst) Now() time.Duration                     { return a.w.now }
-func (*analyst) TimeOfDay() int64                         { return int64(1000 * 24 * time.Hour) }
-func (a *analyst) Present(context.Context) (int64, error) { return a.TimeOfDay(), nil }
-func (*analyst) Charge(context.Context, int) error        { return nil }
-func (*analyst) Yield()                                   {}
-func (*analyst) Vast() bool                               { return false }
-func (*analyst) End()                                     {}
+func (a *analyst) Router() *route.Router           { return a.router }
+func (a *analyst) Now() time.Duration              { return a.w.now }
+func (*analyst) TimeOfDay() int64                  { return int64(1000 * 24 * time.Hour) }
+func (*analyst) Charge(context.Context, int) error { return nil }
+func (*analyst) Yield()                            {}
+func (*analyst) Vast() bool                        { return false }
+func (*analyst) End()                              {}
 
 func (a *analyst) Drive(context.Context) query.Driver {
 	if a.writesBefore--; a.writesBefore == 0 {
@@ -91,6 +90,10 @@ func (a *analyst) Drive(context.Context) query.Driver {
 		a.write(0)
 	}
 	return a
+}
+
+func (a *analyst) Present(context.Context) (now, latest int64, err error) {
+	return a.TimeOfDay(), a.TimeOfDay(), nil
 }
 
 func (*analyst) Declarations(context.Context) (declared.Facts, query.Explanation) {
