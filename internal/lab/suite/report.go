@@ -10,14 +10,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 const slowestShown = 8
 
 // report gathers the results of one stage. It is safe for concurrent use until they are all in.
 type report struct {
-	mu              sync.Mutex
-	out             io.Writer
+	// mu also guards out, which stages share.
+	mu    *sync.Mutex
+	out   io.Writer
+	stage string
+	// notRun, if set, says why.
+	notRun          string
+	began, ended    time.Time
 	passed          int
 	failed, skipped []string
 	times           []event
@@ -27,6 +33,13 @@ type report struct {
 type event struct {
 	Action, Package, Test, Output string
 	Elapsed                       float64
+}
+
+func (r *report) begin(tests int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.began = time.Now()
+	fmt.Fprintf(r.out, "== %s: %d tests\n", r.stage, tests)
 }
 
 // add takes in what `go test -json` printed for a package, and how it exited. It prints all but the output of tests that passed.
@@ -59,7 +72,7 @@ func (r *report) add(pkg string, names []string, events []byte, exit error) {
 		r.failed = append(r.failed, fmt.Sprintf("%s: %v", pkg, exit))
 	}
 	if len(r.failed) == failedBefore {
-		fmt.Fprintf(r.out, "ok   %6.1fs %s, %d tests\n", seconds, pkg, len(names))
+		fmt.Fprintf(r.out, "ok   %6.1fs %s, %d tests (%s)\n", seconds, pkg, len(names), r.stage)
 		return
 	}
 	// What is left is the package's own output, and that of tests which a panic or a timeout cut short.
@@ -86,7 +99,11 @@ func (r *report) end(e event, output []string) {
 	}
 }
 
-func (r *report) printSlowest() {
+// finish prints the slowest tests.
+func (r *report) finish() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = time.Now()
 	slices.SortStableFunc(r.times, func(a, b event) int { return cmp.Compare(b.Elapsed, a.Elapsed) })
 	for _, e := range r.times[:min(slowestShown, len(r.times))] {
 		fmt.Fprintf(r.out, "slow %6.1fs %s %s\n", e.Elapsed, e.Package, e.Test)
@@ -94,8 +111,11 @@ func (r *report) printSlowest() {
 }
 
 func (r *report) String() string {
+	if r.notRun != "" {
+		return fmt.Sprintf("%-13s NOT RUN: %s\n", r.stage, r.notRun)
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d passed, %d failed, %d skipped\n", r.passed, len(r.failed), len(r.skipped))
+	fmt.Fprintf(&text, "%-13s %v, %d passed, %d failed, %d skipped\n", r.stage, r.ended.Sub(r.began).Round(time.Second), r.passed, len(r.failed), len(r.skipped))
 	for _, name := range r.skipped {
 		fmt.Fprintf(&text, "  skipped: %s\n", name)
 	}

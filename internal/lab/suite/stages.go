@@ -11,7 +11,7 @@ type stage struct {
 	takes func(test) bool
 	// coresEach is how many cores there must be for each package that runs beside another.
 	coresEach int
-	// sparse asks as many for each of a package's parallel tests.
+	// sparse asks as many for each of a package's parallel tests, and that no other stage runs.
 	sparse bool
 	// shared deals a large package's tests among several processes, since most take no part in t.Parallel.
 	shared bool
@@ -38,11 +38,17 @@ func isRaced(t test) bool {
 
 func (s stage) atOnce() int { return max(1, runtime.GOMAXPROCS(0)/s.coresEach) }
 
+// mayOverlap reports whether the stage may start beside the last process of the one before, which leaves most of a large machine idle.
+func (s stage) mayOverlap() bool { return !s.sparse && runtime.GOMAXPROCS(0) >= 24 }
+
 // Each share costs a run of the linker.
 const leastShare, mostShares = 16, 6
 
 // deal returns the tests of one package for each of its processes. Neighbours are often alike in cost, so they are parted.
 func (s stage) deal(names []string) [][]string {
+	if s.sparse && len(names) <= s.atOnce() { // such as the fault runs, which mostly wait
+		return slices.Collect(slices.Chunk(names, 1))
+	}
 	if !s.shared {
 		return [][]string{names}
 	}

@@ -15,7 +15,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -44,39 +45,55 @@ func Run(options Options, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	var summary strings.Builder
-	var failed []string
-	for _, s := range chosen {
-		taken := slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return !s.takes(t) || !wanted.MatchString(t.name) })
-		if len(taken) == 0 {
-			continue
-		}
-		// A run that asks for the stage, or requires it, fails with the go command's own reason.
-		if s.race && !hasRaceDetector() && len(options.Stages) == 0 && os.Getenv("METERLINE_REQUIRE_RACE") == "" {
-			fmt.Fprintf(&summary, "%-13s NOT RUN: the race detector needs a C compiler. Its tests ran without it.\n", s.name)
-			continue
-		}
-		fmt.Fprintf(out, "== %s: %d tests\n", s.name, len(taken))
-		began := time.Now()
-		r := s.run(taken, max(options.Count, 1), out)
-		r.printSlowest()
-		fmt.Fprintf(&summary, "%-13s %v, %s", s.name, time.Since(began).Round(time.Second), r)
-		if len(r.failed) > 0 {
-			failed = append(failed, s.name)
-		}
-	}
-	if summary.Len() == 0 {
+	reports := options.runStages(chosen, slices.DeleteFunc(tests, func(t test) bool { return !wanted.MatchString(t.name) }), out)
+	if len(reports) == 0 {
 		return errors.New("no test matches")
 	}
-	fmt.Fprintf(out, "== summary\n%s", &summary)
+	fmt.Fprintln(out, "== summary")
+	var failed []string
+	for _, r := range reports {
+		if fmt.Fprint(out, r); len(r.failed) > 0 {
+			failed = append(failed, r.stage)
+		}
+	}
 	if len(failed) > 0 {
 		return fmt.Errorf("failed in %s", strings.Join(failed, ", "))
 	}
 	return nil
 }
 
-func (s stage) run(tests []test, count int, out io.Writer) *report {
-	r := &report{out: out}
+func (o Options) runStages(chosen []stage, tests []test, out io.Writer) (reports []*report) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	printing := new(sync.Mutex)
+	for _, s := range chosen {
+		taken := slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return !s.takes(t) })
+		if len(taken) == 0 {
+			continue
+		}
+		r := &report{mu: printing, out: out, stage: s.name}
+		reports = append(reports, r)
+		// A run that asks for the stage, or requires it, fails with the go command's own reason.
+		if s.race && !hasRaceDetector() && len(o.Stages) == 0 && os.Getenv("METERLINE_REQUIRE_RACE") == "" {
+			r.notRun = "the race detector needs a C compiler. Its tests ran without it."
+			continue
+		}
+		if !s.mayOverlap() {
+			running.Wait()
+		}
+		r.begin(len(taken))
+		nearlyOver := make(chan struct{})
+		running.Go(func() {
+			s.run(taken, max(o.Count, 1), r, sync.OnceFunc(func() { close(nearlyOver) }))
+			r.finish()
+		})
+		<-nearlyOver
+	}
+	return reports
+}
+
+// run calls nearlyOver whenever a process ends and leaves one at most.
+func (s stage) run(tests []test, count int, r *report, nearlyOver func()) {
 	names := map[string][]string{}
 	for _, t := range tests {
 		names[t.pkg] = append(names[t.pkg], t.name)
@@ -89,6 +106,10 @@ func (s stage) run(tests []test, count int, out io.Writer) *report {
 	// Otherwise each of the commands below would compile what they share. They will report any error.
 	_ = exec.Command("go", append([]string{"list", "-export", "-test", race}, packages...)...).Run()
 
+	var left atomic.Int64
+	for _, pkg := range packages {
+		left.Add(int64(len(s.deal(names[pkg]))))
+	}
 	var running errgroup.Group
 	running.SetLimit(s.atOnce())
 	for _, pkg := range packages {
@@ -104,13 +125,14 @@ func (s stage) run(tests []test, count int, out io.Writer) *report {
 				// Without a seed, the property tests draw other cases in each run. The caller's own seed wins.
 				command.Env = append([]string{"RAPID_SEED=1"}, os.Environ()...)
 				events, err := command.CombinedOutput()
-				r.add(pkg, share, events, err)
+				if r.add(pkg, share, events, err); left.Add(-1) <= 1 {
+					nearlyOver()
+				}
 				return nil
 			})
 		}
 	}
 	_ = running.Wait()
-	return r
 }
 
 func hasRaceDetector() bool {

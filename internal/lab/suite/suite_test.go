@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -61,6 +62,28 @@ func TestSharingAPackageLosesNoTest(t *testing.T) {
 	out, err := runOn(t, Options{}, map[string]string{"large": source.String()})
 	if mustShow(t, out, fmt.Sprint(" ", 3*leastShare+1, " passed")); err != nil {
 		t.Error(err)
+	}
+}
+
+// The first stage's last test ends only once the second stage has run. The last stage must find it ended.
+func TestOnlyTheLastStageWaitsForALargeMachineToBeIdle(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	out, err := runOn(t, Options{}, map[string]string{
+		"quick": "func TestQuick(*testing.T) {}",
+		"slow": `import ("os"; "time")
+			func TestSlow(t *testing.T) {
+				for began := time.Now(); os.Remove("../served.ran") != nil; time.Sleep(time.Millisecond) {
+					if time.Since(began) > 2*time.Minute { t.Fatal("the next stage has not begun") }
+				}
+				time.Sleep(2*time.Second)
+				os.WriteFile("../slow.ran", nil, 0o600)
+			}`,
+		"served": `import (_ "net"; "os")
+			func TestServed(*testing.T) { os.WriteFile("../served.ran", nil, 0o600) }` + "\n" + deadlinesMark + `
+			func TestAlone(t *testing.T) { if err := os.Remove("../slow.ran"); err != nil { t.Fatal(err) } }`,
+	})
+	if err != nil {
+		t.Errorf("%v after:\n%s", err, out)
 	}
 }
 
