@@ -112,7 +112,7 @@ func TestBackupHoldsEveryPointThroughKillsSplitsAndMoves(t *testing.T) {
 	f, dest := c.fill(3), t.TempDir()
 	spans := c.settle()
 	victims := spans[0].keepers
-	f.live(16)
+	f.liveCatchingUp(16, 16)
 
 	owed := f.owed()
 	db, err := client.New(client.Config{Addrs: addrs(c.nodes), Timeout: 2 * time.Minute})

@@ -236,7 +236,11 @@ func (f *fleet) verifyCopy(n *node) {
 
 // live starts two writers, which add that many slots at a time, and two readers.
 // Until stop, any wrong answer fails the test, and so does any error outside an outage.
-func (f *fleet) live(slots int64) *fleet {
+func (f *fleet) live(slots int64) *fleet { return f.liveCatchingUp(slots, 1) }
+
+// liveCatchingUp makes a write up to most times as large after a slow one, so that ranges grow even if the disks are slow.
+func (f *fleet) liveCatchingUp(slots, most int64) *fleet {
+	const slowWrite = 100 * time.Millisecond
 	t := f.c.t
 	var workers sync.WaitGroup
 	var stopping atomic.Bool
@@ -253,7 +257,12 @@ func (f *fleet) live(slots int64) *fleet {
 	}
 	for i := range 2 {
 		workers.Go(func() {
-			repeat("a write", &f.writes[i], func(ctx context.Context) error { return f.write(ctx, i, slots) })
+			last := time.Now()
+			repeat("a write", &f.writes[i], func(ctx context.Context) error {
+				times := min(1+int64(time.Since(last)/slowWrite), most)
+				last = time.Now()
+				return f.write(ctx, i, times*slots)
+			})
 		})
 		random := rand.New(rand.NewPCG(1, uint64(i)))
 		workers.Go(func() {
