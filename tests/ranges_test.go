@@ -37,7 +37,7 @@ func (c *cluster) awaitSplit() *node {
 // Each batch of the load meets every range, so the retries that a dead leader causes have to find both halves.
 func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
-	f := c.fill(0).live(16)
+	f := c.fill(0).liveCatchingUp(16, 16)
 	for delay := range 5 {
 		leader := c.awaitSplit()
 		time.Sleep(time.Duration(delay) * time.Millisecond) // to meet different steps of the split
@@ -52,7 +52,7 @@ func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
 
 func TestBlackoutInMidSplitLeavesNoBrokenReplica(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
-	f := c.fill(0).live(16)
+	f := c.fill(0).liveCatchingUp(16, 16)
 	f.outage.Store(true)
 	for _, delay := range []time.Duration{0, 1, 2, 4, 8, 16, 32} {
 		c.awaitSplit()
