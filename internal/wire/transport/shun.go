@@ -39,6 +39,21 @@ type flooder struct {
 	writes bool
 }
 
+// tokenOf hashes both places where a request can have its token.
+func tokenOf(r *http.Request) uint64 {
+	return hashToken([]byte(r.Header.Get("Authorization")), []byte(r.RequestURI))
+}
+
+func hashToken(authorization, target []byte) uint64 {
+	_, query, _ := bytes.Cut(target, []byte("?"))
+	for parameter := range bytes.SplitSeq(query, []byte("&")) {
+		if bytes.HasPrefix(parameter, []byte("p=")) {
+			return xxhash.Sum64(authorization) + xxhash.Sum64(parameter)
+		}
+	}
+	return xxhash.Sum64(authorization)
+}
+
 type shunned struct {
 	mu    sync.Mutex
 	until map[flooder]time.Duration
@@ -58,7 +73,7 @@ func Shun(r *http.Request, writes bool, length time.Duration) (can bool) {
 		return false
 	}
 	c.spared = false
-	s, from := &c.server.shunned, flooder{c.sock.holding.addr, xxhash.Sum64String(r.Header.Get("Authorization")), writes}
+	s, from := &c.server.shunned, flooder{c.sock.holding.addr, tokenOf(r), writes}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.tooMany() {
@@ -168,13 +183,14 @@ var (
 func glanceAt(start []byte) (g glance, plain bool) {
 	line, rest, whole := bytes.Cut(start, lineEnd)
 	begins := func(prefix string) bool { return bytes.HasPrefix(line, []byte(prefix)) }
-	g.writes, g.closes, g.token = slices.ContainsFunc(writeStarts, begins), bytes.HasSuffix(line, []byte(" HTTP/1.0")), xxhash.Sum64(nil)
+	g.writes, g.closes = slices.ContainsFunc(writeStarts, begins), bytes.HasSuffix(line, []byte(" HTTP/1.0"))
 	if !g.writes && !slices.ContainsFunc(readStarts, begins) || !g.closes && !bytes.HasSuffix(line, []byte(" HTTP/1.1")) {
 		return g, false
 	}
+	target, authorization := line[:len(line)-len(" HTTP/1.1")], []byte(nil)
 	for sized, named := false, false; whole && bytes.IndexByte(line, '\n') < 0; {
 		if line, rest, whole = bytes.Cut(rest, lineEnd); whole && len(line) == 0 {
-			g.unread -= len(rest)
+			g.unread, g.token = g.unread-len(rest), hashToken(authorization, target)
 			return g, g.unread >= 0
 		}
 		name, value, isField := bytes.Cut(line, []byte(":"))
@@ -189,7 +205,7 @@ func glanceAt(start []byte) (g glance, plain bool) {
 			}
 			g.unread, sized = int(length), true
 		case is("Authorization") && !named:
-			g.token, named = xxhash.Sum64(value), true
+			authorization, named = value, true
 		case is("Connection"):
 			g.closes = g.closes || !bytes.EqualFold(value, []byte("keep-alive"))
 		case is("User-Agent"):

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // webSender speaks HTTP on one connection.
@@ -53,7 +51,7 @@ type shunning struct {
 func (s *shunning) CountUnread(bool) { s.unread.Add(1) }
 
 func (s *shunning) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
-	for i := 0; i < 100_000 && r.URL.RawQuery == "flood"; i++ {
+	for i := 0; i < 100_000 && strings.HasPrefix(r.URL.RawQuery, "flood"); i++ {
 		Shun(r, r.Method == http.MethodPost, time.Hour)
 	}
 	s.handled.Add(1)
@@ -102,6 +100,26 @@ func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 	})
 }
 
+func TestTokensInTheURLAreShunnedApart(t *testing.T) {
+	n := startNode(t, ServerConfig{HTTP: new(shunning)})
+	fresh := func() webSender { return newWebSender(t, Security{}, n.addr) }
+	fresh().want(http.StatusOK, "POST /write?flood&p=alice", "", "")
+	fresh().want(http.StatusServiceUnavailable, "POST /write?p=alice&db=x", "", "")
+	fresh().want(http.StatusOK, "POST /write?rp=alice&p=bob", "", "")
+}
+
+func TestTheBodyOfAPipelinedRequestIsNotTakenForARequest(t *testing.T) {
+	n := startNode(t, ServerConfig{HTTP: new(shunning)})
+	s := newWebSender(t, Security{}, n.addr)
+	const head = "POST /write%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+	_, err := fmt.Fprintf(s.conn, head+head, "?flood", 0, "", len(fmt.Sprintf(head, "", 0)))
+	must(t, err)
+	first, err := http.ReadResponse(s.in, nil)
+	must(t, err)
+	must(t, first.Body.Close())
+	s.want(http.StatusOK, "POST /write", "", "")
+}
+
 func TestOnlyNewConnectionsEarnPromptRefusals(t *testing.T) {
 	s := shunned{until: map[flooder]time.Duration{{}: now() + time.Hour}}
 	prompt := 0
@@ -135,7 +153,7 @@ func FuzzAGlanceAgreesWithNetHTTP(f *testing.F) {
 		if err != nil {
 			return // it would have been refused too
 		}
-		if r.ContentLength != int64(in.Buffered()+g.unread) || r.Close && !g.closes || g.writes != (r.Method == http.MethodPost) || g.token != xxhash.Sum64String(r.Header.Get("Authorization")) {
+		if r.ContentLength != int64(in.Buffered()+g.unread) || r.Close && !g.closes || g.writes != (r.Method == http.MethodPost) || g.token != tokenOf(r) {
 			t.Errorf("%+v, where net/http has %+v and %d bytes of its body", g, r, in.Buffered())
 		}
 	})
