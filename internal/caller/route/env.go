@@ -46,6 +46,8 @@ type env struct {
 	queuedSearch bool
 	// draining means that the blocks in frames are not wanted.
 	draining bool
+	// inquiry is set if its scans ask for changes.
+	inquiry *Inquiry
 	// looksUp means that its scans are for a write, and may have only that right.
 	looksUp bool
 	// forCopy means that the calls are for a copy, and so for many queries.

@@ -24,6 +24,10 @@ type Request struct {
 	// Spans are the keys to read, in any order. With Meters they only narrow
 	// the answer, must be whole feeders, and may be left out.
 	Spans []keys.Span
+	// Selections, in place of both, are read one after another, each with its own times and channels. From and To must cover those.
+	Selections []keys.Selection
+	// Inquiry, in place of all three, makes an answer with no points.
+	Inquiry *Inquiry
 	// Skipped are keys to leave out, which a partial answer names as gaps.
 	Skipped []Gap
 	// Doubted are gaps too, but their keys are read.
@@ -173,6 +177,11 @@ func (r *Router) Query(net Network, request Request) *Query {
 
 func (q *Query) start(request *Request) {
 	switch {
+	case request.Inquiry != nil:
+		q.inquire(request.Inquiry)
+	case len(request.Selections) > 0:
+		q.all = &cursor{scan: &scan{query: q, listed: request.Selections}}
+		q.all.scan.addLegs()
 	case len(request.Meters) > 0:
 		q.readMeters(slices.Clone(request.Meters))
 	case request.TakesCensus():
@@ -436,6 +445,9 @@ func (q *Query) Drain() { q.draining = q.all != nil && q.digest == nil }
 
 // Columns returns the current run, whose slices are valid until Next or Close.
 func (q *Query) Columns() *Columns { return &q.columns }
+
+// Reached returns a key of the one of Request.Selections that the current run is from.
+func (q *Query) Reached() keys.Key { return q.all.scan.legs[0].start }
 
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.

@@ -37,7 +37,9 @@ type scan struct {
 	query *Query
 	legs  []*leg
 	// later are the spans that have no leg yet, which takes far more memory.
-	later     []keys.Span
+	later []keys.Span
+	// listed takes their place if each has times of its own.
+	listed    []keys.Selection
 	selection keys.Selection
 	horizon   horizon
 	// Only the first legsAhead+wider legs have calls or frames.
@@ -67,6 +69,9 @@ func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, bri
 func (s *scan) addLegs() {
 	for ; len(s.later) > 0 && len(s.legs) <= max(mostAhead, legsAhead+s.wider); s.later = s.later[1:] {
 		s.legs = append(s.legs, s.newLeg(s.selection, s.later[0]))
+	}
+	for ; len(s.listed) > 0 && len(s.legs) <= mostAhead; s.listed = s.listed[1:] {
+		s.legs = append(s.legs, s.newLeg(s.listed[0], s.listed[0].Span))
 	}
 }
 

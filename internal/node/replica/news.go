@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ func (h *Host) Found(descriptor cluster.Descriptor, vouching bool) {
 	if state.Retries.Limit = h.Tuning.RetryWriters; vouching {
 		state.Whereabouts = whereabouts.New(state.Stamp(), descriptor.Span)
 	}
+	state.Changes.Limit = cmp.Or(h.Tuning.ChangeBytes, state.Changes.Limit)
 	// Every cluster has the same first ranges, but not the same seats.
 	state.Branches = []lineage.Branch{{ID: uint64(descriptor.Seats[0].ID), From: Genesis.Index}}
 	s.install(state)

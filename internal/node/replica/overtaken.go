@@ -31,7 +31,7 @@ func (s *seat) lastMaybeCommitted() uint64 { return s.log.Last().Index }
 func (w *Write) Trace() {
 	if w.ordered() && len(w.Unregistered) == 0 {
 		// Without Stored, it has its sender's word for the directory, and not the store's.
-		w.footprint = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && w.Stored == 0)
+		w.footprint, w.Outline = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && w.Stored == 0)
 	}
 }
 

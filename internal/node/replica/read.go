@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -29,6 +30,9 @@ type ReadGrant struct {
 	Restores restoring.Marks
 	// Holes are the store's, if it was known to have any. One that closes later may have been written off.
 	Holes []store.Hole
+	// Changes is set for a scan that asks for them. It is of the keys in Recorded.
+	Changes  *changes.Report
+	Recorded keys.Span
 	// Counter takes what the read cost, for the balancer.
 	Counter *ReadCounter
 	record  *whereabouts.Record
@@ -50,6 +54,8 @@ func (h *Host) ReadWithin(now time.Duration, id cluster.RangeID, selection *keys
 func (h *Host) ReadFor(now time.Duration, request *protocol.ScanRequest, done func(ReadGrant)) {
 	read, span := readcheck.Read{Arrived: now, Elsewhere: request.Elsewhere}, request.Selection.Span
 	switch s := h.seats[request.Range]; {
+	case request.ChangesSince != 0: // it waits for every entry, so that no keeper is behind a cursor
+		done = h.reportingChanges(request, done)
 	case request.Unchecked && keys.Space(keys.SpaceDirectory).Covers(span) && s != nil && s.isKeeper() && !s.behindOnFeed():
 		h.now = now
 		done(s.grant(span.Start))

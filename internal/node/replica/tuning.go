@@ -20,6 +20,8 @@ type Tuning struct {
 	Clocks       ClockLimits
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
+	// ChangeBytes, unless zero, bounds a founding range's record of changes in place of changes.DefaultLimit.
+	ChangeBytes int
 	// RecentSeries is how many of the series last written a machine's leaders remember.
 	RecentSeries int
 }

@@ -43,6 +43,8 @@ type ScanRequest struct {
 	Elsewhere bool
 	// Unchecked lets a scan of the directory skip its read check. Its answer is then good only as a guess.
 	Unchecked bool
+	// ChangesSince, unless zero, asks for one frame that holds a changes.Report of the entries after that index, and no chunk.
+	ChangesSince uint64
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.
@@ -60,7 +62,7 @@ const (
 
 // CheckLookUp refuses a request that would show a writer more than the feeders of the meters that it names.
 func (r *ScanRequest) CheckLookUp() error {
-	if r.Digest == nil || r.Digest.Kind != digest.Entries || r.Whereabouts {
+	if r.Digest == nil || r.Digest.Kind != digest.Entries || r.Whereabouts || r.ChangesSince != 0 {
 		return errors.New("a look-up can only ask for directory entries")
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -41,17 +42,19 @@ func (t timeSpan) hull(other timeSpan) timeSpan {
 	return timeSpan{min(t.oldest, other.oldest), max(t.newest, other.newest)}
 }
 
-// FootprintOf takes a valid batch, and any goroutine may call it.
-func FootprintOf(points batch.Batch, mayBringMeters bool) *Footprint {
-	room := likelySeries(points)
+// FootprintOf takes a valid batch, and any goroutine may call it. It makes the outline for the record of changes in the same walk.
+func FootprintOf(points batch.Batch, mayBringMeters bool) (*Footprint, changes.Outline) {
+	room, outliner := likelySeries(points), changes.NewOutliner()
 	series, spans, all := make([]uint64, 0, room), make([]timeSpan, 0, room), noTimes
 	points.Walk(func(readings []batch.Reading) {
+		outliner.AddReadings(readings)
 		for i := range readings {
 			r := &readings[i]
 			at := timeSpan{r.Time, r.Time}
 			series, spans, all = append(series, maphash.Bytes(seed, r.Key().Series())), append(spans, at), all.hull(at)
 		}
 	}, func(key []byte, times []int64, _ []float64) {
+		outliner.AddSeries(key, times)
 		hash, last := maphash.Bytes(seed, key), len(times)-1
 		// A late reading often comes with a live one, and others have the times between.
 		if last > 0 {
@@ -63,7 +66,7 @@ func FootprintOf(points batch.Batch, mayBringMeters bool) *Footprint {
 	if mayBringMeters {
 		f.pairs = trimmed(pairsOf(points))
 	}
-	return f
+	return f, outliner.Finish()
 }
 
 // likelySeries is right for live readings. A backfill has far fewer, and its lists are then copied, to let go of the room.

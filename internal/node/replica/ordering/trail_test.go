@@ -27,7 +27,8 @@ func batchOf(value float64, points ...point) batch.Batch {
 }
 
 func pieceOf(seen uint64, points batch.Batch) *Piece {
-	return &Piece{Points: points, Footprint: FootprintOf(points, false), Seen: seen, Stores: true}
+	footprint, _ := FootprintOf(points, false)
+	return &Piece{Points: points, Footprint: footprint, Seen: seen, Stores: true}
 }
 
 // With room for everything, a trail turns back just the writes that a map of every key would. With less, it turns back no fewer.

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
@@ -64,6 +65,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 				s.Receipts.Recall(w.Tickets, s.Erased.Retention.Oldest())
 			}
 		} else if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
+			s.noteWritten(w)
 			if w.Tickets != nil {
 				s.Receipts.Save(w.Tickets, s.Erased.Retention.Oldest())
 			}
@@ -81,6 +83,16 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	}
 	s.Retries.evict()
 	return Effect{Verdicts: verdicts}
+}
+
+func (s *State) noteWritten(w *Write) {
+	switch {
+	case !w.Kind.Stores():
+	case len(w.Outline) == 0:
+		s.Changes.Write(s.Applied.Index, changes.OutlineOf(w.Batch))
+	default:
+		s.Changes.Write(s.Applied.Index, w.Outline)
+	}
 }
 
 // Judge returns the verdict that w would get as the next entry.
@@ -269,5 +281,6 @@ func (s *State) split(c *Change) *State {
 	right.Retries.Writers, right.Receipts = slices.Clone(s.Retries.Writers), s.Receipts.Clone()
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	s.Turns, right.Turns = s.Turns.Half(s.Descriptor.Span), s.Turns.Half(right.Descriptor.Span)
+	s.Changes, right.Changes = s.Changes.Part(s.Descriptor.Span, 0), s.Changes.Part(right.Descriptor.Span, 0)
 	return &right
 }

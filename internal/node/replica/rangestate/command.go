@@ -42,6 +42,8 @@ type Write struct {
 	Joined     []string
 	// Tickets are those of the offers whose points a gatherer sends, or the one that is recalled. They too are absent before format 4.
 	Tickets *receipts.Tickets
+	// Outline is the changes.Outline of Batch. If it is absent, as before format 4, each seat makes it.
+	Outline []byte `msg:",zerocopy"`
 }
 
 // Action is the kind of a Change. The numbers are stored.

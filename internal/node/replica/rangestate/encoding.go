@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
@@ -35,6 +36,10 @@ func Restore(snapshot []byte) (*State, error) {
 	}
 	if s.Turns == nil {
 		s.Turns = turns.OfEarlierRelease(s.Descriptor.Span)
+	}
+	if s.Changes == nil {
+		// Seats may begin theirs at different entries, but all do so before any cursor is given out.
+		s.Changes = changes.New(s.Applied.Index)
 	}
 	return s, nil
 }
@@ -128,7 +133,7 @@ func (c *Command) checkKnown(stored []byte) error {
 	}
 	// One program encoded all the writes, so the first stands for them all, and no batch is copied.
 	first := c.Writes[0]
-	first.Batch = nil
+	first.Batch, first.Outline = nil, nil
 	var room [128]byte
 	known, _ := first.MarshalMsg(room[:0])
 	_, stored, _ = msgp.ReadArrayHeaderBytes(stored)

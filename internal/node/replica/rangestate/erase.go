@@ -47,6 +47,7 @@ func (s *State) delete(c *Change) bool {
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
 	s.Turns = s.Turns.Removing(s.Stamp(), c.Selections, c.Action == Drop)
+	s.Changes.Remove(s.Applied.Index, c.Selections...)
 	s.restartProof()
 	return true
 }
@@ -68,6 +69,9 @@ func (s *State) retain(next Retention) bool {
 		e.Deleted = max(e.Deleted, e.Expired)
 	}
 	e.Retention, e.Expired, s.Checkpoint = next, s.Applied.Index, s.Applied.Index
+	if next.Period != 0 {
+		s.Changes.Expire(s.Applied.Index, keys.Space(keys.SpacePoints), next.Horizon)
+	}
 	s.restartProof()
 	return true
 }

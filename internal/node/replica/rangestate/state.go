@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
@@ -78,12 +79,14 @@ type State struct {
 	Receipts receipts.Record
 	// Raised is that of the latest SetVersion, or zero.
 	Raised format.Version
+	// Changes is absent before format 4, and never nil once decoded.
+	Changes *changes.Record
 }
 
 // Genesis returns the first state of a founding range.
 func Genesis(descriptor cluster.Descriptor) *State {
 	at := descriptor.Changed
-	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index, Turns: new(turns.Record)}
+	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index, Turns: new(turns.Record), Changes: changes.New(at.Index)}
 }
 
 // Version is the cluster's as far as the range has logged it. A rule of Apply that changes must go by this, and never by the program.

@@ -5,6 +5,7 @@ package rangestate
 import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -21,8 +22,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -147,6 +148,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Raised))
+	if z.Changes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Changes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+	}
 	return
 }
 
@@ -506,6 +516,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Changes = nil
+		} else {
+			if z.Changes == nil {
+				z.Changes = new(changes.Record)
+			}
+			bts, err = z.Changes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -548,5 +577,10 @@ func (z *State) Msgsize() (s int) {
 		s += z.Turns.Msgsize()
 	}
 	s += z.Receipts.Msgsize() + msgp.Uint8Size
+	if z.Changes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Changes.Msgsize()
+	}
 	return
 }

@@ -1,0 +1,212 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/changes"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+// ErrStaleCursor means that the cluster cannot tell what has changed since a cursor.
+var ErrStaleCursor = changes.ErrStale
+
+// marksAtOnce bounds the ranges whose records a pull holds.
+const marksAtOnce = 32
+
+// Pull streams what has changed since a cursor, and is for one goroutine at a time.
+//
+// It takes a few ranges at a time. It asks for their records, gives their deletions, and then reads their boxes with ordinary
+// scans. Those come later, so they show all that the records did. Whatever else they show comes again in the next pull.
+type Pull struct {
+	run run
+	// within has the times and channels.
+	within keys.Selection
+	// cursor has the marks that are done with. Those of parts come next, and then those of ahead.
+	cursor changes.Cursor
+	parts  []pulledPart
+	ahead  []changes.Mark
+
+	deletions, reads []keys.Selection
+	deletion         *keys.Selection
+	rows             *Reader
+	err              error
+	closed           bool
+}
+
+// pulledPart has the marks of one report's keys: while its changes are being given, and once they all have been.
+type pulledPart struct{ during, after changes.Mark }
+
+// Changes starts a pull of all feeders or of some. An empty cursor gives every point.
+func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pull {
+	if len(of.Meters) > 0 || of.Partial {
+		return FailedPull(route.Invalid(errors.New("changes are of whole feeders or of all, and are never partial")))
+	}
+	if err := of.Check(); err != nil {
+		return FailedPull(route.Invalid(err))
+	}
+	within := keys.Selection{From: of.From, To: of.To, Channels: slices.Compact(slices.Sorted(slices.Values(of.Channels)))}
+	return newPull(ctx, host, keys.Spans(Request(&of).Spans).Disjoint(), within, cursor)
+}
+
+// FailedPull returns one that has only an error.
+func FailedPull(err error) *Pull { return &Pull{err: err, closed: true} }
+
+func newPull(ctx context.Context, host Host, spans []keys.Span, within keys.Selection, cursor string) *Pull {
+	hash := fnv.New64a()
+	_, _ = fmt.Fprintf(hash, "%d %d %x", within.From, within.To, within.Channels)
+	p := &Pull{run: run{host: host, ctx: ctx}, within: within, cursor: changes.Cursor{Selection: hash.Sum64()}}
+	if cursor == "" {
+		for _, span := range spans {
+			p.ahead = append(p.ahead, changes.Mark{Span: span, Unread: true})
+		}
+		return p
+	}
+	old, err := changes.ParseCursor(cursor)
+	if err == nil && (old.Selection != p.cursor.Selection || !old.Tiles(spans)) {
+		err = errors.New("the cursor is for other feeders, channels or times; keep one for each selection")
+	}
+	if err != nil {
+		return FailedPull(route.Invalid(err))
+	}
+	p.cursor.Cluster, p.ahead = old.Cluster, old.Marks
+	return p
+}
+
+// Changed returns selections that cover all that has been written or deleted in a span since a cursor, and the
+// next cursor. It reads no points. With an empty cursor the whole span has changed.
+func Changed(ctx context.Context, host Host, span keys.Span, cursor string) (changed []keys.Selection, next string, err error) {
+	p := newPull(ctx, host, []keys.Span{span}, keys.All(span), cursor)
+	for p.err == nil && len(p.ahead) > 0 {
+		p.inquire()
+		changed = append(append(changed, p.deletions...), p.reads...)
+		p.finishParts(len(p.parts))
+	}
+	if p.err != nil {
+		return nil, "", p.err
+	}
+	return changed, p.Cursor(), nil
+}
+
+// inquire asks for the records of the next marks. If it fails, they stay ahead.
+func (p *Pull) inquire() {
+	marks := p.ahead[:min(len(p.ahead), marksAtOnce)]
+	p.deletions, p.reads = nil, nil
+	reports := p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: p.hear}})
+	if p.err = reports.Drain(); p.err != nil {
+		p.parts = nil
+	} else {
+		p.ahead = p.ahead[len(marks):]
+	}
+}
+
+func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
+	after, err := report.After(p.cursor.Cluster, old)
+	if err != nil {
+		return err
+	}
+	within := p.within
+	within.Span, p.cursor.Cluster = old.Span, report.Cluster
+	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
+	if !old.Unread {
+		p.reads = append(p.reads, report.Record.Reads(within)...)
+	} else if within.From < within.To {
+		p.reads = append(p.reads, within)
+	}
+	if old.Index == 0 {
+		// A reader who stops halfway must still hear of the deletion of what it was given.
+		old = after
+		old.Unread = true
+	}
+	p.parts = append(p.parts, pulledPart{during: old, after: after})
+	return nil
+}
+
+func (p *Pull) finishParts(n int) {
+	for _, part := range p.parts[:n] {
+		p.cursor.Marks = append(p.cursor.Marks, part.after)
+	}
+	p.parts = p.parts[n:]
+}
+
+// Next moves to the next deletion or run of points. After it returns false, check Err.
+func (p *Pull) Next() bool {
+	for p.deletion = nil; !p.closed && p.err == nil; {
+		switch {
+		case len(p.deletions) > 0:
+			p.deletion, p.deletions = &p.deletions[0], p.deletions[1:]
+			if p.deletion = ofReadings(p.deletion); p.deletion != nil {
+				return true
+			}
+		case len(p.reads) > 0:
+			p.rows, p.reads = p.run.read(route.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
+		case p.rows != nil && p.rows.Next():
+			p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
+			return true
+		case p.rows != nil:
+			p.rows, p.err = nil, p.rows.Err()
+		default:
+			if p.finishParts(len(p.parts)); len(p.ahead) == 0 {
+				p.closed = true
+			} else {
+				p.inquire()
+			}
+		}
+	}
+	return false
+}
+
+// ofReadings leaves out the channels that hold exchanges, which no pull gives. It returns nil if there are no others.
+func ofReadings(deletion *keys.Selection) *keys.Selection {
+	if span := deletion.Span; keys.HoldsExchanges(span.Start.Series) && span.End.Series == span.Start.Series+"\x00" {
+		return nil
+	}
+	if slices.ContainsFunc(deletion.Channels, keys.IsExchangeChannel) {
+		if deletion.Channels = slices.DeleteFunc(slices.Clone(deletion.Channels), keys.IsExchangeChannel); len(deletion.Channels) == 0 {
+			return nil
+		}
+	}
+	return deletion
+}
+
+// Deletion returns the current one, whose span is of whole series, or nil if Next has moved to points.
+func (p *Pull) Deletion() *keys.Selection { return p.deletion }
+
+// Columns returns the current points, which are valid until Next or Close.
+func (p *Pull) Columns() *route.Columns {
+	if p.rows == nil {
+		return new(route.Columns)
+	}
+	return p.rows.Columns()
+}
+
+// Err is nil if Next has returned false because all was given, or the pull was closed.
+func (p *Pull) Err() error { return p.err }
+
+// Cursor returns that of a reader who has all that Next has given so far. It is empty if the pull was invalid.
+func (p *Pull) Cursor() string {
+	cursor := p.cursor
+	cursor.Marks = slices.Clone(cursor.Marks)
+	for _, part := range p.parts {
+		cursor.Marks = append(cursor.Marks, part.during)
+	}
+	if cursor.Marks = append(cursor.Marks, p.ahead...); len(cursor.Marks) == 0 {
+		return ""
+	}
+	return cursor.Text()
+}
+
+// Close ends the pull early. It may be repeated, and is not an error.
+func (p *Pull) Close() {
+	if p.closed = true; p.rows != nil {
+		p.rows.Close()
+	}
+}
+
+// Explain says what the pull has done so far.
+func (p *Pull) Explain() Explanation { return p.run.explain() }

@@ -1,0 +1,51 @@
+package route
+
+import (
+	"fmt"
+	"sort"
+
+	"meterline/internal/cluster/changes"
+	"meterline/internal/points/keys"
+)
+
+// Inquiry asks the ranges for their records of changes, in place of points.
+type Inquiry struct {
+	// Marks ascend, and do not overlap.
+	Marks []changes.Mark
+	// Heard takes each report in key order, during Next, with the part of a mark that it answers for. Its error fails the query.
+	Heard func(changes.Mark, *changes.Report) error
+}
+
+func (q *Query) inquire(inquiry *Inquiry) {
+	spans := make([]keys.Span, len(inquiry.Marks))
+	for i, mark := range inquiry.Marks {
+		spans[i] = mark.Span
+	}
+	q.inquiry, q.draining = inquiry, true // its frames have no blocks
+	q.all = &cursor{scan: newScan(q, q.selection, nil, spans...)}
+	q.all.scan.admit = func(f *frame) bool {
+		mark, report := inquiry.markAt(f.selection.Span.Start), new(changes.Report)
+		mark.Span = f.selection.Span
+		if _, err := report.UnmarshalMsg(f.body); err != nil {
+			q.fail(fmt.Errorf("%w: cannot decode the changes of %s: %w", ErrUnavailable, mark.Span, err))
+		} else {
+			q.fail(inquiry.Heard(mark, report))
+		}
+		return q.err == nil
+	}
+}
+
+func (i *Inquiry) markAt(key keys.Key) changes.Mark {
+	return i.Marks[sort.Search(len(i.Marks), func(at int) bool { return key.Less(i.Marks[at].Span.End) })]
+}
+
+// since returns the ChangesSince of a scan that begins at a key.
+func (i *Inquiry) since(key keys.Key) uint64 {
+	if i == nil {
+		return 0
+	}
+	if mark := i.markAt(key); mark.Index != 0 {
+		return mark.Index
+	}
+	return ^uint64(0)
+}

@@ -1,0 +1,168 @@
+package changes
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/batch"
+)
+
+// Outline is boxes that cover a batch. The leader logs it beside the batch, so that no seat's loop need read the points.
+//
+// A box is its first pair and its last, each as a uvarint length and the bytes, then its oldest time as a varint, and its
+// length of time as a uvarint. An empty last pair repeats the first.
+type Outline []byte
+
+func (o Outline) cut() (first, last []byte, when times, rest Outline) {
+	pair := func() (name []byte) {
+		length, size := binary.Uvarint(o)
+		name, o = o[size:][:length], o[size:][length:]
+		return name
+	}
+	if first, last = pair(), pair(); len(last) == 0 {
+		last = first
+	}
+	oldest, size := binary.Varint(o)
+	length, more := binary.Uvarint(o[size:])
+	return first, last, times{oldest, oldest + int64(length)}, o[size+more:]
+}
+
+func appendBox[T string | []byte](o Outline, first, last T, when times) Outline {
+	if string(first) == string(last) {
+		last = last[:0]
+	}
+	o = append(binary.AppendUvarint(o, uint64(len(first))), first...)
+	o = append(binary.AppendUvarint(o, uint64(len(last))), last...)
+	return binary.AppendUvarint(binary.AppendVarint(o, when.oldest), when.length())
+}
+
+func boxOf(first, last []byte, when times, index uint64) Box {
+	b := Box{First: string(first), Oldest: when.oldest, Newest: when.newest, Index: index}
+	if b.Last = b.First; string(last) != b.Last {
+		b.Last = string(last)
+	}
+	return b
+}
+
+const (
+	// A box with crowd series is taken for live readings.
+	crowd = 16
+	// A batch that needs over manyBoxes lets long series share them too.
+	manyBoxes = 64
+)
+
+// Outliner makes the outline of a batch from what its Walk gives.
+type Outliner struct {
+	// The last draft is the one that was used last. Those past the end keep their buffers.
+	drafts []draft
+}
+
+type draft struct {
+	first, last []byte
+	times
+	series int
+}
+
+var outliners = sync.Pool{New: func() any { return new(Outliner) }}
+
+// NewOutliner returns one that serves until Finish.
+func NewOutliner() *Outliner { return outliners.Get().(*Outliner) }
+
+// OutlineOf takes a valid batch.
+func OutlineOf(points batch.Batch) Outline {
+	o := NewOutliner()
+	points.Walk(o.AddReadings, func(series []byte, times []int64, _ []float64) { o.AddSeries(series, times) })
+	return o.Finish()
+}
+
+// AddReadings takes the next series of one point each.
+func (o *Outliner) AddReadings(readings []batch.Reading) {
+	for len(readings) > 0 {
+		d, n := o.add(readings[0].Key().Series(), times{readings[0].Time, readings[0].Time}), 1
+		for oldest, length := d.oldest, d.length(); n < len(readings) && uint64(readings[n].Time-oldest) <= length; {
+			n++
+		}
+		if n > 1 {
+			d.last, d.series = append(d.last[:0], readings[n-1].Key().Series()...), d.series+n-1
+		}
+		readings = readings[n:]
+	}
+}
+
+// AddSeries takes the next series, and its ascending times. It is cut into 16 stretches at most.
+func (o *Outliner) AddSeries(series []byte, at []int64) {
+	rest := times{at[0], at[len(at)-1]}
+	if gap := max(while, rest.length()/16); rest.length() > gap {
+		const stride = 32
+		for i := 1; i < len(at); i++ {
+			if i+stride < len(at) && uint64(at[i+stride]-at[i-1]) <= gap {
+				i += stride
+			} else if uint64(at[i]-at[i-1]) > gap {
+				o.add(series, times{rest.oldest, at[i-1]})
+				rest.oldest = at[i]
+			}
+		}
+	}
+	o.add(series, rest)
+}
+
+func (o *Outliner) add(series []byte, when times) *draft {
+	open := o.drafts[max(0, len(o.drafts)-openBoxes):]
+	for i := len(open) - 1; i >= 0; i-- {
+		if !o.suits(&open[i], series, when) {
+			continue
+		}
+		for ; i < len(open)-1; i++ {
+			open[i], open[i+1] = open[i+1], open[i]
+		}
+		d := &open[i]
+		d.last, d.times, d.series = append(d.last[:0], series...), d.hull(when), d.series+1
+		return d
+	}
+	if len(o.drafts) == cap(o.drafts) {
+		o.drafts = append(o.drafts, draft{})
+	} else {
+		o.drafts = o.drafts[:len(o.drafts)+1]
+	}
+	d := &o.drafts[len(o.drafts)-1]
+	*d = draft{append(d.first[:0], series...), append(d.last[:0], series...), when, 1}
+	return d
+}
+
+func (o *Outliner) suits(d *draft, series []byte, when times) bool {
+	if hull := d.hull(when).length(); hull <= moment || hull <= while && d.series >= crowd {
+		return true
+	}
+	return when.alike(d.times) && (len(o.drafts) > manyBoxes || string(turns.PairOf(series)) == string(turns.PairOf(d.last)))
+}
+
+// Finish returns the outline, and ends the life of the Outliner.
+func (o *Outliner) Finish() Outline {
+	outline := make(Outline, 0, 40*len(o.drafts))
+	for i := range o.drafts {
+		d := &o.drafts[i]
+		outline = appendBox(outline, turns.PairOf(d.first), turns.PairOf(d.last), d.times)
+	}
+	if len(outline) > maxOutline {
+		return outline.squeezed()
+	}
+	o.drafts = o.drafts[:0]
+	outliners.Put(o)
+	return outline
+}
+
+// maxOutline has room for about as many boxes as a record.
+const maxOutline = DefaultLimit / 2
+
+func (o Outline) squeezed() (fewer Outline) {
+	var boxes []Box
+	for len(o) > 0 {
+		first, last, when, rest := o.cut()
+		boxes, o = append(boxes, boxOf(first, last, when, 0)), rest
+	}
+	for _, b := range squeeze(boxes, 0, maxOutline) {
+		fewer = appendBox(fewer, b.First, b.Last, b.times())
+	}
+	return fewer
+}
