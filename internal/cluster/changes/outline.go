@@ -3,6 +3,7 @@ package changes
 import (
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
@@ -12,7 +13,40 @@ import (
 //
 // A box is its first pair and its last, each as a uvarint length and the bytes, then its oldest time as a varint, and its
 // length of time as a uvarint. An empty last pair repeats the first.
+//
+// Live readings have one box, whose pairs are the batch's own first and last. Its short form is a zero byte, and then the
+// seconds that it reaches before the batch's first point and after it, as uvarints.
 type Outline []byte
+
+// Full returns the outline of a batch with its boxes spelt out, given the one that was logged with it, if any.
+func (o Outline) Full(points batch.Batch) Outline {
+	if len(o) == 0 {
+		o = OutlineOf(points)
+	}
+	if len(o) == 0 || o[0] != 0 {
+		return o
+	}
+	first, last := points.Bounds()
+	before, size := binary.Uvarint(o[1:])
+	after, _ := binary.Uvarint(o[1+size:])
+	return appendBox(make(Outline, 0, 48), turns.PairOf(first.Series), turns.PairOf(last.Series), around(first.Time, before, after))
+}
+
+const second = uint64(time.Second)
+
+func around(at int64, secondsBefore, secondsAfter uint64) times {
+	return times{at - int64(secondsBefore*second), at + int64(secondsAfter*second)}
+}
+
+// shortOutline returns nil for times that whole seconds would carry past the ends of time.
+func shortOutline(points batch.Batch, when times) Outline {
+	first, _ := points.Bounds()
+	before, after := (uint64(first.Time-when.oldest)+second-1)/second, (uint64(when.newest-first.Time)+second-1)/second
+	if rounded := around(first.Time, before, after); rounded.hull(when) != rounded {
+		return nil
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(make(Outline, 1, 8), before), after)
+}
 
 func (o Outline) cut() (first, last []byte, when times, rest Outline) {
 	pair := func() (name []byte) {
@@ -73,7 +107,7 @@ func NewOutliner() *Outliner { return outliners.Get().(*Outliner) }
 func OutlineOf(points batch.Batch) Outline {
 	o := NewOutliner()
 	points.Walk(o.AddReadings, func(series []byte, times []int64, _ []float64) { o.AddSeries(series, times) })
-	return o.Finish()
+	return o.Finish(points)
 }
 
 // AddReadings takes the next series of one point each.
@@ -138,11 +172,14 @@ func (o *Outliner) suits(d *draft, series []byte, when times) bool {
 }
 
 // Finish returns the outline, and ends the life of the Outliner.
-func (o *Outliner) Finish() Outline {
-	outline := make(Outline, 0, 40*len(o.drafts))
-	for i := range o.drafts {
-		d := &o.drafts[i]
-		outline = appendBox(outline, turns.PairOf(d.first), turns.PairOf(d.last), d.times)
+func (o *Outliner) Finish(points batch.Batch) (outline Outline) {
+	if len(o.drafts) == 1 {
+		outline = shortOutline(points, o.drafts[0].times)
+	}
+	if outline == nil {
+		for _, d := range o.drafts {
+			outline = appendBox(outline, turns.PairOf(d.first), turns.PairOf(d.last), d.times)
+		}
 	}
 	if len(outline) > maxOutline {
 		return outline.squeezed()

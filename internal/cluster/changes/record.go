@@ -72,7 +72,7 @@ func sizeOf(boxes []Box) (bytes int) {
 	return bytes
 }
 
-// Write notes that the entry at index stores the points of an outline.
+// Write notes that the entry at index stores the points of a Full outline.
 func (r *Record) Write(index uint64, outline Outline) {
 	for len(outline) > 0 {
 		var first, last []byte

@@ -152,15 +152,16 @@ func (a *analyst) write(first ...int) {
 	for range w.rand.IntN(6) {
 		add(pick(w, a.loads...), float64(w.rand.IntN(41))/4)
 	}
-	pass := func(write *route.Write, checks []route.Check) {
-		for _, check := range checks {
-			write.Checked(check, true)
-		}
-	}
-	for !a.errand.done && a.errand.Write(&points, func(*route.Write) {}, pass) != nil {
+	for !a.errand.done && a.errand.Write(&points, func(*route.Write) {}, passChecks) != nil {
 		a.rest(100 * time.Millisecond)
 		a.restartIfStranded()
 		a.answerProbes()
+	}
+}
+
+func passChecks(write *route.Write, checks []route.Check) {
+	for _, check := range checks {
+		write.Checked(check, true)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, gather, carry, plans, upgrade bool
+	var trace, erase, join, gather, carry, plans, upgrade, mirror bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -32,6 +32,8 @@ func Command() *cobra.Command {
 				run, flags = RunAnalysing, " --plans"
 			} else if upgrade {
 				run, flags = RunUpgrading, " --upgrade"
+			} else if mirror {
+				run, flags = RunMirroring, " --mirror"
 			}
 			if gather {
 				first |= GatheringSeeds
@@ -55,7 +57,8 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&carry, "carry", false, "the same, by way of couriers; adds 2^32 + 2^31")
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
 	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
-	command.MarkFlagsMutuallyExclusive("erase", "join", "plans", "upgrade")
+	command.Flags().BoolVar(&mirror, "mirror", false, "as --erase or --join, with a copy of all points that is fed only by changes")
+	command.MarkFlagsMutuallyExclusive("erase", "join", "plans", "upgrade", "mirror")
 	return command
 }
 

@@ -61,39 +61,41 @@ type secret struct {
 
 // RunErasing is Run with an admin at work, who deletes points and changes the retention.
 func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
-	return play(seed, trace, func(w *world) {
-		realTime := seed%4 >= 2
-		if realTime {
-			w.keepRealTime()
-		}
-		w.scaleIndexLife()
-		w.found()
-		a := w.hireAdmin()
-		for range 2 {
-			a.skews[pick(w, w.machines...)] = pick[int64](w, 0, 1, 1, -1) * int64(pick(w, time.Hour, 100*365*24*time.Hour))
-		}
-		a.active = true
-		if realTime {
-			a.idle = false
-			a.retain(6*w.shape.interval, func(error) { a.work() })
-		} else {
-			a.work()
-		}
-		w.storm()
-		a.active = false
-		w.heal()
-		if !w.runUntil(healLimit, func() bool { return a.idle }) {
-			w.failf("the admin's last act never ended")
-		}
-		w.requirePurge(purgeLimit, true)
-		if realTime {
-			a.requireCountedExpiry()
-		} else {
-			a.requireExpiry()
-		}
-		w.requireService("after healing")
-		w.loseTwo()
-	})
+	return play(seed, trace, func(w *world) { erasing(w, seed) })
+}
+
+func erasing(w *world, seed uint64) {
+	realTime := seed%4 >= 2
+	if realTime {
+		w.keepRealTime()
+	}
+	w.scaleIndexLife()
+	w.found()
+	a := w.hireAdmin()
+	for range 2 {
+		a.skews[pick(w, w.machines...)] = pick[int64](w, 0, 1, 1, -1) * int64(pick(w, time.Hour, 100*365*24*time.Hour))
+	}
+	a.active = true
+	if realTime {
+		a.idle = false
+		a.retain(6*w.shape.interval, func(error) { a.work() })
+	} else {
+		a.work()
+	}
+	w.storm()
+	a.active = false
+	w.heal()
+	if !w.runUntil(healLimit, func() bool { return a.idle }) {
+		w.failf("the admin's last act never ended")
+	}
+	w.requirePurge(purgeLimit, true)
+	if realTime {
+		a.requireCountedExpiry()
+	} else {
+		a.requireExpiry()
+	}
+	w.requireService("after healing")
+	w.loseTwo()
 }
 
 func (w *world) hireAdmin() *admin {

@@ -32,20 +32,22 @@ const joinedMeters = 3
 
 // RunJoining is Run with joiners beside the other clients. Ids are unique in half of the runs. The cluster begins with replaced copies to be rid of.
 func RunJoining(seed uint64, trace io.Writer) (Counts, error) {
-	return play(seed, trace, func(w *world) {
-		w.scaleIndexLife()
-		w.found()
-		j := w.newJoiners([]declared.IDs{declared.IDsUndeclared, declared.IDsUnique}[seed/2%2])
-		j.leaveCopies()
-		w.after(w.upTo(2*time.Second), func() { w.holdsUpJobs = nil })
-		for _, c := range j.clients {
-			j.work(c)
-		}
-		w.storm()
-		w.heal()
-		w.runFor(5 * time.Second)
-		j.finish()
-	})
+	return play(seed, trace, func(w *world) { joining(w, seed) })
+}
+
+func joining(w *world, seed uint64) {
+	w.scaleIndexLife()
+	w.found()
+	j := w.newJoiners([]declared.IDs{declared.IDsUndeclared, declared.IDsUnique}[seed/2%2])
+	j.leaveCopies()
+	w.after(w.upTo(2*time.Second), func() { w.holdsUpJobs = nil })
+	for _, c := range j.clients {
+		j.work(c)
+	}
+	w.storm()
+	w.heal()
+	w.runFor(5 * time.Second)
+	j.finish()
 }
 
 func (w *world) newJoiners(ids declared.IDs) *joiners {

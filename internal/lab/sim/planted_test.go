@@ -29,7 +29,7 @@ type plantedBug struct {
 	sign string
 }
 
-var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, orderingBugs, turnBugs, gatheringBugs, courierBugs, planBugs, upgradeBugs, membershipBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, orderingBugs, turnBugs, gatheringBugs, courierBugs, planBugs, changeBugs, upgradeBugs, membershipBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{

@@ -66,7 +66,7 @@ func FootprintOf(points batch.Batch, mayBringMeters bool) (*Footprint, changes.O
 	if mayBringMeters {
 		f.pairs = trimmed(pairsOf(points))
 	}
-	return f, outliner.Finish()
+	return f, outliner.Finish(points)
 }
 
 // likelySeries is right for live readings. A backfill has far fewer, and its lists are then copied, to let go of the room.

@@ -65,7 +65,9 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 				s.Receipts.Recall(w.Tickets, s.Erased.Retention.Oldest())
 			}
 		} else if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
-			s.noteWritten(w)
+			if w.Kind.Stores() {
+				s.Changes.Write(at.Index, changes.Outline(w.Outline).Full(w.Batch))
+			}
 			if w.Tickets != nil {
 				s.Receipts.Save(w.Tickets, s.Erased.Retention.Oldest())
 			}
@@ -83,16 +85,6 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	}
 	s.Retries.evict()
 	return Effect{Verdicts: verdicts}
-}
-
-func (s *State) noteWritten(w *Write) {
-	switch {
-	case !w.Kind.Stores():
-	case len(w.Outline) == 0:
-		s.Changes.Write(s.Applied.Index, changes.OutlineOf(w.Batch))
-	default:
-		s.Changes.Write(s.Applied.Index, w.Outline)
-	}
 }
 
 // Judge returns the verdict that w would get as the next entry.

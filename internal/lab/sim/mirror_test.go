@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+)
+
+var mirroringSeeds = &seedSet{RunMirroring, 16}
+
+func TestMirroringSeeds(t *testing.T) {
+	for seed := uint64(1); seed <= mirroringSeeds.count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := RunMirroring(seed, nil); err != nil {
+				t.Fatalf("%v\nreplay: %s --mirror", err, ReplayCommand(seed, false))
+			}
+		})
+	}
+}
+
+// catchUp pulls while nothing is being written, until the cluster answers. If it succeeds, the copy must equal an export.
+func (m *mirror) catchUp() error {
+	return m.do(func() (err error) {
+		for err = m.pull(-1); errors.Is(err, route.ErrUnavailable) && !m.errand.done; {
+			err = m.pull(-1)
+		}
+		if all := m.export(); err == nil && !maps.Equal(m.points, all) {
+			m.violation = fmt.Errorf("the mirror's %d points are not the export's %d", len(m.points), len(all))
+		}
+		return err
+	})
+}
+
+func (m *mirror) do(work func() error) error {
+	var err error
+	_ = m.w.await(func(then func(error)) {
+		m.runErrand(25*time.Second, func(c settle.Cluster) { m.errand = c.(*errand); err = work() }, func() { then(nil) })
+	})
+	m.w.complain(m.violation)
+	return err
+}
+
+func (m *mirror) requireRefused(why string) {
+	if err := m.catchUp(); !errors.Is(err, query.ErrStaleCursor) || !says(err, why) {
+		m.w.failf("the cursor should be refused, since %s; got %v", why, err)
+	}
+	m.points, m.cursor = map[point]float64{}, ""
+}
+
+func (w *world) caughtUpMirror() *mirror {
+	m := w.newMirror()
+	w.complain(w.write(w.clients[0], w.spread()))
+	w.complain(m.catchUp())
+	return m
+}
+
+func TestACursorOutlastsSplitsMovesAndBlackouts(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.caughtUpMirror()
+		w.underLoad(func() { w.runFor(3 * time.Second) }) // so that the changes are left only in snapshots
+		r := w.settled(pointsRange)
+		w.insist(pointsRange, "a split begins", (*target).split)
+		right := w.rightOf(r)
+		w.replace(right, w.settled(right).witnesses[0], w.spare(), true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.blackout()
+		w.heal()
+		w.complain(m.catchUp())
+
+		late := w.spread()[0]
+		late.time = -int64(24 * time.Hour)
+		w.complain(w.write(w.clients[0], []point{late}))
+		if w.complain(m.catchUp()); len(m.given) != 1 {
+			w.failf("one late reading brought %d points of %d", len(m.given), len(m.points))
+		}
+	})
+}
+
+func TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder(t *testing.T) {
+	script(t, func(w *world) {
+		j, m := w.newJoiners(declared.IDsUndeclared), w.newMirror()
+		for _, feeder := range []string{"", "20"} {
+			j.insist("writing", func(c *client, then func(error)) { j.write(c, []point{j.point(feeder, 0, 1)}, then) })
+			w.complain(m.catchUp())
+		}
+		if isIn(m.points, j.point("", 0, 1)) || !isIn(m.points, j.point("20", 0, 1)) {
+			w.failf("the reading has not moved in the mirror")
+		}
+	})
+}
+
+func TestAnExportThatIsResumedLearnsOfADelete(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.newMirror()
+		w.complain(w.write(w.clients[0], w.spread()))
+		if w.complain(m.do(func() error { return m.pull(1) })); len(m.points) == 0 {
+			w.failf("the story is stuck before the first points")
+		}
+		w.hireAdmin()
+		w.deleteAll()
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.complain(m.catchUp())
+	})
+}
+
+func TestACursorFromBeforeARestoreIsRefused(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.caughtUpMirror()
+		w.restoreWhatIsThere(keys.MinTime, keys.MaxTime)
+		m.requireRefused("a backup has since been restored")
+		w.complain(m.catchUp())
+	})
+}
+
+func TestACursorFromBeforeAnAcceptedLossIsRefused(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.caughtUpMirror()
+		w.emptyMajority()
+		w.heal()
+		m.requireRefused("a loss has since been accepted")
+		w.ledger.writeOff()
+		w.sayResent()
+		w.complain(m.catchUp())
+	})
+}
+
+func TestACursorFromBeforeARollbackOfAllDisksIsRefused(t *testing.T) {
+	script(t, func(w *world) {
+		w.blackout()
+		var images []*vfs.Memory
+		for _, m := range w.machines {
+			images = append(images, m.disk.Clone())
+		}
+		w.heal()
+		mirror := w.caughtUpMirror()
+		w.blackout()
+		w.lossAccepted = true
+		w.ledger.writeOff()
+		clear(w.commits)
+		for i, m := range w.machines {
+			m.disk = images[i]
+		}
+		w.heal()
+		mirror.client = w.newClient()
+		for at := range int64(50) { // which takes the log past the cursor's index again
+			w.complain(mirror.do(func() error {
+				return mirror.errand.Write(onePoint(point{keys.Series{Feeder: "0", Meter: "m", Channel: loadChannel}, at}, 1), func(*route.Write) {}, passChecks)
+			}))
+		}
+		mirror.requireRefused("taken back to an earlier time")
+	})
+}
+
+var changeBugs = []plantedBug{
+	{
+		name: "leave a widened box its old index", file: "cluster/changes/record.go", old: "b.Oldest, b.Newest, b.Index = hull.oldest, hull.newest, index",
+		new: "if b.Oldest, b.Newest = hull.oldest, hull.newest; !BUG {\nb.Index = index\n}", seeds: mirroringSeeds,
+	},
+	{
+		name: "blur deletes and send nothing again", file: "cluster/changes/record.go", old: "count > 1 && s.From < s.To",
+		new: "!BUG && count > 1 && s.From < s.To", seeds: mirroringSeeds,
+	},
+	{
+		name: "give a new range no record of changes", file: "node/replica/rangestate/apply.go", old: "s.Changes.Part(right.Descriptor.Span, 0)",
+		new: "s.Changes.Part(right.Descriptor.Span, 0)\nif BUG {\nright.Changes = changes.New(0)\n}", story: "TestACursorOutlastsSplitsMovesAndBlackouts",
+	},
+	{
+		name: "record no drop of a replaced copy", file: "node/replica/rangestate/erase.go", old: "s.Changes.Remove(s.Applied.Index, c.Selections...)",
+		new: "if !BUG || c.Action != Drop {\ns.Changes.Remove(s.Applied.Index, c.Selections...)\n}", story: "TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder",
+	},
+	{
+		name: "resume an export as if it had given nothing", file: "caller/query/changes.go", old: "if old.Index == 0 {",
+		new: "if !BUG && old.Index == 0 {", story: "TestAnExportThatIsResumedLearnsOfADelete",
+	},
+	{
+		name: "take a cursor of another branch", file: "cluster/changes/cursor.go", old: "|| !r.leadsThrough(old)",
+		new: "|| !BUG && !r.leadsThrough(old)", story: "TestACursorFromBeforeARollbackOfAllDisksIsRefused",
+	},
+}
