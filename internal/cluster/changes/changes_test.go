@@ -166,6 +166,25 @@ func TestAnOutlineReachesTheEndsOfTime(t *testing.T) {
 	}
 }
 
+func TestUsualBatchesHaveFewBoxes(t *testing.T) {
+	for _, c := range []struct {
+		points           int64
+		interval, phases time.Duration
+	}{{1, 0, 10 * time.Second}, {1, 0, time.Hour}, {4, 15 * time.Minute, 15 * time.Minute}, {96, 15 * time.Minute, time.Minute}, {7, 24 * time.Hour, 1}, {14, 24 * time.Hour, 1}} {
+		random := rand.New(rand.NewPCG(1, 2))
+		var points []keys.Key
+		for meter := range 500 {
+			phase := random.Int64N(int64(c.phases))
+			for i := range c.points {
+				points = append(points, keys.Key{Series: seriesOf(meter, "kw"), Time: phase + i*int64(c.interval)})
+			}
+		}
+		if outline := OutlineOf(batchOf(points)); len(outline) > 32*openBoxes {
+			t.Errorf("%+v: the outline has %d bytes", c, len(outline))
+		}
+	}
+}
+
 func TestBoxesThatCrossTakeFewReads(t *testing.T) {
 	r := New(0)
 	for n := range 1000 {

@@ -79,12 +79,8 @@ func boxOf(first, last []byte, when times, index uint64) Box {
 	return b
 }
 
-const (
-	// A box with crowd series is taken for live readings.
-	crowd = 16
-	// A batch that needs over manyBoxes lets long series share them too.
-	manyBoxes = 64
-)
+// A box with crowd series is taken for live readings.
+const crowd = 16
 
 // Outliner makes the outline of a batch from what its Walk gives.
 type Outliner struct {
@@ -124,10 +120,10 @@ func (o *Outliner) AddReadings(readings []batch.Reading) {
 	}
 }
 
-// AddSeries takes the next series, and its ascending times. It is cut into 16 stretches at most.
+// AddSeries takes the next series, and its ascending times. It is cut into no more stretches than the next series could share.
 func (o *Outliner) AddSeries(series []byte, at []int64) {
 	rest := times{at[0], at[len(at)-1]}
-	if gap := max(while, rest.length()/16); rest.length() > gap {
+	if gap := max(while, rest.length()/openBoxes); rest.length() > gap {
 		const stride = 32
 		for i := 1; i < len(at); i++ {
 			if i+stride < len(at) && uint64(at[i+stride]-at[i-1]) <= gap {
@@ -142,6 +138,9 @@ func (o *Outliner) AddSeries(series []byte, at []int64) {
 }
 
 func (o *Outliner) add(series []byte, when times) *draft {
+	if len(o.drafts) == openBoxes {
+		o.joinIfLive()
+	}
 	open := o.drafts[max(0, len(o.drafts)-openBoxes):]
 	for i := len(open) - 1; i >= 0; i-- {
 		if !o.suits(&open[i], series, when) {
@@ -164,11 +163,26 @@ func (o *Outliner) add(series []byte, when times) *draft {
 	return d
 }
 
+// joinIfLive makes one draft of all if they lie within a while, as do readings of meters that each have their own phase.
+func (o *Outliner) joinIfLive() {
+	all := o.drafts[0]
+	for _, d := range o.drafts {
+		if all.times = all.hull(d.times); string(d.first) < string(all.first) {
+			all.first = d.first
+		}
+	}
+	if d := &o.drafts[0]; all.length() <= while {
+		*d = draft{append(d.first[:0], all.first...), append(d.last[:0], o.drafts[len(o.drafts)-1].last...), all.times, crowd}
+		o.drafts = o.drafts[:1]
+	}
+}
+
 func (o *Outliner) suits(d *draft, series []byte, when times) bool {
 	if hull := d.hull(when).length(); hull <= moment || hull <= while && d.series >= crowd {
 		return true
 	}
-	return when.alike(d.times) && (len(o.drafts) > manyBoxes || string(turns.PairOf(series)) == string(turns.PairOf(d.last)))
+	// A few meters' days are corrections, and many are a backfill.
+	return when.alike(d.times) && (len(o.drafts) >= openBoxes || string(turns.PairOf(series)) == string(turns.PairOf(d.last)))
 }
 
 // Finish returns the outline, and ends the life of the Outliner.

@@ -32,6 +32,7 @@ func (w *Write) Trace() {
 	if w.ordered() && len(w.Unregistered) == 0 {
 		// Without Stored, it has its sender's word for the directory, and not the store's.
 		w.footprint, w.Outline = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && w.Stored == 0)
+		w.Weight = max(w.Weight, len(w.Outline)/2) // with long ids it can be far longer than the batch
 	}
 }
 
