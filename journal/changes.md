@@ -63,6 +63,9 @@ A greater bound would only move the cliff. Live readings fill any record in days
 A reading that leaves the empty feeder is a logged delete, so a copy hears of it with no more code. But there may be thousands, and refusing
 every cursor after each such wave would be of little use. So old deletes are first blurred to their feeder, which is then sent again.
 
+A pull at first took the empty feeder together with the next ranges. A recorded run showed that it could then lack a reading altogether: the reading moved after the records were taken, and before
+the empty feeder was read. That feeder is now finished first. A reading that moves just afterwards is in the copy twice, until the next pull.
+
 An export that is cut short has given some points of a range that it has not finished. If it were resumed as if it had given none, it would miss their deletion.
 So the cursor takes the range's index at once, and marks the range as unread.
 
@@ -72,4 +75,4 @@ A pull may give points from past its cursor's index. If all five disks of a rang
 
 ## Checks
 
-`meterlab sim --mirror` pulls between two exports all through a run, with records of 150 and 1,000 bytes as well as the usual size. Six planted bugs show that it and the stories can fail.
+`meterlab sim --mirror` pulls between two exports all through a run, with records of 150 and 1,000 bytes as well as the usual size. Seven planted bugs show that it and the stories can fail.

@@ -95,7 +95,7 @@ func Changed(ctx context.Context, host Host, span keys.Span, cursor string) (cha
 
 // inquire asks for the records of the next marks. If it fails, they stay ahead.
 func (p *Pull) inquire() {
-	marks := p.ahead[:min(len(p.ahead), marksAtOnce)]
+	marks := p.nextMarks()
 	p.deletions, p.reads = nil, nil
 	reports := p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: p.hear}})
 	if p.err = reports.Drain(); p.err != nil {
@@ -103,6 +103,23 @@ func (p *Pull) inquire() {
 	} else {
 		p.ahead = p.ahead[len(marks):]
 	}
+}
+
+// nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only
+// once it is under another, so that record then has whatever was found to have left.
+func (p *Pull) nextMarks() []changes.Mark {
+	named := keys.NamedFeeders.Start
+	marks := p.ahead[:min(len(p.ahead), marksAtOnce)]
+	at := slices.IndexFunc(marks, func(m changes.Mark) bool { return named.Less(m.Span.End) })
+	if at < 0 || !marks[0].Span.Start.Less(named) {
+		return marks
+	}
+	if marks[at].Span.Start.Less(named) {
+		p.ahead = slices.Insert(p.ahead, at, marks[at])
+		p.ahead[at].Span.End, p.ahead[at+1].Span.Start = named, named
+		at++
+	}
+	return p.ahead[:at]
 }
 
 func (p *Pull) hear(old changes.Mark, report *changes.Report) error {

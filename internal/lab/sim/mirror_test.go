@@ -9,10 +9,12 @@ import (
 
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 var mirroringSeeds = &seedSet{RunMirroring, 16}
@@ -99,6 +101,31 @@ func TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder(t *testing.T) {
 	})
 }
 
+func TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile(t *testing.T) {
+	script(t, func(w *world) {
+		j, m := w.newJoiners(declared.IDsUndeclared), w.caughtUpMirror()
+		write := func(feeder string) {
+			j.insist("writing", func(c *client, then func(error)) { j.write(c, []point{j.point(feeder, 0, 1)}, then) })
+		}
+		write("")
+		held, ended := false, false
+		m.detains = func(call *route.Call) bool {
+			points := call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).ChangesSince == 0
+			held = held || points
+			return points
+		}
+		var err error
+		m.runErrand(time.Minute, func(c settle.Cluster) { m.errand = c.(*errand); err = m.pull(-1) }, func() { ended = true })
+		w.until("the pull asks for points", func() bool { return held })
+		write("20")
+		m.detains = nil
+		w.until("the pull ends", func() bool { return ended })
+		if w.complain(err); !isIn(m.points, j.point("20", 0, 1)) {
+			w.failf("the mirror lacks the reading")
+		}
+	})
+}
+
 func TestAnExportThatIsResumedLearnsOfADelete(t *testing.T) {
 	script(t, func(w *world) {
 		m := w.newMirror()
@@ -181,6 +208,10 @@ var changeBugs = []plantedBug{
 	{
 		name: "resume an export as if it had given nothing", file: "caller/query/changes.go", old: "if old.Index == 0 {",
 		new: "if !BUG && old.Index == 0 {", story: "TestAnExportThatIsResumedLearnsOfADelete",
+	},
+	{
+		name: "pull the empty feeder with the others", file: "caller/query/changes.go", old: "if at < 0 ||",
+		new: "if BUG || at < 0 ||", story: "TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile",
 	},
 	{
 		name: "take a cursor of another branch", file: "cluster/changes/cursor.go", old: "|| !r.leadsThrough(old)",
