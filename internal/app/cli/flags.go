@@ -119,7 +119,7 @@ func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Cli
 	flags.StringVar(&config.Cluster, "cluster", "", "refuse any cluster but the one with this `id`")
 	fromEnvironment(flags, "addr", "credentials", "token", "cluster")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to wait for the cluster")
-	completeNoFiles(cmd, "credentials", "output", "meter-file", "file")
+	completeNoFiles(cmd, "credentials", "output", "meter-file", "file", "cursor")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if timeout < 0 {
 			return usagef("--timeout is negative")

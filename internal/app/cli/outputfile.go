@@ -89,7 +89,19 @@ func writeToDescriptor(fd int, path string, write func(io.Writer) error) error {
 		return &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	file := os.NewFile(uintptr(own), path)
-	return cmp.Or(write(file), file.Close())
+	return cmp.Or(write(file), syncIfFile(file), file.Close())
+}
+
+// syncIfFile does nothing for a pipe or a terminal.
+func syncIfFile(out io.Writer) error {
+	file, ok := out.(*os.File)
+	if !ok {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }
 
 // writeInPlace is for pipes and devices, which a rename would replace.

@@ -99,6 +99,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.whileSenderWaits(a.deletePoints))
 	a.route("/v1/points", "GET, POST, DELETE", auth.Read, a.read(a.points))
 	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
+	a.route("/v1/changes", "GET, POST", auth.Read, a.changes)
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
 		a.route("/v1/"+string(level), "GET", auth.Read, a.read(a.list(level)))
 	}
@@ -141,7 +142,7 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 		w.Header().Set("Allow", methods)
 		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
 	})
-	hasDoor := right == auth.Write || path == "/v1/points" || path == "/v1/summary"
+	hasDoor := right == auth.Write || path == "/v1/points" || path == "/v1/summary" || path == "/v1/changes"
 	handler = a.config.Guard.Require(right, handler)
 	a.mux.Handle(path, a.metrics.observe(path, inLine(hasDoor, handler)))
 }
@@ -185,5 +186,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/queries, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/changes, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/queries, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

@@ -30,6 +30,7 @@ var errorCodes = map[int]string{
 	http.StatusNotFound:              "not found",
 	http.StatusMethodNotAllowed:      "method not allowed",
 	http.StatusConflict:              "conflict",
+	http.StatusGone:                  "gone",
 	http.StatusLengthRequired:        "length required",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",
@@ -71,7 +72,9 @@ func unavailable(w http.ResponseWriter, err error) {
 
 // failRead reports an error from the cluster.
 func failRead(w http.ResponseWriter, err error) {
-	if statement, ok := errors.AsType[*sqlerr.Error](err); ok && !statement.Passing() || errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrStaleCursor) {
+		refuse(w, http.StatusGone, err.Error())
+	} else if statement, ok := errors.AsType[*sqlerr.Error](err); ok && !statement.Passing() || errors.Is(err, client.ErrInvalid) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	} else {
 		unavailable(w, err)

@@ -23,6 +23,7 @@ const (
 type arrowWriter struct {
 	out          *buffer
 	format       Format
+	layout       layout
 	mayBePartial bool
 	*arrowMemory
 	// numbers are the columns after the names. Integers and floats are kept as their bits.
@@ -39,8 +40,8 @@ type arrowMemory struct {
 }
 
 type schemaKey struct {
-	numbers      int
-	mayBePartial bool
+	numbers, rare int
+	mayBePartial  bool
 }
 
 var spareArrowMemory = sync.Pool{New: func() any { return &arrowMemory{schemas: map[schemaKey][]byte{}} }}
@@ -80,8 +81,8 @@ func (d *dictionary) reset() {
 }
 
 func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *arrowWriter {
-	w := &arrowWriter{out: newBuffer(out), format: format, mayBePartial: mayBePartial, arrowMemory: spareArrowMemory.Get().(*arrowMemory)}
-	key := schemaKey{len(l.numbers), mayBePartial}
+	w := &arrowWriter{out: newBuffer(out), format: format, layout: l, mayBePartial: mayBePartial, arrowMemory: spareArrowMemory.Get().(*arrowMemory)}
+	key := schemaKey{len(l.numbers), len(l.rare), mayBePartial}
 	for len(w.columns) < key.numbers {
 		w.columns = append(w.columns, new([arrowBatchRows]uint64))
 	}
@@ -148,13 +149,35 @@ func (w *arrowWriter) writeBatch() error {
 		b.column(false)
 		b.addWords(column, w.format == Arrow && (i > 0 || series > 1)) // the times of one series never repeat
 	}
+	for _, column := range w.layout.rare {
+		b.addNulls(column.kind)
+	}
 	if w.mayBePartial {
-		b.column(true)
-		b.addZeros(w.rows + 1)
-		b.add(b.body)
+		b.addNulls(textKind)
 	}
 	w.rows = 0
 	return b.writeTo(w.out, notDictionary)
+}
+
+func (w *arrowWriter) writeRows(rows [][]Cell) error {
+	if w.rows > 0 {
+		_ = w.writeBatch() // the error is kept
+	}
+	for _, row := range rows {
+		for i := range w.dictionaries {
+			w.dictionaries[i].extend(row[i].Text, 1)
+		}
+	}
+	w.writeDictionaries()
+	w.batch.begin(len(rows), false)
+	for i := range w.dictionaries {
+		w.batch.addIndexes(w.dictionaries[i].runs)
+		w.dictionaries[i].reset()
+	}
+	for i, column := range slices.Concat(w.layout.numbers, w.layout.rare) {
+		w.batch.addCells(rows, len(nameColumns)+i, column.kind)
+	}
+	return w.batch.writeTo(w.out, notDictionary)
 }
 
 // writeGaps adds one row a gap, null but for the column "missing".

@@ -23,13 +23,13 @@ func arrowSchema(l layout, mayBePartial bool) []byte {
 	var fields []arrow.Field
 	add := func(kind arrow.DataType, names ...string) {
 		for _, name := range names {
-			fields = append(fields, arrow.Field{Name: name, Type: kind, Nullable: mayBePartial})
+			fields = append(fields, arrow.Field{Name: name, Type: kind, Nullable: mayBePartial || l.rare != nil})
 		}
 	}
 	// Indexes have 32 bits: readers cannot join batches whose dictionaries together outgrow the index type.
 	add(&arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: arrow.BinaryTypes.String}, nameColumns[:]...)
-	types := [...]arrow.DataType{timeKind: arrow.FixedWidthTypes.Timestamp_ns, integerKind: arrow.PrimitiveTypes.Int64, floatKind: arrow.PrimitiveTypes.Float64}
-	for _, column := range l.numbers {
+	types := [...]arrow.DataType{timeKind: arrow.FixedWidthTypes.Timestamp_ns, integerKind: arrow.PrimitiveTypes.Int64, floatKind: arrow.PrimitiveTypes.Float64, textKind: arrow.BinaryTypes.String}
+	for _, column := range slices.Concat(l.numbers, l.rare) {
 		add(types[column.kind], column.name)
 	}
 	if mayBePartial {
@@ -67,6 +67,35 @@ func (b *arrowBatch) column(null bool) {
 	}
 	b.columns = append(b.columns, [2]int{b.rows, b.rows})
 	b.addZeros((b.rows + 31) / 32)
+}
+
+// addCells adds one column of some rows, to a batch that is not compressed.
+func (b *arrowBatch) addCells(rows [][]Cell, column int, kind numberKind) {
+	present, nulls := make([]byte, (len(rows)+7)/8), 0
+	texts, integers := make([]string, len(rows)), make([]int64, len(rows))
+	for i, row := range rows {
+		if texts[i], integers[i] = row[column].Text, row[column].Int; row[column].Null {
+			nulls++
+		} else {
+			present[i/8] |= 1 << (i % 8)
+		}
+	}
+	b.columns = append(b.columns, [2]int{b.rows, nulls})
+	if b.add(append(b.body, present...)); kind == textKind {
+		b.addTexts(texts)
+	} else {
+		b.add(append(b.body, arrow.GetBytes(integers)...))
+	}
+}
+
+// addNulls adds a column that has nothing else.
+func (b *arrowBatch) addNulls(kind numberKind) {
+	if b.column(true); kind == textKind {
+		b.addZeros(b.rows + 1)
+		b.add(b.body)
+	} else {
+		b.addZeros(2 * b.rows)
+	}
 }
 
 // add ends the buffer that body has gained.
@@ -122,6 +151,10 @@ func (b *arrowBatch) addIndexes(runs []compress.Run) {
 // addStrings is for a batch that is not compressed.
 func (b *arrowBatch) addStrings(texts []string) {
 	b.column(false)
+	b.addTexts(texts)
+}
+
+func (b *arrowBatch) addTexts(texts []string) {
 	body, end := append(b.body, 0, 0, 0, 0), 0
 	for _, text := range texts {
 		end += len(text)

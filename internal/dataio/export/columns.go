@@ -16,6 +16,8 @@ const missingColumn = "missing"
 type layout struct {
 	numbers         []numberColumn
 	finerThanMicros bool
+	// rare columns follow, and are null but in the rows of writeRows. With any, all columns may be null.
+	rare []numberColumn
 }
 
 type numberColumn struct {
@@ -29,6 +31,8 @@ const (
 	timeKind numberKind = iota
 	integerKind
 	floatKind
+	// textKind is only for rare columns.
+	textKind
 )
 
 // numbers is some rows of one column, in the slice that its kind calls for.
@@ -38,7 +42,7 @@ type numbers struct {
 }
 
 var (
-	pointLayout   = layout{[]numberColumn{{"time", timeKind}, {"value", floatKind}}, true}
+	pointLayout   = layout{numbers: []numberColumn{{"time", timeKind}, {"value", floatKind}}, finerThanMicros: true}
 	summaryLayout = layout{numbers: []numberColumn{
 		{"time", timeKind}, {"count", integerKind}, {"min", floatKind}, {"max", floatKind}, {"sum", floatKind}, {"mean", floatKind}, {"first", floatKind}, {"last", floatKind}, {"estimated", integerKind},
 	}}
@@ -48,6 +52,8 @@ var (
 type columnWriter interface {
 	// writeColumns adds rows of one series, given as its layout lists them.
 	writeColumns(series keys.Series, columns []numbers) error
+	// writeRows adds rows that have a cell for each name, number and rare column. Names are never null, and floats always.
+	writeRows(rows [][]Cell) error
 	Ender
 }
 

@@ -3,6 +3,7 @@ package export
 import (
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -25,7 +26,7 @@ const nanosColumn = "time_ns"
 func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 	var fields []reflect.StructField
 	add := func(kind reflect.Type, options string, names ...string) {
-		if mayBePartial {
+		if mayBePartial || l.rare != nil {
 			options = ",optional" + options
 		}
 		for _, name := range names {
@@ -33,8 +34,10 @@ func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 		}
 	}
 	add(reflect.TypeFor[string](), ",dict", nameColumns[:]...)
-	for _, column := range l.numbers {
+	for _, column := range slices.Concat(l.numbers, l.rare) {
 		switch column.kind {
+		case textKind:
+			add(reflect.TypeFor[string](), "", column.name)
 		case timeKind:
 			add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", column.name)
 		case integerKind:
@@ -67,11 +70,13 @@ type parquetWriter struct {
 
 func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter {
 	w := &parquetWriter{out: newBuffer(out), cells: make([]parquet.Value, parquetBatchRows)}
-	if mayBePartial {
+	if mayBePartial || l.rare != nil {
 		w.present = 1
 	}
-	w.missingAt = len(nameColumns) + len(l.numbers)
-	w.nanosAt = w.missingAt + w.present
+	w.missingAt = len(nameColumns) + len(l.numbers) + len(l.rare)
+	if w.nanosAt = w.missingAt; mayBePartial {
+		w.nanosAt++
+	}
 	var floats []string
 	for _, column := range l.numbers {
 		if column.kind == floatKind {
@@ -118,14 +123,43 @@ func (w *parquetWriter) writeColumns(s keys.Series, columns []numbers) error {
 				return err
 			}
 		}
-		if w.groupRows += len(cells); w.groupRows >= parquetGroupRows {
-			w.groupRows = 0
-			if err := w.file.Flush(); err != nil {
-				return err
-			}
+		if err := w.endRows(len(cells)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (w *parquetWriter) endRows(rows int) error {
+	if w.groupRows += rows; w.groupRows < parquetGroupRows {
+		return nil
+	}
+	w.groupRows = 0
+	return w.file.Flush()
+}
+
+func (w *parquetWriter) writeRows(rows [][]Cell) error {
+	cells := make([]parquet.Value, len(rows))
+	for c, column := range w.file.ColumnWriters() {
+		source, isText := c, w.file.Schema().Fields()[c].Type().Kind() == parquet.ByteArray
+		if c == w.nanosAt {
+			source = len(nameColumns)
+		}
+		for i, row := range rows {
+			switch cell := row[source]; {
+			case cell.Null:
+				cells[i] = parquet.NullValue().Level(0, 0, c)
+			case isText:
+				cells[i] = parquet.ByteArrayValue([]byte(cell.Text)).Level(0, 1, c)
+			default:
+				cells[i] = parquet.Int64Value(cell.Int).Level(0, 1, c)
+			}
+		}
+		if _, err := column.WriteRowValues(cells); err != nil {
+			return err
+		}
+	}
+	return w.endRows(len(rows))
 }
 
 func (w *parquetWriter) Finish(missing []client.Gap) error {

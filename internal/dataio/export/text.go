@@ -32,7 +32,8 @@ type punctuation struct {
 	separator, beforeValue string
 	// quote goes round a value that is not finite.
 	quote string
-	end   byte
+	// end has at most 8 bytes.
+	end string
 }
 
 type textWriter struct {
@@ -84,7 +85,7 @@ func (w *textWriter) anyRow(at int64, value float64) {
 		prefix, w.hasRows = prefix[len(w.separator):], true
 	}
 	row := append(w.clock.append(append(w.out.data, prefix...), at), w.beforeValue...)
-	w.out.data = append(w.appendValue(row, value), w.end)
+	w.out.data = append(w.appendValue(row, value), w.end...)
 }
 
 func (w *textWriter) appendValue(row []byte, value float64) []byte {
@@ -109,7 +110,8 @@ func (w *textWriter) usualRows(times []int64, values []float64) int {
 	var middle [16]byte
 	leadSize := uint8(copy(lead[:], w.prefix) + copy(lead[len(w.prefix):], w.clock.hour[:len(hourLayout)]))
 	middle[0] = 'Z'
-	middleSize, end := uint8(1+copy(middle[1:], w.beforeValue)), w.end
+	var end [8]byte
+	middleSize, endSize := uint8(1+copy(middle[1:], w.beforeValue)), copy(end[:], w.end)
 	texts := spareValueTexts.Get().(*valueTexts)
 	defer spareValueTexts.Put(texts)
 	memory, size, i := w.out.memory, len(w.out.data), 0
@@ -136,8 +138,8 @@ func (w *textWriter) usualRows(times []int64, values []float64) int {
 			*(*[len(known.text)]byte)(row[at:]) = known.text
 			at += known.size
 		}
-		row[at] = end
-		size += int(at) + 1
+		*(*[len(end)]byte)(row[at:]) = end
+		size += int(at) + endSize
 	}
 	w.out.data = memory[:size]
 	return i
@@ -204,7 +206,7 @@ func appendQuotedCell(dst []byte, text string) []byte {
 	return append(append(append(dst, '"'), strings.ReplaceAll(safetext.Cell(text), `"`, `""`)...), '"')
 }
 
-func (csvSyntax) punctuation() punctuation { return punctuation{beforeValue: ",", end: '\n'} }
+func (csvSyntax) punctuation() punctuation { return punctuation{beforeValue: ",", end: "\n"} }
 
 // appendEnding puts words in the time and value columns, so that a program
 // which does not expect them fails to read either column as what it is.
@@ -253,7 +255,7 @@ func appendJSON[T string | []client.Gap](dst []byte, v T) []byte {
 }
 
 func (jsonSyntax) punctuation() punctuation {
-	return punctuation{separator: ",", beforeValue: `","value":`, quote: `"`, end: '}'}
+	return punctuation{separator: ",", beforeValue: `","value":`, quote: `"`, end: "}"}
 }
 
 func (jsonSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {

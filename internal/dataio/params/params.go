@@ -55,6 +55,17 @@ func (s Selection) Deletion(now time.Time) (client.Query, error) {
 	return q, cmp.Or(err, q.ValidateDelete())
 }
 
+// MaxCursorBytes has room for a million ranges.
+const MaxCursorBytes = 256 << 20
+
+// Changes is Query for the points whose changes are asked for.
+func (s Selection) Changes(now time.Time) (client.Query, error) {
+	if !s.All && len(s.Feeders) == 0 {
+		return client.Query{}, errors.New("give a feeder, or ask for all")
+	}
+	return s.Query(now)
+}
+
 // Location returns the zone, which is UTC unless one is given.
 func (s Selection) Location() (*time.Location, error) {
 	if s.Zone == "Local" || path.Base(s.Zone) == "localtime" {

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/dataio/export"
+	"meterline/internal/dataio/params"
+)
+
+type changesOptions struct {
+	params.Selection
+	destination
+	cursorFile string
+}
+
+func changesCommand() *cobra.Command {
+	var o changesOptions
+	cmd := &cobra.Command{
+		Use:   "changes (--all | --feeder F) --cursor FILE",
+		Short: "Read what has been written or deleted since the last time",
+		Long: `Read what has changed since the cursor in a file, or every point if there is no such file. The file is replaced once all is written.
+A row with no value is a deletion. Apply all of those first, and then the points. A change may come again.`,
+		Example: `  meterline changes --all --cursor billing.cursor --output "changes-$(date +%s).parquet"
+  meterline changes --feeder 14..20 --channel energy.kwh --cursor north.cursor --format csv`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&o.All, "all", false, "every feeder")
+	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
+	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
+	flags.StringVar(&o.cursorFile, "cursor", "", "the `file` that remembers how far this selection has been read")
+	o.addFlags(cmd)
+	strict(flags)
+	_ = cmd.MarkFlagRequired("cursor") // the flag exists
+	return connected(cmd, 0, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
+}
+
+func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
+	query, err := o.Changes(time.Now())
+	if err != nil {
+		return usageError{err}
+	}
+	if err := o.check(cmd); err != nil {
+		return err
+	}
+	if o.stdout == nil && samePath(o.output, o.cursorFile) {
+		return usagef("--output and --cursor name the same file")
+	}
+	cursor, err := readCursor(o.cursorFile)
+	if err != nil {
+		return err
+	}
+	ctx, stop := untilSignal(cmd.Context())
+	defer stop()
+	// The new cursor's file is made first, so that a wrong path shows before a long answer.
+	err = writeWhole(o.cursorFile, func(next io.Writer) error {
+		changes := c.Changes(ctx, query, cursor)
+		defer changes.Close()
+		err := o.write(func(out io.Writer) error {
+			_, err := export.CopyChanges(out, o.format, changes, false)
+			return err
+		})
+		if err == nil {
+			err = syncIfFile(o.stdout)
+		}
+		if err == nil {
+			_, err = fmt.Fprintln(next, changes.Cursor())
+		}
+		return err
+	})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return errors.New("interrupted before the answer was complete, so the cursor is as it was")
+	case errors.Is(err, client.ErrStaleCursor), errors.Is(err, client.ErrInvalid) && cursor != "":
+		return unusableCursor(o.cursorFile, err)
+	}
+	return err
+}
+
+func unusableCursor(path string, cause error) error {
+	return fmt.Errorf("%s: %w\nTo begin again, empty your copy of the points and remove that file", path, cause)
+}
+
+func samePath(a, b string) bool {
+	// A path that cannot be followed fails later, when it is written.
+	resolve := func(path string) string {
+		path, _ = filepath.Abs(path)
+		path, _ = followLinks(path)
+		return path
+	}
+	return resolve(a) == resolve(b)
+}
+
+// readCursor refuses an empty file, since all the points would then pass for the changes, which they are not if any was deleted.
+func readCursor(path string) (string, error) {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err == nil && (!info.Mode().IsRegular() || info.Size() > params.MaxCursorBytes) {
+		return "", usagef("--cursor: %s is not a cursor's file", path)
+	}
+	text, err := os.ReadFile(path)
+	cursor := strings.TrimSpace(string(text))
+	if err == nil && cursor == "" {
+		err = unusableCursor(path, errors.New("the file is empty"))
+	}
+	return cursor, err
+}

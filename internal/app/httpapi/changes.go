@@ -1,0 +1,49 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/dataio/export"
+)
+
+// cursorGrowth is the memory that a pull takes for each byte of its cursor.
+const cursorGrowth = 16
+
+// changes takes the cursor from the address or, since it grows with the ranges, from the body of a POST.
+func (a *API) changes(w http.ResponseWriter, r *http.Request) {
+	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "cursor", "format")
+	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow, export.Parquet)
+	selection := form.selection()
+	flagErr := form.flags(map[string]*bool{"all": &selection.All})
+	query, err := selection.Changes(time.Now())
+	if err = cmp.Or(formErr, formatErr, flagErr, err); err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	lease := a.queries.lease()
+	defer lease.release()
+	cursor := form.Get("cursor")
+	if r.Method == http.MethodPost || r.ContentLength != 0 {
+		body, ok := a.takeList(w, r, lease)
+		if !ok {
+			return
+		}
+		if cursor = string(bytes.TrimSpace(body)); cursor == "" || form.Has("cursor") || r.Method != http.MethodPost {
+			refuse(w, http.StatusBadRequest, "give the cursor either in the address of a GET, or as the body of a POST")
+			return
+		}
+	}
+	// Nothing tells beforehand how much has changed.
+	p := plan{format: format, class: flow.Bulk, memory: cursorGrowth * len(cursor), write: func(ctx context.Context, out *answer) (int64, error) {
+		return export.CopyChanges(out, out.format, a.config.Client.Changes(ctx, query, cursor), true)
+	}}
+	if format == export.Parquet {
+		p.memory += parquetMemory
+	}
+	a.serveAnswer(w, r, p, lease)
+}
