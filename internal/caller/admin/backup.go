@@ -55,7 +55,7 @@ func (s Storage) open() (*backup.Archive, error) {
 
 // BackupOptions may be left zero.
 type BackupOptions struct {
-	// Rate bounds the bytes that each node reads in a second.
+	// Rate bounds the bytes that each node reads in a second. If it is set, it also bounds what gateways read back for each node.
 	Rate int64
 	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
 	Keep int
@@ -153,6 +153,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	task.Backup, task.Resumes = m.ID, m.Resumes
+	crew.Do = crew.findReaders(ctx, options.Rate).copy
 	results, err := crew.Run(ctx, task, m.Parts)
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved

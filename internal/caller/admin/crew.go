@@ -189,6 +189,17 @@ func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit 
 	return lost, nil
 }
 
+func (p backupPoints) Changes(ctx context.Context, span keys.Span, cursor string) (changed []keys.Selection, now string, err error) {
+	changed, now, err = query.Changed(ctx, p.client.remote, span, cursor)
+	if errors.Is(err, query.ErrStaleCursor) || errors.Is(err, route.ErrInvalid) {
+		changed, now, err = query.Changed(ctx, p.client.remote, span, "")
+	}
+	if _, marked := errors.AsType[route.MarkedError](err); marked {
+		return []keys.Selection{keys.All(span)}, "", nil
+	}
+	return changed, now, err
+}
+
 var builders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
 // Write leaves out the points that are past the cluster's retention. A point with no feeder stays as it was stored.

@@ -78,6 +78,10 @@ func (m model) Scan(_ context.Context, selection keys.Selection, visit func(Run)
 	return nil, nil
 }
 
+func (model) Changes(_ context.Context, span keys.Span, _ string) ([]keys.Selection, string, error) {
+	return []keys.Selection{keys.All(span)}, "", nil
+}
+
 func (m model) Write(_ context.Context, _ *Task, fill func(*batch.Builder)) error {
 	var points batch.Builder
 	fill(&points)

@@ -1,16 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 
 	"meterline/internal/points/keys"
 )
 
-// copier brings a part's objects up to date with the cluster. It reads each that the part is to have, new or not, as a restore would.
+// copier brings a part's objects up to date with the cluster. Unless the task is Unread, it reads each that the part is to have, new or not, as a restore would.
 type copier struct {
 	*job
 	// spare names, by their contents, the objects that unfinished backups have left.
@@ -26,19 +26,28 @@ func (j *job) copy() error {
 	if err != nil {
 		return err
 	}
-	fresh, err := c.refresh(old)
+	// The cursor is taken before any point is read, so the next backup hears of all that these reads may miss.
+	changed, cursor, err := c.Points.Changes(c.ctx, keys.Span(c.Part.Span), cmp.Or(old, new(index)).Cursor)
 	if err != nil {
 		return err
 	}
+	fresh, err := c.refresh(old, changed)
+	if err != nil {
+		return err
+	}
+	// Only a read tells what is marked as lost, so the next backup must read all again.
+	if len(c.lost) == 0 {
+		fresh.Cursor = cursor
+	}
 	data := encode(fresh)
-	part := Part{Span: j.Part.Span, Points: c.held.points, Bytes: int64(len(data)), Lost: c.lost, Holds: Join(c.held.extents)}
+	part := Part{Span: j.Part.Span, Bytes: int64(len(data)), Lost: c.lost, Holds: Join(c.held.extents)}
 	for _, b := range fresh.Bands {
 		for _, p := range b.Pieces {
-			part.Bytes += p.Bytes
+			part.Points, part.Bytes = part.Points+p.Points, part.Bytes+p.Bytes
 		}
 	}
 	part.Index, err = c.put(data, indexSuffix)
-	j.result.Part, j.result.Points = part, part.Points
+	j.result.Part, j.result.Points, j.result.Unread = part, part.Points, j.Unread
 	return err
 }
 
@@ -64,12 +73,12 @@ func (c *copier) takeStock() (newest *index, err error) {
 }
 
 // refresh keeps the bands that are as the cluster has them. Each stretch of the others is cut and stored anew.
-func (c *copier) refresh(old *index) (*index, error) {
+func (c *copier) refresh(old *index, changed []keys.Selection) (*index, error) {
 	if old == nil {
 		bands, err := c.rewrite(keys.MinTime, keys.MaxTime, 0)
 		return &index{Bands: bands}, err
 	}
-	now, lost, err := c.fingerprints(old)
+	now, lost, err := c.fingerprints(old, changed...)
 	if err := c.noteLost(lost, err); err != nil {
 		return nil, err
 	}
@@ -109,6 +118,9 @@ func (c *copier) refresh(old *index) (*index, error) {
 
 // adopt counts pieces of the band between two times as the part's, if all are sound.
 func (c *copier) adopt(from, to int64, pieces ...piece) error {
+	if c.Unread {
+		return nil
+	}
 	var all tally
 	for _, p := range pieces {
 		found, err := c.readPiece(p, from, to)
@@ -121,19 +133,40 @@ func (c *copier) adopt(from, to int64, pieces ...piece) error {
 	return nil
 }
 
-// fingerprints reads what the cluster holds in each of an index's bands.
-func (j *job) fingerprints(x *index) (sums []fingerprint, lost []keys.Span, err error) {
+// fingerprints returns what the cluster holds in each of an index's bands. It reads only those that may have changed.
+func (j *job) fingerprints(x *index, changed ...keys.Selection) (sums []fingerprint, lost []keys.Span, err error) {
 	sums = make([]fingerprint, len(x.Bands))
-	lost, err = j.scan(keys.MinTime, keys.MaxTime, func(series []byte, times []int64, values []float64) error {
+	doubted := make([]bool, len(x.Bands))
+	for _, c := range changed {
+		for i := x.bandAt(c.From); i < len(x.Bands) && x.Bands[i].From < c.To; i++ {
+			doubted[i] = true
+		}
+	}
+	add := func(series []byte, times []int64, values []float64) error {
 		for len(times) > 0 {
-			i := sort.Search(len(x.Bands), func(i int) bool { return x.end(i) > times[0] })
+			i := x.bandAt(times[0])
 			n, _ := slices.BinarySearch(times, x.end(i))
 			sums[i].add(series, times[:n], values[:n])
 			times, values = times[n:], values[n:]
 		}
 		return nil
-	})
-	return sums, lost, err
+	}
+	for i := 0; i < len(x.Bands); i++ {
+		if !doubted[i] {
+			sums[i] = x.Bands[i].fingerprint()
+			continue
+		}
+		from := x.Bands[i].From
+		for i+1 < len(x.Bands) && doubted[i+1] {
+			i++
+		}
+		marked, err := j.scan(from, x.end(i), add)
+		if err != nil {
+			return nil, nil, err
+		}
+		lost = append(lost, marked...)
+	}
+	return sums, lost, nil
 }
 
 func (c *copier) rewrite(from, to, others int64) ([]band, error) {

@@ -1,8 +1,8 @@
 // Package backup copies a cluster's points to an object store, checks them there, and writes them back.
 //
 // A backup cuts the keys into parts, which nodes copy side by side, and each part into bands of time.
-// A later backup reads the cluster again, and stores only the bands whose points differ. So it needs no
-// record of changes, and no split, move, compaction or delete can mislead it. docs/internals/formats/backup.md gives every byte.
+// A later backup reads again the bands that the cluster's record of changes names, or all if that cannot tell,
+// and stores only those whose points differ. docs/internals/formats/backup.md gives every byte.
 package backup
 
 import (
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -100,6 +101,8 @@ type Part struct {
 // index lists a part's bands, which tile all times in order.
 type index struct {
 	Bands []band `json:"bands"`
+	// Cursor, unless it is empty, says that the bands are as the cluster has them but for the changes since.
+	Cursor string `json:"cursor,omitzero"`
 }
 
 // band is a part's points from From up to the next band's From. Its pieces are in key order.
@@ -123,6 +126,10 @@ func (x *index) end(i int) int64 {
 		return x.Bands[i+1].From
 	}
 	return keys.MaxTime
+}
+
+func (x *index) bandAt(t int64) int {
+	return sort.Search(len(x.Bands), func(i int) bool { return x.end(i) > t })
 }
 
 func (x *index) pieces(yield func(piece) bool) {

@@ -24,7 +24,7 @@ func (j *job) read() error {
 	// A restore that is repeated passes over the bands that the cluster has.
 	var held []fingerprint
 	if j.Action == Load && len(j.Only) == 0 {
-		if held, _, err = j.fingerprints(x); err != nil {
+		if held, _, err = j.fingerprints(x, keys.All(keys.Span(j.Part.Span))); err != nil {
 			return err
 		}
 	}

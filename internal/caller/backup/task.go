@@ -18,6 +18,9 @@ import (
 type Points interface {
 	// Scan visits a selection's points in key order, as a query would, and returns the keys that are marked as possibly lost.
 	Scan(ctx context.Context, selection keys.Selection, visit func(Run) error) (lost []keys.Span, err error)
+	// Changes covers every point of a span that has been written or removed since a cursor, and returns the cursor of now.
+	// If that is not known, as for the empty cursor, it covers the whole span.
+	Changes(ctx context.Context, span keys.Span, cursor string) (changed []keys.Selection, now string, err error)
 	// Write saves the points that fill adds, for a restore's task.
 	Write(ctx context.Context, task *Task, fill func(*batch.Builder)) error
 }
@@ -55,6 +58,8 @@ type Task struct {
 	Resumes ID
 	// Partial lets Copy go on past keys that are marked as possibly lost.
 	Partial bool
+	// Unread spares Copy the reading back of its objects. The part may join a backup only once Check has passed it.
+	Unread bool `json:",omitzero"`
 	// Only, unless it is empty, narrows Check, Load and Count to some whole feeders.
 	Only []Span
 	// Run is the restore's, for Load. The ranges refuse its writes once that run is over.
@@ -79,6 +84,8 @@ type Hold struct {
 type Result struct {
 	// Part is set by Copy.
 	Part Part `json:",omitzero"`
+	// Unread is the task's, unless the node is of a release that always reads back. Part then has no Holds yet.
+	Unread bool `json:",omitzero"`
 	// Points were found, and Moved bytes went to or from the place.
 	Points, Moved int64
 	// Extents covers the points that Check found.

@@ -10,6 +10,11 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+// MarkedError is the ErrUnavailable of keys that could be read, but are marked as possibly lost.
+type MarkedError struct{ error }
+
+func (e MarkedError) Unwrap() error { return e.error }
+
 // noteLoss marks the frame if any key that it answers for is among the lost, or has yet to be restored.
 func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
 	if head.Lost == nil && head.Unfilled == nil {

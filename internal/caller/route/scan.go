@@ -204,7 +204,11 @@ func (q *Query) skip(gap Gap) bool {
 		return true
 	}
 	if !q.partial {
-		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
+		err := fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason)
+		if gap.Lost {
+			err = MarkedError{err}
+		}
+		q.fail(err)
 		return false
 	}
 	if q.losses != nil {
