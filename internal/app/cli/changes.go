@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,38 +54,40 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	if err := o.check(cmd); err != nil {
 		return err
 	}
-	if o.stdout == nil && samePath(o.output, o.cursorFile) {
+	if o.cursorFile == "-" {
+		return usagef("--cursor needs a file, which is read and then replaced")
+	} else if o.stdout == nil && samePath(o.output, o.cursorFile) {
 		return usagef("--output and --cursor name the same file")
 	}
 	cursor, err := readCursor(o.cursorFile)
 	if err != nil {
 		return err
 	}
+	// A wrong path should show before a long answer.
+	onlyATrial := errors.New("only a trial")
+	if err := writeWhole(o.cursorFile, func(io.Writer) error { return onlyATrial }); !errors.Is(err, onlyATrial) {
+		return err
+	}
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
-	// The new cursor's file is made first, so that a wrong path shows before a long answer.
-	err = writeWhole(o.cursorFile, func(next io.Writer) error {
-		changes := c.Changes(ctx, query, cursor)
-		defer changes.Close()
-		err := o.write(func(out io.Writer) error {
-			_, err := export.CopyChanges(out, o.format, changes, false)
-			return err
-		})
-		if err == nil {
-			err = syncIfFile(o.stdout)
-		}
-		if err == nil {
-			_, err = fmt.Fprintln(next, changes.Cursor())
-		}
-		return err
+	changes := c.Changes(ctx, query, cursor)
+	defer changes.Close()
+	err = o.write(func(out io.Writer) error {
+		_, err := export.CopyChanges(out, o.format, changes, false)
+		return cmp.Or(err, syncIfFile(o.stdout))
 	})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete, so the cursor is as it was")
 	case errors.Is(err, client.ErrStaleCursor), errors.Is(err, client.ErrInvalid) && cursor != "":
 		return unusableCursor(o.cursorFile, err)
+	case err != nil:
+		return err
 	}
-	return err
+	return writeWhole(o.cursorFile, func(out io.Writer) error {
+		_, err := fmt.Fprintln(out, changes.Cursor())
+		return err
+	})
 }
 
 func unusableCursor(path string, cause error) error {
