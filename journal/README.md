@@ -72,6 +72,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Collectors](collectors.md) | What do real collectors drop, and when is a node cut off? |
 | | [Compressing answers](compressing-answers.md) | When does it pay to send fewer bytes? |
 | | [Changes](changes.md) | How does a bounded record tell a copy all that it has missed? |
+| | [Pulling changes](pulling-changes.md) | How does a table show a deletion, and where does a cursor go? |
 | | [Backup](backup.md) | How does a backup know what has changed, and what does it cost the main job? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |

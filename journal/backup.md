@@ -60,6 +60,31 @@ The restored cluster's daily counts, least, greatest, first and last values were
 
 Two fifths of an unchanged backup's CPU is the fingerprint. A restore costs what ordinary writes do, since it decodes blocks and writes points. That is what rebuilds the directory and fits any size of cluster.
 
+## Reading only what has changed
+
+Reading everything grew with history, to a day or more on a busy fleet with five years. Once ranges had [a record of changes](changes.md), each part's index took a cursor.
+The record only says which bands to compare. What is stored is still what a scan returned, and no delete is replayed, which was the fear above. A refused cursor means comparing all.
+A fingerprint for each file was the other way, and was not built: files do not end where bands do, and compaction recuts them.
+
+Reading the stored files back still grows with history, so it went to the gateways. The command could have done it, but all of a fleet's files would then pass through one machine.
+The first plan was a pass of its own after all the copying. That was wrong: mending a damaged part of the empty feeder then reads it after the others, and can miss a reading that gets its feeder meanwhile.
+So each part is copied, read back and mended as one task.
+
+`experiments/backup-cost/measure.sh` gave these, in ms of CPU for three backups with nothing new. Five nodes and a gateway shared three cores of a busy machine, with 1,000 meters.
+The nodes' figures include what they use when idle, 70 to 100 ms a second.
+
+| history | parts | nodes at 22b4274 | nodes now | the same, less idling | gateway |
+|---|---|---|---|---|---|
+| 2 days, 17 million points | 11 | 372, 376, 443 | 118, 105, 124 | 69 to 83 | 164 to 221 |
+| 20 days | 23 | 3,713, 3,443, 3,242 | 223, 315, 233 | 123 to 162 | 1,198 to 1,326 |
+| 200 days | 22 | not run | 406, 278, 363 | 50 to 159 | 8,741 to 9,542 |
+
+So the nodes pay about 6 ms for each part, whatever it holds. That doubled while the ranges did, and was level over the next tenfold.
+At 20 days, taking the gateway's share for what the nodes would pay, the cursor alone saves about 2.0 s of 3.5, and the gateway 1.2 s more. With no gateway the nodes' cost still grows with history.
+
+Four bugs were planted, and each failed a test: taking the cursor after the reads, keeping one for a partial backup, ending a change a nanosecond early, and passing a part that a gateway found damaged.
+By hand, a place that abbebab had begun was continued after an upgrade, through a correction, a refiled reading, a delete and the retention. Each restore equalled an export.
+
 ## Checks
 
 Four bugs were planted. Keeping a band that has lost points, and pruning too much, failed the tests at once. Comparing counts alone, and reusing objects from before the base, passed; each now has a test.
@@ -79,7 +104,7 @@ the queries of meters that only lie between those of the backup, at the price of
 
 ## Not done
 
-- Skipping the read. Keepers could keep a fingerprint for each file. It matters once a fleet holds several years.
+- A change has its whole band read, for all of the part's meters. So corrections that are scattered over all times still have most of it read.
 - A restore begins in one range, and spreads only as that splits. Splitting at the backup's bounds first would help a large fleet.
 - At first every whole restore set the backup's retention. Review found that `--overwrite` into a live cluster, whose retention had since been turned off, so removed 768,000 of 1,536,001 points unasked.
   Now only a cluster that was empty takes settings, and only those that it lacks.
