@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/node/tree"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -26,8 +26,8 @@ var (
 	rate        = flag.Int("rate", 400, "batches a second")
 	batchPoints = flag.Int("batch", 500, "points in one, which cost as much as 5,000")
 	newShare    = flag.Float64("new", 0.5, "new meters in the mean batch")
-	couriers    = flag.Float64("couriers", 0.5, "couriers for each span")
-	leastSpan   = flag.Float64("span", 0.7, "ranges in the least span, as a multiple of the root of all")
+	couriers    = flag.Bool("couriers", true, "whether the plan has any")
+	leastSpan   = flag.Int("span", 45, "ranges in the least span")
 	packet      = flag.Duration("packet", 150*time.Microsecond, "price of a message and its acknowledgement, at each end")
 	spare       = flag.Float64("spare", 0.45, "share of a core that replication and the host leave")
 	dial        = flag.Duration("dial", 200*time.Millisecond, "longest delay of a link that has been idle")
@@ -46,6 +46,7 @@ const (
 	// A failed batch is sent again each second, for resendFor.
 	resendFor   = 30 * time.Second
 	reportEvery = 5
+	topRanges   = 235 // those of points
 	// A search learns of so many neighbours.
 	siblings   = 8
 	newChannel = "new"
@@ -73,7 +74,6 @@ func main() {
 	}
 	cutRanges()
 	gatherers, carriers := drawPlan()
-	fmt.Println(len(ranges), "ranges,", len(gatherers), "spans,", len(carriers), "couriers")
 	gap := time.Second * time.Duration(*doors) / time.Duration(*rate)
 	for _, m := range machines[:*doors] {
 		after(upTo(gap), func() { m.collect(gap) })
@@ -123,20 +123,31 @@ func cutRanges() {
 	}
 }
 
+// drawPlan cuts, as the tree does, only at the few ranges of its top.
 func drawPlan() (gatherers, carriers []*machine) {
 	plan = protocol.GatherPlan{Ranges: len(ranges), Pace: protocol.MaxWavePace}
-	least, order := int(*leastSpan*math.Sqrt(float64(len(ranges)))), dice.Perm(*servers)
-	for at := 0; at+least < len(feeders); at += least + dice.IntN(least) {
-		m := machines[order[len(gatherers)]]
-		span := protocol.GatherSpan{Start: keys.Feeders(feeders[at], feeders[at]).Start, Gatherers: []string{m.addr}}
-		for _, seat := range ranges[at].Seats[1:] {
+	cuts := []int{0, len(feeders)}
+	for _, cut := range dice.Perm(len(feeders))[:topRanges] {
+		if at, _ := slices.BinarySearch(cuts, cut); cut > 0 && min(cut-cuts[at-1], cuts[at]-cut) >= *leastSpan {
+			cuts = slices.Insert(cuts, at, cut)
+		}
+	}
+	largest := 0
+	for i, at := range dice.Perm(*servers)[:len(cuts)-1] {
+		first := feeders[cuts[i]]
+		span := protocol.GatherSpan{Start: keys.Feeders(first, first).Start, Gatherers: []string{machines[at].addr}}
+		for _, seat := range ranges[cuts[i]].Seats[1:] {
 			span.Gatherers = append(span.Gatherers, seat.Node.Addr)
 		}
-		plan.Spans, gatherers = append(plan.Spans, span), append(gatherers, m)
+		plan.Spans, gatherers, largest = append(plan.Spans, span), append(gatherers, machines[at]), max(largest, cuts[i+1]-cuts[i])
 	}
-	for _, at := range order[len(gatherers):][:int(*couriers*float64(len(gatherers)))] {
-		plan.Couriers, carriers = append(plan.Couriers, machines[at].addr), append(carriers, machines[at])
+	if *couriers {
+		plan.Crews = tree.CrewsOf(plan.Spans)
 	}
+	for _, addr := range slices.Concat(plan.Crews...) {
+		carriers = append(carriers, byAddr[addr])
+	}
+	fmt.Println(len(ranges), "ranges,", len(gatherers), "spans of up to", largest, "ranges,", len(carriers), "couriers")
 	return gatherers, carriers
 }
 

@@ -22,18 +22,25 @@ const pointsPerCourier = 32 << 10
 // consignments spreads a client's writes over as few couriers as will do, so that its links to them stay in use.
 type consignments struct {
 	mu sync.Mutex
-	// order has the couriers of plan by their lots, which salt makes this client's own. Few clients change theirs when the plan changes.
+	// crews are those of plan, each in the order of its lots, which salt makes this client's own. Few clients change couriers when the plan changes.
 	plan  *protocol.GatherPlan
-	order []string
+	crews [][]string
 	salt  uint64
-	// points have been sent in the beat of this number.
+	// Each crew has been sent about so many points in the beat of this number.
 	beat   time.Duration
 	points int
 }
 
-// couriersFor returns those that a write is to try, in order.
-func (r *Router) couriersFor(now time.Duration, plan *protocol.GatherPlan, points int) (addrs []string) {
-	if len(plan.Couriers) == 0 {
+// crew has the couriers of some spans that have not failed a write, of which the first takes its requests.
+type crew struct {
+	couriers []string
+	// filling is the parcel that leaves at the end of this step, if any does.
+	filling *consignment
+}
+
+// crewsFor returns a write's own copy of each of a plan's.
+func (r *Router) crewsFor(now time.Duration, plan *protocol.GatherPlan, points int) []crew {
+	if len(plan.Crews) == 0 {
 		return nil
 	}
 	c := &r.consignments
@@ -43,21 +50,33 @@ func (r *Router) couriersFor(now time.Duration, plan *protocol.GatherPlan, point
 		c.salt = r.newID()
 	}
 	if c.plan != plan {
-		c.plan, c.order = plan, slices.SortedFunc(slices.Values(plan.Couriers), func(a, b string) int { return cmp.Compare(c.lot(a), c.lot(b)) })
+		c.plan, c.crews = plan, nil
+		for _, addrs := range plan.Crews {
+			c.crews = append(c.crews, slices.SortedFunc(slices.Values(addrs), func(a, b string) int { return cmp.Compare(c.lot(a), c.lot(b)) }))
+		}
 	}
 	if beat := now / protocol.MaxWavePace; beat != c.beat {
 		c.beat, c.points = beat, 0
 	}
-	var suspects []string
-	for i := range c.order {
-		if addr := c.order[(c.points/pointsPerCourier+i)%len(c.order)]; r.avoids(now, addr) {
+	crews := make([]crew, len(c.crews))
+	for i, addrs := range c.crews {
+		crews[i].couriers = r.suspectsLast(now, addrs, c.points/pointsPerCourier)
+	}
+	c.points += points / len(crews)
+	return crews
+}
+
+// suspectsLast lists addrs round from a position.
+func (r *Router) suspectsLast(now time.Duration, addrs []string, first int) []string {
+	var sound, suspects []string
+	for i := range addrs {
+		if addr := addrs[(first+i)%len(addrs)]; r.avoids(now, addr) {
 			suspects = append(suspects, addr)
 		} else {
-			addrs = append(addrs, addr)
+			sound = append(sound, addr)
 		}
 	}
-	c.points += points
-	return append(addrs, suspects...)
+	return append(sound, suspects...)
 }
 
 func (c *consignments) lot(addr string) uint64 {
@@ -69,15 +88,19 @@ func (c *consignments) lot(addr string) uint64 {
 // consignment is a parcel of one write's requests.
 type consignment struct {
 	parcel
-	shares []*share
+	courier string
+	shares  []*share
 }
+
+func (sh *share) hasCourier() bool { return sh.crew != nil && len(sh.crew.couriers) > 0 }
 
 // consign puts a request in the parcel that leaves at the end of this step.
 func (s *scatter) consign(sh *share, request *protocol.GatherRequest) {
-	if last := len(s.parcels) - 1; last < 0 || s.parcels[last].call != nil || s.parcels[last].isFull() {
-		s.parcels = append(s.parcels, new(consignment))
+	c := sh.crew.filling
+	if c == nil || c.call != nil || c.isFull() {
+		c = &consignment{courier: sh.crew.couriers[0]}
+		sh.crew.filling, s.parcels = c, append(s.parcels, c)
 	}
-	c := s.parcels[len(s.parcels)-1]
 	c.shares = append(c.shares, sh)
 	item := protocol.ParcelItem{To: sh.gatherers[0], Begun: s.begun, First: sh.hasTicket() && sh.offers == 1, Request: *request}
 	c.add(item, func(reply *protocol.GatherReply) { s.takeCarried(c, sh, reply) })
@@ -88,7 +111,7 @@ func (s *scatter) sendParcels() {
 		if c.call != nil {
 			continue
 		}
-		c.send(s.env, s.couriers[0])
+		c.send(s.env, c.courier)
 		for _, sh := range c.shares {
 			sh.call = c.call
 		}
@@ -97,12 +120,12 @@ func (s *scatter) sendParcels() {
 
 // takeCarried acts on an answer that has come by a courier, or stands for one.
 func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherReply) {
-	call := c.call
-	if at := slices.Index(s.couriers, call.Addr); at >= 0 && c.failed && call.failure != Busy {
-		s.couriers = slices.Delete(s.couriers, at, at+1)
+	call, crew := c.call, sh.crew
+	if at := slices.Index(crew.couriers, call.Addr); at >= 0 && c.failed && call.failure != Busy {
+		crew.couriers = slices.Delete(crew.couriers, at, at+1)
 	} else if at >= 0 && reply.Fault.Code == protocol.Unavailable {
 		// Nobody can tell whose fault it is that a courier does not reach a gatherer, so the next of each is tried.
-		s.couriers = append(slices.Delete(s.couriers, at, at+1), call.Addr)
+		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), call.Addr)
 	}
 	if c.failed && call.failure != Busy {
 		sh.complaints.failed(call)
@@ -123,7 +146,7 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 
 // repeat makes an offer again whose courier has failed. A gatherer remembers only carried ones.
 func (s *scatter) repeat(sh *share) {
-	if len(s.couriers) > 0 {
+	if sh.hasCourier() && !s.router.avoids(s.now, sh.gatherers[0]) {
 		s.offer(sh)
 	} else {
 		s.take(sh, doubtAll())

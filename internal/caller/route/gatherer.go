@@ -26,6 +26,8 @@ const (
 	leastGatheredBytes = 8 * maxWaveBytes
 	// A wave that has fullWavePiece points for each range leaves before the beat, and so shares no sync. A piece has room for ten times as many.
 	fullWavePiece = 8192
+	// A core cannot call more than vastSpan ranges at every beat. The top of a large tree has too few places to cut all spans smaller.
+	vastSpan = 160
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
 	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
@@ -70,6 +72,8 @@ type gathering struct {
 	askedAt, leftAt time.Duration
 	// took is how long a wave has lately taken to be half answered.
 	took time.Duration
+	// vast means that it is carried to, and has over vastSpan ranges.
+	vast bool
 	// behind counts the waves that are mostly unsaved, though their ranges have had time.
 	behind int
 }
@@ -220,6 +224,7 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
 	of.hear(now, request)
+	of.vast = item.Carried && len(of.known) > vastSpan
 	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
 	if apart && !of.sequel && item.Carried {
 		return refuseToGather(protocol.Overtaken, "the ticket is too old") // in a backlog, each such date would have a whole wave
@@ -269,6 +274,9 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 // beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
 func (at *gathering) beat() time.Duration {
 	beat := at.pace
+	if at.vast {
+		beat *= 2
+	}
 	for 2*beat <= min(3*at.took, longestBeat) {
 		beat *= 2
 	}

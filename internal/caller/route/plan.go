@@ -54,7 +54,7 @@ func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 
 // leastTimeout is the shortest with which a write is gathered.
 func leastTimeout(plan *protocol.GatherPlan) time.Duration {
-	if len(plan.Couriers) > 0 {
+	if len(plan.Crews) > 0 {
 		return 4 * plan.Pace
 	}
 	return 2 * plan.Pace
@@ -81,11 +81,11 @@ func sharesOf(plan *protocol.GatherPlan, points *batch.Builder) (shares []*share
 	for from := 0; from < points.Len(); from = shares[len(shares)-1].to {
 		first := points.Key(from)
 		next := sort.Search(len(spans), func(i int) bool { return first.Less(spans[i].Start) })
-		s := &share{from: from, to: points.Len(), span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, gatherers: spans[next-1].Gatherers}
+		s := &share{from: from, to: points.Len(), position: next - 1, span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, gatherers: spans[next-1].Gatherers}
 		if next < len(spans) {
 			s.to, s.span.End = points.Search(spans[next].Start), spans[next].Start
 		}
-		if len(plan.Couriers) > 0 { // the next span's are a last resort, since the ranges are too many to call
+		if len(plan.Crews) > 0 { // the next span's are a last resort, since the ranges are too many to call
 			s.gatherers = slices.Concat(s.gatherers, spans[next%len(spans)].Gatherers)
 		}
 		shares = append(shares, s)

@@ -42,9 +42,8 @@ type scatter struct {
 	// carried means that the plan has couriers. passage is then set once the throttle has let the write in.
 	carried bool
 	passage *passage
-	// couriers are those that have not failed it, of which the first takes its requests. parcels are those that have not ended.
-	couriers []string
-	parcels  []*consignment
+	// parcels are those that have not ended.
+	parcels []*consignment
 	// retryAt is when the shares that were refused go to the courier again, in one parcel.
 	retryAt time.Duration
 }
@@ -53,6 +52,9 @@ type scatter struct {
 type share struct {
 	from, to int
 	span     keys.Span
+	// position is that of its span in the plan. crew is nil unless the write is carried.
+	position int
+	crew     *crew
 	// gatherers are those that have not failed it. The first has it now.
 	gatherers []string
 	ticket    receipts.Ticket
@@ -143,8 +145,12 @@ func (s *scatter) decide() {
 	shares := sharesOf(plan, points)
 	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans), enough) {
 		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
-		s.couriers = s.router.couriersFor(s.now, plan, points.Len())
-		if s.carried = len(s.couriers) > 0; !s.carried {
+		crews := s.router.crewsFor(s.now, plan, points.Len())
+		if s.carried = len(crews) > 0; s.carried {
+			for _, sh := range shares {
+				sh.crew = &crews[sh.position*len(crews)/len(plan.Spans)]
+			}
+		} else {
 			s.takeSpares()
 		}
 	}
@@ -177,7 +183,7 @@ func (s *scatter) holdsUp(sh *share) bool {
 
 // detour is about how much longer an answer may take by way of a courier.
 func (s *scatter) detour() time.Duration {
-	if len(s.couriers) == 0 {
+	if !s.carried {
 		return 0
 	}
 	return s.pace
@@ -204,7 +210,7 @@ func (s *scatter) send(sh *share) {
 }
 
 func (s *scatter) ask(sh *share, request *protocol.GatherRequest) {
-	if len(s.couriers) > 0 {
+	if sh.hasCourier() {
 		s.consign(sh, request)
 		return
 	}
@@ -295,7 +301,7 @@ func (s *scatter) silent(sh *share) bool {
 
 func (s *scatter) backOff(sh *share) {
 	sh.nextAt = s.now + s.pause(sh.refusals+2, flow.MaxPause)
-	if sh.refusals++; len(s.couriers) > 0 {
+	if sh.refusals++; sh.hasCourier() {
 		if s.retryAt <= s.now {
 			s.retryAt = sh.nextAt + s.pace
 		}

@@ -29,8 +29,12 @@ func (w *world) enlarge(plan *protocol.GatherPlan) {
 		return
 	}
 	plan.Pace = cmp.Or(w.wavePace, plan.Pace)
+	var crew []string
 	for _, m := range w.machines[:min(w.couriers, len(w.machines))] {
-		plan.Couriers = append(plan.Couriers, m.self.Addr)
+		crew = append(crew, m.self.Addr)
+	}
+	if crew != nil {
+		plan.Crews = [][]string{crew, crew[len(crew)/2:]}
 	}
 }
 

@@ -19,8 +19,10 @@ const (
 )
 
 // leastSpan times the root of all ranges is the least that a span has. The mean is a third more.
-// Couriers take most of a span's cost from the writes, so with them it is smaller.
-const leastSpan, leastCarriedSpan = 1.25, 0.7
+const leastSpan = 1.25
+
+// Couriers take most of a span's cost from the writes, so with them its least number of ranges stops growing.
+const leastCarriedSpan = 45
 
 // A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
 const courierNodes = 100
@@ -34,35 +36,44 @@ func (t *Tree) GatherPlan() *protocol.GatherPlan {
 	for 2*plan.Pace <= min(max(time.Duration(totals.Nodes)*pacePerNode, time.Duration(totals.Ranges)*pacePerRange), protocol.MaxWavePace) {
 		plan.Pace *= 2
 	}
-	least := leastSpan
+	least := math.Sqrt(float64(totals.Ranges)) * leastSpan
 	if totals.Nodes >= courierNodes {
-		least = leastCarriedSpan
+		least = min(least, leastCarriedSpan)
 	}
-	for _, cut := range t.top.cuts(math.Sqrt(float64(totals.Ranges)) * least) {
+	for _, cut := range t.top.cuts(least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
 	}
-	if totals.Nodes >= courierNodes {
-		plan.Couriers = couriersOf(plan.Spans)
-	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
+	if totals.Nodes >= courierNodes {
+		plan.Crews = CrewsOf(plan.Spans)
+	}
 	return plan
 }
 
-// couriersOf chooses one for every two spans, from nodes that gather none. The spans are in the order of their cuts, so the choice seldom changes.
-func couriersOf(spans []protocol.GatherSpan) (couriers []string) {
+// A crew has up to crewSpans, and half as many couriers. So neither a courier nor a gatherer has more partners as the cluster grows.
+const crewSpans = 32
+
+// CrewsOf chooses the couriers of some ascending spans from among their own nodes, but for those that have a duty already.
+func CrewsOf(spans []protocol.GatherSpan) [][]string {
 	taken := map[string]bool{}
 	for _, span := range spans {
 		taken[span.Gatherers[0]] = true
 	}
-	for _, span := range spans {
-		for _, addr := range slices.Backward(span.Gatherers) {
-			if !taken[addr] && 2*len(couriers) < len(spans) {
-				couriers, taken[addr] = append(couriers, addr), true
-				break
-			}
+	crews := make([][]string, (len(spans)+crewSpans-1)/crewSpans)
+	for i, span := range spans {
+		crew := &crews[i*len(crews)/len(spans)]
+		*crew = append(*crew, span.Gatherers...)
+	}
+	for i, addrs := range crews {
+		// The order never changes, so a new span or seat changes few couriers.
+		slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(mix(hashString(a), 0), mix(hashString(b), 0)) })
+		addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return taken[addr] })
+		crews[i] = addrs[:min(len(addrs), len(spans)/len(crews)/2+1)]
+		for _, addr := range crews[i] {
+			taken[addr] = true
 		}
 	}
-	return couriers
+	return crews
 }
 
 // GatherersAmong returns those of some addresses that a plan could name.

@@ -5,10 +5,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // topOf returns the top of ranges with these levels. The id of each is its position.
@@ -62,6 +64,29 @@ func TestNoSpanIsFarLargerThanTheRest(t *testing.T) {
 		}
 		if sum/runs > 3.5 {
 			t.Errorf("of %d ranges, the largest span has %.1f times their root", ranges, sum/runs)
+		}
+	}
+}
+
+func TestNoNodeHasTwoDutiesOrMorePartnersInALargerCluster(t *testing.T) {
+	for _, count := range []int{20, 57, 250} {
+		r, spans, duties := rand.New(rand.NewPCG(1, 0)), make([]protocol.GatherSpan, count), map[string]int{}
+		for i := range spans {
+			spans[i].Gatherers, duties[strconv.Itoa(i)] = []string{strconv.Itoa(i)}, 1
+			for range 4 {
+				spans[i].Gatherers = append(spans[i].Gatherers, strconv.Itoa(r.IntN(5*count)))
+			}
+		}
+		crews := CrewsOf(spans)
+		for _, crew := range crews {
+			if len(crew) < 8 || len(crew) > 17 || count > 32*len(crews) {
+				t.Errorf("%d spans have %d crews, one of %d couriers", count, len(crews), len(crew))
+			}
+			for _, addr := range crew {
+				if duties[addr]++; duties[addr] > 1 {
+					t.Errorf("with %d spans, node %s has two duties", count, addr)
+				}
+			}
 		}
 	}
 }

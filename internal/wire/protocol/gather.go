@@ -21,8 +21,8 @@ type GatherPlan struct {
 	// Ranges is how many the cluster has, and Pace the longest that a wave should wait for writes.
 	Ranges int
 	Pace   time.Duration
-	// Couriers, if there are any, are the addresses of the nodes through which gatherers should be called.
-	Couriers []string
+	// Crews, if there are any, share the spans evenly and in order. Each has the addresses of the couriers through which its gatherers should be called.
+	Crews [][]string
 }
 
 // GatherSpan is some neighbouring ranges, with the addresses of the nodes to try, in order.

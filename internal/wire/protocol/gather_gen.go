@@ -60,9 +60,12 @@ func (z *GatherPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Ranges)
 	o = msgp.AppendDuration(o, z.Pace)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Couriers)))
-	for za0003 := range z.Couriers {
-		o = msgp.AppendString(o, z.Couriers[za0003])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Crews)))
+	for za0003 := range z.Crews {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Crews[za0003])))
+		for za0004 := range z.Crews[za0003] {
+			o = msgp.AppendString(o, z.Crews[za0003][za0004])
+		}
 	}
 	return
 }
@@ -146,23 +149,40 @@ func (z *GatherPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Couriers")
+		err = msgp.WrapError(err, "Crews")
 		return
 	}
 	if zb0005 > z346cb9e2limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Couriers) >= int(zb0005) {
-		z.Couriers = (z.Couriers)[:zb0005]
+	if cap(z.Crews) >= int(zb0005) {
+		z.Crews = (z.Crews)[:zb0005]
 	} else {
-		z.Couriers = make([]string, zb0005)
+		z.Crews = make([][]string, zb0005)
 	}
-	for za0003 := range z.Couriers {
-		z.Couriers[za0003], bts, err = msgp.ReadStringBytes(bts)
+	for za0003 := range z.Crews {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Couriers", za0003)
+			err = msgp.WrapError(err, "Crews", za0003)
 			return
+		}
+		if zb0006 > z346cb9e2limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Crews[za0003]) >= int(zb0006) {
+			z.Crews[za0003] = (z.Crews[za0003])[:zb0006]
+		} else {
+			z.Crews[za0003] = make([]string, zb0006)
+		}
+		for za0004 := range z.Crews[za0003] {
+			z.Crews[za0003][za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Crews", za0003, za0004)
+				return
+			}
 		}
 	}
 	o = bts
@@ -179,8 +199,11 @@ func (z *GatherPlan) Msgsize() (s int) {
 		}
 	}
 	s += msgp.IntSize + msgp.DurationSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Couriers {
-		s += msgp.StringPrefixSize + len(z.Couriers[za0003])
+	for za0003 := range z.Crews {
+		s += msgp.ArrayHeaderSize
+		for za0004 := range z.Crews[za0003] {
+			s += msgp.StringPrefixSize + len(z.Crews[za0003][za0004])
+		}
 	}
 	return
 }
