@@ -52,7 +52,7 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 			send(outcome)
 		}
 	case !s.ready():
-		answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Unavailable, Message: s.Advertise + " does not reach its peers"}})
+		answer(route.RefuseAsCutOff(item))
 		return
 	case item.To != "":
 		s.metrics.carried.Inc()

@@ -18,6 +18,7 @@ type answers struct {
 	departure
 	unsent  protocol.ParcelReply
 	awaited int
+	spoken  bool
 }
 
 // Open passes each item of a parcel to take, which must see that it is answered once, as Take does. send must not block.
@@ -35,10 +36,18 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 			a.add(protocol.ParcelAnswer{Item: uint32(i), Reply: *reply}, answerWait(carried, pace, g.clock()-cameAt, reply))
 		})
 	}
+	a.mu.Lock()
+	if !a.spoken {
+		a.leaveBy(cameAt + firstFrameBy(paceOf(&parcel.Items[0].Request)))
+	}
+	a.mu.Unlock()
 	if !a.Done() {
 		g.run(a)
 	}
 }
+
+// firstFrameBy is when a parcel has had a frame, if only an empty one. A node that answers Hellos may yet never have got it.
+func firstFrameBy(pace time.Duration) time.Duration { return 2 * pace }
 
 // answerWait is how long an answer waits for the rest of its parcel's, which came so long ago.
 func answerWait(carried bool, pace, age time.Duration, reply *protocol.GatherReply) time.Duration {
@@ -63,7 +72,7 @@ func (a *answers) add(answer protocol.ParcelAnswer, wait time.Duration) {
 // flush needs mu, which keeps the frames in order.
 func (a *answers) flush() {
 	a.send(&a.unsent, a.awaited == 0)
-	a.unsent, a.leaveAt, a.closed = protocol.ParcelReply{}, Forever, a.awaited == 0
+	a.unsent, a.leaveAt, a.spoken, a.closed = protocol.ParcelReply{}, Forever, true, a.awaited == 0
 }
 
 // Over implements Task.

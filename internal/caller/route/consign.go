@@ -121,20 +121,22 @@ func (s *scatter) sendParcels() {
 // takeCarried acts on an answer that has come by a courier, or stands for one.
 func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherReply) {
 	call, crew := c.call, sh.crew
-	if at := slices.Index(crew.couriers, call.Addr); at >= 0 && c.failed && call.failure != Busy {
+	lost := reply.Fault.Code == protocol.Moved || c.failed && call.failure != Busy
+	if at := slices.Index(crew.couriers, call.Addr); at >= 0 && lost {
 		crew.couriers = slices.Delete(crew.couriers, at, at+1)
-	} else if at >= 0 && reply.Fault.Code == protocol.Unavailable {
-		// Nobody can tell whose fault it is that a courier does not reach a gatherer, so the next of each is tried.
+	} else if at >= 0 && reply.Fault.Code == protocol.Unavailable && sh.unreached {
+		// A courier that reaches neither of two gatherers may be the one at fault.
 		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), call.Addr)
 	}
-	if c.failed && call.failure != Busy {
-		sh.complaints.failed(call)
-		if sh.call, sh.repeats = nil, sh.repeats || sh.hasTicket() && call.failure == Broken; !sh.repeats {
+	if lost {
+		sh.complaints.note(call.Addr, cmp.Or(reply.Fault.Message, errSilent.Error()))
+		if sh.call, sh.repeats = nil, sh.repeats || reply.Fault.Code == protocol.OK; !sh.repeats {
 			sh.ticket = noTicket
 		}
 		return
 	}
 	if reply.Fault.Code == protocol.Unavailable {
+		sh.unreached = true
 		s.router.shun(s.now, sh.gatherers[0])
 	}
 	s.noteLoad(sh, reply)

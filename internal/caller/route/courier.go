@@ -80,7 +80,7 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	bytes := copiesCarried * itemBytes(&item)
 	switch {
 	case g.stopping:
-		return refuseToGather(protocol.Unavailable, "its courier is stopping")
+		return refuseToGather(protocol.Moved, "it is stopping")
 	case road == nil:
 		return refuseToGather(protocol.Unavailable, "its courier knows of no such gatherer")
 	case itemBytes(&item) > protocol.MaxRequestBytes-2*fullParcelBytes:
@@ -163,7 +163,7 @@ func (t *trip) Close(error) {
 		return
 	}
 	for i := range t.parcel.items {
-		t.parcel.answer(i, refuseToGather(protocol.Unavailable, "its courier is stopping"))
+		t.parcel.answer(i, refuseToGather(protocol.Moved, "it is stopping"))
 	}
 }
 

@@ -136,6 +136,15 @@ func refuseToGather(code protocol.Code, why string) *protocol.GatherReply {
 	return &protocol.GatherReply{Fault: protocol.Fault{Code: code, Message: why}}
 }
 
+// RefuseAsCutOff is the answer of a node that does not reach its peers.
+func RefuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
+	code := protocol.Unavailable
+	if item.To != "" {
+		code = protocol.Moved
+	}
+	return refuseToGather(code, "it does not reach its peers")
+}
+
 const gathererBehind = "scattered writes are arriving faster than their ranges take them"
 
 func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {

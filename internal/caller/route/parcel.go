@@ -14,8 +14,9 @@ const fullParcelBytes = 1 << 20
 
 // parcel is the sender's side of a protocol.Parcel.
 type parcel struct {
-	items []protocol.ParcelItem
-	bytes int
+	items    []protocol.ParcelItem
+	bytes    int
+	hasOffer bool
 	// answers has one for each item, which is nil once it has been called. awaited counts the others.
 	answers []func(*protocol.GatherReply)
 	awaited int
@@ -27,6 +28,7 @@ type parcel struct {
 func (p *parcel) add(item protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 	p.items, p.answers = append(p.items, item), append(p.answers, answer)
 	p.bytes, p.awaited = p.bytes+itemBytes(&item), p.awaited+1
+	p.hasOffer = p.hasOffer || item.Request.Ticket.Gatherer != 0
 }
 
 func itemBytes(item *protocol.ParcelItem) int {
@@ -62,13 +64,26 @@ func (p *parcel) listen(e *env, life time.Duration, maySend bool) (over bool) {
 	case call.err != nil:
 	case !maySend && call.stream.Withdraw():
 		call.Fail(Busy, errNeverSent)
-	case maySend && e.hasFallenSilent(call, protocol.MaxWavePace, e.firstOr(call, e.router.parcelPatience(e.now, call)), life):
+	case maySend && p.isSilent(e, life):
 		call.failAsSilent()
 	default:
 		return false
 	}
 	p.end(e)
 	return true
+}
+
+func (p *parcel) isSilent(e *env, life time.Duration) bool {
+	pace, patience := paceOf(&p.items[0].Request), e.router.parcelPatience(e.now, p.call)
+	if pace == protocol.MaxWavePace {
+		patience = e.firstOr(p.call, patience)
+	} else if !p.hasOffer {
+		patience = e.router.leaderPatience()
+	}
+	if p.call.answeredAt == 0 {
+		life = firstFrameBy(pace)
+	}
+	return e.hasFallenSilent(p.call, pace, patience, life)
 }
 
 func (p *parcel) takeFrame(e *env) error {

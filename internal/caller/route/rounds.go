@@ -314,7 +314,9 @@ func (r *rounds) receive(a *attempt) {
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
-		if call.err == nil {
+		if call.err == nil && reply.Results[i].Fault.Code == protocol.Unavailable {
+			p.unavailable = true
+		} else if call.err == nil {
 			p.heardAt = r.env.now
 		}
 		asked := a.request.Pieces[i].Asks

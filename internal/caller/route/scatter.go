@@ -61,8 +61,8 @@ type share struct {
 	ticketAt  time.Duration
 	// early means that the ticket is a spare.
 	early bool
-	// strained means that an answer by a courier has shown load.
-	strained bool
+	// strained means that an answer by a courier has shown load, and unreached that one has ruled a gatherer out.
+	strained, unreached bool
 	// repeats means that the ticket has been offered, by a courier that has then failed.
 	repeats bool
 	// call offers the points if there is a ticket, and otherwise asks for one. It may be a parcel's.

@@ -52,6 +52,10 @@ var courierBugs = []plantedBug{
 		new: "!BUG && !a.closed && a.due(a.leaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
 	{
+		name: "wait for a lost parcel as for a slow wave", file: "caller/route/parcel.go", old: "if p.call.answeredAt == 0 {",
+		new: "if !BUG && p.call.answeredAt == 0 {", story: "TestATripThatIsLostOnItsWayFailsNoWrite",
+	},
+	{
 		name: "throttle for a stuck range", file: "caller/route/consign.go", old: "{ return sh.strained }",
 		new: "{ return BUG || sh.strained }", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
@@ -64,8 +68,8 @@ var courierBugs = []plantedBug{
 		new: "if !BUG {\np.heardAt = r.env.now\n}", story: "TestACarriedWaveWaitsForAnElection",
 	},
 	{
-		name: "keep the carried points of a range that is out of reach", file: "caller/route/wave.go", old: "return w.carried && !w.due(",
-		new: "return BUG || w.carried && !w.due(", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
+		name: "keep the carried points of a range that is out of reach", file: "caller/route/wave.go", old: "return w.carried && (",
+		new: "return BUG || w.carried && (", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
 	},
 	{
 		name: "give a new gatherer no time to connect", file: "caller/route/gatherer.go", old: "at.warmAt = now + warmUp",
@@ -95,7 +99,10 @@ func isTrip(x *exchange) bool {
 
 // forbidSenders fails the story if a write takes its points or its recall to a range itself. Only a wave's calls name no width.
 func (w *world) forbidSenders(x *exchange) {
-	if x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes > 0 {
+	if x.method != protocol.MethodWrite {
+		return
+	}
+	if request := routetest.Decode[protocol.WriteRequest](x.request); request.Nodes > 0 && request.Pieces[0].Range == pointsRange {
 		w.failf("a sender has called a range")
 	}
 }
@@ -144,6 +151,15 @@ func TestACourierThatFailsIsPassedOver(t *testing.T) {
 	}
 }
 
+// Its gatherer still answers Hellos.
+func TestATripThatIsLostOnItsWayFailsNoWrite(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		w.weather.intercept = func(_ *machine, x *exchange) bool { return isTrip(x) && carriesPoints(x.method, x.request) }
+		w.complain(w.write(w.newClient(), w.spread()))
+		w.complain(w.read())
+	})
+}
+
 func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"at once": 0, "when its gatherer has forgotten it": 6 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -151,8 +167,10 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 				var offer *exchange
 				points, c, answered := w.spread(), w.newClient(), false
 				c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
-					offer, c.carry, c.detains = x, nil, func(*route.Call) bool { return true }
-					x.deliver = func([]byte, flow.Report) { answered = true }
+					offer, c.carry, c.within = x, nil, func(func()) {} // it stands still
+					x.deliver = func(frame []byte, _ flow.Report) {
+						answered = len(routetest.Decode[protocol.ParcelReply](frame).Answers) > 0
+					}
 					w.call(addr, x)
 				}
 				c.write(points, w.complain)
@@ -160,10 +178,10 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 				w.complain(w.read())
 				w.runFor(wait)
 				w.complain(w.write(w.newClient(), points))
-				if w.complain(w.read()); wait == 0 {
+				if w.complain(w.read()); wait == 0 && offer.addr != itemsOf(offer.method, offer.request)[0].To {
 					w.weather.intercept = func(_ *machine, x *exchange) bool { w.forbidSenders(x); return false }
 				}
-				c.detains = nil
+				c.within = nil
 				offer.broken(route.Broken)
 				w.until("the write ends", func() bool { return !c.busy })
 				w.readOften()

@@ -71,6 +71,10 @@ func (m *machine) takeGather(x *exchange) {
 		gatherer.Meet(m.node.GatherersAmong(strangers))
 	}
 	take := func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+		if item.To != "" && m.node.CutOff() {
+			answer(route.RefuseAsCutOff(item))
+			return
+		}
 		gatherer.Take(item, func(reply *protocol.GatherReply) {
 			if request := &item.Request; item.To != "" {
 				w.logf("%s carries %d bytes to %s for ticket %x: %+v", m, len(request.Batch), item.To, request.Ticket, *reply)

@@ -46,6 +46,7 @@ type GatherRequest struct {
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.
+// Unavailable asks for another gatherer, and Moved for another courier.
 type GatherReply struct {
 	Fault Fault
 	// Ticket is the one that was asked for, or the one for the points that are to come Again.
