@@ -34,6 +34,9 @@ So a calm query pays 4 to 26% more round trips, since its two reads no longer ov
 **What failed on the way.** Three drafts counted too little. A meter that was filed anew after its range had been listed was not followed. Nor was one that had moved long ago, and was filed anew just before the listing.
 And a new feeder in a later batch of names took a meter's steps, though it was not read.
 
+**A wrong answer that it brought.** Each stretch has a share of a feeder's row, or of the row of `all`. A plan with steps was given each share as a row, so counts, averages, filters and rankings of such rows were wrong, with no move at all.
+Sums of sums were right, and those were all that its tests took; a test of SQL found it. Such rows are now added up before the steps, as they are without steps (`TestStepsTakeEachRowOfAFleetsTotalWhole`).
+
 **What remains.** A query is no snapshot. Readings that are deleted while it runs may be missing, even if they have been sent again under a feeder that it has already passed.
 Groups of readings by meter are still read again whole.
 

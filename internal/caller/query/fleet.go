@@ -22,6 +22,8 @@ const spareRows = 64
 // read again after the sweep and after each listing. Readings can be removed, so what those are by then excuses no meter.
 type fleet struct {
 	*source
+	// steps are the source's if its rows are each meter's, and so whole as they come. The rows of a feeder, or of all, must be added up first.
+	steps  *steps
 	total  route.Request
 	ledger ledger
 	// aside are left out of the sweep, and named are for the second read. Each is the start of a meter's keys under a feeder.
@@ -33,7 +35,9 @@ type fleet struct {
 
 // sweep makes the first read of a searched request, and returns the second.
 func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
-	f.total = total
+	if f.total = total; total.Digest.Group == digest.EachMeter {
+		f.steps = f.source.steps
+	}
 	if err = f.setAside(); err == nil {
 		err = f.readUnnamed()
 	}
@@ -217,7 +221,7 @@ func (f *fleet) redoSteps() (err error) {
 	return err
 }
 
-// finish adds the second read to the sweep, for a plan with no steps.
+// finish adds the second read to the sweep, unless the steps take both as they come.
 func (f *fleet) finish() {
 	err := f.ledger.join(len(f.ledger.pages))
 	if err == nil {

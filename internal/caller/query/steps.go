@@ -88,7 +88,11 @@ func (s *steps) holdsMuch() bool { return s.merger.Ready() > ReliedBytes && !s.s
 // fetch gives the merger more of the source, or ends the read.
 func (s *steps) fetch() {
 	src := s.source
-	var err error
+	err := s.takeSums()
+	if err != nil {
+		src.stop(err)
+		return
+	}
 	switch rows := src.rows; rows.await() {
 	case steppedFrames:
 	case nextRun:
@@ -110,4 +114,19 @@ func (s *steps) fetch() {
 			src.read()
 		}
 	}
+}
+
+// takeSums gives the merger all the rows of a fleet that has to add them up first. That ends the read.
+func (s *steps) takeSums() error {
+	src := s.source
+	if src.fleet == nil || src.fleet.steps != nil {
+		return nil
+	}
+	for src.fleet.finish(); len(src.ready) > 0; src.ready = src.ready[1:] {
+		d := &src.ready[0].digested
+		if err := s.merger.AddBuckets(d.Series, nil, d.Loads); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -211,3 +211,22 @@ func TestTheLeastAreSoughtAgainIfMovedMetersHaveCrowdedThemOut(t *testing.T) {
 		t.Errorf("five meters have used 12, and the least are given as %v", rows)
 	}
 }
+
+// Each stretch has a share of a feeder's row, and so do the meters that are named. Steps must see only the whole.
+func TestStepsTakeEachRowOfAFleetsTotalWhole(t *testing.T) {
+	eachFleetPlan(t, func(f *movingFleet, p plan.Plan) {
+		sum := plan.Figure(plan.FigureSum)
+		grouped, ranked := p, p
+		grouped.Groups, grouped.Top = []plan.Group{{By: plan.Feeder, Measures: []plan.Measure{{Op: plan.Count, Of: sum}, {Op: plan.Max, Of: sum}}}}, plan.Top{}
+		ranked.Groups, ranked.Top = nil, plan.Top{K: 3, By: sum}
+		for _, p := range []plan.Plan{grouped, ranked} {
+			got, want := f.ask(p, func() { f.move(-24, 48, true) }, digest.Totals), f.slowly(p)
+			if len(got) == 0 || !slices.EqualFunc(got, want, func(a, b naive.Row) bool {
+				at := min(plan.FigureSum, len(a.Figures)-1)
+				return a.Series == b.Series && a.Figures[0] == b.Figures[0] && math.Abs(a.Figures[at]-b.Figures[at]) < 1e-5
+			}) {
+				f.t.Errorf("got %v, want %v", got, want)
+			}
+		}
+	})
+}
