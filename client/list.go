@@ -44,7 +44,7 @@ func (q ListQuery) Validate() error {
 	case q.Limit < 0:
 		return route.Invalid(errors.New("the limit is negative"))
 	}
-	return check(q.plan())
+	return query.Check(q.plan())
 }
 
 func (q *ListQuery) plan() *plan.Plan {

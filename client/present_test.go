@@ -123,3 +123,18 @@ func TestTwoSlowClocksOfTheThreeThatAnswerHideNoLastReading(t *testing.T) {
 	f, from := withClocksFrom(t, 2, 24*time.Hour, func(node int) bool { return node < 3 })
 	wantLastReading(t, f.client(t, client.Config{Addrs: f.addrs}), from.Add(23*time.Hour))
 }
+
+func TestBucketsUpToAnOpenEndAreCountedByTheNodesClocks(t *testing.T) {
+	const ahead = 100 * 24 * time.Hour
+	f, _ := withClocks(t, -ahead, func(int) bool { return true })
+	c := f.client(t, client.Config{Addrs: f.addrs})
+	for window, want := range map[time.Duration]error{time.Hour: nil, client.MaxBuckets*time.Second + time.Hour: client.ErrInvalid} {
+		q := client.SummaryQuery{Query: client.Query{Meters: []string{"1"}, From: time.Now().Add(-ahead - window)}, Every: time.Second}
+		must(t, q.Validate())
+		rows := c.Summarize(t.Context(), q)
+		if some := rows.Next(); some != (want == nil) || !errors.Is(rows.Err(), want) {
+			t.Errorf("the last %v: got %v, want %v", window, rows.Err(), want)
+		}
+		rows.Close()
+	}
+}

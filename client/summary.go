@@ -39,8 +39,8 @@ type SummaryQuery struct {
 	Increase bool
 }
 
-// Validate returns the ErrInvalid that running the query would, if any.
-func (q SummaryQuery) Validate() error { return cmp.Or(q.refusal(), check(q.plan())) }
+// Validate returns the ErrInvalid that running the query would, if any. Only running it counts the buckets up to an open end.
+func (q SummaryQuery) Validate() error { return cmp.Or(q.refusal(), query.Check(q.plan())) }
 
 // refusal returns what is wrong that its plan would not show.
 func (q *SummaryQuery) refusal() error {

@@ -22,9 +22,9 @@ const (
 	followReach = 2*time.Hour + time.Minute
 )
 
-// Check returns the route.ErrInvalid that running a plan at some time of day would, if any.
-func Check(p *plan.Plan, now int64) error {
-	if _, err := compile(p, now); err != nil {
+// Check returns the route.ErrInvalid that running a plan would, if any. It cannot count the buckets up to an open end.
+func Check(p *plan.Plan) error {
+	if _, err := compile(p); err != nil {
 		return err
 	}
 	_, err := p.Steps()
@@ -49,7 +49,7 @@ var kinds = [...]digest.Kind{
 }
 
 // compile returns the read of a plan's source, as far as that is known without asking the cluster.
-func compile(p *plan.Plan, now int64) (request route.Request, err error) {
+func compile(p *plan.Plan) (request route.Request, err error) {
 	if err := p.Select.Check(); err != nil {
 		return request, route.Invalid(err)
 	}
@@ -57,16 +57,16 @@ func compile(p *plan.Plan, now int64) (request route.Request, err error) {
 		return request, fmt.Errorf("%w: source %d is unknown", route.ErrInvalid, p.Source)
 	}
 	request = Request(&p.Select)
-	if addHints(&request, time.Unix(0, now)); p.Source != plan.Readings {
+	if p.Source != plan.Readings {
 		request.Digest = &digest.Spec{Kind: kinds[p.Source]}
 	}
 	switch p.Source {
 	case plan.Latest:
 		request.From = keys.MinTime
 	case plan.Summaries:
-		err = addBuckets(&request, p.Bucket, now)
+		err = addBuckets(&request, p.Bucket)
 	case plan.Loads, plan.Increases:
-		err = cmp.Or(addBuckets(&request, p.Bucket, now), addTotal(&request, p))
+		err = cmp.Or(addBuckets(&request, p.Bucket), addTotal(&request, p))
 	}
 	return request, route.Invalid(err)
 }
@@ -82,14 +82,17 @@ func addHints(request *route.Request, now time.Time) {
 	request.Recent = now.Sub(from) <= followReach && (open || now.Sub(to) <= to.Sub(from))
 }
 
-func addBuckets(request *route.Request, b plan.Bucket, now int64) (err error) {
+func addBuckets(request *route.Request, b plan.Bucket) (err error) {
 	if request.Digest.Buckets, err = digest.NewBuckets(b.Every, b.Months, cmp.Or(b.Zone, time.UTC), request.From, request.To); err != nil {
 		return err
 	}
-	end := request.To
-	if end == keys.MaxTime {
-		end = now
+	if request.To == keys.MaxTime {
+		return nil
 	}
+	return checkBuckets(request, request.To)
+}
+
+func checkBuckets(request *route.Request, end int64) error {
 	if n := request.Digest.Buckets.Count(request.From, end); n > MaxBuckets && request.From != keys.MinTime {
 		return fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}

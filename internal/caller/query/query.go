@@ -44,7 +44,7 @@ type Driver interface {
 // Run starts a plan, which must not change until the answer has ended. The answer takes in every point that
 // was acknowledged before the call. Errors come from Answer.Err. Close the answer, or read it to the end.
 func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
-	request, err := compile(p, host.TimeOfDay())
+	request, err := compile(p)
 	if err != nil {
 		return Failed(err)
 	}
@@ -59,6 +59,7 @@ func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) 
 	if err != nil {
 		return Failed(route.Invalid(err))
 	}
+	addHints(&request, time.Unix(0, host.TimeOfDay()))
 	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
 	a.source = source{run: &a.run, request: request}
 	if rest != nil {
@@ -75,7 +76,7 @@ func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) 
 // Count returns how many readings a selection has. The keepers do the counting.
 func Count(ctx context.Context, host Host, of plan.Select) (points int64, err error) {
 	p := &plan.Plan{Select: of, Source: plan.Summaries, Bucket: plan.Bucket{Months: 12}}
-	request, err := compile(p, host.TimeOfDay())
+	request, err := compile(p)
 	if err != nil {
 		return 0, err
 	}

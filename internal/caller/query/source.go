@@ -60,9 +60,12 @@ type piece struct {
 	digested route.Digested
 }
 
-// prepare asks the cluster what the request depends on. It fails only if the present is not known.
+// prepare asks the cluster what the request depends on. It fails only if the present is not known, or ends too long a window.
 func (s *source) prepare(p *plan.Plan) (err error) {
 	r, request := s.run, &s.request
+	if err = r.checkOpenEnd(request); err != nil {
+		return err
+	}
 	switch {
 	case p.Source == plan.Latest && p.Select.UntilNow:
 		// Too late a bound lets in a reading that is dated ahead, but too early a one hides true readings.
@@ -78,6 +81,18 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 		}
 	}
 	return err
+}
+
+// checkOpenEnd counts the buckets of a window that has no end. This machine's clock may be far ahead, so it refuses nothing by itself.
+func (r *run) checkOpenEnd(request *route.Request) error {
+	if request.To != keys.MaxTime || request.Digest == nil || !request.Digest.Kind.Buckets() || checkBuckets(request, r.host.TimeOfDay()) == nil {
+		return nil
+	}
+	now, _, err := r.host.Present(r.ctx)
+	if err != nil {
+		return err
+	}
+	return route.Invalid(checkBuckets(request, now))
 }
 
 // lackPresent ends a query that needs the present. One that may be partial lacks everything.
