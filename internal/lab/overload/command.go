@@ -5,6 +5,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type config struct {
 	Feeders, OldMeters, Days int
 	Via, Load                string
 	Scattered, TLS           bool
+	Reconnect                net.IP
 	Beside                   float64
 	Retries                  int
 	Times                    []float64
@@ -95,6 +97,7 @@ everything back. It fails if an answer is wrong or a target is missed. See docs/
 	f.BoolVar(&c.Scattered, "scattered", false, "give each write meters of every feeder")
 	f.BoolVar(&c.TLS, "tls", false, "give the cluster credentials, for flood, burst and hot-range")
 	f.Float64Var(&c.Beside, "beside", 0, "writes a second beside a flood, none of which may fail")
+	f.IPVar(&c.Reconnect, "reconnect", nil, "over HTTP, each of those writes opens a new connection from this loopback address")
 	f.IntVar(&c.Retries, "retries", 2, "times that HTTP users repeat a failed request, at once")
 	f.Float64SliceVar(&c.Times, "times", []float64{2, 5, 10}, "a flood's multiples of capacity")
 	f.DurationVar(&c.Phase, "phase", time.Minute, "length of each overload")

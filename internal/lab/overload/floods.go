@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/lab/bench/target"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -49,6 +50,9 @@ func (s *site) flood(ctx context.Context) error {
 		return err
 	}
 	collectors.retries = 0 // so that every failure shows
+	if h, ok := collectors.writer.(*target.HTTP); ok && s.Reconnect != nil {
+		h.Reconnect(s.Reconnect)
+	}
 	steady, whole := s.stream("other writes", collectors.write), s.soon().next(s.Phase/2*time.Duration(1+3*len(s.Times)))
 	if s.Beside > 0 {
 		s.requests.Go(func() { steady.offer(ctx, s.Beside, whole) })

@@ -49,6 +49,12 @@ func (h *HTTP) LimitConnections(total int) {
 	h.client.Transport.(*http.Transport).MaxConnsPerHost = total / len(h.addrs)
 }
 
+// Reconnect gives each request a new connection, from the given address.
+func (h *HTTP) Reconnect(from net.IP) {
+	t := h.client.Transport.(*http.Transport)
+	t.DisableKeepAlives, t.DialContext = true, (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).DialContext
+}
+
 // Close drops idle connections.
 func (h *HTTP) Close() { h.client.CloseIdleConnections() }
 
