@@ -53,6 +53,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The gateway](gateway.md) | Who makes HTTP's answers: a process beside the reader, or the reader? |
 | | [One admission](one-admission.md) | Where is a request let in, and what is its priority? |
 | | [Cheap refusals](cheap-refusals.md) | How much can be served in a flood over HTTP, if every request is answered? |
+| | [Floods of handshakes](handshake-floods.md) | How do writes get through a flood of reads with TLS? |
 | | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
 | | [The whole burst](burst.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |

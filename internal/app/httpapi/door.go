@@ -53,7 +53,8 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 	l.pass.StandAside() // a long request has had a place for its parsing
 	l.class = v.class
 	enter := door.Enter
-	if a.config.Gate.Crowded(flow.Handshake) {
+	// The handshakes may be all of readers, so they cost a write nothing.
+	if v.class != flow.Write && transport.HandshakesPileUp(ctx) {
 		enter = door.EnterSoon // each request that waits costs its sender a connection, and this process a handshake
 	}
 	if l.pass, err = enter(ctx, flow.Lane{Sender: auth.NameIn(ctx), Part: v.part}, v.deadline); err == nil {

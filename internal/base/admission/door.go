@@ -54,9 +54,9 @@ type Pass struct {
 	ticket flow.Ticket
 	// allowed is the time that the request had when it came.
 	allowed time.Duration
-	// It has waited for inLines in the cluster, and for atCores here.
-	inLines, atCores time.Duration
-	aside            bool
+	// It has waited for inLines in the cluster, and for atCores here, of which other writes took behindWrites.
+	inLines, atCores, behindWrites time.Duration
+	aside                          bool
 }
 
 // Enter waits for a place until the deadline, or until ctx ends. The caller must End the pass.
@@ -140,7 +140,8 @@ func (d *Door) keepTicking() {
 func (d *Door) Respite() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return min(d.window.Usual()/2, flow.Late)
+	places := max(d.window.Width(), 1)
+	return min(d.window.Usual()/2*time.Duration(min(d.window.Waiting(), places))/time.Duration(places), flow.Late)
 }
 
 // RefusalCost is the time that one takes to earn.
@@ -180,15 +181,16 @@ func (p *Pass) End() {
 		return
 	}
 	at := d.now()
-	waited := p.inLines + p.atCores
+	atCores := p.atCores
 	switch d.class {
 	case flow.Bulk:
 	case flow.Write:
+		atCores = p.behindWrites // to let fewer in would shorten no other wait
 		d.window.Ended(at, at-p.ticket.Began, p.allowed)
 	default:
-		d.window.Ended(at, waited, p.allowed) // a long answer or a slow reader is no sign of load
+		d.window.Ended(at, p.inLines+atCores, p.allowed) // a long answer or a slow reader is no sign of load
 	}
-	d.window.Answered(at, p.ticket.Began, waited, p.atCores > flow.MaxPause)
+	d.window.Answered(at, p.ticket.Began, p.inLines+atCores, atCores > flow.MaxPause)
 	p.leave(at)
 }
 
@@ -230,9 +232,10 @@ func (p *Pass) Renew() {
 }
 
 // waitedForCore takes no brief wait for load, since each retry for a dead range may meet one.
-func (p *Pass) waitedForCore(wait time.Duration) {
+func (p *Pass) waitedForCore(wait, behindWrites time.Duration) {
 	p.door.mu.Lock()
 	defer p.door.mu.Unlock()
+	p.behindWrites += min(behindWrites, wait)
 	if p.atCores += wait; p.atCores > flow.Late {
 		p.renew()
 	}

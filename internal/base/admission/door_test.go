@@ -138,7 +138,7 @@ func TestRetriesForADeadRangeShutNoDoor(t *testing.T) {
 	retrying := func(p *Pass) {
 		for range 10 {
 			time.Sleep(patience / 10)
-			p.waitedForCore(time.Millisecond)
+			p.waitedForCore(time.Millisecond, time.Millisecond)
 		}
 	}
 	for class := range flow.Handshake {
@@ -157,4 +157,47 @@ func TestRetriesForADeadRangeShutNoDoor(t *testing.T) {
 			})
 		}
 	}
+}
+
+// atCore is a request that needs the gate's one core so many times, with a wait for the cluster after each.
+func atCore(g *Gate, class flow.Class, steps int, each time.Duration) func(*Pass) {
+	return func(p *Pass) {
+		turn := g.EnterWith(class, p)
+		defer turn.Leave()
+		for range steps {
+			time.Sleep(each)
+			turn.Aside(func() { time.Sleep(5 * time.Millisecond) })
+		}
+	}
+}
+
+// On a machine that its host throttles, one step of a read can keep a core for a tenth of a second.
+func TestWritesThatWaitBehindReadsNarrowNoDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		g.cores = 1
+		reads, writes := &shop{Door: NewDoor(flow.Scan)}, &shop{Door: NewDoor(flow.Write)}
+		reads.requests.Go(func() {
+			reads.offer(flow.Lane{}, 20*time.Millisecond, 20*time.Second, atCore(g, flow.Scan, 1, flow.Late))
+		})
+		beside := writes.offer(flow.Lane{}, 4*time.Millisecond, 20*time.Second, atCore(g, flow.Write, 4, 50*time.Microsecond))
+		reads.wait()
+		if writes.wait(); beside.failed.Load() > 0 {
+			t.Errorf("%d of 5,000 writes failed", beside.failed.Load())
+		}
+	})
+}
+
+func TestWritesThatWaitBehindEachOtherAreServedAtCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		g.cores = 1
+		s, write := &shop{Door: NewDoor(flow.Write)}, atCore(g, flow.Write, 4, 2500*time.Microsecond)
+		s.offer(flow.Lane{}, time.Millisecond, 5*time.Second, write)
+		during := s.offer(flow.Lane{}, time.Millisecond, 10*time.Second, write)
+		places, _ := s.State()
+		if s.wait(); during.served.Load() < 900 || places > flow.Few {
+			t.Errorf("%d of the 1,000 that there was time for were served, through %d places", during.served.Load(), places)
+		}
+	})
 }

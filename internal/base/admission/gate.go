@@ -22,6 +22,8 @@ type Gate struct {
 	refused [flow.Classes]atomic.Int64
 	// served is the time at cores of all classes but Bulk.
 	served atomic.Int64
+	// written is that of all writes, long ones too.
+	written atomic.Int64
 	// smallAt is when work of class Small last had a core.
 	smallAt atomic.Int64
 
@@ -68,13 +70,6 @@ func (g *Gate) Load(class flow.Class) flow.Load {
 		return flow.Load{}
 	}
 	return g.queue.Load(g.now(), class)
-}
-
-// Crowded reports whether a class is behind, with many waiting.
-func (g *Gate) Crowded(class flow.Class) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.queue.Len() > 0 && g.queue.Crowded(g.now(), class)
 }
 
 // Refuse counts work that was turned away for another reason.
@@ -207,11 +202,11 @@ func (t *Turn) take(untilPoll time.Duration) {
 		g.running++
 		g.mu.Unlock()
 	} else {
-		granted, since := make(chan struct{}), g.now()
+		granted, since, written := make(chan struct{}), g.now(), g.written.Load()
 		g.queue.Push(since, t.class, waiter{granted: granted})
 		g.mu.Unlock()
 		if <-granted; t.pass != nil {
-			t.pass.waitedForCore(g.now() - since)
+			t.pass.waitedForCore(g.now()-since, time.Duration(g.written.Load()-written)/time.Duration(g.cores))
 		}
 	}
 	t.began = g.now()
@@ -231,6 +226,9 @@ func (t *Turn) next() (Job, flow.Class, bool) {
 		}
 		if t.class == flow.Small {
 			g.smallAt.Store(int64(t.began))
+		}
+		if t.class == flow.Write || t.pass != nil && t.pass.door.class == flow.Write {
+			g.written.Add(int64(took))
 		}
 	} else {
 		g.starting--

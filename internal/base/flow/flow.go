@@ -53,6 +53,8 @@ const (
 	LongWork = 100 * time.Millisecond
 	// Few may always wait, since one long wait may show only that a process was held up.
 	Few = 64
+	// ShortLine is the longest that a hurried Ticket joins.
+	ShortLine = Few / 4
 
 	// A Window begins at firstWidth, and never narrows below minWidth.
 	minWidth, firstWidth = 4, 128

@@ -2,7 +2,7 @@ package flow
 
 import "time"
 
-// Queue holds a node's work that awaits a core. Each class but Handshake is first in, first out, and
+// Queue holds a node's work that awaits a core. Each class is first in, first out, and
 // the classes share the cores by the time that they have used (start-time fair queueing).
 // It goes by the wait and not by a count, as CoDel does, so it needs no tuning for a machine.
 type Queue[T any] struct {
@@ -31,12 +31,6 @@ func (q *Queue[T]) Load(now time.Duration, c Class) Load {
 		return loadOf(now-k.jobs[k.first].since, QueueTarget)
 	}
 	return Load{}
-}
-
-// Crowded reports whether a class is behind, with more than a Few waiting.
-func (q *Queue[T]) Crowded(now time.Duration, c Class) bool {
-	k := &q.classes[c]
-	return len(k.jobs)-k.first > Few && q.Load(now, c).RetryAfter > 0
 }
 
 // Load is what a node tells its clients of one class of work.
@@ -91,15 +85,8 @@ func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
 		return work, c, false
 	}
 	k := &q.classes[c]
-	if last := len(k.jobs) - 1; c == Handshake && k.jobs[last].since-k.jobs[k.first].since <= MaxPause {
-		// A sender who opens connections faster than they can be met soon has no need of them, and they must hold up nobody else's.
-		// Those that have been passed over for long come out too, to be refused.
-		work, k.jobs[last] = k.jobs[last].work, job[T]{}
-		k.jobs = k.jobs[:last]
-	} else {
-		work, k.jobs[k.first] = k.jobs[k.first].work, job[T]{}
-		k.first++
-	}
+	work, k.jobs[k.first] = k.jobs[k.first].work, job[T]{}
+	k.first++
 	q.size, q.clock = q.size-1, k.used
 	return work, c, true
 }

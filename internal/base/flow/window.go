@@ -111,7 +111,7 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		s.floodedUntil = now + Memory
 	}
 	flooded, room := s.behind > 0 && now < s.floodedUntil, max(int(w.width)/max(lanes, 1), 1)
-	if t.Hurried && s.waiting >= int(w.width) && l.waiting() >= room {
+	if short := min(int(w.width), ShortLine); t.Hurried && s.waiting >= short && l.waiting() >= max(short/max(lanes, 1), 1) {
 		return false
 	}
 	if flooded && (l.express.size < room || t.Stage == Begun && l.express.size < 2*room) {

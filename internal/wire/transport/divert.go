@@ -40,7 +40,7 @@ func (s *Server) diverting(listener net.Listener) net.Listener {
 	go func() {
 		for count := 1; l.closed.Err() == nil; count++ {
 			// Those that net/http is not ready for stay in the kernel, where they count against no limit.
-			if count%acceptsAtOnce == 0 {
+			if count%s.acceptsAtOnce() == 0 {
 				admission.GiveWay()
 				l.passing.Lock()
 				l.passing.Unlock() //nolint:staticcheck // it only waits

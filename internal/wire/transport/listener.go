@@ -3,15 +3,12 @@ package transport
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
 )
 
@@ -130,40 +127,4 @@ func (i *idleSockets) closeOldest() (closed bool) {
 	sock.idle.place = nil
 	sock.evict()
 	return true
-}
-
-// peerProtocol is offered in the handshakes of peers, and never chosen. It proves nothing, and gains only a place in line.
-const peerProtocol = "meterline-peer"
-
-// inTurns has TLS handshakes take turns at the cores, from the client's hello to the first answer.
-func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
-	config, choose := config.Clone(), config.GetConfigForClient
-	config.NextProtos = []string{"http/1.1"}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
-		sock, came := hello.Conn.(*socket), now()
-		sock.turn.Store(gate.Enter(flow.Handshake))
-		waited, peer := now()-came, slices.Contains(hello.SupportedProtos, peerProtocol)
-		if waited > flow.MaxPause && !peer && gate.Crowded(flow.Handshake) || waited > flow.Late && sock.readable() {
-			// Its sender has gone, or would pile up requests behind it until none had time left.
-			// An alert would read as a verdict on the credentials, and the client would not try again.
-			gate.Refuse(flow.Handshake)
-			_ = sock.Close()
-			return nil, ErrOverloaded
-		}
-		if choose != nil {
-			chosen, err = choose(hello)
-		}
-		return chosen, err
-	}
-	return config
-}
-
-// leaveTurn ends the turn of a handshake, which always goes on to write or to close.
-func (s *socket) leaveTurn() {
-	if s.turn.Load() == nil {
-		return
-	}
-	if turn := s.turn.Swap(nil); turn != nil {
-		turn.Leave()
-	}
 }

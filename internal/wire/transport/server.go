@@ -61,6 +61,7 @@ type Server struct {
 
 	tickets     tickets
 	connections atomic.Int64
+	handshakes  *handshakes
 	shunned     shunned
 	idle        idleSockets
 	holders     holders
@@ -80,7 +81,7 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxConnections = connectionLimit(cmp.Or(config.MaxConnections, admission.MinBudget.Connections()))
 	config.MaxCallMemory = cmp.Or(config.MaxCallMemory, admission.MinBudget.Calls())
 	config.Gate, config.Logger = cmp.Or(config.Gate, admission.NewGate()), cmp.Or(config.Logger, slog.Default())
-	s := &Server{config: config, holders: holders{sockets: map[netip.Addr]*list.List{}}}
+	s := &Server{config: config, handshakes: newHandshakes(config.Gate, config.MaxConnections/2), holders: holders{sockets: map[netip.Addr]*list.List{}}}
 	s.shunned.until = map[flooder]time.Duration{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.calls, s.dropCalls = context.WithCancel(s.ctx)
@@ -101,13 +102,14 @@ func NewServer(config ServerConfig) *Server {
 
 // Serve accepts connections until the server is closed, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
+	s.handshakes.guard(listener)
 	listener = countingListener{listener, s}
 	if s.config.Other != nil {
 		listener = s.diverting(listener)
 	}
 	web := &webListener{Listener: listener, server: s}
 	if config := s.config.Security.ListenTLS; config != nil {
-		web.tls = inTurns(config, s.config.Gate)
+		web.tls = s.handshakes.inTurns(config)
 	}
 	if err := s.http.Serve(web); !errors.Is(err, http.ErrServerClosed) {
 		return err

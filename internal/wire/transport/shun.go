@@ -26,6 +26,7 @@ import (
 const (
 	// The only brake on a sender who tries again at once is to keep its request for shunnedWait. But one who does not wait for answers
 	// then opens more connections, which is dearer. So each of those earns promptPerConnection answers at once, up to mostPrompt.
+	// While handshakes pile up, few new connections get this far, and all answers are prompt.
 	shunnedWait, promptPerConnection, mostPrompt = time.Second, 1000, 100_000
 	// maxShunnedBody is the most that is read only to be dropped.
 	maxShunnedBody = 4 << 20
@@ -128,7 +129,7 @@ func (c *webConn) sheds(start []byte) (shed bool, err error) {
 	if !has {
 		return false, nil
 	}
-	if c.server.idle.putFirst(c.sock); !prompt {
+	if c.server.idle.putFirst(c.sock); !prompt && !c.server.handshakes.crowded() {
 		select {
 		case <-time.After(shunnedWait):
 		case <-c.server.ctx.Done():

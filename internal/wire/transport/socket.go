@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"meterline/internal/base/admission"
 )
 
 // socket is a connection underneath TLS. It can hold back what TLS writes,
@@ -25,7 +23,7 @@ type socket struct {
 	// These are for a socket that was accepted.
 	idle    idleness
 	holding holding
-	turn    atomic.Pointer[admission.Turn]
+	turn    atomic.Pointer[handshake]
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding

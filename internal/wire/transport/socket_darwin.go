@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"errors"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,3 +22,5 @@ func senderOn(fd int) Sender {
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	return Sender{Gone: err == nil && info.State != established}
 }
+
+func ignoreDials(int, []netip.Addr) error { return errors.ErrUnsupported }

@@ -27,7 +27,12 @@ type webConn struct {
 type secureWebConn struct{ *webConn }
 
 // acceptsAtOnce new connections take about 10 ms to reach a door. With fewer, a collector's waits too long behind them in the kernel.
-const acceptsAtOnce = 128
+func (s *Server) acceptsAtOnce() int {
+	if s.config.Security.ListenTLS != nil {
+		return 32
+	}
+	return 128
+}
 
 type webListener struct {
 	net.Listener
@@ -40,7 +45,7 @@ type webListener struct {
 
 func (l *webListener) Accept() (net.Conn, error) {
 	// Go hardly looks at the network while goroutines are runnable, so a steady stream of new ones would shut out peers' messages.
-	if l.accepted++; l.accepted%acceptsAtOnce == 0 {
+	if l.accepted++; l.accepted%l.server.acceptsAtOnce() == 0 {
 		l.starting.Wait()
 		admission.GiveWay()
 	}
