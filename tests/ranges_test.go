@@ -52,7 +52,7 @@ func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
 
 func TestBlackoutInMidSplitLeavesNoBrokenReplica(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
-	f := c.fill(0).liveCatchingUp(16, 16)
+	f := c.fill(0).liveCatchingUp(16, 4)
 	f.outage.Store(true)
 	for _, delay := range []time.Duration{0, 1, 2, 4, 8, 16, 32} {
 		c.awaitSplit()
