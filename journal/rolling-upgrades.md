@@ -55,7 +55,7 @@ The other calls were given up on purpose, or were HTTP requests to the node that
 
 The same run was repeated 52 times on those four cores, up to three at once and beside other work. None gave a wrong answer, and 44 passed. Eight broke `no-service`, with 1 to 617 calls.
 Seven of those ran while a whole test suite had the cores at a higher priority, and the eighth beside two other such runs and more tests. Where it was measured, their median write took 123 to 398 ms, against 8 to 58 ms in all but one that passed.
-Two also failed calls long after the last restart. So the cause is taken to be starvation, and nothing was changed for it. No plain rolling restart was run under the same load to confirm that.
+Two also failed calls long after the last restart. [Later trials](steady-tests.md#the-rolling-upgrade) gave the same failures with too few cores or a slow disk.
 
 The simulator passed 300 seeds of `--upgrade`, and catches four planted bugs.
 

@@ -1,0 +1,64 @@
+# Steady tests
+
+## The problem
+
+Tests failed now and then on a shared machine, and each failure had been put down to starvation without being reproduced. The whole suite took 768 s on 32 cores.
+
+## The rolling upgrade
+
+`TestNoCallFailsInARollingUpgrade` had failed 8 of 52 repeats. Its cluster and load use about one core when they can have it, and a profile of that is flat: 40% is system calls.
+So we took away cores and the disk's speed separately. For the disk, the folders were in memory, and every sync slept.
+
+| conditions | runs that passed | median read of a feeder | median small write | median wide write to a contended key |
+|---|---|---|---|---|
+| Three at once on four shared cores | 12 of 12 | 0.01 s | 0.03 s | 0.15 s |
+| The same later, with their builds. The last three met the whole suite. | 7 of 9 | | | |
+| Three at once on two cores, beside the whole suite | 0 of 6 | 0.11 s | 0.45 s | 1.8 s |
+| Syncs of 100 ms | 1 of 1 | under 0.01 s | 0.36 s | 1.3 s |
+| Syncs of 250 ms | 0 of 1, with 447 calls | | 0.93 s | 4.6 s |
+| Syncs of 250 ms, **with no fault at all** | 0 of 1, with 42 calls in 23 s | | | |
+
+The medians on four cores and on two are from three runs each.
+
+The calls that fail are those with the most steps in a row. Of 430 on two cores, 384 were wide writes, and 7 of the 8 reads were totals or increases.
+A small write takes about three syncs. A wide one takes the slowest of its ranges, and goes again if it has new meters or is turned back.
+They run out of their 3.5 or 6 s with no upgrade under way, and in the runs where the cores came back, waits were normal within some 6 s.
+
+We found no fault in upgrades, and changed nothing for it. The test needs a core and syncs of about 0.1 s or less.
+One thing is unexplained: a wide write that meets no contended key took 6.5 syncs of 100 ms, but 12 of 250 ms. The gatherers' beat may be taking a slow disk for load.
+
+## The slow piece
+
+`TestAPieceThatIsSlowToSendIsSentOnce` failed 8 of 8 under the race detector on busy cores. Its model has one lock, and held that for 1 to 2 s while it stored 100,000 points, so it answered no probe.
+Every extra copy was sent inside that time. The test now runs the real client and transport over pipes on virtual time, and passed 30 of 30 there. It still fails if heavy pieces get no longer wait, or no probe is sent.
+
+Virtual time also showed that an answer in the same instant as its probe was not counted.
+
+## Tests that wait for a split
+
+`TestBackupHoldsEveryPointThroughKillsSplitsAndMoves` once saw no split in 90 s, while other work had stalled the disk. Its writers wait for each answer, and a range needed some 220 writes to reach its size.
+Syncs of 250 ms gave the same failure, and failed two more such tests. Their writers now send more after a slow write, as collectors do.
+We first guessed that ranges had been left with no leader, since few were repaired. Only last copies are repaired at once.
+
+## The suite's time
+
+Each stage ended with one process on an idle machine, and the three fault runs went one after another.
+
+| change | gain on 32 cores, in one run |
+|---|---|
+| The fault runs go side by side | The last stage went from 210 to 104 s. |
+| A stage starts beside the last process of the one before | The first three went from 525 to about 430 s, with 37 more tests. |
+
+The whole took 573 s.
+
+## Three paths, tried by hand
+
+These were on real processes.
+
+| path | tried | found |
+|---|---|---|
+| A returning machine's offered files | Missed corrections; a rotten value in each file; a file cut short or gone; a delete, a retention, a split or refiling while it was away; a delete as the offer was taken | Every answer matched a plain map, also with the other keepers killed. Four of the nine offers were taken, and `purge --wait` ended each time. |
+| The log's reserves | A full tmpfs that something kept filling, under writes, with nine single kills and three blackouts; reserves of zeros, garbage or an old log, or cut short | Nothing was lost, and reads went on. A restart costs a node about one reserve, and large writes in flight up to two. |
+| Refusals by first bytes | 2,500 connections with pipelined, chunked and split requests; 22,326 were refused so | No answer went to the wrong request, and no such write was saved. Reading the code showed that all tokens given as `p=` counted as one sender, which is mended. |
+
+We also suspected that the body of a pipelined request could pass for a request. A test showed that it cannot.
