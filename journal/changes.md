@@ -66,6 +66,9 @@ every cursor after each such wave would be of little use. So old deletes are fir
 A pull at first took the empty feeder together with the next ranges. A recorded run showed that it could then lack a reading altogether: the reading moved after the records were taken, and before
 the empty feeder was read. That feeder is now finished first. A reading that moves just afterwards is in the copy twice, until the next pull.
 
+Another recorded run had 2 stale copies in 412 pulls. A correction was deleted after the record was taken, so the scan found nothing, and the copy kept the value from before both.
+A pull now asks again after its reads. Clearing every box before sending it would spare that call, but would put deletions in every pull. A blurred delete cannot follow the points, so that pull fails.
+
 An export that is cut short has given some points of a range that it has not finished. If it were resumed as if it had given none, it would miss their deletion.
 So the cursor takes the range's index at once, and marks the range as unread.
 
@@ -75,4 +78,4 @@ A pull may give points from past its cursor's index. If all five disks of a rang
 
 ## Checks
 
-`meterlab sim --mirror` pulls between two exports all through a run, with records of 150 and 1,000 bytes as well as the usual size. Seven planted bugs show that it and the stories can fail.
+`meterlab sim --mirror` pulls between two exports all through a run, with records of 150 and 1,000 bytes as well as the usual size. Nine planted bugs show that it and the stories can fail.

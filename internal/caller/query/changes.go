@@ -22,7 +22,8 @@ const marksAtOnce = 32
 // Pull streams what has changed since a cursor, and is for one goroutine at a time.
 //
 // It takes a few ranges at a time. It asks for their records, gives their deletions, and then reads their boxes with ordinary
-// scans. Those come later, so they show all that the records did. Whatever else they show comes again in the next pull.
+// scans. Those come later, so they show all that the records did, unless it has since been removed. So it then asks again, and
+// gives the later deletions too. Those, and whatever else the scans show, come again in the next pull.
 type Pull struct {
 	run run
 	// within has the times and channels.
@@ -31,6 +32,8 @@ type Pull struct {
 	cursor changes.Cursor
 	parts  []pulledPart
 	ahead  []changes.Mark
+	// scanned has the marks to ask about again: those of the keys that are read, where the reader may have older points.
+	scanned []changes.Mark
 
 	deletions, reads []keys.Selection
 	deletion         *keys.Selection
@@ -96,13 +99,16 @@ func Changed(ctx context.Context, host Host, span keys.Span, cursor string) (cha
 // inquire asks for the records of the next marks. If it fails, they stay ahead.
 func (p *Pull) inquire() {
 	marks := p.nextMarks()
-	p.deletions, p.reads = nil, nil
-	reports := p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: p.hear}})
-	if p.err = reports.Drain(); p.err != nil {
+	p.deletions, p.reads, p.scanned = nil, nil, nil
+	if p.err = p.ask(marks, p.hear); p.err != nil {
 		p.parts = nil
 	} else {
 		p.ahead = p.ahead[len(marks):]
 	}
+}
+
+func (p *Pull) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report) error) error {
+	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: hear}}).Drain()
 }
 
 // nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only
@@ -130,10 +136,14 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	within := p.within
 	within.Span, p.cursor.Cluster = old.Span, report.Cluster
 	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
+	readsBefore := len(p.reads)
 	if !old.Unread {
 		p.reads = append(p.reads, report.Record.Reads(within)...)
 	} else if within.From < within.To {
 		p.reads = append(p.reads, within)
+	}
+	if old.Index != 0 && len(p.reads) > readsBefore {
+		p.scanned = append(p.scanned, after)
 	}
 	if old.Index == 0 {
 		// A reader who stops halfway must still hear of the deletion of what it was given.
@@ -141,6 +151,22 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 		old.Unread = true
 	}
 	p.parts = append(p.parts, pulledPart{during: old, after: after})
+	return nil
+}
+
+// hearAgain takes the deletions that the scans may have seen. Without them, a reader would keep the old value of a point
+// that was corrected before the pull and deleted during it.
+func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
+	if _, err := report.After(p.cursor.Cluster, mark); err != nil {
+		return err
+	}
+	// It would take points that have been given, and none may come twice.
+	if slices.ContainsFunc(report.Record.Removed, func(r changes.Removal) bool { return r.Blurred }) {
+		return fmt.Errorf("%w: %s had too many deletes while it was being read; pull again", route.ErrUnavailable, mark.Span)
+	}
+	within := p.within
+	within.Span = mark.Span
+	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
 	return nil
 }
 
@@ -167,6 +193,9 @@ func (p *Pull) Next() bool {
 			return true
 		case p.rows != nil:
 			p.rows, p.err = nil, p.rows.Err()
+		case len(p.scanned) > 0:
+			p.finishParts(len(p.parts))
+			p.scanned, p.err = nil, p.ask(p.scanned, p.hearAgain)
 		default:
 			if p.finishParts(len(p.parts)); len(p.ahead) == 0 {
 				p.closed = true

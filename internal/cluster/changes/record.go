@@ -48,6 +48,8 @@ type Box struct {
 type Removal struct {
 	Selection keys.Selection
 	Index     uint64
+	// Blurred says that it also covers points that were never removed.
+	Blurred bool
 }
 
 // New returns a record that begins after an index.
@@ -126,7 +128,7 @@ func (r *Record) add(b Box) {
 // Remove notes that the entry at index deletes some selections.
 func (r *Record) Remove(index uint64, selections ...keys.Selection) {
 	for _, selection := range selections {
-		r.Removed = append(r.Removed, Removal{selection, index})
+		r.Removed = append(r.Removed, Removal{Selection: selection, Index: index})
 	}
 	if r.removalsOver(r.Limit/2) == 0 {
 		return
@@ -169,7 +171,7 @@ func (r *Record) blurRemovals(n int) {
 		for feeder := feederOf(all.Selection.Span); feeder != "" && count < len(old) && feederOf(old[count].Selection.Span) == feeder; count++ {
 			s, other := &all.Selection, &old[count].Selection
 			*s = keys.Selection{Span: keys.Under(feeder), From: min(s.From, other.From), To: max(s.To, other.To)}
-			all.Index = max(all.Index, old[count].Index)
+			all.Index, all.Blurred = max(all.Index, old[count].Index), true
 		}
 		if s := &all.Selection; count > 1 && s.From < s.To {
 			r.Written = append(r.Written, Box{s.Span.Start.Series, s.Span.End.Series, s.From, s.To - 1, all.Index})

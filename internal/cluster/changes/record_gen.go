@@ -87,14 +87,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0002 := range z.Removed {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Removed[za0002].Selection.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Removed", za0002, "Selection")
 			return
 		}
 		o = msgp.AppendUint64(o, z.Removed[za0002].Index)
+		o = msgp.AppendBool(o, z.Removed[za0002].Blurred)
 	}
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendInt(o, z.Bytes)
@@ -162,8 +163,8 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Removed", za0002)
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		bts, err = z.Removed[za0002].Selection.UnmarshalMsg(bts)
@@ -174,6 +175,11 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Removed[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Removed", za0002, "Index")
+			return
+		}
+		z.Removed[za0002].Blurred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed", za0002, "Blurred")
 			return
 		}
 	}
@@ -199,7 +205,7 @@ func (z *Record) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Removed {
-		s += 1 + z.Removed[za0002].Selection.Msgsize() + msgp.Uint64Size
+		s += 1 + z.Removed[za0002].Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	}
 	s += msgp.IntSize + msgp.IntSize
 	return
@@ -208,14 +214,15 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Selection.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Selection")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendBool(o, z.Blurred)
 	return
 }
 
@@ -227,8 +234,8 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Selection.UnmarshalMsg(bts)
@@ -241,12 +248,17 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
+	z.Blurred, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Blurred")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Removal) Msgsize() (s int) {
-	s = 1 + z.Selection.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -101,6 +101,54 @@ func TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder(t *testing.T) {
 	})
 }
 
+// pullAround has something happen after a pull has had its first records, and before it reads any point.
+func (m *mirror) pullAround(meanwhile func()) error {
+	w := m.w
+	held, ended := false, false
+	m.detains = func(call *route.Call) bool {
+		points := call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).ChangesSince == 0
+		held = held || points
+		return points
+	}
+	var err error
+	m.runErrand(time.Minute, func(c settle.Cluster) { m.errand = c.(*errand); err = m.pull(-1) }, func() { ended = true })
+	w.until("the pull asks for points", func() bool { return held })
+	meanwhile()
+	m.detains = nil
+	w.until("the pull ends", func() bool { return ended })
+	return err
+}
+
+func TestAPullGivesNoBlurredDeleteAfterItsPoints(t *testing.T) {
+	script(t, func(w *world) {
+		m, points := w.caughtUpMirror(), w.spread()
+		w.hireAdmin()
+		w.complain(w.write(w.clients[0], points))
+		absent := route.Request{From: keys.MinTime, To: keys.MaxTime}
+		for i := range 250 { // more than a record holds, with ids so long
+			absent.Spans = append(absent.Spans, keys.Meter(points[0].Feeder, fmt.Sprintf("x%0120d", i)))
+		}
+		err := m.pullAround(func() { w.complain(w.await(func(then func(error)) { w.admin.delete(absent, then) })) })
+		if !isIn(m.points, points[0]) || !errors.Is(err, route.ErrUnavailable) {
+			w.failf("the pull left %d points, and ended with %v", len(m.points), err)
+		}
+		w.complain(m.catchUp())
+	})
+}
+
+func TestAPullLeavesNoOldValueOfACorrectionThatIsDeletedMeanwhile(t *testing.T) {
+	script(t, func(w *world) {
+		m, points := w.newMirror(), w.spread()
+		w.hireAdmin()
+		w.complain(w.write(w.clients[0], points))
+		w.complain(m.catchUp())
+		w.complain(w.write(w.clients[0], points))
+		if w.complain(m.pullAround(w.deleteAll)); isIn(m.points, points[0]) {
+			w.failf("the mirror has neither the correction nor the delete")
+		}
+	})
+}
+
 func TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile(t *testing.T) {
 	script(t, func(w *world) {
 		j, m := w.newJoiners(declared.IDsUndeclared), w.caughtUpMirror()
@@ -108,19 +156,7 @@ func TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile(t *testing.T) {
 			j.insist("writing", func(c *client, then func(error)) { j.write(c, []point{j.point(feeder, 0, 1)}, then) })
 		}
 		write("")
-		held, ended := false, false
-		m.detains = func(call *route.Call) bool {
-			points := call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).ChangesSince == 0
-			held = held || points
-			return points
-		}
-		var err error
-		m.runErrand(time.Minute, func(c settle.Cluster) { m.errand = c.(*errand); err = m.pull(-1) }, func() { ended = true })
-		w.until("the pull asks for points", func() bool { return held })
-		write("20")
-		m.detains = nil
-		w.until("the pull ends", func() bool { return ended })
-		if w.complain(err); !isIn(m.points, j.point("20", 0, 1)) {
+		if w.complain(m.pullAround(func() { write("20") })); !isIn(m.points, j.point("20", 0, 1)) {
 			w.failf("the mirror lacks the reading")
 		}
 	})
@@ -212,6 +248,14 @@ var changeBugs = []plantedBug{
 	{
 		name: "pull the empty feeder with the others", file: "caller/query/changes.go", old: "if at < 0 ||",
 		new: "if BUG || at < 0 ||", story: "TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile",
+	},
+	{
+		name: "give no deletion that a pull's scans have seen", file: "caller/query/changes.go", old: "if old.Index != 0 &&",
+		new: "if !BUG && old.Index != 0 &&", story: "TestAPullLeavesNoOldValueOfACorrectionThatIsDeletedMeanwhile",
+	},
+	{
+		name: "give a blurred deletion after the points", file: "caller/query/changes.go", old: "return r.Blurred",
+		new: "return !BUG && r.Blurred", story: "TestAPullGivesNoBlurredDeleteAfterItsPoints",
 	},
 	{
 		name: "take a cursor of another branch", file: "cluster/changes/cursor.go", old: "|| !r.leadsThrough(old)",
