@@ -25,7 +25,8 @@ const leastSpan = 1.25
 const leastCarriedSpan = 45
 
 // A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
-const courierNodes = 100
+// With under courierRanges they would be so few that each heard nearly every write.
+const courierNodes, courierRanges = 100, 500
 
 // GatherPlan cuts the points' keys at ranges of the top. Machines with the same copy of that give the same plan.
 //
@@ -37,14 +38,15 @@ func (t *Tree) GatherPlan() *protocol.GatherPlan {
 		plan.Pace *= 2
 	}
 	least := math.Sqrt(float64(totals.Ranges)) * leastSpan
-	if totals.Nodes >= courierNodes {
+	carried := totals.Nodes >= courierNodes && totals.Ranges >= courierRanges
+	if carried {
 		least = min(least, leastCarriedSpan)
 	}
 	for _, cut := range t.top.cuts(least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
-	if totals.Nodes >= courierNodes {
+	if carried {
 		plan.Crews = CrewsOf(plan.Spans)
 	}
 	return plan
