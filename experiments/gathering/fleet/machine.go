@@ -20,12 +20,12 @@ import (
 
 // machine has a real router and gatherer. Its ranges are stand-ins that store nothing.
 type machine struct {
-	addr     string
-	router   *route.Router
-	gatherer *route.Gatherer
-	links    map[*machine]*link
-	slowness float64
-	dead     bool
+	addr          string
+	router        *route.Router
+	gatherer      *route.Gatherer
+	links         map[*machine]*link
+	slowness      float64
+	dead, flooded bool
 
 	freeAt, used, diedAt time.Duration
 	packets              int
@@ -44,7 +44,22 @@ func newMachine(addr string) *machine {
 	return m
 }
 
-func (m *machine) behind() time.Duration { return m.freeAt - now }
+// behind is the wait by which it refuses writes.
+func (m *machine) behind() time.Duration {
+	switch {
+	case m.flooded && !*refuse:
+		return 0
+	case m.flooded && dice.IntN(2) == 0:
+		return 2 * flow.Late // as such machines really did, for about half of the calls
+	}
+	return m.freeAt - now
+}
+
+func (m *machine) flood() {
+	length := 100*time.Millisecond + upTo(400*time.Millisecond)
+	m.flooded, m.freeAt = true, max(m.freeAt, now)+length
+	after(m.freeAt-now+length, m.flood)
+}
 
 func (m *machine) serve(call *route.Call, send func([]byte)) {
 	switch call.Method {

@@ -36,6 +36,8 @@ var (
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
 	queueLimit  = flag.Duration("queue", route.CarriedQueueLimit, "wait for the core from which new carried writes are refused")
+	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
+	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
 	seed        = flag.Uint64("seed", 1, "of the dice")
 )
 
@@ -86,6 +88,9 @@ func main() {
 				return slices.Contains(gatherers, m) || slices.Contains(carriers, m)
 			}), strings.Count(*victims, "o"))
 		})
+	}
+	for i := 0; *burst > 0 && i < *servers; i += 4 {
+		after(*burst+upTo(time.Second), machines[i].flood)
 	}
 	for range *seconds / reportEvery {
 		pass(reportEvery * time.Second)

@@ -172,7 +172,7 @@ func (s *stream) Send() {
 	}
 	s.send(to, l, len(s.call.Request), func() {
 		arrived := now
-		if behind := to.behind(); behind > 4*flow.QueueTarget && s.call.Method == protocol.MethodWave {
+		if behind := to.behind(); behind > 4*flow.QueueTarget && (s.call.Method == protocol.MethodWave || s.call.Method == protocol.MethodWrite) {
 			tally["busy"]++
 			back(0, func() {
 				if !s.call.Busy(now, min(behind, flow.MaxPause)) {

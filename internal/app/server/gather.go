@@ -46,7 +46,8 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 		answer = func(outcome *protocol.GatherReply) {
 			s.metrics.offerSeconds.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
 			// A spare ticket would take its holder past the door.
-			if load := s.gate.Load(flow.Write); load.Congested && (!carried || load.RetryAfter >= route.CarriedQueueLimit) {
+			load := s.gate.Load(flow.Write)
+			if outcome.Strained = outcome.Strained || load.Congested; load.Congested && (!carried || load.RetryAfter >= route.CarriedQueueLimit) {
 				outcome.Spare = receipts.Ticket{}
 			}
 			send(outcome)

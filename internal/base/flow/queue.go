@@ -26,11 +26,18 @@ type job[T any] struct {
 }
 
 // Load returns how far behind a class is.
+//
+// While reads are being refused, a Few writes may wait however long. The reads are then the likely cause, and to refuse a write would cost as much as to take it.
 func (q *Queue[T]) Load(now time.Duration, c Class) Load {
-	if k := &q.classes[c]; k.first < len(k.jobs) {
-		return loadOf(now-k.jobs[k.first].since, QueueTarget)
+	k := &q.classes[c]
+	if k.first == len(k.jobs) {
+		return Load{}
 	}
-	return Load{}
+	load := loadOf(now-k.jobs[k.first].since, QueueTarget)
+	if c == Write && len(k.jobs)-k.first <= Few && max(q.Load(now, Small).RetryAfter, q.Load(now, Scan).RetryAfter) > 0 {
+		return Load{Congested: load.Congested}
+	}
+	return load
 }
 
 // Load is what a node tells its clients of one class of work.

@@ -47,3 +47,22 @@ func TestWritesThatWaitForANodeShareTheirHellos(t *testing.T) {
 		t.Errorf("%d in a second", hellos)
 	}
 }
+
+func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
+	var th throttle
+	now := time.Second
+	write := func(failed bool) {
+		now += 100 * time.Millisecond
+		th.enter(now)
+		th.leave(now, passage{enteredAt: now, failed: failed})
+	}
+	for range 200 {
+		write(false)
+	}
+	for range 10 {
+		write(true)
+	}
+	if th.width < 15 || th.width > 25 {
+		t.Errorf("after ten writes a second, it lets %.1f in at once", th.width)
+	}
+}

@@ -170,7 +170,11 @@ func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *pro
 	}
 	g.spans[at.span] = at
 	at.hear(now, request)
-	return &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
+	reply := &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
+	if item.Carried && g.bytes <= g.maxBytes/4 && at.behind == 0 { // its client has run short, and asking costs it a whole round
+		reply.Spare = g.freshTicket(now, at)
+	}
+	return reply
 }
 
 func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {

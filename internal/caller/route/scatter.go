@@ -274,6 +274,7 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	case code == protocol.OK:
 		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
+		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	case code == protocol.Overtaken:
 	case code == protocol.Overloaded:
 		sh.complaints.note(addr, FaultText(reply.Fault))

@@ -1,8 +1,11 @@
 package route
 
 import (
+	"math"
 	"sync"
 	"time"
+
+	"meterline/internal/wire/protocol"
 )
 
 const (
@@ -23,6 +26,9 @@ type throttle struct {
 	// width counts until openAt.
 	width              float64
 	narrowedAt, openAt time.Duration
+	// calm is a fading count of the writes that have ended promptly with the throttle open, as it stood at the last of them.
+	calm   float64
+	calmAt time.Duration
 }
 
 // enter reports whether a write may begin. It must then leave.
@@ -57,6 +63,9 @@ func (t *throttle) leave(now time.Duration, p passage) {
 	defer t.mu.Unlock()
 	if now >= t.openAt {
 		t.width = float64(t.out)
+		if !p.refused && now-p.enteredAt <= beatsNeeded*protocol.MaxWavePace {
+			t.calm, t.calmAt = fade(t.calm, now-t.calmAt, throttleMemory)+1, now
+		}
 	}
 	switch t.out--; {
 	case !p.slow && !p.failed && !p.refused:
@@ -68,6 +77,16 @@ func (t *throttle) leave(now time.Duration, p passage) {
 		if p.failed {
 			share = 0.25
 		}
-		t.width, t.narrowedAt, t.openAt = max(share*min(t.width, float64(t.out+1)), leastCarried), now, now+throttleMemory
+		t.width, t.narrowedAt, t.openAt = max(share*min(t.width, float64(t.out+1)), t.least(now)), now, now+throttleMemory
 	}
+}
+
+// least leaves room for the rate that the cluster has lately borne with ease. If that is now slow, it is for reads, and those are to give way.
+func (t *throttle) least(now time.Duration) float64 {
+	rate := fade(t.calm, now-t.calmAt, 2*time.Minute) / throttleMemory.Seconds()
+	return max(rate*(beatsNeeded*protocol.MaxWavePace).Seconds(), leastCarried)
+}
+
+func fade(count float64, age, memory time.Duration) float64 {
+	return count * math.Exp(-age.Seconds()/memory.Seconds())
 }
