@@ -42,6 +42,7 @@ The timed runs alternated on an idle machine of 32 cores. Their medians are 12% 
 ## What a pull sends
 
 `go run ./experiments/changes` loads 90 days of 3,000 meters at 15 minutes, which is 25.9 million points and made 32 ranges. It corrects random readings, 100 to a write, and checks that each is pulled.
+This one run was made before pulls asked twice, which adds a call for each range that has changed.
 
 | corrections | points given | share of all | bytes from the keepers | share of an export's 46.7 MB |
 |---|---|---|---|---|
@@ -67,6 +68,7 @@ A pull at first took the empty feeder together with the next ranges. A recorded 
 the empty feeder was read. That feeder is now finished first. A reading that moves just afterwards is in the copy twice, until the next pull.
 
 Another recorded run had 2 stale copies in 412 pulls. A correction was deleted after the record was taken, so the scan found nothing, and the copy kept the value from before both.
+The simulator had passed over any point that its two exports differed on, and no longer does.
 A pull now asks again after its reads. Clearing every box before sending it would spare that call, but would put deletions in every pull. A blurred delete cannot follow the points, so that pull fails.
 
 An export that is cut short has given some points of a range that it has not finished. If it were resumed as if it had given none, it would miss their deletion.

@@ -98,7 +98,7 @@ func (m *mirror) export() map[point]float64 {
 	return all
 }
 
-// checkedPull pulls between two exports, and reports whether all three succeeded. The copy must then have whatever the two agree on.
+// checkedPull pulls between two exports, and reports whether all three succeeded. The copy must then have whatever the two agree on, and no older value.
 func (m *mirror) checkedPull() bool {
 	w := m.w
 	if w.chance(0.3) {
@@ -116,19 +116,23 @@ func (m *mirror) checkedPull() bool {
 	}
 	var wrong []string
 	for p, value := range before {
-		if kept, has := m.points[p]; isIn(after, p) && after[p] == value && (!has || kept != value && !m.given[p]) {
+		if hasValue(after, p, value) && !isIn(m.points, p) {
 			wrong = append(wrong, fmt.Sprintf("lacks %v = %v", p, value))
 		}
 	}
-	for p := range m.points {
-		if !isIn(before, p) && !isIn(after, p) && !m.given[p] {
-			wrong = append(wrong, fmt.Sprintf("still has %v", p))
+	for p, value := range m.points {
+		if !hasValue(before, p, value) && !hasValue(after, p, value) && !m.given[p] {
+			wrong = append(wrong, fmt.Sprintf("still has %v = %v", p, value))
 		}
 	}
 	if w.counts["pulls checked"]++; len(wrong) > 0 {
 		m.violation = fmt.Errorf("after a pull the mirror %s, and is wrong about %d points in all", slices.Min(wrong), len(wrong))
 	}
 	return true
+}
+
+func hasValue(points map[point]float64, p point, value float64) bool {
+	return isIn(points, p) && points[p] == value
 }
 
 func isIn(points map[point]float64, p point) bool {
