@@ -432,3 +432,18 @@ These stand. The verdicts come from reading, except where a run is named.
 | `TestAMeterThatMovesDuringAVastTotalCountsOnce` | The same figure. It required that a move after the window cost no second read, which was [the bug](bugs/refiled-day-counts-twice.md), and now requires one. |
 | The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |
 | The independent history checker's totals | It was wrong once. A lone reading borrows the id's interval if its neighbour has no feeder, and the checker took a write that never landed for that neighbour. It now looks as far as the nearest sure reading. By the manual the hold was 52.26 s, and the answer had exactly that. |
+
+## Since 22b4274
+
+A model that wrote none of these read every test that lost a line. The verdicts come from reading.
+
+| test | verdict |
+|---|---|
+| The restorations [above](#from-abbebab-to-64309f2), and `TestLingeringSeeds` | They only add or tighten. The two planted bugs keep their story, and must now be caught by seeds too. |
+| `TestAMeterThatMovesDuringAVastTotalCountsOnce` | Stands. It requires the same figure, and now forbids the slow way that it used to require. |
+| The simulator's analyst | Stricter: it also moves a meter during each increase of all. |
+| `TestAPieceThatIsSlowToSendIsSentOnce` | Stands. It has the same piece and delay, on virtual time, and requires exactly one copy. It no longer uses real sockets. |
+| Three process tests whose writers catch up | They stand. Writes grow only after one has taken 100 ms, so that the split which each test waits for comes on slow disks too. No limit or check changed. |
+| `FuzzAGlanceAgreesWithNetHTTP` | Stricter: it compares a token in the address too. |
+| The suite's overlapping stages | Every test still runs, and any failure still fails it. Those with deadlines wait for all other stages. |
+| The independent history checker's totals | It lacked a rule: a lone reading takes over the hold that it cuts short by a beat. That rule was [written down](bugs/wandering-meter-counts-twice.md) and in the plain model before abbebab. The checker now requires it where the cut is sure, and judges as many rows exactly as before. A second model read the change, and found one slack: the longer hold is also allowed for a lone reading that borrows an interval. |
