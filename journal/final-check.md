@@ -1,0 +1,60 @@
+# The final check
+
+The last time that features were added quickly, they held bugs that no check could reach. So a model that wrote none of the product listed the promises,
+looked for those that no run on real processes had checked, and added runs for them. Each records clients' calls while nodes fail under load, and then judges the record alone.
+[`final-check`](../experiments/adapted-checks/README.md) runs everything. The names below are those of its checks.
+
+## What is promised, and what checks it
+
+[The manual](../docs/reference/promises.md) lists about 90 promises with their tests. Every test that it names exists. This table says what checks them from outside.
+
+| promise | check, and its rules |
+|---|---|
+| An acknowledged write is on three disks, and survives the loss of two. | The 71 faults of `shard-1` to `shard-12`, with power cuts and wiped disks: `missing` |
+| A query has every earlier point, sorted and once. What was seen stays seen. | Every recorded run: `missing`, `invented`, `disorder`, `duplicate`, `unseen`, `stale` |
+| A minority refuses writes, within 4 s over HTTP. | `minority-ack`, `refused-seen`, `slow-refusal` |
+| No answer is partial unless marked. | `outside-gap`, `bad-mark`, `garbled` |
+| An old or empty disk catches up first. | The `restore-`, `laggards-` and `twin-` faults |
+| Ranges split and move under queries, and a 30 s pause makes no second owner. | The `split-`, `move-` and `pause-` faults; `churn`, `resize` |
+| A range serves with two seats down, and beside a slow disk. | `no-service`; `slow-disk` |
+| Summaries, totals, last readings, SQL and gathered writes keep those promises. | `gateway`, `couriers`, `plans`, `meterlab`: `wrong-summary`, `wrong-total` and the rules above |
+| Deletes hold, retention is not early, and a reading with no feeder is stored once. | `resurrected`, `outlived`, `expired-early`, `unreplaced`, `wrong-placing` |
+| A backup has every earlier point. | Up to six are restored in each run that makes them, and judged as queries; `changes` |
+| **A copy that is fed only by changes is whole.** | Four mirrors in every run of `promisecheck`; `changes` |
+| **None of the six promises depends on a clock.** | `two-clocks`, `clocks-ahead`, `all-clocks` |
+| **A lost zone costs nothing, and with five zones nor does one more machine.** | `three-zones`, `five-zones`; `zone-and-a-reboot` |
+| **All of it holds over TLS, and while credentials change.** | `tls`, `tls-gateway` |
+| The last release's folders and backups open whole. | `upgrade` |
+| Rights, import, copied folders, accepted losses and `purge` | The 133 scripts of `finds`, which are not recorded runs |
+
+The rows in bold are new. Nothing here checks the brief's rates or its O(log N) hops, which [are measured apart](../docs/reference/scaling.md). Nor does it check Telegraf itself, S3 under faults, or real power loss.
+
+### Wrong clocks without setting one
+
+Go reads the time without the C library, so a preloaded library cannot change it. A time namespace shifts only the monotonic clock.
+A flag in the product would miss every call that did not go through it. So the check builds the unchanged product over an edited copy of two of Go's own files.
+It requires that the nodes' HTTP replies bear the wrong date.
+
+## Runs before the last fixes
+
+These shared five cores with each other, and at times with the whole suite. Their verdicts on service mean little.
+
+| commit | check | result |
+|---|---|---|
+| 52149b28 | `zone-and-a-reboot`, `five-zones`, `upgrade` | Passed. |
+| 52149b28 | `churn`, starved | **Thousands of calls failed.** It was stopped before its last read. |
+| 52149b28 | `tls-gateway`, starved | **71 `no-service`.** |
+| 52149b28 | `two-clocks`, starved | **375 last readings missing**, 956 `no-service`, 11 `slow-refusal` and 136 `garbled`. Retention was up to a minute late, which showed as 1,960 `outlived`, 1,440 `wrong-summary`, 56 `ghost-name` and, we think, one `wrong-total`. |
+| 52149b28 | `two-clocks` again | **16 `garbled`**, 14 of them owed service. Those that we read were the checker's own mistake. Retention was on time, as it was in a trial with one slow clock, so we blame the starving. |
+| 52149b28 | `clocks-ahead` | **One summary refused.** |
+| 52149b28 | `all-clocks`, starved | **12,468 points missing from last readings, and 13 `wrong-total`**, which go by most clocks and were sent by mistake. 8 `garbled`, 2,827 `no-service`, 30 `slow-refusal`. |
+| 52149b28 | `all-clocks`, without those | **Seven summaries refused.** |
+| 52149b28 | 3,200 simulator seeds | **One failed:** 7130083 with `--join`, on service. |
+| f471c573 | `changes` | **A pull lacked a moving reading.** |
+| f471c573 | `shard-1`, `shard-3` | **Failed**, because the new mirrors asked HTTP and Go for different feeders. Two earlier tries were stopped by other mistakes in them. |
+| 788cbf3a | `changes`, `couriers`, `slow-disk` | Passed. |
+| 788cbf3a | `shard-1` | **2 `stale`,** in a mirror. |
+| 788cbf3a | `two-clocks` | **One last reading missing, and eight queries refused.** |
+| 788cbf3a | `three-zones` | **25 `no-service`,** the new fault's mistake: it owed service after three seats had been down at once. |
+| 788cbf3a | `resize` | **One write timed out**, while three disks took 700 ms a sync. |
+| 788cbf3a | About 1,500 simulator seeds | **One failed:** 4344968506 with `--join`, with a wrong value. |
