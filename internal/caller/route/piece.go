@@ -79,9 +79,9 @@ type piece struct {
 	// referredAt is when a seat last named as its leader a node that has the piece, or zero.
 	referredAt time.Duration
 	// heardAt is when a seat last answered it, or it was cut at a range that had just been found.
-	// An answer that may come from the small side of a partition does not count, and sets unavailable.
+	// An answer that points elsewhere does not count, and sets mayBeCutOff.
 	heardAt     time.Duration
-	unavailable bool
+	mayBeCutOff bool
 	// heldAt is when a node first had no room for it, or zero.
 	heldAt time.Duration
 	// probedAt is when the leader that has a heavy piece was last asked whether it is alive.

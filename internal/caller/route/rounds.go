@@ -314,8 +314,8 @@ func (r *rounds) receive(a *attempt) {
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
-		if call.err == nil && reply.Results[i].Fault.Code == protocol.Unavailable {
-			p.unavailable = true
+		if call.err == nil && pointsElsewhere(reply.Results[i].Fault) {
+			p.mayBeCutOff = true
 		} else if call.err == nil {
 			p.heardAt = r.env.now
 		}
@@ -343,6 +343,11 @@ func (r *rounds) receive(a *attempt) {
 			p.passOver(a.addr)
 		}
 	}
+}
+
+// pointsElsewhere reports whether a seat's answer leaves it open that the range is serving those who reach other seats.
+func pointsElsewhere(fault protocol.Fault) bool {
+	return fault.Code == protocol.Unavailable || fault.Code == protocol.Moved || fault.Code == protocol.NotLeader && len(fault.Routes) > 0 && fault.Routes[0].Leader != 0
 }
 
 // savedNothing reports whether a code shows that the attempt it answers had no effect.
