@@ -73,6 +73,6 @@ So **a gateway with TLS fails fewer writes than before, and serves fewer reads.*
 
 ## What is left
 
-- At ten times, the target of 90% is missed everywhere, and that of 2 s mostly. With TLS a collector's new connection can still be closed.
+- At ten times, the target of 90% is missed everywhere, and that of 2 s mostly. [Floods of handshakes](handshake-floods.md) later took up the failed writes, and gateways with TLS.
 - A shunned sender's requests are refused whatever their range, unless their connection's last one was let in.
 - Senders who retry at once were run only on early drafts, which served 17 and 24% at ten times and failed writes.
