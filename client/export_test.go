@@ -40,3 +40,5 @@ func (c *Client) DeclareIDsUnspread(ctx context.Context, ids IDs) error {
 }
 
 func (c *Client) AsIfSuspended(length time.Duration) { c.remote.AsIfSuspended(length) }
+
+func (c *Client) AsIfSlow(lost, age time.Duration) { c.remote.AsIfSlow(lost, age) }

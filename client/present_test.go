@@ -117,6 +117,8 @@ func TestAnAskerWhoseClockIsALittleSlowGetsTheLastReading(t *testing.T) {
 	c, now := f.client(t, client.Config{Addrs: f.addrs}), time.Now().Add(lead)
 	f.Load(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, []int64{now.UnixNano()}, []float64{2})
 	wantLastReading(t, c, now)
+	c.AsIfSlow(lead/3, 5*time.Second)
+	wantLastReading(t, c, now)
 }
 
 func TestTwoSlowClocksOfTheThreeThatAnswerHideNoLastReading(t *testing.T) {

@@ -55,7 +55,7 @@ func (c *Cluster) lastReading() *clockReading {
 }
 
 // Present returns the time in nanoseconds since 1970. It never relies on this machine's clock alone.
-// latest is later than now if only three nodes have answered, and the two that outvote the third may be slow.
+// latest is later than now if only three nodes have answered, and the two that outvote the third may be slow, or if this machine is.
 func (c *Cluster) Present(ctx context.Context) (now, latest int64, err error) {
 	admission.TurnOf(ctx).Aside(func() { err = c.awaitClocks(ctx) })
 	if err != nil {
@@ -65,7 +65,9 @@ func (c *Cluster) Present(ctx context.Context) (now, latest int64, err error) {
 	if now = last.epoch + int64(c.Now()); c.agreesWith(last.epoch) {
 		now = max(now, time.Now().UnixNano())
 	}
-	return now, now + last.doubt, nil
+	// A clock that has fallen behind may have timers that run slow, and those have carried the nodes' time forward.
+	lost := min(max(last.epoch-last.ownEpoch, 0), int64(c.Now()-last.at)/4)
+	return now, now + last.doubt + lost, nil
 }
 
 // awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
@@ -202,5 +204,12 @@ func (c *Cluster) nodesWithClocks() ([]string, error) {
 func (c *Cluster) AsIfSuspended(length time.Duration) {
 	last := *c.clock.last.Load()
 	last.epoch, last.ownEpoch = last.epoch-int64(length), last.ownEpoch-int64(length)
+	c.clock.last.Store(&last)
+}
+
+// AsIfSlow is for tests. It leaves the client as if its timers had lost some time, in an age since it read the nodes' clocks.
+func (c *Cluster) AsIfSlow(lost, age time.Duration) {
+	last := *c.clock.last.Load()
+	last.epoch, last.at = last.epoch-int64(lost), last.at-age
 	c.clock.last.Store(&last)
 }
