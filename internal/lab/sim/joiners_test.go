@@ -41,6 +41,10 @@ var turnBugs = []plantedBug{
 		new: "if BUG || len(debts) == 0 {", seeds: joiningSeeds,
 	},
 	{
+		name: "answer before the other half has paid", file: "node/replica/turns.go", old: "case !halvesOwe &&",
+		new: "case (BUG || !halvesOwe) &&", story: "TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction",
+	},
+	{
 		name: "write out of turn", file: "node/replica/rangestate/turns.go", old: "case !w.registeredSince(needs.Registered):",
 		new: "case !BUG && !w.registeredSince(needs.Registered):", seeds: joiningSeeds,
 	},

@@ -219,6 +219,40 @@ func TestADebtIsPaidThoughASplitHasCutItsMeter(t *testing.T) {
 	})
 }
 
+func TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction(t *testing.T) {
+	for _, feeder := range []string{"20", "30"} {
+		t.Run(feeder, func(t *testing.T) {
+			tellShaped(t, func(w *world) { calm(w); w.shape.tuning.RetryWriters = 8 }, func(w *world) {
+				w.holdDice(true)
+				j, named := w.newJoiners(declared.IDsUndeclared), w.splitAt(pointsRange, keys.EmptyFeeder.End)
+				j.mustWrite(j.point("", 0, 0))
+				held, ended := false, false
+				w.holdsUpJobs = func(call *route.Call) bool {
+					held = held || call.Method == protocol.MethodTicket
+					return call.Method == protocol.MethodTicket
+				}
+				j.write(j.clients[1], []point{j.point(feeder, 0, 0)}, func(err error) {
+					if w.complain(err); w.holdsUpJobs != nil {
+						w.failf("a write is acknowledged before its debt is paid")
+					}
+					ended = true
+				})
+				w.until("the payer is held up", func() bool { return held })
+				writing := 2 * w.shape.tuning.RetryWriters
+				for range writing {
+					w.newClient().write(readingOn("5", "7"), func(err error) { w.complain(err); writing-- })
+				}
+				w.until("the writer is evicted", func() bool { return writing == 0 })
+				w.splitAt(named, keys.Feeders("30", "30").Start)
+				w.runFor(300 * time.Millisecond)
+				w.holdsUpJobs = nil
+				w.until("the write has ended", func() bool { return ended })
+				j.requireOnly(j.point(feeder, 0, 0))
+			})
+		})
+	}
+}
+
 func TestALatePayerDropsNothingOnceIDsArePerFeeder(t *testing.T) {
 	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
 		j.mustWrite(j.point("", 0, 0))

@@ -126,7 +126,7 @@ func (s *seat) descriptorChanged() {
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
 	if s.leader != nil {
-		s.abandonOwing(&s.leader.turning, "the range has split")
+		s.leader.turning.noteSplit(right)
 	}
 	// The store must split now: the right half's seat would otherwise make an empty one.
 	s.feedAll(regardless)

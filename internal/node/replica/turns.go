@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/rangestate"
@@ -39,6 +40,8 @@ type owingCall struct {
 	until  time.Duration
 	result protocol.WriteResult
 	done   func(protocol.WriteResult)
+	// halves have split off with some of the debts, and pay those for themselves.
+	halves []cluster.Descriptor
 }
 
 const (
@@ -171,15 +174,17 @@ func (s *seat) oncePaid(debts []uint64, result protocol.WriteResult, done func(p
 		return
 	}
 	t := &s.leader.turning
-	t.owing = append(t.owing, owingCall{debts, s.host.now + owingPatience, result, done})
+	t.owing = append(t.owing, owingCall{debts: debts, until: s.host.now + owingPatience, result: result, done: done})
 	s.startJobs()
 }
 
 func (s *seat) answerOwing() {
 	t, unpaid := &s.leader.turning, s.state.Turns.Unpaid()
 	t.owing = slices.DeleteFunc(t.owing, func(call owingCall) bool {
-		switch {
-		case !slices.ContainsFunc(call.debts, func(index uint64) bool { return slices.Contains(unpaid, index) }):
+		switch halvesOwe, known := s.host.halvesOwe(&call); {
+		case !known:
+			call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, "the range has split, and its other half has split again or moved")})
+		case !halvesOwe && !call.awaitsAny(unpaid):
 			call.done(call.result)
 		case s.host.now >= call.until:
 			call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, "it has yet to reach some readings on their meters' other feeders"+t.jobs.trouble)})
@@ -190,12 +195,29 @@ func (s *seat) answerOwing() {
 	})
 }
 
-// abandonOwing is also for a split, after which each half pays for itself, and must be asked.
-func (s *seat) abandonOwing(t *turning, why string) {
-	for _, call := range t.owing {
-		call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, why)})
+func (c *owingCall) awaitsAny(unpaid []uint64) bool {
+	return slices.ContainsFunc(c.debts, func(index uint64) bool { return slices.Contains(unpaid, index) })
+}
+
+// noteSplit has calls wait for the new half too. If they were sent to ask it, it might have forgotten their writers.
+func (t *turning) noteSplit(half *rangestate.State) {
+	for i, call := range t.owing {
+		if len(half.Turns.Owed(call.debts, half.Descriptor.Span)) > 0 {
+			t.owing[i].halves = append(call.halves, half.Descriptor)
+		}
 	}
-	t.owing = nil
+}
+
+// halvesOwe goes by this node's seats of them. Those need not lead, since what is applied is committed.
+func (h *Host) halvesOwe(call *owingCall) (owe, known bool) {
+	for _, half := range call.halves {
+		s := h.seats[half.ID]
+		if s == nil || s.state == nil || s.state.Descriptor.Epoch != half.Epoch || s.state.Descriptor.Span != half.Span {
+			return false, false
+		}
+		owe = owe || call.awaitsAny(s.state.Turns.Unpaid())
+	}
+	return owe, true
 }
 
 func (s *seat) abandonTurns(t *turning) {
@@ -203,7 +225,10 @@ func (s *seat) abandonTurns(t *turning) {
 	for _, call := range append(t.asked, t.proposed...) {
 		call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, why)})
 	}
-	s.abandonOwing(t, why)
+	for _, call := range t.owing {
+		call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, why)})
+	}
+	t.owing = nil
 }
 
 // judgeDelete puts off one that would uncover a replaced copy. Its ticket holds up writes meanwhile, so that debts run out.
