@@ -12,6 +12,7 @@ import (
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -37,8 +38,6 @@ type rounds struct {
 	writer *writer
 	// wave is set if the points are many senders'.
 	wave *Wave
-	// offered, if set, are all the points of a write, of which gatherers have left these.
-	offered *batch.Builder
 	// tickets are a wave's, or the one that is being recalled.
 	tickets *receipts.Tickets
 	// pieces are this round's and later the next round's.
@@ -57,6 +56,9 @@ type rounds struct {
 	smallPieces bool
 	// blind is set by AsBlind.
 	blind bool
+	// onlyAsks means that nothing is saved. ids is then the rule that a leader has given.
+	onlyAsks bool
+	ids      declared.IDs
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -181,7 +183,7 @@ func (r *rounds) send() {
 		if next.Tickets = r.tickets; r.wave != nil {
 			r.wave.limit(p, &next)
 		}
-		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
+		if next.Asks = r.onlyAsks || !r.repeatable && p.asksFirst(r.env, at); next.Asks {
 			next.Batch = nil
 		}
 		a.request.Pieces = append(a.request.Pieces, next)
@@ -367,6 +369,10 @@ func (r *rounds) takeIndex(p *piece, addr string, route *cluster.Route, result *
 	r.env.router.learn(addr, result.Fault.Routes...)
 	if r.env.router.renewIndex(r.env.now, route, leaderBehind(addr, result), result.Index); !p.maybeSaved() {
 		p.told, p.nextAt, p.relayed = true, 0, false
+	}
+	if r.onlyAsks {
+		p.search.close()
+		p.settled, r.ids = true, result.IDs
 	}
 }
 

@@ -121,7 +121,6 @@ func (s *scatter) step(maySend bool) (over bool) {
 		return false
 	}
 	r := s.rounds
-	r.offered = r.points
 	r.setPoints(r.points.Subset(func(i int) bool { return s.fates[i] >= protocol.Again }))
 	return true
 }

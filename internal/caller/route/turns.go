@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -105,8 +104,8 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 			}
 			if outOfTurn {
 				yielding = append(yielding, keys.Under(j.pair))
-			} else if p.joined = append(p.joined, j.pair); r.restore == 0 && r.takeLastValues(j) {
-				p.batch = nil
+			} else {
+				p.joined = append(p.joined, j.pair)
 			}
 		}
 		slices.Sort(p.joined)
@@ -138,31 +137,6 @@ func (r *rounds) leaveForLater(p *piece, from int) {
 		rest.to, r.later = r.later[at].to, slices.Delete(slices.Clone(r.later), at, at+1)
 	}
 	r.later, p.to, p.batch = append(r.later, rest), from, nil
-}
-
-// takeLastValues gives each point of a pair the value that was added last for its reading, whichever of the pairs is saved last.
-func (r *rounds) takeLastValues(j join) (changed bool) {
-	all := cmp.Or(r.offered, r.points)
-	others := slices.DeleteFunc(slices.Clone(j.others), func(other string) bool {
-		span := keys.Under(other)
-		return all.Search(span.Start) == all.Search(span.End)
-	})
-	for i, end := r.indexesOf(j.pair); i < end && len(others) > 0; i++ {
-		own := r.points.Key(i)
-		first := all.Search(own)
-		last := first
-		for _, other := range others {
-			twin := keys.Key{Series: other + own.Series[len(j.pair):], Time: own.Time}
-			if at := all.Search(twin); at < all.Len() && all.Key(at) == twin && all.AddedAfter(at, last) {
-				last = at
-			}
-		}
-		if _, _, value := all.Point(last); last != first {
-			r.points.SetValue(i, value)
-			changed = true
-		}
-	}
-	return changed
 }
 
 // AsBlind is for points with no feeder that have not been looked up. A piece that must register then waits for a Check. It is for before the first Step.

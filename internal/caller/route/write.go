@@ -27,6 +27,8 @@ type Write struct {
 	rounds rounds
 	// scatter comes before the rounds, and leaves them what gatherers have not saved.
 	scatter scatter
+	// twins comes before both.
+	twins   twins
 	timeout time.Duration
 	begun   bool
 	// end is when it stops waiting for verdicts.
@@ -68,9 +70,10 @@ func (w *Write) Step(now time.Duration) {
 	late := refused || w.due(w.deadline)
 	if admitted && w.rounds.writer == nil {
 		w.rounds.init(&w.env, w.points)
+		w.twins.init(&w.rounds)
 		w.scatter.init(&w.rounds, w.timeout)
 	}
-	if maySend := !late && w.stopped == nil; admitted && w.scatter.step(maySend) {
+	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.scatter.step(maySend) {
 		w.rounds.step(maySend)
 	}
 	if w.rounds.failure != nil && w.stopped == nil {
@@ -123,13 +126,14 @@ func (w *Write) Close(cause error) {
 	} else if expired := w.rounds.expired; expired != nil {
 		w.err = expired
 	}
+	w.twins.close()
 	w.scatter.close()
 	w.rounds.close()
 }
 
 // explain says why the write is not complete. The stage that ran out of time may have had little, after another was refused for most of it.
 func (w *Write) explain(cause error) error {
-	err := w.rounds.explain(w.scatter.explain(cause))
+	err := w.rounds.explain(w.scatter.explain(w.twins.explain(cause)))
 	if errors.Is(err, ErrTimeout) && w.overloadAt > w.deadline-w.timeout/2 && !strings.Contains(err.Error(), w.overload) {
 		return fmt.Errorf("%w; until shortly before, %s", err, w.overload)
 	}

@@ -100,23 +100,7 @@ func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, er
 	if len(holders.Of) > 0 {
 		p.Points = moved(points, holders.Of)
 	}
-	if holders.IDs == declared.IDsUnique && len(readings) < points.Len() {
-		giveLastValues(p.Points)
-	}
 	return p, nil
-}
-
-// giveLastValues makes all of a reading's points alike, since those that are withdrawn are saved after the rest.
-func giveLastValues(points *batch.Builder) {
-	var readings []Reading
-	last := map[Reading]float64{}
-	for _, r := range readingsIn(points, 0, points.Len()) {
-		_, _, last[r] = points.Point(len(readings))
-		readings = append(readings, r)
-	}
-	for i, r := range readings {
-		points.SetValue(i, last[r])
-	}
 }
 
 // moved keeps the order of adding, which says whether a point or its correction is the later.

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
+	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/declared"
@@ -251,6 +253,34 @@ func TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction(t *testing.T
 			})
 		})
 	}
+}
+
+// Other writers take both turns for it, so neither of its pieces has to register.
+func TestABatchsLastValueWinsThoughItsFirstIsSavedLater(t *testing.T) {
+	tellJoined(t, func(w *world, _ *joiners, named cluster.RangeID) {
+		j, slow := w.newJoiners(declared.IDsUnique), w.splitAt(named, keys.Feeders("30", "30").Start)
+		j.declare(1, declared.IDsUnique)
+		other := w.settled(named).leader
+		w.insist(slow, "each piece has a call to itself", func(now *target) bool {
+			if now.leader == other {
+				now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(now.keepers[0])) })
+			}
+			return now.leader != other
+		})
+		j.mustWrite(j.point("30", 0, 0))
+		j.mustWrite(j.point("20", 0, 1))
+		c, ended := j.clients[0], false
+		j.clients[0] = w.newClient()
+		c.detains = func(call *route.Call) bool {
+			return call.Method == protocol.MethodWrite && slices.ContainsFunc(routetest.Decode[protocol.WriteRequest](call.Request).Pieces, func(p protocol.WritePiece) bool { return p.Range == slow && !p.Asks })
+		}
+		j.write(c, []point{j.point("30", 0, 2), j.point("20", 0, 2)}, func(err error) { w.complain(err); ended = true })
+		w.runFor(time.Second)
+		j.mustWrite(j.point("30", 0, 3))
+		c.detains = nil
+		w.until("the write has ended", func() bool { return ended })
+		j.requireOnly(j.point("20", 0, 1), j.point("20", 0, 2), j.point("30", 0, 0), j.point("30", 0, 2), j.point("30", 0, 3))
+	})
 }
 
 func TestALatePayerDropsNothingOnceIDsArePerFeeder(t *testing.T) {

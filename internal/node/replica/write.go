@@ -135,7 +135,9 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case len(w.Unregistered) > 0 && w.Readings && s.willSoonKnowMeters(w.Stored):
 		return refuse(protocol.Unavailable, "this leader does not know the range's meters yet")
 	case w.Asks:
-		return s.result(w, rangestate.Forgotten), true
+		result := s.result(w, rangestate.Forgotten)
+		result.IDs = s.state.Turns.Rule.IDs
+		return result, true
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.logIsFull():

@@ -61,7 +61,7 @@ type WritePiece struct {
 	Seen whereabouts.Stamp
 	// BeganBy, unless zero, came with an Overtaken answer to this write. So every later entry committed after the write began.
 	BeganBy whereabouts.Stamp
-	// Asks means that the piece has no Batch, and wants only an Index. The leader answers Forgotten.
+	// Asks means that the piece has no Batch, and wants only an Index and IDs. The leader answers Forgotten.
 	Asks bool
 	// Registered vouches that the meters which the leader asked for, at this stamp, have been
 	// registered. With zero, the leader answers Unregistered if the piece has
@@ -92,7 +92,7 @@ type WriteResult struct {
 	Unregistered []uint32
 	// Notify says that the entries are not enough: the meters' other feeders must be told.
 	Notify bool
-	// IDs comes with Unregistered, and says which of those feeders must yield.
+	// IDs comes with Unregistered, and says which of those feeders must yield. It also answers Asks.
 	IDs declared.IDs
 	// Sifted says that each directory entry in the piece was its meter's first, but perhaps for those at the positions in Familiar.
 	Sifted   bool

@@ -164,7 +164,7 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	case piece.End.Less(s.route.Span.End):
 		return protocol.WriteResult{Fault: s.fault(protocol.Unavailable)}
 	case piece.Asks:
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index)}
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index), IDs: c.IDs}
 	// Repeats are looked for before bounds, which is the harder order for a client.
 	case remembered && request.Sequence <= sequence:
 		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)}

@@ -1,0 +1,136 @@
+package route
+
+import (
+	"bytes"
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"math"
+	"math/bits"
+
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// twins is the first stage of a write that gives one reading different values under several feeders. If ids are unique, all get the value that was added last.
+// That must come before any is sent: they may be saved in any order, and with no word of each other if other writers take their turns for them.
+type twins struct {
+	rounds *rounds
+	// asking learns the rule of ids from one of their ranges. It is nil once the stage is over.
+	asking *rounds
+}
+
+func (t *twins) init(r *rounds) {
+	if t.rounds = r; r.kind != whereabouts.Points || r.restore != 0 || r.points.Len() < 2 || !pointSpace.Covers(r.spanOf(0, r.points.Len())) {
+		return
+	}
+	values := map[twinKey]uint64{}
+	for i, key := range mayBeTwins(r.points) {
+		_, _, value := r.points.Point(i)
+		if other, seen := values[key]; seen && other != math.Float64bits(value) {
+			t.asking = newRepeatable(r.env, whereabouts.Points, r.points.Subset(func(j int) bool { return j == i }))
+			t.asking.onlyAsks = true
+			return
+		}
+		values[key] = math.Float64bits(value)
+	}
+}
+
+// step reports whether the stage is over.
+func (t *twins) step(maySend bool) (over bool) {
+	asking := t.asking
+	if asking == nil {
+		return true
+	}
+	asking.step(maySend)
+	if t.rounds.fail(asking.failure); !asking.complete() {
+		return false
+	}
+	if t.close(); asking.ids == declared.IDsUnique {
+		giveLastValues(t.rounds.points)
+	}
+	return true
+}
+
+func (t *twins) explain(cause error) error {
+	if t.asking == nil {
+		return cause
+	}
+	return fmt.Errorf("asking whether ids are unique: %w", t.asking.explain(cause))
+}
+
+func (t *twins) close() {
+	if t.asking != nil {
+		t.asking.close()
+		t.asking = nil
+	}
+}
+
+func giveLastValues(points *batch.Builder) {
+	last := map[twinKey]int{}
+	for i, key := range mayBeTwins(points) {
+		if other, seen := last[key]; !seen || points.AddedAfter(i, other) {
+			last[key] = i
+		}
+	}
+	for i, key := range mayBeTwins(points) {
+		_, _, value := points.Point(last[key])
+		points.SetValue(i, value)
+	}
+}
+
+// twinKey is a point's key without its feeder.
+type twinKey struct {
+	series string
+	time   int64
+}
+
+// mayBeTwins yields those of some sorted points whose meters may be under several feeders.
+func mayBeTwins(points *batch.Builder) iter.Seq2[int, twinKey] {
+	return func(yield func(int, twinKey) bool) {
+		repeated := repeatedMeters(points)
+		for i := 0; len(repeated) > 0 && i < points.Len(); i++ {
+			series, time, _ := points.Point(i)
+			if _, hash := hashMeter(series); repeated[hash] && !yield(i, twinKey{string(series[len(keys.FirstID(series)):]), time}) {
+				return
+			}
+		}
+	}
+}
+
+// repeatedMeters returns the hashes of the meters that are under several feeders. Nearly every write comes here, and a map would take longer.
+func repeatedMeters(points *batch.Builder) map[uint32]bool {
+	first, _, _ := points.Point(0)
+	if last, _, _ := points.Point(points.Len() - 1); bytes.HasPrefix(last, keys.FirstID(first)) {
+		return nil
+	}
+	repeated, table := map[uint32]bool{}, make([]uint32, 2<<bits.Len(uint(points.Len())))
+	var pair []byte
+	for i := range points.Len() {
+		series, _, _ := points.Point(i)
+		if i > 0 && bytes.HasPrefix(series, pair) {
+			continue
+		}
+		var hash uint32
+		pair, hash = hashMeter(series)
+		at := int(hash>>1) & (len(table) - 1)
+		for table[at] != 0 && table[at] != hash {
+			at = (at + 1) & (len(table) - 1)
+		}
+		if table[at] == hash {
+			repeated[hash] = true
+		}
+		table[at] = hash
+	}
+	return repeated
+}
+
+var meterSeed = maphash.MakeSeed()
+
+// hashMeter returns a series' key without its channel, and a hash of its meter that is never zero.
+func hashMeter(series []byte) (pair []byte, hash uint32) {
+	_, meter, channel, _ := keys.Cut(series)
+	return series[:len(series)-len(channel)], uint32(maphash.Bytes(meterSeed, meter)) | 1
+}
