@@ -17,4 +17,7 @@ Sending the last value after all others needs no rule, but takes a second sync.
 
 **What remains.** A leader answers from what it has applied, as it does when it asks for a registration. Around a change of leader just after a declaration, that can be the rule before.
 
+**What it brought to light.** Schedules shifted, and three stories had writes refused for a second at a time. Copying old entries forward had filled the simulator's small bound on unsynced bytes.
+Those copies wait for the next write's sync, and writes were refused until there was one. A log that is past the bound is now synced at once.
+
 **Tests.** `TestABatchsLastValueWinsThoughItsFirstIsSavedLater` fails on all 8 seeds with the earlier code, and catches the planted bug "send a reading with two values".

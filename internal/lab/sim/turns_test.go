@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -228,9 +229,9 @@ func TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction(t *testing.T
 				w.holdDice(true)
 				j, named := w.newJoiners(declared.IDsUndeclared), w.splitAt(pointsRange, keys.EmptyFeeder.End)
 				j.mustWrite(j.point("", 0, 0))
-				held, ended := false, false
+				held, ended, early := false, false, map[*route.Call]bool{}
 				w.holdsUpJobs = func(call *route.Call) bool {
-					held = held || call.Method == protocol.MethodTicket
+					held, early[call] = held || call.Method == protocol.MethodTicket, true
 					return call.Method == protocol.MethodTicket
 				}
 				j.write(j.clients[1], []point{j.point(feeder, 0, 0)}, func(err error) {
@@ -245,7 +246,11 @@ func TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction(t *testing.T
 					w.newClient().write(readingOn("5", "7"), func(err error) { w.complain(err); writing-- })
 				}
 				w.until("the writer is evicted", func() bool { return writing == 0 })
+				first := maps.Clone(early)
 				w.splitAt(named, keys.Feeders("30", "30").Start)
+				if feeder == "30" { // the left half may finish, but not the right
+					w.holdsUpJobs = func(call *route.Call) bool { return call.Method == protocol.MethodTicket && !first[call] }
+				}
 				w.runFor(300 * time.Millisecond)
 				w.holdsUpJobs = nil
 				w.until("the write has ended", func() bool { return ended })

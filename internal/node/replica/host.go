@@ -288,7 +288,8 @@ func (h *Host) Flush(now time.Duration) {
 	h.readWave.Advance(now)
 	h.hurryWitnesses()
 	ticket := h.Log.Seal()
-	if h.odometer.note(ticket, h.synced); h.syncSoon {
+	// Past the bound writes are refused, and so bring no sync of their own.
+	if h.odometer.note(ticket, h.synced); h.syncSoon || h.Log.Unsynced() > h.Tuning.MaxUnsyncedBytes {
 		h.needed, h.syncSoon = ticket, false
 	}
 }
