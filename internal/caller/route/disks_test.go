@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
@@ -128,5 +129,41 @@ func TestASilentKeeperDelaysOldDataNoLongerThanNew(t *testing.T) {
 	k := w.startQuery(feeders(0, 0))
 	if w.run(); k.op.Err() != nil || k.took > flow.Silence+ms {
 		t.Errorf("the query took %v: %v", k.took, k.op.Err())
+	}
+}
+
+// The other keepers have lately been congested, so none is raced against it.
+func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
+	refusal := func(after time.Duration) reply {
+		return reply{takes: after, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Overloaded}})}}
+	}
+	for name, failure := range map[string]func(*world) reply{
+		"refuses":  func(*world) reply { return refusal(3 * time.Second) },
+		"hangs up": func(*world) reply { return reply{takes: 3 * time.Second, cut: true} },
+		"refuses after the route has changed": func(w *world) reply {
+			w.cluster.Move(feederKey(0), 0, 1, 2, 3, 4)
+			w.router.Learn(w.addrs[0], w.cluster.Route(feederKey(0)))
+			return refusal(2200 * ms)
+		},
+	} {
+		w := coldWorld(t)
+		w.serve = func(call *route.Call) reply {
+			answer := w.honest(call)
+			answer.report.Congested = call.Addr != w.addrs[0]
+			return answer
+		}
+		for feeder := range diskNodes {
+			w.expect(feeders(feeder, feeder))
+		}
+		w.serve = func(call *route.Call) reply {
+			if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
+				return failure(w)
+			}
+			return w.honest(call)
+		}
+		k := w.startQuery(feeders(0, 0))
+		if w.run(); k.op.Err() != nil || len(k.rows) != 1 || k.took > 3100*ms {
+			t.Errorf("when it %s, the query has %d rows after %v: %v", name, len(k.rows), k.took, k.op.Err())
+		}
 	}
 }

@@ -1,6 +1,10 @@
 package route
 
-import "testing"
+import (
+	"testing"
+
+	"meterline/internal/cluster"
+)
 
 // SetMaxCensus has a census hold about so many meters. It is for a test that does not run in parallel.
 func SetMaxCensus(t *testing.T, meters int) {
@@ -22,3 +26,5 @@ func SetKnownPerBatch(t *testing.T, meters int) {
 	knownPerBatch = meters
 	t.Cleanup(func() { knownPerBatch = usual })
 }
+
+func (r *Router) Learn(from string, route cluster.Route) { r.learn(from, route) }

@@ -159,6 +159,9 @@ func (l *leg) step() (rest keys.Span, err error) {
 	}
 	if !sameVersion(at.route, l.route) {
 		l.tried, l.retryAt = nil, 0
+		for _, call := range l.calls { // or the best keeper would be raced against itself
+			l.tried = append(l.tried, call.Addr)
+		}
 	}
 	l.route = at.route
 	grace := l.grace()
@@ -207,6 +210,13 @@ func (l *leg) grace() time.Duration {
 		}
 	}
 	return 0
+}
+
+// leaveTimeForOthers is for when a call has failed. If no other keeper was asked while it was awaited, they get a third of the patience.
+func (l *leg) leaveTimeForOthers() {
+	if r := l.env.router; r.grace > 0 && l.rounds == 0 && len(l.calls) == 1 && len(l.complaints) == 1 {
+		l.since = max(l.since, l.env.waited-r.patience*2/3)
+	}
 }
 
 // mustGiveWay cuts short the wait for a range that seems to be down, if that keeps memory from queries of sound ones.
@@ -419,6 +429,8 @@ func (l *leg) receive() error {
 			} else {
 				if l.complaints.failed(call.Call); call.failure == Busy {
 					l.crowded++
+				} else {
+					l.leaveTimeForOthers()
 				}
 				l.drop(i)
 			}
@@ -531,7 +543,9 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	}
 	call.err = nil
-	l.dismiss(i, FaultText(fault))
+	l.complaints.note(call.Addr, FaultText(fault))
+	l.leaveTimeForOthers()
+	l.drop(i)
 	return nil
 }
 
