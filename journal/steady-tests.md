@@ -24,8 +24,21 @@ The calls that fail are those with the most steps in a row. Of 430 on two cores,
 A small write takes about three syncs. A wide one takes the slowest of its ranges, and goes again if it has new meters or is turned back.
 They run out of their 3.5 or 6 s with no upgrade under way, and in the runs where the cores came back, waits were normal within some 6 s.
 
-We found no fault in upgrades, and changed nothing for it. The test needs a core and syncs of about 0.1 s or less.
+So the test needs a core and syncs of about 0.1 s or less.
 One thing is unexplained: a wide write that meets no contended key took 6.5 syncs of 100 ms, but 12 of 250 ms. The gatherers' beat may be taking a slow disk for load.
+
+### A keeper raced against itself
+
+We had concluded that there was no bug. Then 1 of 21 more runs failed with cores to spare. One query waited 3 s, and its error named one keeper, which was behind with the log.
+That node was stopping, had just been made a keeper, and kept losing touch with the leader. The range split just after the query began.
+
+A leg forgot whom it had asked whenever the route changed. So its second call went to the keeper with the best order again, and the other two were never asked.
+A model of that gives the same error at the same 3 s. It also showed that a keeper which fails after the patience is over left no time for the others.
+A leg now remembers its open calls, and gives the others a third of the patience (`TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers`). Then 21 of 21 runs passed, seven at once on nine cores.
+The bug had shown in one run of some 45, so that alone proves little.
+
+A draft instead asked last any keeper that had been slow to refuse. We dropped it because the model did not need it, and learnt too late that it had mended the simulator's seed 6442451059.
+The balancer still gives seats to a node that is stopping.
 
 ## The slow piece
 
