@@ -23,9 +23,9 @@ No more than 500 were to be had. **500, with half of the load,** can still answe
 
 7. Every gatherer hears from every batch. Does one core bear 400 batches a second, where 100 machines gave it 80?
 
-It did not. **500 again,** once a model of that fleet had collapsed in the same way and been mended. The collapse does not show on 100, and the model only assumes what a packet costs.
+It did not. **300,** as 500 could not be had again, once a model of that fleet had collapsed in the same way and been mended. The collapse does not show on 100, and the model only assumes what a packet costs.
 
-8. With couriers, are all 400 batches a second saved, how soon does the start's backlog drain, and what does the busiest machine send?
+8. With couriers, are all 240 batches a second saved, how soon does the start's backlog drain, and what does the busiest machine send? Does the code without them collapse there?
 
 ## Every run
 
