@@ -363,7 +363,7 @@ The machine was a 32-core AMD EPYC shared with other work. Queries for a meter's
 and today's 8% in the rest. A kill on one machine keeps the page cache, so these runs do not test power loss.
 
 **All runs on ten separate machines kept the six promises. The first two failed `no-service`, and the rest broke no rule.**
-They had real power loss and partitions, and all but the fourth had destroyed machines or disks. [Scaling](../docs/reference/scaling.md#an-earlier-release-on-1000-machines) has a record from 1,000 machines.
+They had real power loss and partitions, and all but the fourth had destroyed machines or disks. [Scaling](scaling.md#the-figures-of-the-thousand) has a record from 1,000 machines.
 
 | commit | servers | minutes | faults | writes | queries | calls owed service | of those, failed |
 |---|---|---|---|---|---|---|---|

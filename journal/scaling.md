@@ -1,6 +1,6 @@
 # Scaling
 
-We rehearsed with processes on six shared cores, then ran 25, 100 and 200 one-core machines, the whole scenario twice on 200, and once on 1,000. The figures are in [docs/reference/scaling.md](../docs/reference/scaling.md) and the [earlier figures](earlier-figures.md#from-25-to-200-machines).
+We rehearsed with processes on six shared cores, then ran 25, 100 and 200 one-core machines, the whole scenario twice on 200, and once on 1,000. The figures are [below](#the-figures-of-the-thousand) and in the [earlier figures](earlier-figures.md#from-25-to-200-machines).
 
 ## What broke as the cluster grew
 
@@ -86,6 +86,42 @@ The recorder's keys were new, and so all in one range. From the moment that the 
 **a range that most needs a split or a move cannot commit one**, and its nodes shed scans but not the handshakes and retries that keep them busy.
 
 Destroying a machine took 15 to 30 s here and 2 s among 200, which put the plan minutes behind. The run should have had its churn at a load that was held.
+
+## The figures of the thousand
+
+Writes, read checks and overload control have been rebuilt since this run, which had one core a machine and `--heartbeat 300ms`.
+
+800 servers, 199 drivers and a recorder, with 40 million meters in 10,000 ranges and district collectors (commit 914d76d). **They held all 4 million points a second, with up to half of the 20,000 queries, and no more. Every latency target is missed.**
+No answer was wrong, and 4.5 billion points were read back right at the end. Each row is one or more steps of 20 s; errors count as misses, and the drivers fell behind, so the waits are if anything too long.
+
+| queries offered a second | served | within 25 ms, plus 50 a million points | within 100 ms, plus 150 | million points saved a second | write p99, ms | CPU and time stolen, %: servers | of which the node | drivers |
+|---|---|---|---|---|---|---|---|---|
+| target | all | 99% when calm | 99% otherwise | 4 | 250 | | | |
+| `daily`, 5,000 | all | 82% | 99.5% | 4.0 | 89 | 40 | 12 | 42 |
+| 10,000 | all but 9 | 77% | 97.8% | 4.0 | 291 | 45 | 13 | 52 |
+| 20,000, calm | 14,800 to 17,100 | 13 to 31% | 34 to 59% | 3.7 to 3.8 | over 1% failed | 57 to 63 | 16 to 17 | 81 to 89 |
+| 20,000, through churn | 13,000 to 16,800 | 7 to 22% | 25 to 51% | 3.5 to 3.7 | over 1% failed | 64 to 70 | 16 to 19 | 83 to 90 |
+| `outage`, 20,000 to 200,000 | 2,900 to 4,000 | under 2% | under 7% | 3.3 to 3.8 | over 1% failed | 58 to 66 | 15 to 17 | 91 to 93 |
+
+![Queries offered and served, and batches saved, through the run](img/thousand-machines.svg)
+
+The drivers and the network gave out first: the node itself never averaged a fifth of its core. Measured from outside at 20,000, the median machine was at 87% and the busiest at 100%, so their ratio says nothing.
+But the `outage` mix served only a quarter of what `daily` did, and that is not explained.
+
+The churn was twelve power losses, six machines destroyed, a 30-second pause, a partition of 40 servers and two replacements, with `--repair-after 45s`. It ran late, so the partition met the start of the outage, and **the two failures at the peak were not run**.
+Within 90 s of the load's end no range was under-replicated. The recorder, which left out the six destroyed machines as gateways, found none of the six promises broken, but **5,530 calls that were owed service failed**, most of them on
+[one saturated range](#a-thousand-machines). Only 926 of its 9,479 writes were acknowledged and one key was not read back, so that record proves little. A second, of two minutes from late in the outage, broke only the same rule, 193 times.
+
+```sh
+# On each of the D drivers, for S servers.
+fleet="--addr ... --credentials admin --shards $D --shard $K --start $TIME --whole-fleet --watch=false --check-share 0.1 --timeout 5s
+  --meters $((50000 * S)) --fleet-history 5m --long-meters $S --past-feeders $((S / 2)) --past-hours 1"
+# Loaders were started gradually, doubling every 8 s; loading took three minutes.
+meterlab bench $fleet --mix outage --warmup 40s --duration 540s --burst-at 380s \
+  --rates 5000,10000,$(seq -s, 20000 20016),2020,3020,4020,6020,10020,20020,2001,2002
+```
+
+The raw figures are in [experiments/scaling](../experiments/scaling).
 
 ## Still open
 
