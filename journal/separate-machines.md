@@ -27,6 +27,10 @@ It did not. **300,** as 500 could not be had again, once a model of that fleet h
 
 8. With couriers, are all 240 batches a second saved, how soon does the start's backlog drain, and what does the busiest machine send? Does the code without them collapse there?
 
+They were saved, but the burst failed, with every one-core driver saturated. **350 one-core servers and ten drivers of eight cores** is the size that collapsed, and takes the drivers out of the question.
+
+9. Do couriers hold 400 batches a second there? Is the burst served when a few large clients ask, and do writes now keep their share in it?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
