@@ -30,6 +30,7 @@ It did not. **300,** as 500 could not be had again, once a model of that fleet h
 They were saved, but the burst failed, with every one-core driver saturated. **350 one-core servers and ten drivers of eight cores** is the size that collapsed, and takes the drivers out of the question.
 
 9. Do couriers hold 400 batches a second there? Is the burst served when a few large clients ask, and do writes now keep their share in it?
+   The first try was void, with a tenth of the meters never loaded, so it is asked again with more time for loading.
 
 ## Every run
 
