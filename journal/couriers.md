@@ -71,12 +71,14 @@ We modelled a quarter of 210 servers stalled for half of the time. These are bat
 
 With new meters a batch needs two or three rounds of four hops, which such stalls stretch past its 3.5 s.
 
-**On 350 servers it failed again** (commit efc5c0df): for a minute about 1% of the batches were saved, even beside few queries. Half of the drivers gave no report.
+**On 350 servers it failed again** (commit efc5c0df): for a minute about 1% of the batches were saved, even beside few queries. Half of the drivers missed the start, and a tenth of the meters were mostly not loaded.
 Couriers were a third to a half idle, and no gatherer was saturated as before. But some 40 gatherers gave back about a third of their offers for the senders to write alone, after 2 s, and had half as many packets again as the rest.
 That share fell by three quarters in two minutes, by when most repeats were getting through.
 
 We take the cause to be new meters, though no counter shows it. Each wave registers its own, with a call for nearly every one, since the directory is not in the order of the spans. It gives them up after a second, and their senders then have no time left.
 With 20 new meters in a batch the model saves only half, and waiting longer for the directory does not help. It does not reproduce the lasting share that went alone. Directory entries probably need gathering too.
+
+With every meter loaded, [350 servers saved all calm batches](../docs/reference/scaling.md#on-210-and-350-servers), though a tenth needed repeats. That supports the guess. The outage's writes failed there too, so the model above was too kind.
 
 Small clusters are unchanged. On 16 local nodes, in three turns on crowded cores, a point cost 11.3 to 13.0 µs, and 12.0 to 13.7 before.
 On one 32-core machine, 104 nodes with about 180 ranges gained nothing from couriers, and their p50 went from 0.35 s to 0.65 or more. So couriers also need 500 ranges.

@@ -53,10 +53,13 @@ Each run had a fresh store, TLS, five zones and default settings. The commands a
 | 96ca10a | 32 | The burst, scattered lines, and Arrow | In the manual. Two deliberate repeats of saved batches met the killed servers, and count as errors in the report. |
 | 9621947 | 100 | A tenth, scattered | In the manual. Its hosts took half as much from it as from the run before, so not all of the gain is ours. |
 | e451b95 | 500 | Half, scattered | **Collapsed,** from the first measured second. See below. |
+| 9075130c | 300 | 12 million meters, scattered | In the manual. We gave the machines back without running the old code, so the couriers' own gain is shown only on 350 and in the model. |
+| efc5c0df | 361 | Half, scattered | **Void:** we allowed 170 s for loading. Four of ten drivers were late, and a fifth gave up after a request had failed for too long. With its tenth of the meters mostly unknown, **about 1% of half the load's batches were saved.** See below. |
+| 3697ae3a | 361 | The same | In the manual. Loading took 235 s. |
 
 ## The collapse on 350 servers
 
-Founding and loading held: 1.2 billion points in 105 s, and 4,400 ranges. Then about 1% of the scattered batches were acknowledged. **The cause is not found.** These are from 30 to 50 s after the load began, beside 500 queries a second.
+Founding and loading held: 1.2 billion points in 105 s, and 4,400 ranges. Then about 1% of the scattered batches were acknowledged. [Couriers](couriers.md) has what a model of it showed. These are from 30 to 50 s after the load began, beside 500 queries a second.
 
 - Of 34 nodes that gathered, most saved about 125 offers a second, of 400 batches. Two saved none in those 8 s, and four others under 75. A batch needs every span.
 - **Up to half of a gatherer's offers came back as `again`,** after 0.33 s on average; on 70 servers a fifth did. So a batch nearly always needs several sequels, each of a 0.4 s beat or more.
@@ -65,6 +68,17 @@ Founding and loading held: 1.2 billion points in 105 s, and 4,400 ranges. Then a
 - The median machine was 39% busy, with 14% in the node, against 25% and 11% on 70 servers. At rest the node took 5.6% and 4.4%.
 - **Twelve machines sent over 12,000 packets a second,** where the median sent 5,000. The five busiest were at the host's throttle, with only 13 to 16% of a core in the node. At least eight of the twelve were gatherers.
   The three others that we looked at were so from the first 5 s, before any batch was repeated. A gatherer exchanges packets with every node that takes HTTP, and the tunnel may charge more for many peers than for many packets.
+
+## With couriers
+
+On the same 350 servers, 93% of the batches are now saved at the first try and the rest by repeats, where 1% were. The drivers differed, and each is one run.
+
+**We guessed wrongly that the outage on 210 failed because of its one-core drivers,** each of which must copy the whole outage. With large drivers on 350 it failed in the same way, and letting writes wait beside refused reads (efc5c0df) did not save them.
+In both, the median server was at the host's throttle, with a quarter of its core in the node. On 210 the servers took 27,000 follows and 34,000 scans a second, refused 32,000 more, and doubled their messages to peers.
+The bare network carried that outage with ease, so the cost is ours. A client has a few queries a second for each node, so its waves gather almost nothing, and we suspect the read checks and the repeats of refused scans.
+
+The void run's benchmark called 130,164 answers wrong, since its drivers asked about history that others had not loaded. It kept 80 of them, about 60 meters.
+We worked out each meter's loader: 48 had the one that gave up, and 12 had two that were still loading when they were asked. The rest were not kept. Its recorder found no promise broken in 16,369 calls.
 
 ## What one machine had hidden
 
@@ -77,4 +91,4 @@ We expected the network to set every limit. The collapses that we traced were in
 | Their first 35 s | A move blocked a flooded range's splits | [The bug](bugs/flooded-range-moves-before-it-splits.md) |
 | Scattered lines on 70 servers | Packets: waves at twice the rate that was meant, each with its own commit notices | [Packets between nodes](peer-packets.md) |
 
-Three runs were spoiled by our own script: a driver that failed early went on to the next run, and so did the recorder. Every machine now waits for a run's end.
+Three earlier runs were spoiled by our own script: a driver that failed early went on to the next run, and so did the recorder. Every machine now waits for a run's end.
