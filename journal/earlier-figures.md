@@ -1,11 +1,11 @@
 # Figures of earlier releases
 
-These were measured at the commits that they name, all before the fixes that followed 5a2adf5. Those made writes about a quarter slower, and changed how nodes bear floods and
-tell that a peer has stopped. None has been measured again. The machines and settings are those of [performance](../docs/reference/performance.md), and on separate machines of [scaling](../docs/reference/scaling.md), which defines `$fleet`.
+These were measured at the commits that they name. Writes, reads and the bearing of floods have all changed since, so they show how the system behaved then, and how to measure it.
+The machines and settings are those of [performance](../docs/reference/performance.md), and on separate machines of [scaling](../docs/reference/scaling.md), which defines `$fleet`.
 
 ## Writes and totals beside the peer
 
-At 72318e8, by the method of [the manual](../docs/reference/performance.md#beside-the-peer), which has runs A and C.
+At 72318e8, by the method of [run A](#server-cpu-beside-an-untuned-peer) and [run C](#waits-and-formats-beside-an-untuned-peer).
 
 | measure | run | Meterline | peer | ratio | target | met |
 |---|---|---|---|---|---|---|
@@ -25,7 +25,7 @@ meterlab bench $WRITES --meters 300000 --workers 64 --batch 5000                
 - The write phases are too short to include most compaction. Run D's 16 writers saved 1.2 million points a second, against the peer's 4.4 to 4.8.
 - Line protocol in batches of 5,000 once gave 1.94 at 08048ab. As CSV over HTTP, the total cost 8.8 to 10.5 times less than the peer's.
 
-At b723408, beside queries of [old data](../docs/reference/performance.md#old-data):
+At b723408, beside queries of [old data](#old-data):
 
 | measure | target | result | met |
 |---|---|---|---|
@@ -234,6 +234,41 @@ At 5f83fdd, `go test ./client -run '^$' -bench Write -cpu 4` on a busy machine, 
 | One reading a meter, on seven feeders | 223 to 231 ns |
 | One reading a meter, unsorted, over 50 ranges | 394 to 426 ns |
 
+Nanoseconds a point from end to end, for 90 days of one meter (772,000 points), one request at a time, on five nodes over
+loopback. They span three runs of `go test ./internal/app/cli -run xx -bench Interfaces`, on three cores of an AMD EPYC that was busy with other work.
+
+| way | ns a point |
+|---|---|
+| Go client, streaming | 1.9 to 3.0 |
+| Go client, keeping the points | 4.7 to 7.2 |
+| Arrow | 12 to 15 |
+| CSV | 33 to 40 |
+| JSON | 48 to 59 |
+
+`go test ./client -run '^$' -bench Query -cpu 4` leaves out the server's work too. The figures are the range of three runs on a 32-core
+AMD EPYC virtual machine that was busy with other work.
+
+| query | median | slowest 1% | checksums and decoding alone |
+|---|---|---|---|
+| One meter, 90 days (770,425 points) | 1.6 to 1.9 ms | 2.2 to 2.6 ms | 0.7 to 1.1 ms |
+| A feeder of 1,000 meters, one hour (357,502 points) | 1.5 to 1.9 ms | 2.2 to 2.7 ms | 0.7 to 0.8 ms |
+
+In one store, a listing cost about 15 µs for each seek, or 0.25 µs a name where the series are short enough to step over (`go test ./internal/storage/store -run '^$' -bench Digest`, on a busy machine).
+
+## Blocks
+
+Nanoseconds a point for the default mix, as best / median of 12 to 16 runs. They are from one core of a shared, busy AMD EPYC
+(Zen 5) virtual machine. Decoding reuses one block's buffers.
+
+| points a block | instructions | bytes | encode | decode |
+|---|---|---|---|---|
+| 4,096 | AVX-512 | 0.91 | 3.5 / 5.3 | 0.66 / 1.18 |
+| 4,096 | AVX2 | 0.91 | 16 / 27 | 1.02 / 1.75 |
+| 4,096 | plain Go | 0.91 | 19 / 28 | 6.4 / 10.0 |
+| 360 | AVX-512 | 0.97 | 8.7 / 11.7 | 1.3 / 2.0 |
+| 30 | AVX-512 | 2.00 | 14 / 22 | 5.1 / 9.6 |
+| 1 | AVX-512 | 15 | 96 / 162 | 66 / 99 |
+
 ## Backups
 
 At 6c38071, before a backup read its files back. Five nodes shared three cores of a busy machine; [the commands](backup.md#size-and-speed) made the data.
@@ -262,3 +297,92 @@ The manual gave these margins until the peer was tried with `GOGC=400`, which cu
 - **A meter's hour has become dearer since that run:** 0.14 to 0.19 ms against the peer's 0.11 to 0.12, on a shared machine (1d21e44). In turn with 0.1.0 on a quiet one, it was 0.150 to 0.159 against 0.111 to 0.120 (5bb7f97; run A, three times, with no writes or following).
   On the shared machine, with [the directory skipped](skipping-the-directory.md) it is 0.093 to 0.096.
 - The margin for a meter's 90 days is thin: it [gave 3.3 to 3.9](shared-scans.md#results) at 1c33a07.
+
+## Waits and formats beside an untuned peer
+
+VictoriaMetrics 1.150 had its default settings, so the margins are wider than a tuned one leaves. It and five Meterline nodes of two threads
+took turns on the same eight cores, with the driver on the other 24 (commit 72318e8). Cells hold the range of seeds 21 to 23, and ratios are taken seed by seed.
+A target is met only if all three meet it.
+
+| measure | run | Meterline | peer | ratio | target | met |
+|---|---|---|---|---|---|---|
+| Median wait, meter for 90 days, ms | B | 3.6 to 3.9 | 13 to 15 | 3.4 to 4.1 times less | 2 | yes |
+| Median wait, feeder for a past hour, ms | B | 2.1 to 6.0 | 14 to 76 | 6.6 to 13 times less | 2 | yes |
+| CSV, meter for 90 days, queries a second | C | 162 to 214 | 5.1 to 6.3 | 32 to 35 | 3 | yes |
+| CSV, feeder for a past hour | C | 177 to 212 | 10 to 14 | 15 to 18 | 3 | yes |
+| JSON, meter for 90 days | F | 113 to 123 | 22 to 27 | 4.6 to 5.1 | 3 | yes |
+| JSON, feeder for a past hour | F | 173 to 226 | 80 to 85 | 2.2 to 2.7 | 3 | [no](text-in-and-out.md#beside-the-peer) |
+| The same, both with gzip | F | 162 to 179 | 52 to 62 | 2.8 to 3.4 | 3 | in one round of three |
+| Bytes a point a copy, by each store's count | B | 1.07 to 1.11, lossless | 1.23 to 1.28 | 0.86 to 0.87 | at most 1 | yes, on the mixed fleet |
+| Server CPU, 90 days summarized by hour, ms | C | 0.71 to 0.85 | 16 to 19 | 20.0 to 22 times less | 20 | yes, with [no margin](summaries.md#beside-the-peer) |
+| Arrow, either query, queries a second | F | 535 to 1,009 | | 0.14 to 0.20 of the Go client | a third | [no](compressing-answers.md#what-stands-in-the-way) |
+
+```sh
+DATA="--meters 30000 --long-meters 20 --settle 8s"
+meterlab bench $DATA --mix headline --rate 50 --collectors none --duration 6s --warmup 1s    # B
+meterlab formats --rounds 1 --duration 1s --settle 6s --fleet-history 1m --workers 16        # C
+```
+
+[`meterlab ops`](../docs/internals/benchmarking.md#one-operation-at-a-time) measures what that commit's `formats` did.
+Run F is three rounds of C, of 500 ms, at 6e113f1 with seed 31 and VictoriaMetrics 1.151.
+Add `--seed N`, and `--peer PROGRAM` for the peer. `--binary` and `--peer` named scripts that start each store under `taskset`, and `bench` had
+`--final-check=false`. It saw no error or wrong answer. Run C neither parses nor checks answers over HTTP.
+
+- Sizes are taken soon after loading. With logs, a copy then takes 1.30 to 1.37 bytes a point of disk, against the peer's 1.23 to 1.29.
+  On a clean grid [the peer is smaller](summaries.md#stored-hours).
+- The summary is through the Go client. As CSV over HTTP it costs 6.3 to 7.4 times less than the peer's.
+
+## Old data
+
+Six two-thread nodes hold 160 days of two feeders of about 1,000 meters, in 28 ranges, and no query repeats. *Cold* means that every file left the page cache just before; the
+machine's host may still have cached it. Waits are medians through the Go client, over three runs (b723408). The peer is VictoriaMetrics 1.151, with all 32 cores and its own caches warm.
+
+| measure | target | result | met |
+|---|---|---|---|
+| A cold old hour of a feeder: bytes from disk; sent | 5 times the answer; twice | 1.2 times; 1.1. From half past, 2.3 and 2.3 | on the hour; not quite on the wire otherwise |
+| Its wait | 3 times a cold hour of today | 5.0 to 5.2 ms, against 5.1 to 6.0 | yes |
+| A cold meter for 90 days | 26 ms | 6.7 to 7.3 ms | yes |
+| Cold feeder hours a second | 280 | 600, with a p99 of 31 to 37 ms; 1,200 with one of 0.4 to 0.7 s | yes, but CPU is the limit |
+| The peer's cold wait: feeder; meter | at least twice ours | 184 to 222 ms; 33 to 39 ms | yes: 36 times or more; 4.6 or more |
+| A feeder's hour under 180 unflushed hours | 3 times the usual 1.7 ms | 2.3 ms more than with none, in the store alone | by inference only |
+
+```sh
+for step in load cold beside capacity; do experiments/old-data/cluster.sh /tmp/aged $step; done   # add --peer PROGRAM, in another folder
+go run ./experiments/old-data; go test ./internal/storage/store -run '^$' -bench ScanBacklog              # the first and last rows
+```
+
+**On separate machines,** six of two cores held 95 days on disks capped at 3,000 operations and 125 MB a second, with their files evicted each second. One run each, with round trips of 3 ms or more.
+
+| | Meterline | the peer, on one machine of eight cores |
+|---|---|---|
+| A feeder's old hour; a meter's 90 days, at one a second | 20 ms; 24 ms | 948 ms; 171 ms (its driver ran 16 ms late) |
+| Feeder hours a second | 600, with a p99 of 157 ms. The driver fell behind in a later step, which voids the run | |
+| Meters' 90 days a second | 200 at most. **At 400 [nearly all queries and writes failed](old-data.md#not-mended)** | |
+
+While a range's best keeper is down, one kind of query takes five times the disk. [The journal](old-data.md) has each layout.
+
+## Balancing
+
+`meterlab balance SCENARIO --after 60s --seed N`: 24 processes in 3 zones on five cores of a shared and overloaded AMD EPYC, 200,000 meters, 200,000 points and 400 queries a second; a hot spot
+adds as many points again. A node's fixed costs were over half of its CPU, which flatters the ratios. CPU is process time over 10 s. Each cell has
+a figure for each seed. The target is 1.5 within 60 s. No request failed.
+
+| scenario | busiest CPU over the median: first 10 s | 50 to 60 s | met | most bytes over the mean, at 60 s | seats moved from 50 to 60 s |
+|---|---|---|---|---|---|
+| `new-cluster` | 6.66 | 1.10 | by 30 s | 1.15 | 2 |
+| `new-meters` | 2.36 | 1.34 | by 50 s | 1.18 | 4 |
+| `backlog` | 1.72, 2.00, 1.71 | **1.55**, 1.50, 1.30 | no; at the limit; by 30 s | 1.22, 1.17, 1.11 | 2, 0, 1 |
+| `fast-series` | 2.62 | 1.50; the sixth busiest 1.14 | but for the tail | 1.25 | 5 |
+
+The data grows by about 2% of itself every 10 s or faster, so these clusters are never at rest; the model below is, and then makes almost no move.
+Bytes are `kept_bytes`. Segment files alone, which leave out unflushed points, were at 1.13 to 1.27 at 60 s.
+
+Smaller runs, one each, with 50,000 meters:
+
+| scenario | nodes | result |
+|---|---|---|
+| `join` | 12 | The new node had 73% of the mean bytes after 10 s, and 83% after 20 s. Then no seat moved. |
+| `reboot`, `pause` | 9, 12 | No seat moved and no history was copied. |
+| `lose-zone` | 12 | No request failed, the history read back whole, and every range had three copies within 10 s, of which it waited 5. |
+
+With default settings, 12 nodes given 200,000 live meters and 90 days for 200 (`meterlab bench`) had 107 ranges.

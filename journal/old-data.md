@@ -2,7 +2,7 @@
 
 **The problem.** Every figure had been for fresh data in memory, and a real machine caches a few weeks of a year. In 0.1.0 an old hour of 1,000 meters,
 0.32 MB, took 18 to 26 MB from the disk in 2,700 faults. Each fault held one of Go's two threads, so 30 such queries a second took writes from 3 ms to 150.
-The current figures are in [performance](../docs/reference/performance.md#old-data).
+[Earlier figures](earlier-figures.md#old-data) has the results.
 
 ## The roofline
 
