@@ -17,8 +17,8 @@ The idle machines had AVX2, and the busy one AVX-512. The idle ones could instal
 
 **Trials that went badly,** while the script was being written, at b8a848db:
 
-- The first `outage` began 3 s after loading, on a host that withheld a fifth of the CPU. **85% of its queries failed** in the 5 s that it lasted. In a second the host withheld less, none failed, and 96.5% were on time. Both were void.
-  We kept the load, and the six final runs, on hosts that withheld almost nothing, failed none. That points to the host, but does not prove it.
+- The first `outage` began 3 s after loading, on a host that withheld a fifth of the CPU. **85% of its queries failed** in the 5 s that it lasted. A second had less history, 10 s of settling and a host that withheld less: none failed, and 96.5% were on time. Both were void.
+  We kept the load, and the six final runs, on hosts that withheld almost nothing, failed none. That points to the host or the short settling, but proves neither.
 - On that first host, `many-ranges` with 2 s of settling failed 68 of 1,600 scattered writes, and c53c559 failed over 40% of its calm queries.
 - One `pause` had a query of 90 days that took 237 ms. We did not find why.
 
@@ -50,7 +50,7 @@ The idle machines had AVX2, and the busy one AVX-512. The idle ones could instal
 | p99 beside one slow disk | 2 | Not measured again: [slow disks](slow-disks.md) | |
 | Slowest query beside a paused node | 100 ms | 28, 12, 65 | yes, but for the trial above |
 
-The targets were set when abbebab had been measured at 0.6 of the peer for batches of 1,000, and at half for 90 days. Those ratios look better than today's, but came from another driver, processor and build of the peer.
+The targets were set when abbebab had been measured at 0.6 of the peer for batches of 1,000, and at half for 90 days. Those ratios look better than today's, but came from another driver, machine and build of the peer.
 abbebab was not run beside the peer again, so these runs cannot say whether either has got worse.
 
 ## Age
