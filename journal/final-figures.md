@@ -2,7 +2,7 @@
 
 **The problem.** The manual mixed runs of many commits, crowded cores and an untuned peer. So one commit, fb7c8ea8, was measured by [one script](../experiments/figures/run.sh).
 [Performance](../docs/reference/performance.md) has the results and the method. This entry sets them against each target. A target counts as met only if every run meets it.
-Bug fixes landed afterwards, some in the paths of writes and reads, and were not timed.
+Bug fixes landed afterwards, some in the paths of writes and reads, and only [the calm job](#after-the-last-fixes) was timed again.
 
 ## The runs
 
@@ -21,6 +21,21 @@ The idle machines had AVX2, and the busy one AVX-512. The idle ones could instal
   We kept the load, and the six final runs, on hosts that withheld almost nothing, failed none. That points to the host or the short settling, but proves neither.
 - On that first host, `many-ranges` with 2 s of settling failed 68 of 1,600 scattered writes, and c53c559 failed over 40% of its calm queries.
 - One `pause` had a query of 90 days that took 237 ms. We did not find why.
+
+## After the last fixes
+
+Commit 95adf3b3 took turns with abbebab on an idle machine, on seeds 9101 to 9103. Cells give the three in order. In `calm` no call failed, no answer was wrong, and every point was read back.
+Our first run was void, as its driver fell behind. It is also the one from which the host withheld most.
+
+| | 95adf3b3 | abbebab |
+|---|---|---|
+| `calm`: p99 of the best kind of query, ms | **55**, 9.3, 8.7 | 20, 28, 84 |
+| Of the worst | **85**, 19, 18 | 41, 41, 114 |
+| Of a write | **314**, 47, 45 | 103, 94, 210 |
+| Server cores | 6.7, 5.7, 5.4 | 6.9, 7.4, 7.7 |
+| Cores for 1,000 queries a second of a meter's 90 days, over 5 s | 2.10, 1.74, 1.67 | 2.14, 2.51, 2.12 |
+| For 100 district batches a second of 1,000 lines | 1.64, 1.34, 1.60 | 1.64, 2.13, 1.62 |
+| Seconds that the cores waited for the host | 318, 28, 1 | 45, 24, 85 |
 
 ## Writes
 
@@ -51,7 +66,7 @@ The idle machines had AVX2, and the busy one AVX-512. The idle ones could instal
 | Slowest query beside a paused node | 100 ms | 28, 12, 65 | yes, but for the trial above |
 
 The targets were set when abbebab had been measured at 0.6 of the peer for batches of 1,000, and at half for 90 days. Those ratios look better than today's, but came from another driver, machine and build of the peer.
-abbebab was not run beside the peer again, so these runs cannot say whether either has got worse.
+abbebab was not run beside the peer again, but [in turn with the final code](#after-the-last-fixes) it was no cheaper at either.
 
 ## Age
 
