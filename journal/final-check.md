@@ -57,4 +57,24 @@ These shared five cores with each other, and at times with the whole suite. Thei
 | 788cbf3a | `two-clocks` | **One last reading missing, and eight queries refused.** |
 | 788cbf3a | `three-zones` | **25 `no-service`,** the new fault's mistake: it owed service after three seats had been down at once. |
 | 788cbf3a | `resize` | **One write timed out**, while three disks took 700 ms a sync. |
-| 788cbf3a | About 1,500 simulator seeds | **One failed:** 4344968506 with `--join`, with a wrong value. |
+| 788cbf3a | About 3,900 simulator seeds | **Three failed,** all with `--join`: 4344968506 with a wrong value, 6449690975 on service, and 6449690992 with a node that did not finish leaving. |
+| e4f0a365 | `shard-2`, `shard-4`, `shard-5`, `tls`, `three-zones`, `changes`, `plans` | Passed. These and the next three shared 20 cores with other work. |
+| e4f0a365 | `clocks-ahead` | **2 `no-service`:** two reads waited on one keeper that was behind. |
+| e4f0a365 | `churn` | **2,033 of 113,534 calls failed,** all in its last two minutes. No wrong answer. |
+| e4f0a365 | `finds` | 130 behaved, **the flood over HTTP failed**, and two could not tell. |
+
+Three of the new runs were corrected after they had failed, as the table says. A second model agreed, from a description and not from the code.
+One correction leaves a gap: no expired correction goes to a gateway in a body with and without feeders.
+
+### What they found
+
+| find | outcome |
+|---|---|
+| Last readings lacked an acknowledged one if the asker's clock was up to 2 s slow, or its timers were slow too, or two slow clocks outvoted the only other. | Mended. |
+| A node whose clock was months ahead refused a summary with no `to`. | Mended. |
+| A pull lacked a reading that left the empty feeder meanwhile. Reading the code suggested it. A first trial of 400 moves missed it, and a denser one showed it in its 35th pull. | Mended. |
+| A copy kept a value that had been corrected before the pull, if the correction was deleted during it. Only the mirrors in the fault run showed that. | Mended. |
+| With unique ids, the earlier of two values in one batch could win. | Mended. |
+| A split and a full retry table left a write's outcome unknown (seed 7130083). | Mended. |
+| A total goes by the median clock, so it ends early, with no mark, if most of those that answer are slow. So do last readings, if three are. | The manual defines them so. |
+| Seeds 6449690975 and 6449690992 | Not explained. |
