@@ -78,3 +78,28 @@ One correction leaves a gap: no expired correction goes to a gateway in a body w
 | A split and a full retry table left a write's outcome unknown (seed 7130083). | Mended. |
 | A total goes by the median clock, so it ends early, with no mark, if most of those that answer are slow. So do last readings, if three are. | The manual defines them so. |
 | Seeds 6449690975 and 6449690992 | Not explained. |
+
+## The last commit: 95adf3b3
+
+One run of `final-check` with seed 800, on 30 cores, with the checks side by side. None was repeated. Only `finds`, `upgrade` and `meterlab` used a real disk; the others' folders and disk images were in memory.
+
+| check | result |
+|---|---|
+| `shard-1` to `shard-12`: 71 faults | Eleven were clean. **In `shard-8`, one `node forget` failed,** saying that no range had a seat on that node. It had been dead for 6 s, so repair had probably replaced it. |
+| `gateway`, `couriers`, `tls`, `tls-gateway`, `all-clocks`, `plans` | Clean. |
+| `five-zones` | **205 `no-service`,** as below. |
+| `two-clocks` | **9 `no-service`.** Those that we read were settings of the retention, with two clocks wrong and two nodes down. They said that it was set and late, as the manual describes. |
+| `clocks-ahead` | **Two calls failed.** A summary with no `to` had too many buckets, with every clock years ahead. A pull's connection was closed, which is not explained. |
+| `upgrade`, from abbebab | Passed, after clean stops and after a crash, with eight backups. |
+| `changes` | Four parts passed. **The fifth could not tell:** it damaged the only manifest by chance, and the next backup refused that place by name. |
+| `finds` | 131 behaved, and none showed a bug. **Two could not tell:** one lacks Telegraf, and one no longer reaches its trigger, nor did it at 22b4274. |
+| `churn`, `resize`, `slow-disk`, `zone-and-a-reboot` | Passed. |
+| `meterlab check --erase` | No wrong answer. **29 `no-service`.** Those that it printed were writes, in or after overloads with nodes down, and with two disks full. |
+| The README's demo, on a fresh clone | It started and answered. |
+| The simulator | **One of the first 11,000 seeds failed,** as below. The other 9,000 had not ended when this was written. |
+| `three-zones` | It had not ended when this was written. |
+
+**Five zones did not keep their promise of service.** While one zone and one more machine were paused, repair gave that machine's seat to a zone that already had one. The range was still so about 50 s after all had returned.
+That zone was then lost and one more machine crashed, and the range stopped until the zone came back. No point was lost.
+
+**Seed 6522455514, with `--join`, gave two values for one reading under unique ids.** A query by meter overlapped the reading's delete under one feeder and a new write under another, and gave both. We read that from the trace, and did not inspect what was stored.
