@@ -97,7 +97,7 @@ One run of `final-check` with seed 800, on 30 cores, with the checks side by sid
 | `meterlab check --erase` | No wrong answer. **29 `no-service`.** Those that it printed were writes, in or after overloads with nodes down, and with two disks full. |
 | The README's demo, on a fresh clone | It started and answered. |
 | The simulator | **2 of 20,000 seeds failed:** 6522455514 as below, and 80015050 on service. In 80015050, both keepers that were left were behind with the log. |
-| `three-zones` | It had not ended when this was written. |
+| `three-zones` | Clean. |
 
 **Five zones did not keep their promise of service.** While one zone and one more machine were paused, repair gave that machine's seat to a zone that already had one. The range was still so about 50 s after all had returned.
 That zone was then lost and one more machine crashed, and the range stopped until the zone came back. No point was lost.
