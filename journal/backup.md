@@ -66,7 +66,7 @@ Reading everything grew with history, to a day or more on a busy fleet with five
 The record only says which bands to compare. What is stored is still what a scan returned, and no delete is replayed, which was the fear above. A refused cursor means comparing all.
 A fingerprint for each file was the other way, and was not built: files do not end where bands do, and compaction recuts them.
 
-Reading the stored files back still grows with history, so it went to the gateways. The command could have done it, but all of a fleet's files would then pass through one machine.
+Reading the stored files back still grows with history, so it went to the gateways, which [was a mistake](#who-reads-the-files-back).
 The first plan was a pass of its own after all the copying. That was wrong: mending a damaged part of the empty feeder then reads it after the others, and can miss a reading that gets its feeder meanwhile.
 So each part is copied, read back and mended as one task.
 
@@ -84,6 +84,22 @@ At 20 days, taking the gateway's share for what the nodes would pay, the cursor 
 
 Four bugs were planted, and each failed a test: taking the cursor after the reads, keeping one for a partial backup, ending a change a nanosecond early, and passing a part that a gateway found damaged.
 By hand, a place that abbebab had begun was continued after an upgrade, through a correction, a refiled reading, a delete and the retention. Each restore equalled an export.
+
+## Who reads the files back
+
+To have gateways read them, a backup sent each its admin token and the place's keys, which may also delete. Gateways run on readers' machines, and announce themselves. We had noted that in the manual, and taken the note for enough.
+
+| option | outcome |
+|---|---|
+| Give gateways signed links that only read, and soon lapse | Not built. It needs another way for folders, and a backup would still be called sound on a gateway's word. |
+| The nodes read everything back | Safe, but at 20 days it costs them 1.2 s where the rest costs 0.2. |
+| **The command reads back for 16 nodes at a time, and further nodes for themselves** | It has the keys already. If it is slower than a node, it gives up after one part. |
+
+With 20 days, in 21 parts, the same script gave the nodes 151, 167 and 228 ms, and the command 1,210 to 1,610. So a small cluster keeps the saving. One of hundreds of nodes keeps little of it, and takes no longer than before.
+
+`meterline queries` had the same fault, from before: it sent the admin token to each gateway that the nodes named. The nodes now ask in its place. A test's gateway records all that both commands send it.
+
+A simulator story now backs up through a correction, a split, a blackout, a delete and a restore. It catches two planted bugs: leaving out deletions, and comparing nothing when a cursor is refused.
 
 ## Checks
 

@@ -76,7 +76,10 @@ func TestBackupToS3(t *testing.T) {
 	check(t, command("wrong", "backup", dest.Path).is(1, "signature"))
 	check(t, command("", "backup", dest.Path).is(1, "secret key"))
 	check(t, command(dest.S3.SecretKey, "backup", "s3://no-such-bucket").is(1, "bucket does not exist"))
-	check(t, command(dest.S3.SecretKey, "backup", dest.Path, "--keep", "1").is(0, "backup 2 is finished"))
+	sent := c.startRecordingGateway().during(func() {
+		check(t, command(dest.S3.SecretKey, "backup", dest.Path, "--keep", "1").is(0, "backup 2 is finished"))
+	})
+	check(t, expect(sent == "", "a gateway was sent %q", sent))
 	last, err := client.VerifyBackup(t.Context(), dest, client.VerifyOptions{})
 	check(t, err)
 	var stored int64

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Prints the CPU that backups with nothing new cost five nodes and a gateway. It needs Linux, and see journal/backup.md.
+# Prints the CPU that backups with nothing new cost five nodes and the command. It needs Linux, and see journal/backup.md.
 # Usage: measure.sh METERLINE METERLAB DAYS PORT
 set -eu
 meterline=$1 meterlab=$2 days=$3 port=$4
@@ -15,15 +15,15 @@ sleep 30 # for compaction and moves
 "$meterline" balance pause >/dev/null
 "$meterline" backup "$dir/backups" --rate 1GiB
 
-# cpu prints the nanoseconds that the processes of one kind have run for.
+# cpu prints the nanoseconds that the nodes have run for.
 cpu() {
-	for pid in $(pgrep -P $up -f " $1 "); do cat /proc/"$pid"/task/*/schedstat; done | awk '{ all += $1 } END { printf "%.0f", all }'
+	for pid in $(pgrep -P $up -f " node "); do cat /proc/"$pid"/task/*/schedstat; done | awk '{ all += $1 } END { printf "%.0f", all }'
 }
 measure() {
-	local nodes gateway began
-	nodes=$(cpu node) gateway=$(cpu gateway) began=$(date +%s%N)
-	"${@:2}" >/dev/null
-	echo "$1: nodes $((($(cpu node) - nodes) / 1000000)) ms, gateway $((($(cpu gateway) - gateway) / 1000000)) ms, in $((($(date +%s%N) - began) / 1000000)) ms"
+	local nodes TIMEFORMAT='the command %U + %S s, in %R s'
+	nodes=$(cpu)
+	time "${@:2}" >/dev/null
+	echo "$1: nodes $((($(cpu) - nodes) / 1000000)) ms"
 }
 echo "$(find "$dir/backups/parts" -mindepth 1 -maxdepth 1 | wc -l) parts"
 measure idle sleep 1

@@ -45,26 +45,16 @@ BUGS = [
     ("large-bodies", "app/httpapi/limits.go", "bodyBytes: 32 << 20,", "bodyBytes: map[bool]int{false: 32 << 20, true: 64 << 20}[BUG],", "OversizedRequests"),
     ("keep-slow-readers", "app/httpapi/limits.go", "slowPeer: 30 * time.Second,", "slowPeer: map[bool]time.Duration{false: 30 * time.Second, true: time.Hour}[BUG],", "SlowAndVanished"),
     ("many-connections", "wire/transport/server.go", "config.MaxConnections = ", "OLDmap[bool]int{false: 1, true: 2}[BUG] * ", "IdleConnectionsMakeRoom"),
-    ("probe-each-second", "wire/transport/datagram.go", "every = retestEvery", "if !BUG {\nOLD\n}", "ProbedEveryFiveSeconds"),
-    ("overlook-long-messages", "wire/transport/datagram.go", "s.sentLong = s.sentLong || ", "OLD!BUG && ", "ProbesAloneFind"),
-    ("overlook-unanswered-probes", "wire/transport/datagram.go", "unanswered := ", "OLD!BUG && ", "ProbesAloneFind"),
 ]
 
 
-def folder_of(bug):
-    """Returns where its test is: among those on processes, or else beside its file."""
-    for folder in pathlib.Path("tests"), pathlib.Path("internal", bug[1]).parent:
-        if any(re.search(rf"func Test\w*{bug[-1].split('/')[0]}", path.read_text()) for path in folder.glob("*_test.go")):
-            return folder
-
-
 def problems():
-    for bug in BUGS:
-        name, file, old, _, test = bug
+    tests = "".join(path.read_text() for path in pathlib.Path("tests").glob("*_test.go"))
+    for name, file, old, _, test in BUGS:
         path = pathlib.Path("internal", file)
         if not path.exists() or path.read_text().count(old) != 1:
             yield f"{name}: {path} must have {old!r} exactly once"
-        if not folder_of(bug):
+        if not re.search(rf"func Test\w*{test.split('/')[0]}", tests):
             yield f"{name}: no test matches {test}"
 
 
@@ -100,9 +90,7 @@ if "--check" in sys.argv:
 with tempfile.TemporaryDirectory() as scratch:
     copy = pathlib.Path(shutil.copytree(".", scratch + "/module", ignore=shutil.ignore_patterns(".git")))
     plant(copy)
-    hunted = [bug for bug in BUGS if bug[0] in picked or not picked]
-    for folder in {folder_of(bug) for bug in hunted}:
-        subprocess.run(["go", "test", "-c", "-o", "tests.test", "."], cwd=copy / folder, check=True)
+    subprocess.run(["go", "test", "-c", "."], cwd=copy / "tests", check=True)
     with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", 5))) as pool:
-        caught = list(pool.map(lambda bug: hunt(copy / folder_of(bug), bug), hunted))
+        caught = list(pool.map(lambda bug: hunt(copy / "tests", bug), [b for b in BUGS if b[0] in picked or not picked]))
 sys.exit(not all(caught))

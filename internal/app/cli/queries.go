@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,12 +23,23 @@ import (
 	"meterline/internal/wire/transport"
 )
 
-const queriesPath = "/v1/queries"
-
 // placedQuery is a running query, with the node or gateway that has it.
 type placedQuery struct {
 	httpapi.RunningQuery
-	At string `json:"at"`
+	queryPlace
+}
+
+// queryPlace is a node or a gateway, and the node by which it is asked. The admin's token goes to no gateway.
+type queryPlace struct {
+	At   string `json:"at"`
+	node string
+}
+
+func (p queryPlace) ask(ctx context.Context, security transport.Security, method string, values url.Values, answer any) error {
+	if p.At != p.node {
+		values.Set("gateway", p.At)
+	}
+	return security.Request(ctx, method, p.node, "/v1/queries?"+values.Encode(), answer)
 }
 
 func queriesCommand() *cobra.Command {
@@ -39,7 +51,7 @@ func queriesCommand() *cobra.Command {
 		if i := slices.IndexFunc(all, func(q placedQuery) bool { return q.ID == args[0] }); i >= 0 {
 			ctx, stop := withinTimeout(cancel)
 			defer stop()
-			err = security.Request(ctx, http.MethodDelete, all[i].At, queriesPath+"?id="+url.QueryEscape(args[0]), nil)
+			err = all[i].ask(ctx, security, http.MethodDelete, url.Values{"id": {args[0]}}, nil)
 		}
 		if errors.Is(err, transport.ErrNotFound) {
 			return fmt.Errorf("no query %q is running; it may have ended", args[0])
@@ -64,25 +76,26 @@ func withQueries(cmd *cobra.Command, run func(transport.Security, []placedQuery,
 		if err != nil {
 			return err
 		}
-		var addrs []string
+		var places []queryPlace
 		for _, n := range nodes {
-			addrs = append(addrs, n.Addr)
+			places = append(places, queryPlace{n.Addr, n.Addr})
 		}
 		all, answered := []placedQuery{}, false
 		var failures []error
 		for range 2 {
-			var gateways []string
-			for i, reply := range askForQueries(cmd.Context(), security, addrs) {
+			gateways := map[string]queryPlace{}
+			for i, reply := range askForQueries(cmd.Context(), security, places) {
 				if answered = answered || reply.err == nil; reply.err != nil {
 					failures = append(failures, reply.err)
 				}
 				for _, q := range reply.list.Queries {
-					all = append(all, placedQuery{q, addrs[i]})
+					all = append(all, placedQuery{q, places[i]})
 				}
-				gateways = append(gateways, reply.list.Gateways...)
+				for _, gateway := range reply.list.Gateways {
+					gateways[gateway] = queryPlace{gateway, places[i].node}
+				}
 			}
-			slices.Sort(gateways)
-			addrs, security = slices.Compact(gateways), auth.OrGateway(security)
+			places = slices.Collect(maps.Values(gateways))
 		}
 		if !answered {
 			return cmp.Or(failures...)
@@ -102,16 +115,16 @@ type queriesReply struct {
 	err  error
 }
 
-func askForQueries(ctx context.Context, security transport.Security, addrs []string) []queriesReply {
+func askForQueries(ctx context.Context, security transport.Security, places []queryPlace) []queriesReply {
 	const atOnce, patience = 64, 5 * time.Second
-	replies := make([]queriesReply, len(addrs))
+	replies := make([]queriesReply, len(places))
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	for i, addr := range addrs {
+	for i, place := range places {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			replies[i].err = security.Request(ctx, http.MethodGet, addr, queriesPath, &replies[i].list)
+			replies[i].err = place.ask(ctx, security, http.MethodGet, url.Values{}, &replies[i].list)
 			return nil
 		})
 	}

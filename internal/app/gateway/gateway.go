@@ -81,7 +81,6 @@ func Run(ctx context.Context, config Config) error {
 	})
 	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
 	api.AddSQL()
-	api.AddReadingBack()
 	served.Other = postgres(api, db, guard, security.ListenTLS, config.Memory).Serve
 	port := transport.NewServer(served)
 	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)

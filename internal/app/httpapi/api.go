@@ -105,8 +105,8 @@ func newAPI(config Config, l limits) *API {
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
-	a.route("/v1/queries", "GET, DELETE", auth.Admin, a.running.list)
-	a.route("DELETE /v1/queries", "DELETE", auth.Admin, a.running.cancel)
+	a.route("/v1/queries", "GET, DELETE", auth.Admin, a.orAtGateway(a.running.list))
+	a.route("DELETE /v1/queries", "DELETE", auth.Admin, a.orAtGateway(a.running.cancel))
 	a.route("/v1/gateways", "PUT", auth.Gateway, a.running.noteGateway)
 	a.route("/v1/balance", "GET, PUT", auth.Read, a.getBalance)
 	a.route("PUT /v1/balance", "PUT", auth.Admin, a.whileSenderWaits(a.putBalance))

@@ -87,8 +87,9 @@ func (c claimed) Error() string {
 	return fmt.Sprintf("nothing is restored yet, and the keys are marked; send it again within %s, to /v1/restore?yes=%s", claimLife, c.yes)
 }
 
+// backup reads nothing back here, where that would take no turns with requests.
 func (a *API) backup(ctx context.Context, r *backupRequest, rate int64) (client.BackupReport, error) {
-	return a.config.Client.Backup(ctx, r.Storage, client.BackupOptions{Rate: rate, Keep: r.Keep, Partial: r.Partial})
+	return a.config.Client.Backup(ctx, r.Storage, client.BackupOptions{Rate: rate, OnNodes: true, Keep: r.Keep, Partial: r.Partial})
 }
 
 func listBackups(ctx context.Context, r *storageRequest, _ int64) ([]client.Backup, error) {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
 )
 
 const (
@@ -152,6 +153,44 @@ func (r *running) cancel(w http.ResponseWriter, request *http.Request) {
 	}
 	q.cancel(stopped("an admin has cancelled the query"))
 	w.WriteHeader(http.StatusNoContent)
+}
+
+// orAtGateway passes on a request that names one of this node's gateways, so that an admin's token need not go there.
+func (a *API) orAtGateway(here http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		values := r.URL.Query()
+		gateway := values.Get("gateway")
+		if gateway == "" {
+			here(w, r)
+			return
+		} else if !a.running.knows(gateway) {
+			refuse(w, http.StatusBadRequest, "no such gateway has lately been in touch with this node")
+			return
+		}
+		var list any
+		if values.Del("gateway"); r.Method == http.MethodGet {
+			list = new(Queries)
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
+		defer cancel()
+		switch err := a.config.Guard.ForGateways().Request(ctx, r.Method, gateway, r.URL.Path+"?"+values.Encode(), list); {
+		case errors.Is(err, transport.ErrNotFound):
+			refuse(w, http.StatusNotFound, "no such query is running there")
+		case err != nil:
+			unavailable(w, err)
+		case list != nil:
+			sendJSON(w, http.StatusOK, list)
+		default:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}
+}
+
+func (r *running) knows(gateway string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, known := r.gateways[gateway]
+	return known
 }
 
 // noteGateway takes a gateway's word for its port. Its host is the one it calls from, unless it listens on one that others can reach.

@@ -55,8 +55,10 @@ func (s Storage) open() (*backup.Archive, error) {
 
 // BackupOptions may be left zero.
 type BackupOptions struct {
-	// Rate bounds the bytes that each node reads in a second. If it is set, it also bounds what gateways read back for each node.
+	// Rate bounds the bytes that each node reads in a second. If it is set, it also bounds what this client reads back for each node.
 	Rate int64
+	// OnNodes leaves all the reading back of the stored files to the nodes, and none to this client.
+	OnNodes bool
 	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
 	Keep int
 	// Partial goes on past keys that are marked as possibly lost. The backup records them, and ends with a *PartialError.
@@ -153,7 +155,9 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	task.Backup, task.Resumes = m.ID, m.Resumes
-	crew.Do = crew.findReaders(ctx, options.Rate).copy
+	if !options.OnNodes {
+		crew.Do = crew.newBackReader(options.Rate).copy
+	}
 	results, err := crew.Run(ctx, task, m.Parts)
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved

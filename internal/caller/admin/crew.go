@@ -156,16 +156,25 @@ func (w *crew) lineage() string {
 }
 
 // BackupPoints is used only by a node, for its part in backups and restores. near is its address.
-func (c *Client) BackupPoints(near string) backup.Points { return backupPoints{c, near} }
-
-type backupPoints struct {
-	client *Client
-	near   string
+func (c *Client) BackupPoints(near string) backup.Points {
+	return backupPoints{BackupSource{c.remote, near}, c}
 }
 
-func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
-	rows := query.Read(ctx, p.client.remote, route.Request{
-		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Unwatched: true, Near: p.near,
+type backupPoints struct {
+	BackupSource
+	client *Client
+}
+
+// BackupSource is the part of backup.Points that reads.
+type BackupSource struct {
+	Host query.Host
+	Near string
+}
+
+// Scan implements backup.Points.
+func (p BackupSource) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
+	rows := query.Read(ctx, p.Host, route.Request{
+		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Unwatched: true, Near: p.Near,
 	})
 	defer rows.Close()
 	var series []byte
@@ -189,10 +198,11 @@ func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit 
 	return lost, nil
 }
 
-func (p backupPoints) Changes(ctx context.Context, span keys.Span, cursor string) (changed []keys.Selection, now string, err error) {
-	changed, now, err = query.Changed(ctx, p.client.remote, span, cursor)
+// Changes implements backup.Points.
+func (p BackupSource) Changes(ctx context.Context, span keys.Span, cursor string) (changed []keys.Selection, now string, err error) {
+	changed, now, err = query.Changed(ctx, p.Host, span, cursor)
 	if errors.Is(err, query.ErrStaleCursor) || errors.Is(err, route.ErrInvalid) {
-		changed, now, err = query.Changed(ctx, p.client.remote, span, "")
+		changed, now, err = query.Changed(ctx, p.Host, span, "")
 	}
 	if _, marked := errors.AsType[route.MarkedError](err); marked {
 		return []keys.Selection{keys.All(span)}, "", nil

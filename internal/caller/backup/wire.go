@@ -21,9 +21,6 @@ const (
 	Silence = 8 * time.Second
 )
 
-// CheckPath is where a gateway takes a task of Check, as JSON. Its answer is those frames, one a line.
-const CheckPath = "/v1/backup/check"
-
 // MarshalMsg puts words for the admin log first. That logs nothing after them, where the storage's keys are.
 func (t *Task) MarshalMsg(dst []byte) ([]byte, error) {
 	note := fmt.Sprintf("%s %s", t.Action, t.Place.Path)

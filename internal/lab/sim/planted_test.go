@@ -27,9 +27,11 @@ type plantedBug struct {
 	seeds *seedSet
 	// sign, if set, is what the failure must say, since the bug also does other harm.
 	sign string
+	// beside means that story is a test of the file's own package, which the simulator does not run.
+	beside bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, orderingBugs, turnBugs, gatheringBugs, courierBugs, planBugs, changeBugs, upgradeBugs, membershipBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, orderingBugs, turnBugs, gatheringBugs, courierBugs, planBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, membershipBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
@@ -393,6 +395,14 @@ var (
 // hunted returns the random runs in which the bug is looked for.
 func (bug *plantedBug) hunted() *seedSet { return cmp.Or(bug.seeds, &seedSet{Run, *huntSeeds}) }
 
+// tested returns the package whose tests must catch the bug.
+func (bug *plantedBug) tested() string {
+	if bug.beside {
+		return filepath.Join("../..", filepath.Dir(bug.file))
+	}
+	return "."
+}
+
 // catchers returns the tests that must each fail with the bug.
 func (bug *plantedBug) catchers() (tests []string) {
 	if bug.story != "" && !*huntAll {
@@ -412,12 +422,12 @@ func TestPlantedBugs(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	binary := buildWithBugs(t)
+	binaries := buildWithBugs(t)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			for _, test := range bug.catchers() {
-				bug.mustBeCaught(t, binary, test)
+				bug.mustBeCaught(t, binaries[bug.tested()], test)
 			}
 		})
 	}
@@ -425,13 +435,20 @@ func TestPlantedBugs(t *testing.T) {
 
 var catch = regexp.MustCompile(`(?m)^.*\.go:\d+: (.*at \S+: .*)`)
 
+var catchBeside = regexp.MustCompile(`(?m)^.*_test\.go:\d+: (.*)`)
+
 func (bug *plantedBug) mustBeCaught(t *testing.T, binary, test string) {
-	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast",
-		fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
+	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast")
+	if !bug.beside {
+		command.Args = append(command.Args, fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
+	}
 	command.Env = append(os.Environ(), plantedVariable+"="+bug.name, "GOMAXPROCS=1", "GOGC=400")
 	out, _ := command.CombinedOutput() // it is meant to fail
 	// A panic or a stuck story is no catch: some check must have seen the bug.
 	caught := catch.FindStringSubmatch(string(out))
+	if bug.beside {
+		caught = catchBeside.FindStringSubmatch(string(out))
+	}
 	if caught == nil || strings.Contains(caught[1], "panic:") || strings.Contains(caught[1], "the story is stuck") {
 		t.Fatalf("not caught by %s:\n%.2000s", test, out)
 	}
@@ -492,7 +509,8 @@ func plantAll(t *testing.T) map[string]string {
 	return sources
 }
 
-func buildWithBugs(t *testing.T) (binary string) {
+// buildWithBugs returns the tests' programs, by their packages.
+func buildWithBugs(t *testing.T) map[string]string {
 	t.Helper()
 	scratch, replace := t.TempDir(), map[string]string{}
 	for path, source := range plantAll(t) {
@@ -501,10 +519,15 @@ func buildWithBugs(t *testing.T) (binary string) {
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replace})
 	must(t, err)
-	overlayFile, binary := filepath.Join(scratch, "overlay.json"), filepath.Join(scratch, "planted.test")
+	overlayFile, binaries := filepath.Join(scratch, "overlay.json"), map[string]string{}
 	must(t, os.WriteFile(overlayFile, overlay, 0o600))
-	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", binary, ".").CombinedOutput(); err != nil {
-		t.Fatalf("building with the bugs: %v\n%s", err, out)
+	for _, bug := range plantedBugs {
+		if pkg := bug.tested(); binaries[pkg] == "" {
+			binaries[pkg] = filepath.Join(scratch, fmt.Sprint(len(binaries), ".test"))
+			if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", binaries[pkg], pkg).CombinedOutput(); err != nil {
+				t.Fatalf("building with the bugs: %v\n%s", err, out)
+			}
+		}
 	}
-	return binary
+	return binaries
 }

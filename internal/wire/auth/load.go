@@ -99,6 +99,7 @@ func readToken(dir string) (string, error) {
 }
 
 // OrGateway has a result of ForClient take a gateway's certificate as well as a node's.
+// It is only for an address that the user has given, since a gateway sees the token.
 func OrGateway(security transport.Security) transport.Security {
 	if security.DialTLS == nil || security.DialTLS.ServerName != NodeName {
 		return security
@@ -113,6 +114,16 @@ func OrGateway(security transport.Security) transport.Security {
 	}
 	security.DialTLS = config
 	return security
+}
+
+// ForGateways says how a node calls gateways. It shows them its certificate, which gives away no secret.
+func (g *Guard) ForGateways() transport.Security {
+	if g.plain() {
+		return transport.Security{}
+	}
+	config := g.dialTLS()
+	config.RootCAs = g.current.Load().listen.ClientCAs
+	return OrGateway(transport.Security{DialTLS: config})
 }
 
 // CheckListen refuses to let a node with no credentials folder listen beyond loopback.
