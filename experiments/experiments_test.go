@@ -10,6 +10,9 @@ import (
 )
 
 func TestEveryPlantedBugHasItsSite(t *testing.T) {
+	if err := exec.CommandContext(t.Context(), "bash", "-c", "declare -A bugs && python3 -c ''").Run(); err != nil && os.Getenv("METERLINE_REQUIRE_SCRIPTS") == "" {
+		t.Skip("the scripts that plant bugs need Bash 4 and Python 3:", err)
+	}
 	for _, script := range []string{"plant.py", "shortcuts.sh"} {
 		command := exec.CommandContext(t.Context(), "experiments/planted-on-processes/"+script, "--check")
 		command.Dir = ".."
