@@ -15,7 +15,9 @@ import (
 type InitOptions struct {
 	// FeederTag and MeterTag name the line-protocol tags that hold the two ids. The defaults are "feeder" and "meter".
 	FeederTag, MeterTag string
-	// SkipDirectory makes most queries by meter cheaper. A meter's first write under a new feeder then needs the ranges of its earlier feeders too.
+	// SkipDirectory spares most queries by meter one of their two scans, which on five nodes is about a tenth of their CPU.
+	// It is off because a meter's first write under a new feeder then needs the ranges of its earlier feeders too, and meters
+	// move most in an outage. Turn it on where they seldom move. See journal/skipping-the-directory.md.
 	SkipDirectory bool
 	// Waiting, if set, is told whenever the reason for waiting changes.
 	Waiting func(reason string)
