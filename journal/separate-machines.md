@@ -32,6 +32,12 @@ They were saved, but the burst failed, with every one-core driver saturated. **3
 9. Do couriers hold 400 batches a second there? Is the burst served when a few large clients ask, and do writes now keep their share in it?
    The first try was void, with a tenth of the meters never loaded, so it is asked again with more time for loading.
 
+The outage failed there too. The counters of those runs then showed two causes, and a model that prices messages was mended of both.
+**300 again,** as it is the smallest cluster that collapsed, and the last model was too kind.
+
+10. Once keepers space their callers and do not refuse them, is the outage served with its writes? Is what remains the servers' cost or the drivers'?
+11. Once a new meter delays only its own batch, what is the calm write p99, and does a batch fail when servers are killed?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
