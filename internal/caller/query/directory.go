@@ -28,12 +28,12 @@ func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found
 	slices.Sort(entries)
 	entries = slices.Compact(entries)
 	asked := keys.Spans(request.Spans).Disjoint()
-	whole := r.eachMeter(&digest.Spec{Kind: digest.Entries, Meters: entries}, func(names []keys.Series) bool {
-		// A reading with no feeder may leave for one that the directory has yet to list.
-		if names[0].Feeder == "" {
+	whole := r.eachMeter(&digest.Spec{Kind: digest.Entries, Meters: entries}, func(names []keys.Series, unique bool) bool {
+		// A reading with no feeder may leave for one that the directory has yet to list. One of a unique id may be met again on its next feeder.
+		on := keysWithin(names, asked)
+		if names[0].Feeder == "" || unique && len(on) > 1 {
 			return false
 		}
-		on := keysWithin(names, asked)
 		for _, key := range on {
 			spans = append(spans, keys.Under(key))
 		}
@@ -64,7 +64,7 @@ func keysWithin(names []keys.Series, spans keys.Spans) (within []string) {
 // charged is the memory that has been taken for the lists that this one replaces.
 func (r *run) sharedMeters(spans keys.Spans, charged *int) (shared sharedMeters) {
 	spans, size := spans.Disjoint(), 0
-	if !r.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series) bool {
+	if !r.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series, _ bool) bool {
 		if on := keysWithin(names, spans); len(on) > 1 {
 			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
 		}
@@ -82,7 +82,7 @@ func (r *run) sharedMeters(spans keys.Spans, charged *int) (shared sharedMeters)
 }
 
 // eachMeter gives the entries in a digest of the directory, a meter at a time. It reports whether it has given them all.
-func (r *run) eachMeter(spec *digest.Spec, take func([]keys.Series) (goOn bool)) bool {
+func (r *run) eachMeter(spec *digest.Spec, take func(names []keys.Series, unique bool) (goOn bool)) bool {
 	if len(spec.Meters) > digest.MaxNames {
 		return false
 	}
@@ -92,12 +92,12 @@ func (r *run) eachMeter(spec *digest.Spec, take func([]keys.Series) (goOn bool))
 	for rows.Next() {
 		entry := rows.Digested() // its two ids are the other way round
 		if len(names) > 0 && names[0].Meter != entry.Feeder {
-			if !take(names) {
+			if !take(names, rows.HasUniqueIDs()) {
 				return false
 			}
 			names = names[:0]
 		}
 		names = append(names, keys.Series{Feeder: entry.Meter, Meter: entry.Feeder})
 	}
-	return rows.Err() == nil && (len(names) == 0 || take(names))
+	return rows.Err() == nil && (len(names) == 0 || take(names, rows.HasUniqueIDs()))
 }

@@ -1,5 +1,7 @@
 package route
 
+import "slices"
+
 // lastOfSeries passes on only the last of the readings that frames, ranges and feeders each gave as a series' last.
 type lastOfSeries struct {
 	// held waits for the next reading, which may be of the same series. Its point is in one of the two rooms.
@@ -28,4 +30,53 @@ func (l *lastOfSeries) next(q *Query) progress {
 			return ready
 		}
 	}
+}
+
+// lastsApart is a meter's last readings on each of its feeders. They come by feeder, so none is given until all are known.
+type lastsApart struct {
+	list  []Columns
+	whole bool
+	// twice are the readings that the read before found both on the empty feeder and on another.
+	twice []channelTime
+}
+
+type channelTime struct {
+	channel string
+	time    int64
+}
+
+func (m *meterRead) nextOfLasts(out *Columns) progress {
+	l := &m.lasts
+	for len(m.cursors) > 0 {
+		m.cursors[0].take(1, out)
+		l.list = append(l.list, Columns{out.Feeder, out.Meter, out.Channel, slices.Clone(out.Times), slices.Clone(out.Values)})
+		if m.fill() == waiting {
+			return waiting
+		}
+	}
+	if !l.whole && len(m.feeders) > 1 && l.mayRepeat(m.changed) {
+		return m.spoil()
+	}
+	if l.whole = true; len(l.list) == 0 {
+		return finished
+	}
+	*out, l.list = l.list[0], l.list[1:]
+	return ready
+}
+
+// mayRepeat reports whether a reading is in the list twice, and may not be stored so. The empty feeder's frame may be from before it left.
+func (l *lastsApart) mayRepeat(changed bool) (repeats bool) {
+	seen, before := map[channelTime]bool{}, map[channelTime]bool{}
+	for _, reading := range l.twice {
+		before[reading] = true
+	}
+	l.twice = nil
+	for _, last := range l.list {
+		reading := channelTime{last.Channel, last.Times[0]}
+		if seen[reading] && last.Feeder == "" {
+			l.twice, repeats = append(l.twice, reading), repeats || !before[reading]
+		}
+		repeats, seen[reading] = repeats || seen[reading] && changed, true
+	}
+	return repeats
 }

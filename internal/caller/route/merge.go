@@ -12,16 +12,19 @@ import (
 type idRule struct {
 	ids   declared.IDs
 	known bool
+	// apart is Request.Apart.
+	apart bool
 }
 
 func (r *idRule) hear(ids declared.IDs) {
 	if !r.known {
-		*r = idRule{ids, true}
+		r.ids, r.known = ids, true
 	}
 }
 
-// joins reports whether an id's feeders may be one meter's.
-func (r *idRule) joins() bool { return r.ids != declared.IDsPerFeeder }
+// shares reports whether an id's feeders may be one meter's, and joins whether the answer treats them so.
+func (r *idRule) shares() bool { return r.ids != declared.IDsPerFeeder }
+func (r *idRule) joins() bool  { return r.shares() && !r.apart }
 
 // copyRule says which of a meter's readings at one time, on different feeders, a merge passes on.
 type copyRule uint8
@@ -49,8 +52,8 @@ func (rule copyRule) compareFeeders(a, b string) int {
 // merge moves the next run of one meter's answer into out. The cursors are the
 // meter's feeders in order, and each holds a point.
 //
-// The answer is sorted by channel, time and feeder.
-func merge(cursors []*cursor, rule copyRule, out *Columns) {
+// The answer is sorted by channel, time and feeder. If wary, the run ends before any reading that two feeders have, and so may be empty.
+func merge(cursors []*cursor, rule copyRule, wary bool, out *Columns) {
 	lead := 0
 	for i, c := range cursors {
 		if best := cursors[lead]; c.Channel < best.Channel || c.Channel == best.Channel && c.Times[0] < best.Times[0] {
@@ -65,7 +68,7 @@ func merge(cursors []*cursor, rule copyRule, out *Columns) {
 			n, _ = slices.BinarySearch(run.Times[:n], other.Times[0])
 		}
 	}
-	for n < len(run.Times) && comesNext(cursors, lead, n) {
+	for !wary && n < len(run.Times) && comesNext(cursors, lead, n) {
 		rule.dropCopies(cursors[lead+1:], run, n)
 		n++
 	}

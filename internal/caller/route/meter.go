@@ -242,10 +242,8 @@ func (m *meterRead) end() progress {
 	return finished
 }
 
-func (m *meterRead) next(out *Columns) progress {
-	if !m.settled {
-		return waiting
-	}
+// fill has each cursor hold a point, and drops those that have ended.
+func (m *meterRead) fill() progress {
 	for filled := 0; filled < len(m.cursors); {
 		c := m.cursors[filled]
 		switch c.fill() {
@@ -261,18 +259,39 @@ func (m *meterRead) next(out *Columns) progress {
 	if len(m.cursors) == 0 {
 		return m.end()
 	}
-	switch q := m.query; {
-	case q.idRule.joins():
-		merge(m.cursors, q.copies, out)
-	case q.digest == nil:
-		merge(m.cursors, everyPoint, out)
-	default:
-		merge(m.cursors[:1], everyPoint, out) // each feeder has rows of its own
-	}
-	if !m.give(out) {
-		return m.next(out)
-	}
 	return ready
+}
+
+func (m *meterRead) next(out *Columns) progress {
+	if !m.settled || m.stale {
+		return waiting
+	}
+	if m.finishReading(out) {
+		return ready
+	}
+	state, q := m.fill(), m.query
+	switch {
+	case state == waiting:
+	case q.last != nil && q.idRule.apart && q.idRule.shares():
+		return m.nextOfLasts(out)
+	case state == finished:
+	case q.digest != nil && !q.idRule.joins():
+		merge(m.cursors[:1], everyPoint, false, out) // each feeder has rows of its own
+	default:
+		merge(m.cursors, m.copyRule(), m.changed, out)
+		return m.give(out)
+	}
+	return state
+}
+
+func (m *meterRead) copyRule() copyRule {
+	switch ids := &m.query.idRule; {
+	case ids.joins():
+		return m.query.copies
+	case ids.shares():
+		return everyFeeder
+	}
+	return everyPoint
 }
 
 // nextPart is next for a digest.

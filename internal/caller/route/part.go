@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -130,6 +131,9 @@ func (q *Query) Spec() *digest.Spec {
 	spec.IDs = q.idRule.ids
 	return &spec
 }
+
+// HasUniqueIDs goes by the first frame.
+func (q *Query) HasUniqueIDs() bool { return q.idRule.ids == declared.IDsUnique }
 
 // FollowsMeters reports whether a digest's series goes on from one feeder to the next.
 func (q *Query) FollowsMeters() bool { return q.byMeter && q.idRule.joins() }

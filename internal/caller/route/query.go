@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -162,10 +161,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 	if q.digest != nil {
 		q.prepareDigest(&request)
 	}
-	if request.Apart {
-		q.idRule.hear(declared.IDsPerFeeder)
-	}
-	if request.needsWatch() {
+	if q.idRule.apart = request.Apart; request.needsWatch() {
 		q.watch = &watch{request: request, spans: without(keys.Spans(q.spans).Within(keys.EmptyFeeder), q.holes)}
 		q.given = newGiven(&request)
 		q.watch.begin(q)

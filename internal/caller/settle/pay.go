@@ -52,8 +52,7 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	if err := p.findJoined(); err != nil {
 		return nil, err
 	}
-	amended, err := p.amend()
-	if err != nil {
+	if err := p.amend(); err != nil {
 		return nil, err
 	}
 	unnamed := slices.DeleteFunc(slices.Clone(p.readings), func(r Reading) bool { return !slices.Contains(p.joined[r.Meter], "") })
@@ -66,7 +65,8 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	ends, err := p.endsElsewhere()
 	for _, pair := range p.pairs {
 		name, _ := keys.ParseSeries(pair)
-		payment.Outcomes = append(payment.Outcomes, turns.Outcome{Pair: pair, From: ends[name.Meter], Amended: amended[name.Meter]})
+		rivalled := name.Feeder != "" && slices.ContainsFunc(p.joined[name.Meter], func(feeder string) bool { return feeder != "" })
+		payment.Outcomes = append(payment.Outcomes, turns.Outcome{Pair: pair, From: ends[name.Meter], Rivalled: rivalled})
 	}
 	return payment, err
 }
@@ -113,33 +113,31 @@ func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
 	return values, err
 }
 
-// amend gives the values to the other named feeders that hold the readings, and returns their meters.
+// amend gives the values to the other named feeders that hold the readings.
 // It writes equal ones too, or an earlier payer's call might yet change them.
-func (p *payer) amend() (meters map[string]bool, err error) {
+func (p *payer) amend() error {
 	named := map[string][]string{}
 	for meter, feeders := range p.joined {
 		named[meter] = slices.Clone(feeders)
 	}
 	holders, err := p.HoldersAmong(p.readings, Named(named))
 	if err != nil || len(holders) == 0 {
-		return nil, err
+		return err
 	}
 	held := slices.SortedFunc(maps.Keys(holders), Reading.Compare)
 	values, err := p.ownValues(held)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var points batch.Builder
-	meters = map[string]bool{}
 	for _, r := range held {
 		for _, feeder := range holders[r] {
 			if value, kept := values[r]; kept && feeder != p.own[r] {
 				points.Add([]byte(r.on(feeder).Series), r.Time, value)
-				meters[r.Meter] = true
 			}
 		}
 	}
-	return meters, p.Cluster.Write(&points, (*route.Write).AsAmendment, func(write *route.Write, checks []route.Check) {
+	return p.Cluster.Write(&points, (*route.Write).AsAmendment, func(write *route.Write, checks []route.Check) {
 		if err := p.stillDue(&points, checks, named); err != nil {
 			write.Stop(err)
 			return

@@ -82,7 +82,7 @@ func (r *Record) paying(at whereabouts.Stamp, p *Payment) *Record {
 		if !row.Yielded && row.Turn <= p.Began {
 			row.From = p.Outcomes[i].From
 		}
-		if p.Outcomes[i].Amended {
+		if p.Outcomes[i].Rivalled {
 			row.Moved, row.MovedBefore = at, keys.MaxTime
 		}
 	}).edit()

@@ -59,7 +59,7 @@ type Row struct {
 	Turn    whereabouts.Stamp
 	// From is a time from which no joined feeder has a reading.
 	From int64
-	// Moved is the latest entry that left a reading on other feeders, or with another value there, than a query may have seen.
+	// Moved is the latest entry that may have left a reading on other feeders, or with another value there, than a query has seen.
 	// All such readings are from before MovedBefore.
 	Moved       whereabouts.Stamp
 	MovedBefore int64
@@ -101,8 +101,8 @@ type Payment struct {
 type Outcome struct {
 	Pair string
 	From int64
-	// Amended says that one of them has been given a value.
-	Amended bool
+	// Rivalled says that one of them is named. A query may have read the readings there, even if they have been deleted since.
+	Rivalled bool
 }
 
 // Survey says that the keys before Until hold no replaced copy, and that their joined feeders have rows.

@@ -365,7 +365,7 @@ func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Pair)
 	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendBool(o, z.Amended)
+	o = msgp.AppendBool(o, z.Rivalled)
 	return
 }
 
@@ -394,9 +394,9 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Amended, bts, err = msgp.ReadBoolBytes(bts)
+		z.Rivalled, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Amended")
+			err = msgp.WrapError(err, "Rivalled")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -509,7 +509,7 @@ func (z *Payment) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Outcomes[za0002].Pair)
 		o = msgp.AppendInt64(o, z.Outcomes[za0002].From)
-		o = msgp.AppendBool(o, z.Outcomes[za0002].Amended)
+		o = msgp.AppendBool(o, z.Outcomes[za0002].Rivalled)
 	}
 	return
 }
@@ -599,9 +599,9 @@ func (z *Payment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
-				z.Outcomes[za0002].Amended, bts, err = msgp.ReadBoolBytes(bts)
+				z.Outcomes[za0002].Rivalled, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0002, "Amended")
+					err = msgp.WrapError(err, "Outcomes", za0002, "Rivalled")
 					return
 				}
 				if zb0005--; zb0005 == 0 {

@@ -132,7 +132,7 @@ func (r *Record) Joining(pairs []string) *Record {
 	return r.withRows(pairs, func(_ int, row *Row) { row.Yielded = true })
 }
 
-// Amending returns the record after a payer has set the values of some points.
+// Amending returns the record after a payer or a restore has set the values of some points.
 func (r *Record) Amending(at whereabouts.Stamp, points batch.Batch) *Record {
 	next := r.edit()
 	next.Rows = slices.Clone(r.Rows)

@@ -96,8 +96,11 @@ func (a *analyst) Present(context.Context) (now, latest int64, err error) {
 	return a.TimeOfDay(), a.TimeOfDay(), nil
 }
 
-func (*analyst) Declarations(context.Context) (declared.Facts, query.Explanation) {
-	return declared.Facts{}, query.Explanation{}
+func (a *analyst) Declarations(context.Context) (facts declared.Facts, _ query.Explanation) {
+	if a.w.unique {
+		facts.IDs = declared.IDsUnique
+	}
+	return facts, query.Explanation{}
 }
 
 func (a *analyst) Stopped() error {

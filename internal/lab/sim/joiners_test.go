@@ -21,6 +21,26 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 
 var turnBugs = []plantedBug{
 	{
+		name: "tell no query of a reading that was deleted elsewhere", file: "cluster/turns/debts.go", old: "if p.Outcomes[i].Rivalled {",
+		new: "if !BUG && p.Outcomes[i].Rivalled {", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
+	},
+	{
+		name: "count a unique id on each of its feeders", file: "caller/query/directory.go", old: "|| unique &&",
+		new: "|| !BUG && unique &&", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
+	},
+	{
+		name: "heed no move in feeders that are read apart", file: "caller/route/merge.go", old: "return r.ids != declared.IDsPerFeeder",
+		new: "return r.ids != declared.IDsPerFeeder && !(BUG && r.apart)", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
+	},
+	{
+		name: "give a meter's last reading on two feeders", file: "caller/route/latest.go", old: "&& l.mayRepeat(",
+		new: "&& !BUG && l.mayRepeat(", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
+	},
+	{
+		name: "tell only of moves from before a scan", file: "node/frames.go", old: "} else if f.settled != nil {",
+		new: "} else if !BUG && f.settled != nil {", story: "TestAnOpenScanTellsOfADebtThatHasComeAndGone",
+	},
+	{
 		name: "look for a debt in another range", file: "caller/settle/cluster.go", old: "if l.only != nil {",
 		new: "if !BUG && l.only != nil {", story: "TestADebtIsPaidThoughASplitHasCutItsMeter",
 	},

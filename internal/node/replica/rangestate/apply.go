@@ -79,7 +79,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			} else if w.Kind == whereabouts.Amend {
 				s.Turns = s.Turns.Amending(s.Stamp(), w.Batch)
 			} else if s.restoresUnique(w) {
-				s.Turns = s.Turns.Joining(w.Joined)
+				s.Turns = s.Turns.Joining(w.Joined).Amending(s.Stamp(), w.Batch)
 			}
 		}
 	}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
+)
+
+var kindsWithValues = []digest.Kind{0, digest.Summaries, digest.Totals, digest.Latest, digest.Stepped}
+
+// race runs a plan, and has something happen after it has read the keys outside late, and before it reads the values there.
+func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func(*plan.Rows)) {
+	w, held, ended := j.w, false, false
+	a := &analyst{w: w, client: w.newClient()}
+	a.detains = func(call *route.Call) bool {
+		if call.Method != protocol.MethodScan {
+			return false
+		}
+		scan := routetest.Decode[protocol.ScanRequest](call.Request)
+		detained := late.Overlaps(scan.Selection.Span) && slices.Contains(kindsWithValues, digest.KindOf(scan.Digest))
+		held = held || detained
+		return detained
+	}
+	var answer *query.Answer
+	a.runErrand(time.Minute, func(c settle.Cluster) {
+		a.errand = c.(*errand)
+		for answer = query.Run(context.Background(), a, p); answer.Next(); {
+			each(answer.Rows())
+		}
+	}, func() { ended = true })
+	w.until("the query is held up", func() bool { return held })
+	w.runFor(100 * time.Millisecond)
+	meanwhile()
+	a.detains = nil
+	w.until("the query has ended", func() bool { return ended })
+	w.complain(answer.Err())
+}
+
+// plansOfAMeter are the ways to ask for the readings of meter 0. Those that are apart are SQL's.
+func plansOfAMeter() map[string]*plan.Plan {
+	joined := plan.Select{Meters: []string{"j0"}, To: int64(30 * 24 * time.Hour)}
+	apart := joined
+	apart.Apart = true
+	return map[string]*plan.Plan{
+		"points": {Select: joined}, "points apart": {Select: apart},
+		"latest": {Select: joined, Source: plan.Latest}, "latest apart": {Select: apart, Source: plan.Latest},
+		"summary": {Select: joined, Source: plan.Summaries, Bucket: plan.Bucket{Every: time.Hour}},
+		"count":   {Select: apart, Groups: []plan.Group{{Measures: []plan.Measure{{Op: plan.Count}}}}},
+	}
+}
+
+// requireOneReading is race for a plan that should find one, and be sure of it.
+func (j *joiners) requireOneReading(p *plan.Plan, late string, meanwhile func()) {
+	var readings, estimated float64
+	j.race(p, keys.Feeders(late, late), meanwhile, func(rows *plan.Rows) {
+		for i := range rows.Times {
+			if p.Source <= plan.Latest && !p.HasSteps() {
+				readings++
+			} else if readings += rows.Figures[plan.FigureCount][i]; !p.HasSteps() {
+				estimated += rows.Figures[plan.FigureEstimated][i]
+			}
+		}
+	})
+	if readings != 1 || estimated != 0 {
+		j.w.failf("one reading is given as %v, with %v estimated, by %+v", readings, estimated, *p)
+	}
+}
+
+func (j *joiners) mustDelete(p point) {
+	j.insist("deleting", func(c *client, then func(error)) { j.delete(c, p, then) })
+}
+
+// tellUnique gives each feeder a range, and has had meter 0 on both of the named ones.
+func tellUnique(t *testing.T, story func(j *joiners, twenty cluster.RangeID)) {
+	t.Helper()
+	tellJoined(t, func(w *world, _ *joiners, named cluster.RangeID) {
+		w.splitAt(named, keys.Feeders("30", "30").Start)
+		j := w.newJoiners(declared.IDsUnique)
+		j.declare(1, declared.IDsUnique)
+		for _, feeder := range []string{"20", "30"} {
+			j.mustWrite(j.point(feeder, 0, 0))
+			j.mustDelete(j.point(feeder, 0, 0))
+		}
+		story(j, named)
+	})
+}
+
+func TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce(t *testing.T) {
+	tellUnique(t, func(j *joiners, _ cluster.RangeID) {
+		plans, old, fresh := plansOfAMeter(), j.point("20", 0, 1), j.point("30", 0, 1)
+		for _, name := range slices.Sorted(maps.Keys(plans)) {
+			j.mustWrite(old)
+			j.requireOneReading(plans[name], "30", func() {
+				j.mustDelete(old)
+				j.mustWrite(fresh)
+			})
+			j.requireOnly(fresh)
+			j.mustDelete(fresh)
+		}
+	})
+}
+
+func TestATotalHasOneValueOfAReadingThatIsDeletedAndSentUnderAnotherFeeder(t *testing.T) {
+	tellUnique(t, func(j *joiners, _ cluster.RangeID) {
+		for _, s := range []plan.Select{{All: true}, {Meters: []string{"j0"}}} {
+			s.To, s.Channels = int64(time.Hour), []string{j.point("", 0, 0).Channel}
+			total := func(meanwhile func()) (sum float64) {
+				p := &plan.Plan{Select: s, Source: plan.Loads, Bucket: plan.Bucket{Every: time.Hour}}
+				j.race(p, keys.Meter("30", "j0"), meanwhile, func(rows *plan.Rows) { sum += rows.Figures[plan.FigureSum][0] })
+				return sum
+			}
+			old, fresh := j.point("20", 0, 1), j.point("30", 0, 1)
+			j.mustWrite(j.point("30", 0, 0), old)
+			before := total(func() {})
+			raced := total(func() {
+				j.mustDelete(old)
+				j.mustWrite(fresh)
+			})
+			if after := total(func() {}); before == after || raced != before && raced != after {
+				j.w.failf("a total is %v between %v and %v", raced, before, after)
+			}
+			j.mustDelete(fresh)
+		}
+	})
+}
+
+func TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter(t *testing.T) {
+	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
+		plans, unnamed, named := plansOfAMeter(), j.point("", 0, 1), j.point("20", 0, 1)
+		j.mustWrite(named)
+		for _, name := range slices.Sorted(maps.Keys(plans)) {
+			for _, late := range []string{"", "20"} {
+				j.mustDelete(named)
+				j.mustWrite(unnamed)
+				j.requireOneReading(plans[name], late, func() { j.mustWrite(named) })
+			}
+		}
+	})
+}
+
+func TestAnOpenScanTellsOfADebtThatHasComeAndGone(t *testing.T) {
+	tellUnique(t, func(j *joiners, twenty cluster.RangeID) {
+		r := j.w.settled(twenty)
+		j.mustWrite(j.point("20", 1, 0)) // an empty head is not read
+		moved := func(meanwhile ...point) (latest whereabouts.Stamp) {
+			frames, _ := r.leader.openScan(r)
+			defer frames.Close()
+			j.mustWrite(meanwhile...)
+			for frame := new(protocol.ScanFrame); !frame.Last; latest = max(latest, frame.Moved) {
+				parts, _ := frames.Next(false)
+				_, err := frame.UnmarshalMsg(bytes.Join(parts, nil))
+				j.w.complain(err)
+			}
+			return latest
+		}
+		if before := moved(j.point("20", 1, 1)); moved(j.point("20", 0, 1)) <= before {
+			j.w.failf("a frame may have a reading that another feeder has shown, and does not say so")
+		}
+	})
+}
