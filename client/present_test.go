@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,17 +128,92 @@ func TestTwoSlowClocksOfTheThreeThatAnswerHideNoLastReading(t *testing.T) {
 	wantLastReading(t, f.client(t, client.Config{Addrs: f.addrs}), from.Add(23*time.Hour))
 }
 
-func TestBucketsUpToAnOpenEndAreCountedByTheNodesClocks(t *testing.T) {
-	const ahead = 100 * 24 * time.Hour
-	f, _ := withClocks(t, -ahead, func(int) bool { return true })
-	c := f.client(t, client.Config{Addrs: f.addrs})
-	for window, want := range map[time.Duration]error{time.Hour: nil, client.MaxBuckets*time.Second + time.Hour: client.ErrInvalid} {
-		q := client.SummaryQuery{Query: client.Query{Meters: []string{"1"}, From: time.Now().Add(-ahead - window)}, Every: time.Second}
-		must(t, q.Validate())
-		rows := c.Summarize(t.Context(), q)
-		if some := rows.Next(); some != (want == nil) || !errors.Is(rows.Err(), want) {
-			t.Errorf("the last %v: got %v, want %v", window, rows.Err(), want)
+func TestNoClockRefusesASummaryWithAnOpenEnd(t *testing.T) {
+	const wrong = 100 * 24 * time.Hour
+	for _, lead := range []time.Duration{-wrong, 0, wrong} {
+		f, _ := withClocksFrom(t, 0, lead, func(int) bool { return true })
+		c := f.client(t, client.Config{Addrs: f.addrs})
+		q := client.SummaryQuery{Query: client.Query{Meters: []string{"1"}, From: time.Now().Add(-wrong)}, Every: time.Second}
+		if must(t, q.Validate()); len(summariesOf(t, c, q)) != 24 {
+			t.Errorf("clocks that are %v ahead leave readings out", lead)
 		}
-		rows.Close()
+		q.To = q.From.Add(client.MaxBuckets*time.Second + time.Hour)
+		wantError(t, c.Summarize(t.Context(), q).Err(), client.ErrInvalid)
+	}
+}
+
+func summariesOf(t *testing.T, c *client.Client, q client.SummaryQuery) (all []client.Summary) {
+	t.Helper()
+	rows := c.Summarize(t.Context(), q)
+	for rows.Next() {
+		all = append(all, rows.Run().Summaries...)
+	}
+	must(t, rows.Err())
+	return all
+}
+
+// Here every clock is slow, the asker's too.
+func TestATotalThatSlowClocksChangeIsEstimated(t *testing.T) {
+	now, all := time.Now(), func(int) bool { return true }
+	clients := map[time.Duration]*client.Client{}
+	for _, lead := range []time.Duration{0, 72 * time.Hour} {
+		f, _ := withClocksFrom(t, 0, lead, all)
+		// One meter reports all along, one moves after the present, and one begins then.
+		for i := range 48 {
+			at, load := []int64{now.Add(time.Duration(2*i-47) * 15 * time.Minute).UnixNano()}, []float64{float64(i)}
+			f.Load(keys.Series{Feeder: "1", Meter: "2", Channel: "steady"}, at, load)
+			if f.Load(keys.Series{Feeder: fmt.Sprint(1 + i/24), Meter: "3", Channel: "moved"}, at, load); i >= 24 {
+				f.Load(keys.Series{Feeder: "1", Meter: "4", Channel: "new"}, at, load)
+			}
+		}
+		clients[lead] = f.client(t, client.Config{Addrs: f.addrs})
+	}
+	for _, channel := range []string{"steady", "moved", "new"} {
+		for _, every := range []time.Duration{time.Minute, time.Hour, 1000 * time.Hour} {
+			q := client.SummaryQuery{Query: client.Query{All: true, Channels: []string{channel}, From: now.Add(-6 * time.Hour), To: now.Add(6 * time.Hour)}, Every: every, Total: true}
+			slow, right := summariesOf(t, clients[0], q), summariesOf(t, clients[72*time.Hour], q)
+			if len(right) == 0 || !slices.EqualFunc(slow, right, func(s, r client.Summary) bool {
+				passed := time.Unix(0, s.Time).Add(every).Before(now)
+				return s.Time == r.Time && r.Estimated == 0 && (s.Estimated == 0 && s.Sum == r.Sum || s.Estimated == 1 && !passed)
+			}) {
+				t.Errorf("%s by %v: slow clocks give %+v, and right ones %+v", channel, every, slow, right)
+			}
+		}
+	}
+}
+
+func TestLastReadingsSayThatLaterOnesAreLeftOut(t *testing.T) {
+	f, from := withClocksFrom(t, 0, 0, func(int) bool { return true })
+	f.Load(keys.Series{Feeder: "1", Meter: "2", Channel: "past"}, []int64{from.UnixNano()}, []float64{1})
+	f.Load(keys.Series{Meter: "3", Channel: "new"}, []int64{time.Now().Add(time.Hour).UnixNano()}, []float64{1})
+	c := f.client(t, client.Config{Addrs: f.addrs})
+	for want, queries := range map[bool][]client.Query{
+		true:  {{Meters: []string{"1"}}, {Meters: []string{"3"}}, {All: true}, {All: true, Channels: []string{"new"}}},
+		false: {{Meters: []string{"2"}}, {All: true, Channels: []string{"past"}}, {All: true, To: time.Now()}},
+	} {
+		for _, q := range queries {
+			q.Latest = true
+			rows := c.Query(t.Context(), q)
+			if must(t, rows.Drain()); rows.Ahead() != want {
+				t.Errorf("%+v: Ahead is %v", q, !want)
+			}
+		}
+	}
+}
+
+func TestAnOutageThatEndsAfterTheClocksPresentLeavesAnEstimate(t *testing.T) {
+	f, _ := withClocksFrom(t, 0, 0, func(int) bool { return true })
+	day := time.Now().Truncate(24 * time.Hour).Add(-10 * 24 * time.Hour)
+	c, register := f.client(t, client.Config{Addrs: f.addrs}), keys.Series{Feeder: "1", Meter: "2", Channel: "kwh"}
+	for hour := range 12 {
+		f.Load(register, []int64{day.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{float64(hour)})
+	}
+	q := client.SummaryQuery{Query: client.Query{Meters: []string{"2"}, From: day, To: day.Add(24 * time.Hour)}, Every: 24 * time.Hour, Increase: true}
+	for want := range int64(2) {
+		if got := summariesOf(t, c, q); len(got) != 1 || got[0].Count != 1 || got[0].Estimated != want {
+			t.Errorf("got %+v, want %d estimated", got, want)
+		}
+		register.Feeder = "2"
+		f.Load(register, []int64{time.Now().Add(time.Hour).UnixNano()}, []float64{250})
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"meterline/internal/points/plan"
 )
 
-// MaxBuckets bounds the buckets in a window that has a start. An open end counts as now.
+// MaxBuckets bounds the buckets in a window that has a start and an end.
 const MaxBuckets = query.MaxBuckets
 
 // SummaryQuery describes a Query's points a bucket at a time. Buckets without

@@ -99,6 +99,9 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		}
 		return nil
 	})
+	if export.Ahead(rows) {
+		sayf(cmd.ErrOrStderr(), "note: readings that are dated after the present are left out; check the clocks of the meters and the nodes, or give --to")
+	}
 	if o.explain {
 		sayf(cmd.ErrOrStderr(), "%s", strings.TrimSpace(rows.Explain().String()))
 	}

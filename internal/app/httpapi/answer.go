@@ -92,7 +92,9 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 func (a *API) conclude(r *http.Request, out *answer, rows int64, err error) {
 	switch _, err := export.Gaps(err); {
 	case err == nil:
-		a.metrics.pointsRead.Add(float64(rows))
+		if a.metrics.pointsRead.Add(float64(rows)); export.Ahead(out.lastReadings) {
+			out.w.Header().Set(aheadHeader, "true")
+		}
 	case errors.Is(err, errNeedsHTTP11):
 		refuse(out.w, http.StatusBadRequest, err.Error())
 	case !out.started && wasStopped(err):
@@ -114,9 +116,11 @@ type answer struct {
 	outlet
 	format  export.Format
 	missing []client.Gap
-	limits  *limits
-	lease   *lease
-	started bool
+	// lastReadings, if set, are the rows of an answer that the present bounds.
+	lastReadings export.Rows
+	limits       *limits
+	lease        *lease
+	started      bool
 	// whole says that the first piece is also the last.
 	whole bool
 	// measured, if set, takes the whole body before any is sent.
@@ -124,6 +128,9 @@ type answer struct {
 	// zip, if set, compresses the body.
 	zip *zipper
 }
+
+// aheadHeader marks last readings that leave out some which are dated after the present. It is a trailer if the answer had begun by then.
+const aheadHeader = "Meterline-Ahead"
 
 // maxMissingHeaders keeps the headers within what proxies accept. The body lists every gap.
 const maxMissingHeaders = 8
@@ -192,6 +199,11 @@ func (a *answer) send(p []byte) (n int, err error) {
 		}
 		if a.zip != nil {
 			header.Set("Content-Encoding", "gzip")
+		}
+		if export.Ahead(a.lastReadings) {
+			header.Set(aheadHeader, "true")
+		} else if a.lastReadings != nil && !a.whole && a.measured == nil {
+			header.Set("Trailer", aheadHeader)
 		}
 		if len(a.missing) > 0 {
 			header.Set("Meterline-Partial", "true")

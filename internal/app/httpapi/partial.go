@@ -43,7 +43,7 @@ func (a *API) probe(ctx context.Context, query client.Query, rows export.Rows, l
 		return nil, nil, err
 	}
 	if held != nil {
-		held.err = rows.Err()
+		held.err, held.ahead = rows.Err(), export.Ahead(rows)
 		return held, missing, nil
 	}
 	query.Partial = len(missing) > 0
@@ -72,7 +72,8 @@ type rowsMissing struct {
 	first firstGaps
 }
 
-func (r rowsMissing) Err() error { return r.first.addTo(r.Rows.Err()) }
+func (r rowsMissing) Ahead() bool { return export.Ahead(r.Rows) }
+func (r rowsMissing) Err() error  { return r.first.addTo(r.Rows.Err()) }
 
 type summariesMissing struct {
 	export.Summaries
@@ -90,10 +91,11 @@ func (n namesMissing) Err() error { return n.first.addTo(n.Names.Err()) }
 
 // heldRows replays an answer from memory.
 type heldRows struct {
-	ctx  context.Context
-	runs []client.Columns
-	next int
-	err  error
+	ctx   context.Context
+	runs  []client.Columns
+	next  int
+	err   error
+	ahead bool
 }
 
 func (h *heldRows) Next() bool {
@@ -105,6 +107,7 @@ func (h *heldRows) Next() bool {
 
 func (h *heldRows) Columns() *client.Columns { return &h.runs[h.next-1] }
 func (h *heldRows) Err() error               { return h.err }
+func (h *heldRows) Ahead() bool              { return h.ahead }
 func (h *heldRows) Close()                   {}
 
 // A textWriter reads an answer and writes it. The answer is partial at least by the first gaps.

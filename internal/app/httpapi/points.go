@@ -21,6 +21,9 @@ func (a *API) points(rawQuery string, meters []string) (plan, error) {
 				return 0, err
 			}
 		}
+		if query.Latest && query.To.IsZero() {
+			out.lastReadings = rows
+		}
 		return export.Copy(out, out.format, rows, len(out.missing) > 0)
 	}}, cmp.Or(formatErr, err)
 }

@@ -441,7 +441,7 @@ func (r *restore) giveSettings(ctx context.Context) error {
 	if err := r.giveSetting(ctx, r.client.remote.Setting(retentionSetting), retention); err != nil {
 		return err
 	}
-	_, err := r.client.spreadRetention(ctx)
+	_, err := r.client.spreadRetention(ctx, false)
 	return err
 }
 

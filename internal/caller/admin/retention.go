@@ -87,7 +87,10 @@ func (c *Client) changeRetention(ctx context.Context, period time.Duration, coun
 	} else if err != nil {
 		return unfinished{route.ErrRefused, "the retention is unchanged", err}
 	}
-	reached, err := c.spreadRetention(ctx)
+	reached, err := c.spreadRetention(ctx, false)
+	if err == nil && !reached.IsZero() && counted.Sub(reached) > lateExpiry {
+		reached, err = c.spreadRetention(ctx, true)
+	}
 	if short := counted.Sub(reached); err == nil && !reached.IsZero() && short > lateExpiry {
 		return unfinished{route.ErrUnknown, "the retention is set, but points that are past it remain", remote.Unavailable(fmt.Sprintf(
 			"some range's clocks are %s behind the one that counted them; put the clocks right, or start its nodes that are down, and set the same period again", short.Round(time.Second)))}
@@ -96,21 +99,23 @@ func (c *Client) changeRetention(ctx context.Context, period time.Duration, coun
 }
 
 // spreadRetention has every range follow the setting. It returns the time of day that all have reached, or zero if none tells.
-func (c *Client) spreadRetention(ctx context.Context) (reached time.Time, err error) {
+// With seekWitnesses, other nodes' clocks may make up for seats that are slow or down.
+func (c *Client) spreadRetention(ctx context.Context, seekWitnesses bool) (reached time.Time, err error) {
 	latest, err := c.RetentionInForce(ctx)
-	var until int64
+	order := protocol.Retention{Version: latest.Version, Period: latest.Period, Until: latest.Version}
 	if err == nil {
-		until, err = c.ExpireEmptyFeeder(ctx, latest, latest.Version)
+		order.Witnessed = seekWitnesses && c.remote.ClocksHaveReached(ctx, latest.Version)
+		order.Until, err = c.stepEmptyFeeder(ctx, order)
 	}
 	if errors.Is(err, errRetentionChanged) {
 		if newer, failure := c.RetentionInForce(ctx); failure == nil && newer.Version > latest.Version {
-			return c.spreadRetention(ctx)
+			return c.spreadRetention(ctx, seekWitnesses)
 		}
 	}
 	if err == nil {
 		told := c.tellRanges(ctx, protocol.EraseRequest{
 			Note: "keep " + latest.Period.String(), Spans: []keys.Span{keys.Space(keys.SpacePoints)},
-			Retention: &protocol.Retention{Version: latest.Version, Period: latest.Period, Until: until},
+			Retention: &order,
 		})
 		if horizon := told.EarliestHorizon(); horizon != nil {
 			reached = time.Unix(0, *horizon).Add(latest.Period)
@@ -129,12 +134,16 @@ var errRetentionChanged = remote.Unavailable("the empty feeder's range goes by a
 // the setting stood, and returns the time that all have reached, or zero if nothing expires. A range that went further
 // could remove a reading and leave the copy that it replaced.
 func (c *Client) ExpireEmptyFeeder(ctx context.Context, r Retention, until int64) (reached int64, err error) {
+	return c.stepEmptyFeeder(ctx, protocol.Retention{Version: r.Version, Period: r.Period, Until: until})
+}
+
+func (c *Client) stepEmptyFeeder(ctx context.Context, r protocol.Retention) (reached int64, err error) {
 	if r.Period == 0 {
 		return 0, nil
 	}
 	request := protocol.EraseRequest{
 		Note: "step first, and keep " + r.Period.String(), Spans: []keys.Span{keys.EmptyFeeder},
-		Retention: &protocol.Retention{Version: r.Version, Period: r.Period, Until: until},
+		Retention: &r,
 	}
 	told := c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
 		return c.remote.Router().StepInOrder(net, request, c.remote.Timeout)

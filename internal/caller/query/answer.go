@@ -63,6 +63,9 @@ func (a *Answer) Digested() *route.Digested { return a.source.digested() }
 // means that it is of all the points that were available. Any other error means that it was cut short.
 func (a *Answer) Err() error { return outcomeOf(a.source.err, a.source.gaps) }
 
+// Ahead reports whether last readings until now have left out any that is dated later. It is final once Next has returned false.
+func (a *Answer) Ahead() bool { return a.source.ahead || a.source.rows != nil && a.source.rows.Ahead() }
+
 // Drain receives the rest of the answer, drops it, and returns Err. It may leave blocks undecoded.
 func (a *Answer) Drain() error {
 	if s := &a.source; s.rows != nil && s.streaming {

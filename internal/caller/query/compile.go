@@ -12,7 +12,7 @@ import (
 	"meterline/internal/points/plan"
 )
 
-// MaxBuckets bounds the buckets of a source, in a window that has a start. An open end counts as now.
+// MaxBuckets bounds the buckets of a source, in a window that has a start and an end.
 const MaxBuckets = 1_000_000
 
 const (
@@ -22,7 +22,7 @@ const (
 	followReach = 2*time.Hour + time.Minute
 )
 
-// Check returns the route.ErrInvalid that running a plan would, if any. It cannot count the buckets up to an open end.
+// Check returns the route.ErrInvalid that running a plan would, if any.
 func Check(p *plan.Plan) error {
 	if _, err := compile(p); err != nil {
 		return err
@@ -86,14 +86,10 @@ func addBuckets(request *route.Request, b plan.Bucket) (err error) {
 	if request.Digest.Buckets, err = digest.NewBuckets(b.Every, b.Months, cmp.Or(b.Zone, time.UTC), request.From, request.To); err != nil {
 		return err
 	}
-	if request.To == keys.MaxTime {
+	if request.From == keys.MinTime || request.To == keys.MaxTime {
 		return nil
 	}
-	return checkBuckets(request, request.To)
-}
-
-func checkBuckets(request *route.Request, end int64) error {
-	if n := request.Digest.Buckets.Count(request.From, end); n > MaxBuckets && request.From != keys.MinTime {
+	if n := request.Digest.Buckets.Count(request.From, request.To); n > MaxBuckets {
 		return fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}
 	return nil

@@ -28,7 +28,9 @@ type outageSearch struct {
 	increase *route.Request
 	// earlier and later lead away from the window. The first of each is the margin.
 	earlier, later []stretch
-	bytes          map[*digest.SeriesSet]int
+	// aheadOf, unless zero, is where the present has ended those.
+	aheadOf int64
+	bytes   map[*digest.SeriesSet]int
 }
 
 // openSeries says whether a series' first and last readings within the margins lie inside the window.
@@ -55,9 +57,9 @@ func (r *run) findOutages(increase *route.Request) error {
 	from, to := increase.Digest.Margins()
 	all := stretch{keys.MinTime, keys.MaxTime}
 	if to < all.to {
-		// A reading that is dated ahead ends no outage. If the present is not known, it may.
+		// A reading that is dated ahead is not taken to end an outage, unless the present is not known.
 		if _, now, err := r.host.Present(r.ctx); err == nil {
-			all.to = now
+			all.to, s.aheadOf = now, max(now, to)
 		}
 	}
 	s.earlier, s.later = []stretch{{from, increase.From}}, []stretch{{increase.To, to}}
@@ -94,7 +96,7 @@ func (s *outageSearch) scout() error {
 	}
 	from, to := spec.Margins()
 	rows := s.run.read(route.Request{
-		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends,
+		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
 	})
 	defer rows.Close()
 	var batch []openSeries
@@ -125,7 +127,30 @@ func (s *outageSearch) scout() error {
 	if spec.Exchanges.Set(exchanges); names.isWhole() {
 		r.Known = &route.Known{Meters: names.keys}
 	}
-	return s.endRead(rows)
+	if err := s.endRead(rows); err != nil || !rows.Ahead() {
+		return err
+	}
+	return s.listAhead()
+}
+
+// listAhead finds the series with readings that the search has passed over for their dates.
+func (s *outageSearch) listAhead() error {
+	r := s.increase
+	rows := s.run.readWhatIsLeft(route.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: s.aheadOf, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Channels}})
+	var found []openSeries
+	for len(found)*outageNameBytes <= OutageBytes && rows.Next() {
+		found = append(found, openSeries{Series: rows.Digested().Series})
+	}
+	if err := s.endRead(rows); err != nil {
+		return err
+	}
+	lanes, err := s.lanesOf(found)
+	for i := range lanes {
+		for _, lane := range inKeyOrder(append(lanes[i], found[i].Series)) {
+			s.add(&r.Digest.Outages.Ahead, lane)
+		}
+	}
+	return err
 }
 
 // mayBeSpanned reports whether a feeder that is not merged with the series could have its steps.

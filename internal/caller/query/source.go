@@ -51,7 +51,9 @@ type source struct {
 	ready   []piece
 	current *piece
 	gaps    []route.Gap
-	err     error
+	// ahead is the Ahead of the reads that have ended.
+	ahead bool
+	err   error
 }
 
 // piece is consecutive points, rows or loads of one series.
@@ -60,17 +62,15 @@ type piece struct {
 	digested route.Digested
 }
 
-// prepare asks the cluster what the request depends on. It fails only if the present is not known, or ends too long a window.
+// prepare asks the cluster what the request depends on. It fails only if the present is not known.
 func (s *source) prepare(p *plan.Plan) (err error) {
 	r, request := s.run, &s.request
-	if err = r.checkOpenEnd(request); err != nil {
-		return err
-	}
 	switch {
 	case p.Source == plan.Latest && p.Select.UntilNow:
 		// Too late a bound lets in a reading that is dated ahead, but too early a one hides true readings.
 		_, request.To, err = r.host.Present(r.ctx)
 		request.To = max(request.To, r.host.TimeOfDay())
+		request.AheadOf = request.To
 	case p.Source == plan.Loads || p.Source == plan.Increases:
 		var facts declared.Facts
 		facts, r.shared = r.host.Declarations(r.ctx)
@@ -81,18 +81,6 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 		}
 	}
 	return err
-}
-
-// checkOpenEnd counts the buckets of a window that has no end. This machine's clock may be far ahead, so it refuses nothing by itself.
-func (r *run) checkOpenEnd(request *route.Request) error {
-	if request.To != keys.MaxTime || request.Digest == nil || !request.Digest.Kind.Buckets() || checkBuckets(request, r.host.TimeOfDay()) == nil {
-		return nil
-	}
-	now, _, err := r.host.Present(r.ctx)
-	if err != nil {
-		return err
-	}
-	return route.Invalid(checkBuckets(request, now))
 }
 
 // lackPresent ends a query that needs the present. One that may be partial lacks everything.
@@ -182,7 +170,7 @@ func (s *source) charge(bytes int) error {
 
 // endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
 func (s *source) endRead(err error) (again bool) {
-	s.gaps, s.rows = s.rows.Gaps(), nil
+	s.gaps, s.ahead, s.rows = s.rows.Gaps(), s.rows.Ahead(), nil
 	return err != nil && s.mayReadAgain(err)
 }
 

@@ -114,19 +114,9 @@ func (c *Cluster) medianClock() (epoch, doubt int64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	type answer struct {
-		node  string
-		epoch int64
-		err   error
-	}
-	answers := make(chan answer, len(addrs))
-	for _, addr := range addrs {
-		if !c.Spawn(func() {
-			node, epoch, err := c.readClock(func() (protocol.HelloReply, error) { return c.Hello(c.Closed, addr) })
-			answers <- answer{node, epoch, err}
-		}) {
-			return 0, 0, ErrClosed
-		}
+	answers, err := c.askClocks(c.Closed, addrs)
+	if err != nil {
+		return 0, 0, err
 	}
 	// A node that has two addresses has one vote.
 	epochs, agreeing := map[string]int64{}, 0
@@ -147,6 +137,38 @@ func (c *Cluster) medianClock() (epoch, doubt int64, err error) {
 	sorted := slices.Sorted(maps.Values(epochs))
 	epoch = sorted[len(sorted)/2]
 	return epoch, max(sorted[clockMajority-1]-epoch, 0), nil
+}
+
+type clockAnswer struct {
+	node  string
+	epoch int64
+	err   error
+}
+
+// askClocks gives one answer for each address.
+func (c *Cluster) askClocks(ctx context.Context, addrs []string) (<-chan clockAnswer, error) {
+	answers := make(chan clockAnswer, len(addrs))
+	for _, addr := range addrs {
+		if !c.Spawn(func() {
+			node, epoch, err := c.readClock(func() (protocol.HelloReply, error) { return c.Hello(ctx, addr) })
+			answers <- clockAnswer{node, epoch, err}
+		}) {
+			return nil, ErrClosed
+		}
+	}
+	return answers, nil
+}
+
+// ClocksHaveReached reports whether enough nodes say that a time has come for one of them to be right, if two are wrong.
+func (c *Cluster) ClocksHaveReached(ctx context.Context, at int64) bool {
+	addrs, witnesses := c.router.Contacts(MaxContacts), map[string]bool{}
+	answers, err := c.askClocks(ctx, addrs)
+	for waiting := len(addrs); err == nil && waiting > 0 && len(witnesses) < clockMajority; waiting-- {
+		if got := <-answers; got.err == nil && got.epoch+int64(c.Now()) >= at {
+			witnesses[got.node] = true
+		}
+	}
+	return len(witnesses) == clockMajority
 }
 
 // readClock refuses a late answer, which a pause of this process can leave: the time in it may be that much out of date.

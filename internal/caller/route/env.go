@@ -59,7 +59,10 @@ type env struct {
 	// standing is what the ranges have said to scans of points as stored.
 	standing Standing
 	idRule   idRule
+	// ahead says that a keeper has found a reading from aheadOf on.
+	ahead bool
 	// These are the Request's.
+	aheadOf    int64
 	view       protocol.View
 	background bool
 	near       string

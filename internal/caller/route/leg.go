@@ -301,7 +301,7 @@ func (l *leg) call(at place) {
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere, Unchecked: l.unchecked,
-		ChangesSince: l.env.inquiry.since(l.selection.Span.Start),
+		ChangesSince: l.env.inquiry.since(l.selection.Span.Start), AheadOf: l.env.aheadOf,
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
@@ -479,6 +479,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		}
 		f.noteLoss(head, call.route)
 		l.env.idRule.hear(head.IDs)
+		l.env.ahead = l.env.ahead || head.Ahead
 		if l.word.hear(head); l.env.view == protocol.AsStored {
 			l.env.standing.Add(Standing{head.IDs, head.Oldest, head.Debts, true})
 		}

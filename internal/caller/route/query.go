@@ -36,6 +36,8 @@ type Request struct {
 	Exchanges bool
 	// From and To bound the times, From <= t < To.
 	From, To int64
+	// AheadOf, unless zero, is the time for Query.Ahead.
+	AheadOf int64
 	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
 	Vast bool
 	// Nested keeps a small read out of that line too, since queries that have their places may be waiting for it.
@@ -135,7 +137,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near, view: request.view()},
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near, view: request.view(), aheadOf: request.AheadOf},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),
@@ -456,6 +458,9 @@ func (q *Query) Done() bool { return q.done }
 
 // Err says why the answer was cut short. Gaps are not an error.
 func (q *Query) Err() error { return q.err }
+
+// Ahead reports whether the keys that have been read so far have a reading from Request.AheadOf on.
+func (q *Query) Ahead() bool { return q.ahead }
 
 // Gaps lists the keys that a partial answer has passed over so far.
 func (q *Query) Gaps() []Gap { return q.gaps }

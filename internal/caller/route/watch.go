@@ -83,7 +83,7 @@ func (w *watch) beginLook(q *Query) {
 	} else if q.digest != nil && q.digest.Kind == digest.Totals {
 		times.From, times.To = q.digest.Horizon()
 	}
-	own := &Query{env: env{router: q.router, net: q.net, outages: q.outages, background: q.background}, partial: true}
+	own := &Query{env: env{router: q.router, net: q.net, outages: q.outages, background: q.background, aheadOf: q.aheadOf}, partial: true}
 	w.look = newScan(own, times, &digest.Spec{Kind: digest.Feeders}, w.spans...)
 	w.look.admit, w.looks = w.note, w.looks+1
 	q.stepAgain()
@@ -117,7 +117,7 @@ func (w *watch) step(q *Query) {
 	if state != finished {
 		return
 	}
-	w.look = nil
+	w.look, q.ahead = nil, q.ahead || own.ahead
 	q.trace.Add(own.trace)
 	for _, gap := range own.gaps {
 		if gap.Lost {

@@ -55,6 +55,12 @@ type Rows interface {
 	Close()
 }
 
+// Ahead is client.Rows.Ahead, for any rows that have it.
+func Ahead(rows any) bool {
+	marked, ok := rows.(interface{ Ahead() bool })
+	return ok && marked.Ahead()
+}
+
 // Summaries is to a *client.Summaries what Rows is to points.
 type Summaries interface {
 	Next() bool
@@ -93,6 +99,9 @@ func copyTo(rows Rows, newWriter func() Writer) (points int64, err error) {
 		c := rows.Columns()
 		err = w.Write(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
 		points += int64(len(c.Times))
+	}
+	if text, ok := w.(*textWriter); ok && text.syntax == (jsonSyntax{}) {
+		text.syntax = jsonSyntax{ahead: Ahead(rows)}
 	}
 	return points, conclude(w, cmp.Or(err, rows.Err()))
 }

@@ -226,7 +226,7 @@ func (csvSyntax) failure(reason error) []byte {
 	return []byte(`"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
 }
 
-type jsonSyntax struct{}
+type jsonSyntax struct{ ahead bool }
 
 func (jsonSyntax) opening() string { return `{"points":[` }
 
@@ -258,11 +258,14 @@ func (jsonSyntax) punctuation() punctuation {
 	return punctuation{separator: ",", beforeValue: `","value":`, quote: `"`, end: "}"}
 }
 
-func (jsonSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
-	if len(missing) == 0 {
-		return append(dst, "\n"+`],"partial":false}`+"\n"...)
+func (s jsonSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
+	if dst = append(dst, "\n],"...); s.ahead {
+		dst = append(dst, `"ahead":true,`...)
 	}
-	return append(appendJSON(append(dst, "\n"+`],"partial":true,"missing":`...), missing), "}\n"...)
+	if len(missing) == 0 {
+		return append(dst, `"partial":false}`+"\n"...)
+	}
+	return append(appendJSON(append(dst, `"partial":true,"missing":`...), missing), "}\n"...)
 }
 
 func (jsonSyntax) failure(reason error) []byte {

@@ -3,7 +3,12 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
+
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 )
 
 var analysingSeeds = &seedSet{RunAnalysing, 24}
@@ -32,6 +37,14 @@ func TestAnAnalysingSeedRepeatsExactly(t *testing.T) {
 
 var planBugs = []plantedBug{
 	{
+		name: "hide the readings that are dated ahead", file: "node/frames.go", old: "if f.aheadOf != 0 {",
+		new: "if !BUG && f.aheadOf != 0 {", story: "TestKeepersTellOfReadingsThatAreDatedAhead",
+	},
+	{
+		name: "go by slow seats in spite of witnesses", file: "node/replica/retention.go", old: "if setting.Witnessed {",
+		new: "if !BUG && setting.Witnessed {", story: "TestOtherNodesClocksStandInForSeatsThatAreSlow",
+	},
+	{
 		name: "finish a group that a frame cuts", file: "points/plan/keeper.go", old: "s.isCutAt(k.frame.End) ||",
 		new: "!BUG && s.isCutAt(k.frame.End) ||", seeds: analysingSeeds,
 	},
@@ -55,4 +68,19 @@ var planBugs = []plantedBug{
 		name: "add up the half of a series that a frame has", file: "points/digest/totaler.go", old: "ended && !g.cut &&",
 		new: "(BUG || ended && !g.cut) &&", seeds: analysingSeeds,
 	},
+}
+
+func TestKeepersTellOfReadingsThatAreDatedAhead(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		ahead := j.point("20", 1, 0)
+		ahead.time = new(analyst).TimeOfDay()
+		j.mustWrite(j.point("20", 0, 0), j.point("20", 1, 0), ahead)
+		for _, s := range []plan.Select{{Meters: []string{"j0"}}, {Meters: []string{"j1"}}, {All: true}} {
+			s.UntilNow, s.To = true, keys.MaxTime
+			answer := j.race(&plan.Plan{Select: s, Source: plan.Latest}, keys.NamedFeeders, func() {}, func(*plan.Rows) {})
+			if want := !slices.Contains(s.Meters, "j0"); answer.Ahead() != want {
+				w.failf("the mark of last readings of %+v is not %v", s, want)
+			}
+		}
+	})
 }

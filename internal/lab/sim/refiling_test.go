@@ -24,7 +24,7 @@ import (
 var kindsWithValues = []digest.Kind{0, digest.Summaries, digest.Totals, digest.Latest, digest.Stepped}
 
 // race runs a plan, and has something happen after it has read the keys outside late, and before it reads the values there.
-func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func(*plan.Rows)) {
+func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func(*plan.Rows)) (answer *query.Answer) {
 	w, held, ended := j.w, false, false
 	a := &analyst{w: w, client: w.newClient()}
 	a.detains = func(call *route.Call) bool {
@@ -36,7 +36,6 @@ func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func
 		held = held || detained
 		return detained
 	}
-	var answer *query.Answer
 	a.runErrand(time.Minute, func(c settle.Cluster) {
 		a.errand = c.(*errand)
 		for answer = query.Run(context.Background(), a, p); answer.Next(); {
@@ -49,6 +48,7 @@ func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func
 	a.detains = nil
 	w.until("the query has ended", func() bool { return ended })
 	w.complain(answer.Err())
+	return answer
 }
 
 // plansOfAMeter are the ways to ask for the readings of meter 0. Those that are apart are SQL's.

@@ -161,6 +161,25 @@ func TestASeatThatMovesInAddsNoThirdFastClock(t *testing.T) {
 	})
 }
 
+func TestOtherNodesClocksStandInForSeatsThatAreSlow(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.holdDice(true)
+		old, r := w.writeNow(), w.settled(pointsRange)
+		for _, m := range append(r.witnesses, r.leader) {
+			a.skews[m] = -int64(50 * time.Second)
+		}
+		w.runFor(30 * time.Second)
+		recent := w.writeNow()
+		setting := protocol.Retention{Version: recent, Until: recent, Period: 20 * time.Second}
+		for _, left := range []int{metersEach, 0} {
+			w.complain(w.finish(a.client, a.router.Erase(a.client, protocol.EraseRequest{Spans: allPoints.Spans, Retention: &setting}, queryPatience)))
+			w.requireHeld(old, left)
+			w.requireHeld(recent, metersEach)
+			setting.Witnessed = true
+		}
+	})
+}
+
 func (a *admin) setClocks(ahead time.Duration) {
 	for _, m := range a.w.machines {
 		a.skews[m] = int64(ahead)

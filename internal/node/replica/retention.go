@@ -55,6 +55,9 @@ func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
 	if !ok && setting.Period != 0 {
 		return nil
 	}
+	if setting.Witnessed { // it is no later than the admin's own clock, by which the points were counted
+		return retain(setting, setting.Within(setting.Version))
+	}
 	if s.state.Erased.Retention.Version != setting.Version {
 		return retain(setting, setting.Within(min(now, setting.Version)))
 	}

@@ -36,8 +36,8 @@ type hold struct {
 	end int64
 	// uncut is when it would have ended, but for a reading on another feeder.
 	uncut int64
-	// followed says that the next reading of its own series comes then.
-	followed bool
+	// followed says that the next reading of its own series comes then, and relieved that one on any feeder has come by then.
+	followed, relieved bool
 	// estimated says that it rests on a guess, but for its first measured nanoseconds.
 	estimated bool
 	measured  uint64

@@ -238,7 +238,7 @@ func (g *Integrator) addHolds(limit int) {
 func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n int) {
 	t, next, now := times[0], times[1:][:len(values)], g.spec.Window.Now
 	b := g.bucketOf(t)
-	if t >= b.to {
+	if t >= min(b.to, now) {
 		return 0
 	}
 	share := g.of(b)

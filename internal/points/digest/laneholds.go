@@ -48,10 +48,11 @@ func (l *Lanes) holdOf(i int) hold {
 		whole.end = max(whole.end, l.inheritedEnd(i))
 	}
 	end := whole.end
+	whole.relieved = n < len(later) && later[n].time <= end
 	if whole.uncut = end; n == len(later) || later[n].time >= end {
 		return whole
 	}
-	cut := hold{end: later[n].time, uncut: end, estimated: whole.estimated, measured: whole.measured}
+	cut := hold{end: later[n].time, uncut: end, relieved: true, estimated: whole.estimated, measured: whole.measured}
 	if !whole.followed || r.shared || later[n].lane.feeder == "" {
 		return cut
 	}

@@ -15,7 +15,7 @@ import (
 // outage is what Spec.Outages says of one register.
 type outage struct {
 	before, after, around bool
-	begun, ended          bool
+	begun, ended, ahead   bool
 	// forgotten says that it is among Spec.Forgotten.
 	forgotten bool
 }
@@ -24,6 +24,7 @@ type outage struct {
 func (o *outage) note(all *Outages, series string) {
 	o.before, o.after, o.around = o.before || all.Before.Has(series), o.after || all.After.Has(series), o.around || all.Around.Has(series)
 	o.begun, o.ended = o.begun || !all.SoughtBefore || all.Begun.Has(series), o.ended || !all.SoughtAfter || all.Ended.Has(series)
+	o.ahead = o.ahead || all.Ahead.Has(series)
 }
 
 // HasForgotten reports whether a series is of one of those meters.
@@ -39,7 +40,7 @@ func (s *SeriesSet) Has(series string) bool {
 }
 
 func (o *Outages) sets() []*SeriesSet {
-	return []*SeriesSet{&o.Before, &o.After, &o.Around, &o.Begun, &o.Ended}
+	return []*SeriesSet{&o.Before, &o.After, &o.Around, &o.Begun, &o.Ended, &o.Ahead}
 }
 
 func (o *Outages) namesAny() bool {
@@ -65,7 +66,7 @@ func (r *register) markOutage(s *shares, p run.Points, last bool) {
 	found, cleared := r.outage.before, r.outage.begun
 	near, end := cut(p, 0, min(absenceReach, len(p.Times))), readingAt(p, 0)
 	if n := len(p.Times); last {
-		found, cleared = r.outage.after, r.outage.ended
+		found, cleared = r.outage.after, r.outage.ended && !r.outage.ahead
 		near, end = cut(p, max(n-absenceReach, 0), n), readingAt(p, n-1)
 	}
 	if w := &s.spec.Window; !found && (cleared || r.isForeign(end.time)) || end.time <= w.From || end.time >= w.To {

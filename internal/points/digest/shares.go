@@ -87,20 +87,26 @@ func (s *shares) begun(b *bucket) *Share {
 	return share
 }
 
-// add takes a reading of a load.
+// add takes a reading of a load. If it or the next is dated after the present, then either that or the clocks are wrong.
+// So from the present on its hold is an estimate, even where it adds nothing.
 func (s *shares) add(time int64, value float64, h hold) {
 	w := &s.spec.Window
-	end := min(h.end, w.To)
+	end, marked := min(h.end, w.To), min(h.end, w.To)
 	if time < w.Now {
-		end = min(end, w.Now)
+		if end = min(end, w.Now); !h.followed && !h.relieved {
+			marked = end
+		}
 	}
-	for t := max(time, w.From); t < end && len(s.list) <= MaxRows; {
+	for t := max(time, w.From); t < marked && len(s.list) <= MaxRows; {
 		b := s.bucketOf(t)
 		if held := float64(min(end, b.to) - t); held > 0 {
 			share := s.of(b)
 			share.Area, share.Covered = share.Area+value*held, share.Covered+held
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.doubtful
 			share.Estimated = share.Estimated || min(end, b.to) > h.guessedFrom(time)
+		}
+		if min(marked, b.end) > w.Now {
+			s.of(b).Estimated = true
 		}
 		t = b.end
 	}

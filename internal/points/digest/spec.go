@@ -151,6 +151,8 @@ type Outages struct {
 	// Any other that begins or ends in the window has changed since, or did not fit.
 	Begun, Ended              SeriesSet
 	SoughtBefore, SoughtAfter bool
+	// Ahead has series with a reading that is dated after the present. It ends an outage only if the clocks are slow.
+	Ahead SeriesSet
 }
 
 // SeriesSet is all series, or those of some ascending keys.

@@ -301,8 +301,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Before.All)
@@ -340,6 +340,13 @@ func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SoughtBefore)
 	o = msgp.AppendBool(o, z.SoughtAfter)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Ahead.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ahead.Keys)))
+	for za0006 := range z.Ahead.Keys {
+		o = msgp.AppendString(o, z.Ahead.Keys[za0006])
+	}
 	return
 }
 
@@ -351,8 +358,8 @@ func (z *Outages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -550,6 +557,43 @@ func (z *Outages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SoughtAfter")
 		return
 	}
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead")
+		return
+	}
+	if zb0012 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+		return
+	}
+	z.Ahead.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead", "All")
+		return
+	}
+	var zb0013 uint32
+	zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead", "Keys")
+		return
+	}
+	if zb0013 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Ahead.Keys) >= int(zb0013) {
+		z.Ahead.Keys = (z.Ahead.Keys)[:zb0013]
+	} else {
+		z.Ahead.Keys = make([]string, zb0013)
+	}
+	for za0006 := range z.Ahead.Keys {
+		z.Ahead.Keys[za0006], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead", "Keys", za0006)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -576,7 +620,10 @@ func (z *Outages) Msgsize() (s int) {
 	for za0005 := range z.Ended.Keys {
 		s += msgp.StringPrefixSize + len(z.Ended.Keys[za0005])
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Ahead.Keys {
+		s += msgp.StringPrefixSize + len(z.Ahead.Keys[za0006])
+	}
 	return
 }
 

@@ -133,6 +133,11 @@ func (t *Total) Take() (all []ChannelLoads) {
 	take := func(c *channelTotal) {
 		if c != nil && len(c.loads) > 0 {
 			slices.SortFunc(c.loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
+			for i := range c.loads {
+				if l := &c.loads[i]; l.Held == 0 { // it has only readings that are dated after the present
+					l.Min, l.Max = math.NaN(), math.NaN()
+				}
+			}
 			all = append(all, ChannelLoads{c.name, c.loads})
 		}
 	}

@@ -120,6 +120,8 @@ type Retention struct {
 	Period  time.Duration
 	// Until, unless it is zero, is the latest time to step to. A range that holds the version already is asked to step there.
 	Until int64
+	// Witnessed says that the sender has seen three nodes' clocks reach the Version. They then stand in for the range's own seats.
+	Witnessed bool
 }
 
 // Within returns a time, or Until if that is earlier.

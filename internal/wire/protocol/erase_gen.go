@@ -179,16 +179,11 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retention == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// map header, size 3
-		// string "Version"
-		o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendInt64(o, z.Retention.Version)
-		// string "Period"
-		o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
-		o = msgp.AppendDuration(o, z.Retention.Period)
-		// string "Until"
-		o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
-		o = msgp.AppendInt64(o, z.Retention.Until)
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
 	}
 	// string "Mark"
 	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
@@ -365,45 +360,10 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retention == nil {
 					z.Retention = new(Retention)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Retention.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retention")
 					return
-				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Retention")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Version":
-						z.Retention.Version, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retention", "Version")
-							return
-						}
-					case "Period":
-						z.Retention.Period, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retention", "Period")
-							return
-						}
-					case "Until":
-						z.Retention.Until, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retention", "Until")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Retention")
-							return
-						}
-					}
 				}
 			}
 		case "Mark":
@@ -434,14 +394,14 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Yield == nil {
 					z.Yield = new(Claimant)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Yield")
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
 				z.Yield.Tries, bts, err = msgp.ReadUint32Bytes(bts)
@@ -504,7 +464,7 @@ func (z *EraseRequest) Msgsize() (s int) {
 	if z.Retention == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize + 6 + msgp.Int64Size
+		s += z.Retention.Msgsize()
 	}
 	s += 5
 	if z.Mark == nil {
@@ -763,11 +723,11 @@ func (z *PurgeReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Retention) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Version"
-	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x84, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendInt64(o, z.Version)
 	// string "Period"
 	o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
@@ -775,6 +735,9 @@ func (z Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Until"
 	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
 	o = msgp.AppendInt64(o, z.Until)
+	// string "Witnessed"
+	o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Witnessed)
 	return
 }
 
@@ -814,6 +777,12 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Until")
 				return
 			}
+		case "Witnessed":
+			z.Witnessed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -827,8 +796,8 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Retention) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize + 6 + msgp.Int64Size
+func (z *Retention) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize + 6 + msgp.Int64Size + 10 + msgp.BoolSize
 	return
 }
 

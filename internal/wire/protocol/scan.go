@@ -45,6 +45,8 @@ type ScanRequest struct {
 	Unchecked bool
 	// ChangesSince, unless zero, asks for one frame that holds a changes.Report of the entries after that index, and no chunk.
 	ChangesSince uint64
+	// AheadOf, unless zero, asks whether the selected series have readings from that time on.
+	AheadOf int64
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.
@@ -120,4 +122,6 @@ type ScanFrame struct {
 	Oldest int64
 	// Part, in a copy, is what the reply answers for.
 	Part *Hole
+	// Ahead answers ScanRequest.AheadOf, for all of the range's keys that were asked for.
+	Ahead bool
 }

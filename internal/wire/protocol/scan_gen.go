@@ -170,8 +170,8 @@ func (z *Hole) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -237,6 +237,7 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Ahead)
 	return
 }
 
@@ -248,8 +249,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -413,13 +414,18 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Ahead, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFrame) Msgsize() (s int) {
-	s = 1 + z.Covered.Msgsize() + msgp.BoolSize + z.Fault.Msgsize()
+	s = 3 + z.Covered.Msgsize() + msgp.BoolSize + z.Fault.Msgsize()
 	if z.Route == nil {
 		s += msgp.NilSize
 	} else {
@@ -445,14 +451,15 @@ func (z *ScanFrame) Msgsize() (s int) {
 	} else {
 		s += z.Part.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -480,6 +487,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Elsewhere)
 	o = msgp.AppendBool(o, z.Unchecked)
 	o = msgp.AppendUint64(o, z.ChangesSince)
+	o = msgp.AppendInt64(o, z.AheadOf)
 	return
 }
 
@@ -491,8 +499,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -565,6 +573,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ChangesSince")
 		return
 	}
+	z.AheadOf, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AheadOf")
+		return
+	}
 	o = bts
 	return
 }
@@ -577,7 +590,7 @@ func (z *ScanRequest) Msgsize() (s int) {
 	} else {
 		s += z.Digest.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -107,7 +107,7 @@ func (s *socket) firstByte() (byte, error) {
 	if err != nil {
 		return 0, err
 	}
-	_ = s.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	_ = s.SetReadDeadline(time.Now().Add(httpIdleTimeout))
 	var first [1]byte
 	var n int
 	err = raw.Read(func(fd uintptr) (done bool) {

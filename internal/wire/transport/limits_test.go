@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -120,5 +121,25 @@ func TestDiallingAnotherProgram(t *testing.T) {
 	_, err := call(t.Context(), newPool(t, Security{}), other.Listener.Addr().String(), read, nil)
 	if !errors.Is(err, ErrNotSent) || !strings.Contains(err.Error(), "not a Meterline node") {
 		t.Error(err)
+	}
+}
+
+// Go's client, like a browser, keeps a connection that it dialled and then did not need, and sends no POST again.
+func TestAConnectionThatIsNotYetUsedLastsAsAnIdleOneDoes(t *testing.T) {
+	t.Parallel()
+	var spares []net.Conn
+	for _, other := range []func(context.Context, net.Conn){nil, func(context.Context, net.Conn) {}} {
+		conn, err := net.Dial("tcp", startNode(t, ServerConfig{HTTP: http.NotFoundHandler(), Other: other}).addr)
+		must(t, err)
+		defer conn.Close()
+		spares = append(spares, conn)
+	}
+	time.Sleep(handshakeTimeout + 300*time.Millisecond)
+	for _, conn := range spares {
+		_, err := io.WriteString(conn, "POST / HTTP/1.0\r\n\r\n")
+		must(t, err)
+		if answer, err := io.ReadAll(conn); !bytes.Contains(answer, []byte("404")) {
+			t.Errorf("its first request got %q, %v", answer, err)
+		}
 	}
 }

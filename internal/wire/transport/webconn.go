@@ -96,7 +96,12 @@ func (c *webConn) Read(p []byte) (int, error) {
 	}
 	c.between = false
 	c.started()
-	for again := false; ; again = true {
+	// Clients keep connections that they dialled and then did not need. Closing one early could meet its first request.
+	unused := !c.used
+	if unused {
+		_ = c.SetReadDeadline(time.Now().Add(httpIdleTimeout))
+	}
+	for again := unused; ; again = true {
 		n, err := c.Conn.Read(p)
 		if err != nil {
 			return n, err

@@ -227,6 +227,11 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			moved = whereabouts.Stamp(i + 1)
 		}
 	}
+	later := keys.Selection{Span: selection.Span, From: request.AheadOf, To: keys.MaxTime, Channels: selection.Channels}
+	ahead := request.AheadOf != 0 && slices.ContainsFunc(c.series, func(s *series) bool {
+		from, to := later.Window([]byte(s.key))
+		return slices.ContainsFunc(s.times, func(at int64) bool { return from <= at && at < to })
+	})
 	var body []byte
 	at, _ := c.find(start.Series)
 	for ; at < len(c.series) && c.series[at].key <= selection.Span.End.Series; at++ {
@@ -240,13 +245,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved, IDs: c.IDs}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved, IDs: c.IDs, Ahead: ahead}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved, IDs: c.IDs}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved, IDs: c.IDs, Ahead: ahead}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}

@@ -30,13 +30,17 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 	for _, readings := range readingsByID(rows, request) {
 		meters := map[int]map[int64]*share{}
 		for _, h := range holds(readings, len(request.Meters) > 0) {
+			marked := h.end
 			if h.Time < window.Now {
 				h.end = min(h.end, window.Now)
+			}
+			if h.end < marked && !slices.ContainsFunc(readings, func(next Row) bool { return h.Time < next.Time && next.Time <= marked }) {
+				marked = h.end
 			}
 			if meters[h.meter] == nil {
 				meters[h.meter] = map[int64]*share{}
 			}
-			for start, end := bucket(max(h.Time, window.From)); start < min(h.end, window.To); start, end = bucket(end) {
+			for start, end := bucket(max(h.Time, window.From)); start < min(marked, window.To); start, end = bucket(end) {
 				from, to := max(start, window.From), min(end, window.To)
 				if from < window.Now {
 					to = min(to, window.Now)
@@ -46,6 +50,8 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 					s.area, s.size, s.covered = s.area+h.Value*held, max(s.size, math.Abs(h.Value)), s.covered+held
 					s.reported, s.doubtful = s.reported || h.Time >= from || h.end >= to, s.doubtful || h.doubtful
 					meters[h.meter][start] = s
+				} else if min(marked, end, window.To) > max(window.Now, from, h.Time) {
+					meters[h.meter][start] = cmp.Or(meters[h.meter][start], &share{length: float64(to - from)})
 				}
 			}
 		}
@@ -54,7 +60,9 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 				at := place{readings[0].Channel, start}
 				total := cmp.Or(totals[at], &Summary{Series: keys.Series{Channel: at.channel}, Time: start, Min: math.Inf(1), Max: math.Inf(-1)})
 				total.Sum, total.Size, total.Held = total.Sum+s.area/s.length, total.Size+s.size, total.Held+s.covered/s.length
-				total.Min, total.Max = min(total.Min, s.area/s.covered), max(total.Max, s.area/s.covered)
+				if s.covered > 0 {
+					total.Min, total.Max = min(total.Min, s.area/s.covered), max(total.Max, s.area/s.covered)
+				}
 				if totals[at] = total; s.reported && !s.doubtful {
 					total.Count++
 				}
@@ -63,6 +71,9 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 	}
 	var all []Summary
 	for _, total := range totals {
+		if total.Held == 0 {
+			total.Min, total.Max = math.NaN(), math.NaN()
+		}
 		all = append(all, *total)
 	}
 	slices.SortFunc(all, func(a, b Summary) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time)) })
