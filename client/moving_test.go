@@ -14,9 +14,9 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
@@ -82,12 +82,14 @@ func racingSite(t *testing.T, seed uint64, raced int) (c *client.Client, feederO
 	return c, feederOf
 }
 
-func forRacingSites(t *testing.T, raced int, check func(t *testing.T, c *client.Client, feederOf map[meterMinute]string)) {
-	for seed := range uint64(48) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c, feederOf := racingSite(t, seed, raced)
-			check(t, c, feederOf)
-		})
+func forRacingSites(t *testing.T, check func(t *testing.T, c *client.Client, feederOf map[meterMinute]string)) {
+	for _, raced := range []int{fewScans, everyScan} {
+		for seed := range uint64(48) {
+			t.Run(fmt.Sprint(seed, " ", raced), func(t *testing.T) {
+				c, feederOf := racingSite(t, seed, raced)
+				check(t, c, feederOf)
+			})
+		}
 	}
 }
 
@@ -110,7 +112,7 @@ func once(t *testing.T, rows []routetest.Row) map[meterMinute]string {
 }
 
 func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
-	forRacingSites(t, everyScan, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{All: true})
 		if must(t, err); len(once(t, rows)) != len(feederOf) {
 			t.Errorf("%d of %d readings are given", len(rows), len(feederOf))
@@ -119,7 +121,7 @@ func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 }
 
 func TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder(t *testing.T) {
-	forRacingSites(t, everyScan, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
+	forRacingSites(t, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{Feeders: emptyFeeder})
 		must(t, err)
 		given := once(t, rows)
@@ -134,7 +136,7 @@ func TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder(t *testing.T) 
 }
 
 func TestLastReadingsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
-	forRacingSites(t, fewScans, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
 		must(t, err)
 		ends := map[keys.Series]int{}
@@ -155,7 +157,7 @@ func TestLastReadingsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 }
 
 func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
-	forRacingSites(t, fewScans, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
+	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
 		const from, to, every = 2, 38, 5
 		want, got := map[meterMinute][2]float64{}, map[meterMinute][2]float64{}
 		for m := range feederOf {
@@ -192,12 +194,7 @@ func TestLastReadingsAndSummariesAreServedWhileReadingsKeepGettingTheirFeeders(t
 		_, err = sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}})
 		summaries = cmp.Or(summaries, err)
 	}
-	for _, err := range []error{latest, summaries} {
-		if err != nil {
-			wantMention(t, err.Error(), "sent again with one during the query")
-		}
-	}
-	knownbug.Shows(t, errors.Join(latest, summaries))
+	must(t, errors.Join(latest, summaries))
 }
 
 var nine = keys.Feeders("9", "9")
@@ -397,6 +394,45 @@ func TestALongSummaryFailsOnlyIfABucketMayHaveAReadingTwice(t *testing.T) {
 		})
 		if _, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{Feeders: emptyAndNine}}); errors.Is(err, client.ErrUnavailable) != fails {
 			t.Errorf("a move to feeder %s: %v", movesTo, err)
+		}
+	}
+}
+
+func TestLongOrCutAnswersHaveEachReadingOnceWhileAHistoryGetsItsFeeders(t *testing.T) {
+	for name, c := range map[string]struct{ meters, frameBytes int }{"long": {5000, 1 << 20}, "cut": {12, 1}} {
+		for _, source := range []plan.Source{plan.Summaries, plan.Latest} {
+			f, db := start(t, 5)
+			f.BlockPoints, f.FrameBytes = 2, c.frameBytes
+			f.Split(keys.EmptyFeeder.End)
+			for meter := range c.meters {
+				f.register("", fmt.Sprint(meter))
+			}
+			f.put("9", "0", "kwh", 0, 1000)
+			moves := 0
+			f.beforeScans(func(*protocol.ScanRequest) {
+				for range 5 {
+					at := 10 - moves/12%11
+					f.put("9", fmt.Sprint(moves%12), "kwh", at, float64(1000+at))
+					moves++
+				}
+			})
+			p := &plan.Plan{Select: everything(), Source: source, Bucket: plan.Bucket{Every: 4 * time.Minute}}
+			if p.Select.Apart = false; source == plan.Latest {
+				p.Filter = plan.Below(2000)
+			}
+			rows, _, err := runPlan(t, db, p)
+			if err != nil {
+				t.Fatalf("%s, source %d: %v", name, source, err)
+			}
+			sum, readings, meters := 0.0, map[meterMinute]bool{}, map[string]bool{}
+			for _, row := range rows {
+				if readings[readingOf(routetest.Row{Series: row.Series, Time: row.Time})], meters[row.Meter] = true, true; source == plan.Summaries {
+					sum += row.Figures[plan.FigureSum]
+				}
+			}
+			if len(meters) != c.meters || source == plan.Summaries && sum != float64(11055*c.meters) || source == plan.Latest && len(readings) != len(rows) {
+				t.Errorf("%s, source %d: %d rows have %d meters, %d times and the sum %v", name, source, len(rows), len(meters), len(readings), sum)
+			}
 		}
 	}
 }

@@ -183,6 +183,42 @@ func TestAMeterThatMovesDuringAPlanIsJudgedWhole(t *testing.T) {
 	}
 }
 
+// A row for every meter would be past MaxBytes.
+func TestMetersThatKeepMovingHaveOnlyTheirRangesReadAgain(t *testing.T) {
+	const feeders, metersEach, moves = 40, 50, 8
+	for _, p := range []*plan.Plan{
+		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}, Having: plan.Condition{{{In: plan.Below(6)}}}}}},
+		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}}}, Top: plan.Top{K: 3, Least: true}},
+	} {
+		f, c := start(t, 5)
+		f.FrameBytes = 1 << 20
+		for meter := range feeders * metersEach {
+			name := keys.Series{Feeder: fmt.Sprint(meter % feeders), Meter: fmt.Sprint(meter), Channel: "kw"}
+			if f.loadEvery(name, planDay, time.Minute, 2, func(int) float64 { return float64(meter) }); meter < feeders {
+				f.Split(keys.First(name.Key()))
+				f.Split(keys.Feeders(name.Feeder, name.Feeder).Start)
+			}
+		}
+		p.Select, p.MaxBytes = everything(), 128<<10
+		want, _ := wantTwin(t, c, p)
+		// Each list of the directory is out of date by the next scan.
+		moved, scans, listed := 0, 0, false
+		stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+			if digest.KindOf(scan.Digest) != digest.Stepped {
+				listed = true
+			} else if scans++; listed && moved < moves {
+				moved, listed = moved+1, false
+				f.loadEvery(keys.Series{Feeder: "39", Meter: fmt.Sprint(10 + moved), Channel: "kw"}, planDay+3600e9, time.Minute, 1, func(int) float64 { return 0 })
+			}
+		})
+		rows, spent, err := runPlan(t, c, p)
+		stop()
+		if must(t, errors.Join(err, naive.Differ(p, rows, want))); scans-spent.Hedges > 2*2*feeders {
+			t.Errorf("%d moves in %d ranges took %d scans", moved, 2*feeders, scans)
+		}
+	}
+}
+
 func TestAPlanHoldsNoMoreThanItsLimit(t *testing.T) {
 	f, c := start(t, 5)
 	f.BlockPoints, f.FrameBytes = 360, 4000

@@ -116,10 +116,7 @@ func (f *fleet) readUnnamed() error {
 	request.Digest.Absences, request.Digest.Aside = false, f.aside.Keys
 	if f.steps != nil {
 		f.steps.merger.KeepTop(f.steps.steps.Top.K + spareRows)
-		request.Stepped = func(entries []byte) error {
-			f.ledger.keepEntries(entries)
-			return f.total.Stepped(entries)
-		}
+		f.ledger.keepEntriesOf(&request)
 	}
 	rows := f.run.read(request)
 	defer rows.Close()

@@ -23,8 +23,9 @@ type ledger struct {
 
 // page has what the keys from start up to the next page's have given.
 type page struct {
-	start     keys.Key
-	takenBack bool
+	start keys.Key
+	// settled says that no move bears on it, so that it is never taken back.
+	takenBack, settled bool
 	// sums has each feeder's, or else entries and loads have what was given to the steps.
 	sums    map[string]*digest.Total
 	entries [][]byte
@@ -99,11 +100,15 @@ func (p *page) pieces() (all []piece) {
 	return all
 }
 
-// keepEntries takes those of the latest stretch.
-func (l *ledger) keepEntries(entries []byte) {
-	if l.hasRoom(len(entries)) {
-		p := l.pages[len(l.pages)-1]
-		p.entries = append(p.entries, slices.Clone(entries))
+// keepEntriesOf has it keep a copy of all that a request gives to its steps.
+func (l *ledger) keepEntriesOf(request *route.Request) {
+	give := request.Stepped
+	request.Stretched, request.Stepped = l.begin, func(entries []byte) error {
+		if l.hasRoom(len(entries)) {
+			p := l.pages[len(l.pages)-1]
+			p.entries = append(p.entries, slices.Clone(entries))
+		}
+		return give(entries)
 	}
 }
 
@@ -127,13 +132,20 @@ func (l *ledger) forget() { *l = ledger{forgotten: true} }
 func (l *ledger) takeBack(key keys.Key) (span keys.Span) {
 	next := sort.Search(len(l.pages), func(i int) bool { return key.Less(l.pages[i].start) })
 	p := l.pages[next-1]
-	if p.takenBack {
+	if p.takenBack || p.settled {
 		return span
 	}
 	if *p, span = (page{start: p.start, takenBack: true}), (keys.Span{Start: p.start, End: keys.Everything.End}); next < len(l.pages) {
 		span.End = l.pages[next].start
 	}
 	return span
+}
+
+// replace puts another's pages in the place of those that have been taken back. Its bytes include these.
+func (l *ledger) replace(fresh *ledger) {
+	kept := slices.DeleteFunc(l.pages[1:], func(p *page) bool { return p.takenBack })
+	l.pages, l.bytes = slices.Concat(l.pages[:1], kept, fresh.pages), fresh.bytes
+	slices.SortStableFunc(l.pages, func(a, b *page) int { return a.start.Compare(b.start) })
 }
 
 // replay gives steps all that has not been taken back.

@@ -174,6 +174,13 @@ func (r *Reader) Drain() error {
 	return r.Err()
 }
 
+// drainSteps is Drain for a read that gives only entries.
+func (r *Reader) drainSteps() error {
+	for r.await() != theEnd {
+	}
+	return r.Err()
+}
+
 // Close ends the read early. It may be repeated, and is not an error.
 func (r *Reader) Close() {
 	if r.driver == nil {

@@ -155,6 +155,9 @@ func (s *source) outcome() error {
 	if err := s.rows.Query.Err(); err != nil || s.relied == nil || s.fleet != nil {
 		return err
 	}
+	if s.steps != nil && s.steps.retake != nil {
+		return s.steps.retake.finish()
+	}
 	return s.confirm()
 }
 
@@ -185,7 +188,7 @@ func (s *source) mayReadAgain(err error) bool {
 	case s.reads >= maxReads:
 		s.request.Skipped = append(s.request.Skipped, route.Gap{Span: keys.EmptyFeeder, Reason: err.Error()})
 	}
-	s.ready = nil
+	s.ready, s.request.Mended = nil, s.request.Mended || !errors.Is(err, errMeterMoved) && !s.distrusts(err)
 	return true
 }
 
@@ -221,11 +224,20 @@ func (s *source) holdBack() (ended bool) {
 		c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
 		s.ready = append(s.ready, piece{c, d})
 		held += pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
-		if s.streaming = held > heldBytes; s.streaming {
+		if s.streaming = held > heldBytes && s.mayStream(); s.streaming {
 			return false
 		}
 	}
 	return true
+}
+
+// mayStream ends the read instead, while that can still be made again, if a move is likely to fail it and would not fail the next.
+func (s *source) mayStream() bool {
+	if s.rows == nil || !s.rows.WantsMending() {
+		return true
+	}
+	s.rows.Fail(route.ErrMoved)
+	return false
 }
 
 func (s *source) columns() *route.Columns {

@@ -16,13 +16,15 @@ type steps struct {
 	source *source
 	// merger is that of the latest read.
 	merger *plan.Merger
+	// retake is set if that read can have some of its keys made again.
+	retake *retake
 }
 
 // begin readies the steps for a read, and has its request carry them.
 func (s *steps) begin(request *route.Request) {
 	shared, pushed := s.share(request)
 	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
-	if !pushed {
+	if s.retake = nil; !pushed {
 		return
 	}
 	spec := digest.Spec{Kind: digest.Stepped}
@@ -30,6 +32,9 @@ func (s *steps) begin(request *route.Request) {
 		spec = *request.Digest
 	}
 	spec.Steps, request.Digest, request.Stepped = s.merger.ForKeepers(), &spec, s.merger.AddEntries
+	if s.source.relied != nil && s.plan.Source == plan.Readings && !request.Partial {
+		s.retake, s.source.err = newRetake(s, request)
+	}
 }
 
 // share reports whether keepers can take steps, and returns the meters that may then be on several of the feeders that are read.
@@ -42,6 +47,8 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 			return all, false
 		}
 		return s.source.run.findMeters(request)
+	case p.Source == plan.Latest && request.Mended:
+		return all, false // keepers cannot know which readings have been given with no feeder
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
 		return all, false
 	case !p.Select.HasManyFeeders():
@@ -64,10 +71,10 @@ func (s *steps) next() bool {
 		}
 		if src.relied != nil {
 			src.streaming = false
-		} else if s.merger.Ready() > heldBytes {
-			src.streaming = true
+		} else if !src.streaming && s.merger.Ready() > heldBytes {
+			src.streaming = src.mayStream()
 		}
-		if err := cmp.Or(src.stopped(), src.charge(s.merger.Bytes())); err != nil {
+		if err := cmp.Or(src.stopped(), src.charge(s.bytes())); err != nil {
 			src.stop(err)
 			return false
 		}
@@ -80,6 +87,13 @@ func (s *steps) next() bool {
 		}
 	}
 	return false
+}
+
+func (s *steps) bytes() int {
+	if s.retake != nil {
+		return s.merger.Bytes() + s.retake.ledger.bytes
+	}
+	return s.merger.Bytes()
 }
 
 // holdsMuch reports whether the answer is too long to hold back, and could be made without.

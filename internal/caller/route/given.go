@@ -13,7 +13,7 @@ import (
 
 // A query in key order has read the whole empty feeder before it asks for another, so a reading that moves meanwhile can only come twice.
 // It therefore remembers the times that it has given with no feeder. A named feeder's point at one of those was written during the query, and is left out.
-// A summary cannot be mended so, but it is sure unless a series has the same bucket both ways.
+// Last readings and summaries need a mender for that. Without one, a summary is sure unless a series has the same bucket both ways.
 
 // maxGivenBytes bounds that memory. A series takes about 60 bytes, and a point up to two more unless its times are even.
 const maxGivenBytes = 32 << 20
@@ -32,7 +32,7 @@ type given struct {
 
 // newGiven returns nil for a request whose answer it could not vouch for.
 func newGiven(request *Request) *given {
-	if spec := request.Digest; request.Looked != nil || spec != nil && spec.Kind != digest.Summaries {
+	if spec := request.Digest; request.Looked != nil || spec != nil && spec.Kind != digest.Summaries && !request.mends() {
 		return nil
 	}
 	return new(given)
@@ -47,15 +47,15 @@ func (g *given) sure(q *Query) bool {
 func withoutFeeder(series []byte) []byte { return series[len(keys.FirstID(series)):] }
 
 // pass takes the next run of the query's points, and reports whether any is left.
-func (g *given) pass(q *Query, run *Columns) bool {
+func (g *given) pass(q *Query, series []byte, run *Columns) bool {
 	if !g.sure(q) {
 		return true
 	}
 	if run.Feeder == "" {
-		g.add(withoutFeeder(q.all.series), run.Times)
+		g.add(withoutFeeder(series), run.Times)
 		return true
 	}
-	g.each(withoutFeeder(q.all.series), run.Times[0], run.Times[len(run.Times)-1], func(earlier []int64) {
+	g.each(withoutFeeder(series), run.Times[0], run.Times[len(run.Times)-1], func(earlier []int64) {
 		kept := 0
 		for i, at := range run.Times {
 			if _, repeats := slices.BinarySearch(earlier, at); !repeats {
@@ -67,9 +67,24 @@ func (g *given) pass(q *Query, run *Columns) bool {
 	return len(run.Times) > 0
 }
 
-// passRows is pass for a summary.
+// within returns the first and last time that has been given of a series' meter and channel, with from <= time < to.
+func (g *given) within(q *Query, series []byte, from, to int64) (first, last int64, found bool) {
+	if !g.sure(q) {
+		return 0, 0, false
+	}
+	first = to
+	g.each(withoutFeeder(series), from, to-1, func(times []int64) {
+		i, _ := slices.BinarySearch(times, from)
+		if j, _ := slices.BinarySearch(times, to); i < j {
+			first, last = min(first, times[i]), times[j-1]
+		}
+	})
+	return first, last, first < to
+}
+
+// passRows is pass for a summary that has no mender.
 func (g *given) passRows(q *Query, part *Part) {
-	if !g.sure(q) || len(part.Rows) == 0 {
+	if !g.sure(q) || q.mender != nil || len(part.Rows) == 0 {
 		return
 	}
 	g.rowTimes = g.rowTimes[:0]

@@ -90,18 +90,24 @@ func (q *Query) cutForNames(spans []keys.Span) []keys.Span {
 
 // noteStretches takes a Request.Stretched.
 func (q *Query) noteStretches(stretched func(keys.Key)) {
+	var reached keys.Key
 	q.all.scan.opened = func(f *frame) {
-		if start := f.selection.Span.Start; !cutsMeter(start) {
+		// The frame before may have ended well short of this one, if the keys between have none of the times.
+		if start := startOfMeter(f.selection.Span.Start); !start.Less(reached) {
 			q.stretches++
 			stretched(start)
 		}
+		reached = f.selection.Span.End
 	}
 }
 
-func cutsMeter(at keys.Key) bool {
+// startOfMeter returns the key itself, unless that lies inside a meter.
+func startOfMeter(at keys.Key) keys.Key {
 	_, _, channel, ok := keys.Cut(at.Series)
-	meter := keys.Under(at.Series[:len(at.Series)-len(channel)])
-	return ok && at != meter.Start && meter.Contains(at)
+	if meter := keys.Under(at.Series[:len(at.Series)-len(channel)]); ok && meter.Contains(at) {
+		return meter.Start
+	}
+	return at
 }
 
 // NextPart takes the place of Next for summaries and totals, whose parts are still to be put together. Their points are valid until the next call.

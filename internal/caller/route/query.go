@@ -58,6 +58,8 @@ type Request struct {
 	AsStored bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
 	Unwatched bool
+	// Mended has a watched summary bear that too, at the price of reading the empty feeder as points.
+	Mended bool
 	// Looked, if set, is the ended Look of the same request. The answer is then watched from that on.
 	Looked *Query
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
@@ -78,6 +80,8 @@ type Request struct {
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
 	Background bool
 	Near       string
+	// onlyLooks ends it with its watch's next look.
+	onlyLooks bool
 }
 
 // Query streams an answer. The driver calls Next until it returns false, and
@@ -119,6 +123,8 @@ type Query struct {
 	rereads bool
 	// given, if set, may spare the watch its second look.
 	given *given
+	// mender, if set, reads through all.
+	mender *mender
 
 	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
 	all    *cursor
@@ -184,6 +190,8 @@ func (q *Query) start(request *Request) {
 		q.readMeters(slices.Clone(request.Meters))
 	case request.TakesCensus():
 		q.census = newCensus(q, request)
+	case q.watch != nil && q.watch.inUse && request.mends():
+		q.readMending()
 	default:
 		if q.readSpans(request.Known); request.Stretched != nil {
 			q.noteStretches(request.Stretched)
@@ -235,6 +243,8 @@ func (q *Query) spanReader() partReader {
 	switch {
 	case q.survey != nil:
 		return q.survey
+	case q.mender != nil:
+		return q.mender
 	case q.all != nil:
 		return q.all
 	}
@@ -363,11 +373,16 @@ func (q *Query) read() progress {
 }
 
 func (q *Query) readPoints() progress {
+	if q.mender != nil {
+		state := q.mender.nextPart(&q.mender.last)
+		q.columns = q.mender.last.Points
+		return state
+	}
 	for q.all != nil {
 		if state := q.all.fill(); state != ready {
 			return state
 		}
-		if q.all.take(len(q.all.Times), &q.columns); q.given.pass(q, &q.columns) {
+		if q.all.take(len(q.all.Times), &q.columns); q.given.pass(q, q.all.series, &q.columns) {
 			return ready
 		}
 	}

@@ -25,8 +25,6 @@ type watch struct {
 	// before ascends, and is what the first look was told.
 	before       []movedIn
 	inUse, moved bool
-	// alone says that the query ends with its first look.
-	alone bool
 }
 
 type movedIn struct {
@@ -51,13 +49,13 @@ func (r *Request) needsWatch() bool {
 }
 
 // Look prepares the first look of a request's watch, for a caller that reads something else before it. It is nil if there is no watch.
+// If the request has Looked, it is the second look, which ends with ErrMoved if a reading has moved since.
 func (r *Router) Look(net Network, request Request) *Query {
 	if !request.needsWatch() {
 		return nil
 	}
-	q := r.Query(net, request)
-	q.watch.alone = true
-	return q
+	request.onlyLooks = true
+	return r.Query(net, request)
 }
 
 func (w *watch) begin(q *Query) {
@@ -71,7 +69,11 @@ func (w *watch) begin(q *Query) {
 		q.gaps = AddGap(q.gaps, gap, true)
 	}
 	q.holes = union(append(q.holes, first.holes...))
-	q.start(&w.request)
+	if w.request.onlyLooks {
+		w.beginLook(q)
+	} else {
+		q.start(&w.request)
+	}
 }
 
 func (w *watch) looking() bool { return w != nil && w.look != nil }
@@ -133,7 +135,7 @@ func (w *watch) step(q *Query) {
 	switch q.stepAgain(); {
 	case w.moved:
 		q.fail(ErrMoved)
-	case w.looks > 1 || w.alone:
+	case w.looks > 1 || w.request.onlyLooks:
 		q.Close(q.err)
 	default:
 		q.start(&w.request)

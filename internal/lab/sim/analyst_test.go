@@ -37,6 +37,18 @@ func TestAnAnalysingSeedRepeatsExactly(t *testing.T) {
 
 var planBugs = []plantedBug{
 	{
+		name: "give a last reading with and without its feeder", file: "caller/route/mender.go", old: "; found && p.Feeder",
+		new: "; !BUG && found && p.Feeder", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
+	},
+	{
+		name: "keep the groups of a meter that has moved", file: "caller/query/retake.go", old: "if len(spans) == 0 {",
+		new: "if BUG || len(spans) == 0 {", story: "TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain",
+	},
+	{
+		name: "read keys again with no watch", file: "caller/query/retake.go", old: "if r.watched() {",
+		new: "if !BUG && r.watched() {", story: "TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain",
+	},
+	{
 		name: "hide the readings that are dated ahead", file: "node/frames.go", old: "if f.aheadOf != 0 {",
 		new: "if !BUG && f.aheadOf != 0 {", story: "TestKeepersTellOfReadingsThatAreDatedAhead",
 	},

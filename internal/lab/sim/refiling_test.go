@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -172,4 +173,61 @@ func TestAnOpenScanTellsOfADebtThatHasComeAndGone(t *testing.T) {
 			j.w.failf("a frame may have a reading that another feeder has shown, and does not say so")
 		}
 	})
+}
+
+func TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("20", 0, 0), j.point("", 0, 1))
+		var times []int64
+		p := &plan.Plan{Select: plan.Select{All: true, Channels: []string{j.point("", 0, 0).Channel}, To: keys.MaxTime}, Source: plan.Latest}
+		j.race(p, keys.NamedFeeders, func() { j.mustWrite(j.point("20", 0, 1)) }, func(rows *plan.Rows) { times = append(times, rows.Times...) })
+		if !slices.Equal(times, []int64{int64(time.Minute), 0}) {
+			w.failf("the last readings are at %v", times)
+		}
+	})
+}
+
+// Meter 1 comes to a second feeder during the first read, and a reading of meter 0 gets its feeder while those keys are read again.
+func TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
+		w.splitAt(named, keys.Feeders("30", "30").Start)
+		j.mustWrite(j.point("", 0, 0), j.point("30", 0, 1), j.point("20", 1, 0))
+		p := &plan.Plan{
+			Select: plan.Select{All: true, Channels: []string{j.point("", 0, 0).Channel}, To: keys.MaxTime},
+			Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Count}}, Having: plan.Condition{{{In: plan.Below(9)}}}}},
+		}
+		// The reads are the directory's list, the watch's look, the readings, the list again, and the readings again.
+		a, reads := &analyst{w: w, client: w.newClient()}, 0
+		host := interrupted{a, func() {
+			reads++
+			if moving, due := map[int]point{3: j.point("30", 1, 1), 5: j.point("30", 0, 0)}[reads]; due {
+				a.violation = cmp.Or(a.violation, a.errand.Write(onePoint(moving, 0), func(*route.Write) {}, passChecks))
+			}
+		}}
+		var counts []float64
+		w.complain(w.await(func(then func(error)) {
+			a.runErrand(time.Minute, func(c settle.Cluster) {
+				a.errand = c.(*errand)
+				answer := query.Run(context.Background(), host, p)
+				for answer.Next() {
+					counts = append(counts, answer.Rows().Figures[0]...)
+				}
+				a.violation = cmp.Or(a.violation, answer.Err())
+			}, func() { then(a.violation) })
+		}))
+		if !slices.Equal(counts, []float64{2, 2}) {
+			w.failf("two meters have %v readings", counts)
+		}
+	})
+}
+
+// interrupted has something happen before each read of a query.
+type interrupted struct {
+	*analyst
+	before func()
+}
+
+func (i interrupted) Drive(ctx context.Context) query.Driver {
+	i.before()
+	return i.analyst.Drive(ctx)
 }
