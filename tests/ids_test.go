@@ -11,7 +11,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -168,7 +167,8 @@ func TestWithIDsPerFeederADeletedFeederIsRestoredAlone(t *testing.T) {
 	c.send("m", "@0=1 1@0=2")
 	c.backUp(dest)
 	c.send("m", "-1")
-	knownbug.Shows(t, c.command("restore", dest, "--feeder", "1").is(0))
+	check(t, c.command("restore", dest, "--feeder", "1").is(0))
+	c.wantCopies("m", "@0=1 1@0=2")
 	check(t, c.command("restore", dest, "--feeder", "1", "--overwrite").is(0))
 	c.wantCopies("m", "@0=1 1@0=2")
 }

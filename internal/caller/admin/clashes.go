@@ -22,19 +22,19 @@ type filed struct {
 	settle.Reading
 }
 
-func (r *restore) leavesIDsUnique(ctx context.Context) (bool, error) {
+func (r *restore) idsAfterwards(ctx context.Context) (declared.IDs, error) {
 	own, err := r.client.remote.DeclarationsBy(ctx, setting.Get)
 	if err != nil || own.IDs != declared.IDsUndeclared || !r.takesSettings() {
-		return own.IDs == declared.IDsUnique, err
+		return own.IDs, err
 	}
 	saved, err := r.savedDeclarations()
-	return saved.IDs == declared.IDsUnique, err
+	return saved.IDs, err
 }
 
 // requireOneValue refuses a restore that could not bring back a reading's value, since ids are unique and it has been
 // corrected under another feeder. A correction that comes after this look counts as later than the restore. See settle.Restore.
 func (r *restore) requireOneValue(ctx context.Context) error {
-	if !r.unique || r.takesSettings() {
+	if r.ids != declared.IDsUnique || r.takesSettings() {
 		return nil // or the cluster is empty
 	}
 	unsearched, clashes := map[filed]float64{}, map[filed]float64{}

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
@@ -40,7 +41,9 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 			holds = append(holds, restoring.Hold{Span: span, From: e.From, To: e.To})
 		}
 		// A correction with no feeder that looked for its reading just before the claim would end up beside it.
-		holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
+		if r.ids != declared.IDsPerFeeder {
+			holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
+		}
 	}
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.expiring)
 }
@@ -58,7 +61,7 @@ func written(holds []restoring.Hold) (own []backup.Hold) {
 // corrections returns where the backup's readings may be corrected meanwhile, if ids are unique.
 // A delete there could hide a correction from the restore, after it has reached some of the reading's copies.
 func (r *restore) corrections(extents []backup.Extent) []restoring.Hold {
-	if !r.unique || len(extents) == 0 {
+	if r.ids != declared.IDsUnique || len(extents) == 0 {
 		return nil
 	}
 	hold := restoring.Hold{Span: keys.NamedFeeders, From: keys.MaxTime, To: keys.MinTime, Guard: true, OnlyDeletes: true}

@@ -17,6 +17,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -128,8 +129,8 @@ type restore struct {
 	// order is what each step tells the ranges.
 	order          restoring.Order
 	skipsDirectory bool
-	// unique says that ids are, or will be once it has given the backup's declarations.
-	unique bool
+	// ids is what is declared, or will be once it has given the backup's declarations.
+	ids declared.IDs
 	// marksAll says that ids are unique or that it restores readings with no feeder, which concerns every feeder.
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
@@ -154,7 +155,7 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.meetCluster(ctx); err != nil {
 		return err
 	}
-	if r.unique, err = r.leavesIDsUnique(ctx); err != nil {
+	if r.ids, err = r.idsAfterwards(ctx); err != nil {
 		return err
 	}
 	if err := r.requireReplacements(ctx); err != nil {
