@@ -79,6 +79,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Backup](backup.md) | How does a backup know what has changed, and what does it cost the main job? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
+| | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
 | | [Estimates](estimates.md) | Which figures are guesses, how long does an uneven reading hold, and what do declared ids change? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |

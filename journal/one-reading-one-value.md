@@ -105,3 +105,35 @@ many meters that come back to a feeder never regain its turn. Mending that needs
 
 **A long query** no longer fails for a moved point. Asking the ranges what had moved would have needed a log of moves on every keeper, and a call before each frame was given out.
 But the query has read the whole empty feeder first, so it can remember those times and leave out what repeats them. A summary cannot take a point out of a bucket, and still fails if it may have one twice.
+
+## Deleted under one feeder, and sent under another
+
+Seed 6522455514 with `--join` gave a meter's reading with two values. What was stored was sound: a story with the same steps ends with the one new point.
+The query had read the old feeder before the delete, and the new one after the write. A payer told queries of its debt only if it had found a copy to amend, and here the copy had gone.
+
+| option | |
+|---|---|
+| Stamp the rows at each delete | The frame that was read before the delete cannot tell of it. Not built. |
+| Give only the first feeder's value | It would hide values that have clashed since before the declaration. Not built. |
+| Stamp every payment, and read again at any news | Every query of a meter that has ever moved would be made twice. Not built. |
+| Stamp every payment, and read again only where two feeders meet | Chosen. A meter whose feeders do not overlap is read once, even after an amendment. |
+
+Reading the code for the same kind found four more. The first two have stories that fail at 95adf3b; the others are argued.
+
+- SQL reads a meter's feeders apart, which it did by pretending that ids were per feeder. So it heeded no move at all, and **could lack a reading that was leaving the empty feeder.**
+- A scan took its stamp when it was opened, though a debt could come and go before its frame was made.
+- A second read began with the last reading that had been given, so a later feeder could add another value to it. It now begins after that reading.
+- A restore's points had no stamp.
+
+With unique ids, SQL that names a meter which has been on several feeders now takes its steps in the client. An answer by feeder may still have such a reading in both places, as it would if the write had come before the delete.
+
+## Last readings and summaries during a refiling
+
+With a replacement before every scan, `latest` of `all` was refused in 39 of 48 seeds, and summaries in 37. Both are now served in all 48, with each reading once.
+
+A named feeder's record that may repeat a reading is asked for again: the last reading before it, or the bucket's points. A bucket's rows do not say which times they had, so a summary must read the empty feeder as points.
+That loses the keepers' stored hours, and a site that names no feeders would pay for it in every query. So a summary does it only on its second read, or if it is too long to hold back and its window has had a move before.
+The very first move in a window can therefore still fail one long summary.
+
+Groups by meter now take back stretches as a fleet's totals do, with the same ledger. A stretch is read again with the new list of shared meters, which keeps its entries few. From the fourth round its keepers judge no meter, so that the rounds end.
+The first draft read keys again after the watch's last look, and so could count a reading that had just got its feeder twice. A planted bug guards that.

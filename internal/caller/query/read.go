@@ -177,6 +177,7 @@ func (r *Reader) Drain() error {
 // drainSteps is Drain for a read that gives only entries.
 func (r *Reader) drainSteps() error {
 	for r.await() != theEnd {
+		continue
 	}
 	return r.Err()
 }
