@@ -228,7 +228,7 @@ func TestALossTakesNoKeysFromARangeThatLivesOn(t *testing.T) {
 			for _, from := range slices.Concat(first.witnesses, first.keepers) {
 				to := w.spare()
 				to.unlucky = true
-				w.replace(middle, from, to, true)
+				w.replaceBesideASpare(middle, from, to)
 			}
 			w.writeTimes(10)
 		})
@@ -240,6 +240,17 @@ func TestALossTakesNoKeysFromARangeThatLivesOn(t *testing.T) {
 		}
 		w.writeTimes(1)
 		w.requireOneCluster()
+	})
+}
+
+// replaceBesideASpare is replace for a seat that may be a keeper. That can go only beside a fourth, which the range may have just let go.
+func (w *world) replaceBesideASpare(id cluster.RangeID, from, to *machine) {
+	w.insist(id, "a move ends", func(t *target) bool {
+		seat, stays := t.SeatOn(from.self.Name)
+		if stays && !t.move(from, to, true) && seat.Keeper && !t.Moving() && len(t.witnesses) == cluster.Voters-cluster.Copies {
+			t.order(func(r *replica.LedRange) bool { return r.SetKeeper(t.seatOf(t.witnesses[0]), true) })
+		}
+		return !stays
 	})
 }
 

@@ -142,10 +142,13 @@ func TestATotalHasOneValueOfAReadingThatIsDeletedAndSentUnderAnotherFeeder(t *te
 
 func TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter(t *testing.T) {
 	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
-		plans, unnamed, named := plansOfAMeter(), j.point("", 0, 1), j.point("20", 0, 1)
-		j.mustWrite(named)
+		plans, meter := plansOfAMeter(), 0
 		for _, name := range slices.Sorted(maps.Keys(plans)) {
 			for _, late := range []string{"", "20"} {
+				meter++ // an earlier move would have it read again anyway
+				unnamed, named := j.point("", meter, 1), j.point("20", meter, 1)
+				plans[name].Select.Meters = []string{named.Meter}
+				j.mustWrite(named)
 				j.mustDelete(named)
 				j.mustWrite(unnamed)
 				j.requireOneReading(plans[name], late, func() { j.mustWrite(named) })
@@ -187,8 +190,15 @@ func TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll(t *testing.T) 
 	})
 }
 
-// Meter 1 comes to a second feeder during the first read, and a reading of meter 0 gets its feeder while those keys are read again.
+// Meter 1 comes to a second feeder during the first read. A reading of meter 0 may get its feeder while those keys are read again.
 func TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain(t *testing.T) {
+	moved, refiled := new(joiners).point("30", 1, 1), new(joiners).point("30", 0, 0)
+	t.Run("moved", func(t *testing.T) { groupBeside(t, map[int]point{3: moved}) })
+	t.Run("refiled", func(t *testing.T) { groupBeside(t, map[int]point{3: moved, 5: refiled}) })
+}
+
+// groupBeside writes a point before some of a query's reads.
+func groupBeside(t *testing.T, writes map[int]point) {
 	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
 		w.splitAt(named, keys.Feeders("30", "30").Start)
 		j.mustWrite(j.point("", 0, 0), j.point("30", 0, 1), j.point("20", 1, 0))
@@ -200,7 +210,7 @@ func TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain(t *testing.T) {
 		a, reads := &analyst{w: w, client: w.newClient()}, 0
 		host := interrupted{a, func() {
 			reads++
-			if moving, due := map[int]point{3: j.point("30", 1, 1), 5: j.point("30", 0, 0)}[reads]; due {
+			if moving, due := writes[reads]; due {
 				a.violation = cmp.Or(a.violation, a.errand.Write(onePoint(moving, 0), func(*route.Write) {}, passChecks))
 			}
 		}}
