@@ -84,7 +84,7 @@ func (b *Balancer) tryLead(r *Range, to int) bool {
 	var c choice
 	c.consider(to, r.layout().withLeader(to), 0)
 	// A machine that was silent gets back the leads that it lost, and wakes no other range.
-	if b.now < b.leadsHeldUntil && r.since < b.leadsHeldFrom && b.level(&b.around.Self, coresBusy) <= softLevel {
+	if b.now < b.leadsHeldUntil && r.since < b.leadsHeldFrom && !b.isHot(r, &b.around.Self) {
 		return false
 	}
 	return !unwanted(c.goal[to].machine) && c.goal[to].machine.Pressure < busyLoad && b.gamble(r, &c, 0, 1)
@@ -135,8 +135,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 			return false
 		}
 		// A hot machine that has shed bytes to cool down is not topped up with colder ones.
-		if b.level(to, coresBusy) > softLevel && b.level(present[i].machine, coresBusy) <= softLevel &&
-			b.level(present[i].machine, bytesHeld) < fullLevel {
+		if b.isHot(r, to) && b.level(present[i].machine, coresBusy) <= softLevel && b.level(present[i].machine, bytesHeld) < fullLevel {
 			return false
 		}
 		if slices.Contains(strangers, to) {
@@ -145,6 +144,12 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 		return b.gamble(r, &c, price, chance)
 	}
 	return false
+}
+
+// isHot reports whether a machine is far busier than the others, in a way that matters. In a quiet cluster it takes only
+// a monitor's calls to be that, so its seats must be the cause, or it must use a good part of its cores.
+func (b *Balancer) isHot(r *Range, m *cluster.Machine) bool {
+	return b.level(m, coresBusy) > softLevel && (b.scale.level(m, coresBusy, m.Work*r.workPrice()) > 1 || b.load(m) > leastShare)
 }
 
 func (b *Balancer) busyCopying(m *cluster.Machine) bool {

@@ -198,6 +198,19 @@ func TestJoinerTakesItsShareAndNoMore(t *testing.T) {
 	}
 }
 
+// In a quiet cluster, answering a monitor is enough to make a machine the busiest by far.
+func TestAJoinerThatIsBeingWatchedTakesItsShare(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newModel(seed, 5, 0)
+		w.fill(100<<20, 0)
+		w.run(time.Minute)
+		joiner := w.add("")
+		joiner.strain = 2 * leastCores
+		w.run(time.Minute)
+		w.require(t, w.fillOf(joiner) >= 0.7, "a fair share")
+	})
+}
+
 func TestDisksFillAlike(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newModel(seed, 24, 0)
