@@ -114,9 +114,6 @@ func (m *machine) upgradeProgress() protocol.UpgradeProgress {
 
 // finishUpgrade needs a healthy cluster.
 func (w *world) finishUpgrade() {
-	if slices.ContainsFunc(w.running(), func(m *machine) bool { return m.node.Version() == nextVersion }) {
-		w.counts["upgrades finished in a storm"]++
-	}
 	var behind *machine
 	finished := func() bool {
 		w.orderFinish()

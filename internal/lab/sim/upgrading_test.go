@@ -45,11 +45,53 @@ func TestUpgradingSeeds(t *testing.T) {
 			total[what] += n
 		}
 	}
-	for _, what := range []string{"swap programs", "upgrades finished in a storm", "earlier program refused"} {
-		if total[what] == 0 {
-			t.Errorf("no seed had any %s", what)
-		}
+	if total["swap programs"] == 0 {
+		t.Error("no seed swapped any program")
 	}
+}
+
+// In TestUpgradingSeeds the order is taken amid faults only by chance.
+func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, func(w *world) {
+		w.scaleIndexLife()
+		w.found()
+		w.requireHealth()
+		w.rollForward(w.machines)
+		w.requireStatus(format.Latest, len(w.machines))
+		for i, fault := range w.shape.faults {
+			w.shape.faults[i] = func(w *world) { w.orderFinish(); fault(w) }
+		}
+		if w.storm(); !w.finishOrdered {
+			w.failf("the story is stuck before the order is taken")
+		}
+		w.upgradeAll()
+		w.heal()
+		w.finishUpgrade()
+		w.requireService("after an upgrade")
+		w.loseTwo()
+	})
+}
+
+// There, too, a machine misses the end of the upgrade only by chance.
+func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, func(w *world) {
+		w.scaleIndexLife()
+		w.found()
+		w.requireHealth()
+		straggler := w.machines[0]
+		w.rollForward(w.machines[1:])
+		straggler.stop(true)
+		w.finishUpgrade()
+		w.later(2*time.Second+w.upTo(time.Second), straggler.start)
+		w.storm()
+		if w.heal(); !straggler.upgraded {
+			w.failf("%s goes on with its earlier program after the upgrade", straggler)
+		}
+		w.requireService("after an upgrade")
+		w.loseTwo()
+	})
 }
 
 func (w *world) restartAs(m *machine, upgraded bool) {
