@@ -129,9 +129,14 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	}
 	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
 	whole := s.wholeKeepers(leaving.ID)
-	// A seat that was lately recovering may still count as a lost disk, so it is not taken on trust.
-	if s.host.now-s.leader.since < reportGrace && s.host.now >= s.recoveriesEndBy && running+len(silent) < len(s.state.Descriptor.Seats) && s.mayHaveAllCopies() {
+	awaitsReports := s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) && s.mayHaveAllCopies()
+	if s.host.now >= s.recoveriesEndBy && awaitsReports {
 		return ""
+	}
+	// A seat that was lately recovering may still count as a lost disk, so it is not taken on trust. But a majority has only just voted.
+	if awaitsReports && len(silent) == 0 && s.hindrance == "" {
+		stats.UnderReplicated = true
+		return "a new leader is waiting for its seats' reports; nothing need be done"
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
 	short := voterMissing || running-len(stalled)-len(jammed)-len(slow) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
