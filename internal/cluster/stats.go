@@ -12,7 +12,7 @@ type Machine struct {
 	// Load is the recent share of its cores in use, from 0 to 1.
 	Load                          float64
 	Seats, Keeps, Leads, Partners int
-	// Leaving and Full machines take no new seats.
+	// Leaving and Full machines give up their seats.
 	Leaving, Full bool
 	// WouldLeave means that it waits to hear whether enough nodes would remain.
 	WouldLeave bool
@@ -24,7 +24,12 @@ type Machine struct {
 	Ties    Ties
 	// Pressure is how full it is just now. It is quicker than Load, and far less steady.
 	Pressure float64
+	// Stopping machines keep their seats, since they will probably be back.
+	Stopping bool
 }
+
+// TakesMore reports whether the machine may be given a seat, a copy or a lead.
+func (m *Machine) TakesMore() bool { return !m.Leaving && !m.Full && !m.Stopping }
 
 // Ties says how many ranges a machine shares with each of its partners. It is
 // three bytes a partner, sorted: a 16-bit hash of the name, then the count.

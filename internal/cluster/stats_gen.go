@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -36,6 +36,7 @@ func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Copying)
 	o = msgp.AppendString(o, string(z.Ties))
 	o = msgp.AppendFloat64(o, z.Pressure)
+	o = msgp.AppendBool(o, z.Stopping)
 	return
 }
 
@@ -47,8 +48,8 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	bts, err = z.Node.UnmarshalMsg(bts)
@@ -135,13 +136,18 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pressure")
 		return
 	}
+	z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stopping")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Machine) Msgsize() (s int) {
-	s = 3 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties)) + msgp.Float64Size
+	s = 3 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties)) + msgp.Float64Size + msgp.BoolSize
 	return
 }
 

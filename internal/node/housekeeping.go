@@ -124,7 +124,7 @@ func (n *Node) keepHouse() {
 		n.partnersStale = false
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
 	}
-	if n.now >= n.describeAt {
+	if n.now >= n.describeAt || n.machine.Stopping != n.Seats.Stopping() {
 		n.describeAt = nextMultiple(n.now, describeEvery)
 		n.claimSpare()
 		n.describe()
@@ -169,7 +169,7 @@ func (n *Node) logSilences() {
 func (n *Node) describe() {
 	partners := n.peers.Partners()
 	m := cluster.Machine{
-		Node: n.Self, Cores: max(n.gauges.Cores, 1),
+		Node: n.Self, Cores: max(n.gauges.Cores, 1), Stopping: n.Seats.Stopping(),
 		Partners: len(partners), Leaving: n.departure.stage == leaving, WouldLeave: n.departure.stage == asking, Full: n.full,
 	}
 	var fellows []string

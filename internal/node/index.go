@@ -37,7 +37,7 @@ func (x *index) Spares() []cluster.Node {
 	var nodes []cluster.Node
 	around := x.node.surroundings()
 	for _, m := range slices.Concat(around.Partners, around.Strangers) {
-		if !m.Leaving && !m.Full {
+		if m.TakesMore() {
 			nodes = append(nodes, m.Node)
 		}
 	}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
 )
 
@@ -52,5 +54,27 @@ func TestALeaderAndAnotherThatHandOverBesideADeadMachineResumeAtOnce(t *testing.
 		})
 		w.runFor(restarted + failoverLimit - w.now)
 		w.requireService("after two clean restarts")
+	})
+}
+
+// A stop can wait for many seconds, and a node that has handed over its leads looks all the more inviting.
+func TestANodeThatIsStoppingIsGivenNoSeat(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.policy.MinSplitBytes = 2000 }, func(w *world) {
+		w.underLoad(func() { w.until("there are many ranges", func() bool { return len(w.newestRoutes()) >= 8 }) })
+		w.holdDice(true)
+		stopping := w.spare()
+		w.runFor(2 * time.Second) // so that the others have heard of it as it was before
+		stopping.now(func() { stopping.node.Seats.BeginStop(stopping.clock()) })
+		w.holdDice(false)
+		seated := func(route cluster.Route) bool {
+			seat, found := route.SeatOn(stopping.self.Name)
+			return found && seat.Standing != cluster.Learner
+		}
+		if w.runUntil(15*time.Second, func() bool { return slices.ContainsFunc(w.newestRoutes(), seated) }) {
+			w.failf("%s is given a seat while it stops", stopping)
+		}
+		stopping.stop(false)
+		stopping.start()
+		w.until("it gets one after its restart", func() bool { return slices.ContainsFunc(w.newestRoutes(), seated) })
 	})
 }

@@ -114,8 +114,8 @@ type Balancer struct {
 	histories map[cluster.RangeID]*history
 	// promised is the effect of this leader's moves that reports may not show yet.
 	promised []promise
-	// asked is when each range was last sent to a node, to avoid one that never answers.
-	asked map[attempt]time.Duration
+	// asked has the last time that each range was sent to a node, to avoid one that never answers.
+	asked map[attempt]invitation
 	// darkAt is when each zone was last seen to be wholly silent.
 	darkAt map[string]time.Duration
 	hold
@@ -127,6 +127,11 @@ type Balancer struct {
 type attempt struct {
 	id   cluster.RangeID
 	node string
+}
+
+type invitation struct {
+	at    time.Duration
+	taken bool
 }
 
 const (
@@ -143,7 +148,7 @@ const (
 func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 	return &Balancer{
 		policy: policy, rand: random, logger: logger,
-		histories: map[cluster.RangeID]*history{}, asked: map[attempt]time.Duration{}, darkAt: map[string]time.Duration{},
+		histories: map[cluster.RangeID]*history{}, asked: map[attempt]invitation{}, darkAt: map[string]time.Duration{},
 	}
 }
 
@@ -200,7 +205,7 @@ func moving(ranges []Range) (n int) {
 }
 
 func (b *Balancer) forget() {
-	maps.DeleteFunc(b.asked, func(_ attempt, at time.Duration) bool { return b.now-at > askAgainAfter })
+	maps.DeleteFunc(b.asked, func(_ attempt, asked invitation) bool { return b.now-asked.at > askAgainAfter })
 	maps.DeleteFunc(b.histories, func(_ cluster.RangeID, h *history) bool { return b.now-h.seenAt > maxGap })
 	b.promised = slices.DeleteFunc(b.promised, func(p promise) bool { return b.now >= p.until })
 }
@@ -211,9 +216,19 @@ func (b *Balancer) observe(r *Range) {
 		b.histories[r.Descriptor.ID] = r.history
 	}
 	r.copyRate = b.policy.CopyRate
+	b.noteTaken(r)
 	b.noteAilments(r)
 	r.noteUrgency()
 	r.seenAt, r.begun = b.now, r.begun && r.Changing
+}
+
+func (b *Balancer) noteTaken(r *Range) {
+	for _, seat := range r.Descriptor.Seats {
+		key := attempt{r.Descriptor.ID, seat.Node.Name}
+		if asked, found := b.asked[key]; found && !r.Descriptor.Moving() {
+			b.asked[key] = invitation{at: asked.at, taken: true}
+		}
+	}
 }
 
 func whole(m *replica.Member) bool { return m.Whole }

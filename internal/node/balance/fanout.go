@@ -115,11 +115,11 @@ func (b *Balancer) moveReads(r *Range, load float64, ofKeeper bool) bool {
 			from, gap = b.load(p.machine), b.machineShare(r, cluster.Voters)+idleGap/2
 		}
 		offer := func(to *cluster.Machine, goal layout, handicap float64) {
-			if b.load(to) < from-gap && !b.doubtful(r, to) && b.risk(r, &goal) <= b.risk(r, &present) {
+			if b.load(to) < from-gap && !b.shunned(r, to) && b.risk(r, &goal) <= b.risk(r, &present) {
 				best.consider(i, goal, b.load(to)-from+handicap)
 			}
 		}
-		if !ofKeeper && r.Members[i].Running && !unwanted(p.machine) {
+		if !ofKeeper && r.Members[i].Running && p.machine.TakesMore() {
 			offer(p.machine, present.withKeeper(i, true), 0)
 		}
 		// Other leaders see the same idle machines, so chance has a part.

@@ -69,7 +69,7 @@ func (b *Balancer) outsiders(r *Range) (machines []*cluster.Machine, partners in
 	for _, group := range [...][]cluster.Machine{b.around.Partners, b.around.Strangers} {
 		partners = len(machines)
 		for i := range group {
-			if _, seated := r.Descriptor.SeatOn(group[i].Node.Name); !seated && !unwanted(&group[i]) {
+			if _, seated := r.Descriptor.SeatOn(group[i].Node.Name); !seated && group[i].TakesMore() {
 				machines = append(machines, &group[i])
 			}
 		}
@@ -77,15 +77,26 @@ func (b *Balancer) outsiders(r *Range) (machines []*cluster.Machine, partners in
 	return machines, partners
 }
 
-// doubtful reports whether a machine is nearly full, or was lately offered a seat
-// of the range and does not have it. It is then only a last resort.
-func (b *Balancer) doubtful(r *Range, m *cluster.Machine) bool {
-	_, asked := b.asked[attempt{r.Descriptor.ID, m.Node.Name}]
-	if asked {
+// lapsed returns the invitation of a machine that was lately offered a seat of the range, and does not have it.
+func (b *Balancer) lapsed(r *Range, m *cluster.Machine) (invitation, bool) {
+	asked, found := b.asked[attempt{r.Descriptor.ID, m.Node.Name}]
+	if found {
 		_, seated := r.Descriptor.SeatOn(m.Node.Name)
-		asked = !seated
+		found = !seated
 	}
-	return asked || m.Capacity-m.Bytes < 2*r.Stats.Bytes+logRoom
+	return asked, found
+}
+
+// doubtful reports whether a machine is stopping or nearly full, or has lately failed to take a seat of the range. It is then only a last resort.
+func (b *Balancer) doubtful(r *Range, m *cluster.Machine) bool {
+	asked, lapsed := b.lapsed(r, m)
+	return lapsed && !asked.taken || m.Stopping || m.Capacity-m.Bytes < 2*r.Stats.Bytes+logRoom
+}
+
+// shunned is for moves that nothing depends on. They also avoid a machine that has only just had a seat of the range.
+func (b *Balancer) shunned(r *Range, m *cluster.Machine) bool {
+	_, lapsed := b.lapsed(r, m)
+	return lapsed || b.doubtful(r, m)
 }
 
 // change is the first step from a range's layout to another. It alters one seat.
@@ -129,7 +140,7 @@ func (b *Balancer) begin(r *Range, c *choice, why string) bool {
 		if !r.Do.Replace(from.ID, to.machine.Node, to.keeper) {
 			return false
 		}
-		b.asked[attempt{r.Descriptor.ID, to.machine.Node.Name}] = b.now
+		b.asked[attempt{r.Descriptor.ID, to.machine.Node.Name}] = invitation{at: b.now}
 		log("moving a seat", slog.String("from", from.Node.Name), slog.String("to", to.machine.Node.Name), slog.Bool("keeper", to.keeper))
 	case to.keeper != from.Keeper:
 		if !r.Do.SetKeeper(from.ID, to.keeper) {

@@ -23,7 +23,7 @@ func (b *Balancer) considerOffer(r *Range, offer *replica.Offer, best *choice) {
 	if seated >= 0 {
 		to = &r.Members[seated].Machine
 	}
-	if _, asked := b.asked[attempt{r.Descriptor.ID, to.Node.Name}]; unwanted(to) || seated < 0 && asked || seated >= 0 && r.Members[seated].Keeper {
+	if _, asked := b.asked[attempt{r.Descriptor.ID, to.Node.Name}]; !to.TakesMore() || seated < 0 && asked || seated >= 0 && r.Members[seated].Keeper {
 		return
 	}
 	consider := func(seat int, goal layout, saving float64) {

@@ -82,7 +82,7 @@ func (b *Balancer) unload(r *Range) bool {
 			continue
 		}
 		for j, heir := range present {
-			if p.leader && heir.keeper && b.expectedFullness(heir.machine) < load/2 && !unwanted(heir.machine) {
+			if p.leader && heir.keeper && b.expectedFullness(heir.machine) < load/2 && heir.machine.TakesMore() {
 				best.consider(j, present.withLeader(j), b.expectedFullness(heir.machine)-2)
 			}
 		}
@@ -91,7 +91,7 @@ func (b *Balancer) unload(r *Range) bool {
 		}
 		targets, _ := b.targets(r, i)
 		for _, to := range targets {
-			if b.expectedFullness(to)+share >= fullLoad || b.doubtful(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
+			if b.expectedFullness(to)+share >= fullLoad || b.shunned(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
 				continue
 			}
 			if c := b.handOver(r, i, to, 0); c.found && b.risk(r, &c.goal) <= b.risk(r, &present) {

@@ -129,7 +129,7 @@ func (b *Balancer) eachSuccessor(r *Range, i int, visit func(*choice)) {
 	}
 	b.eachOutsider(r, r.Members[i].Keeper, try)
 	for w := range r.Members {
-		if m := &r.Members[w]; r.Members[i].Keeper && !m.Keeper && m.Running && !unwanted(&m.Machine) {
+		if m := &r.Members[w]; r.Members[i].Keeper && !m.Keeper && m.Running && m.Machine.TakesMore() {
 			try(&m.Machine, 0)
 		}
 	}
@@ -147,9 +147,13 @@ func (b *Balancer) replaceLost(r *Range) bool {
 		b.eachOutsider(r, keeper, func(to *cluster.Machine, handicap float64) {
 			// Three seats in a zone could acknowledge a write alone, which is worse
 			// than a dead seat. So that is done only if an operator insists.
-			if goal := present.withSeat(i, to, keeper); m.Forgotten || goal.exposure().seats <= present.exposure().seats {
+			if goal := present.withSeat(i, to, keeper); m.Forgotten || goal.exposure().seats <= present.exposure().seats && !b.holdsForZone(r, i, &goal) {
 				if m.Keeper {
 					handicap -= unwantedCost
+				}
+				// Amid an outage, a zone that has lost a machine can look too small for its seat. That is judged afterwards.
+				if to.Node.Zone == m.Node.Zone && to.Node.Zone != "" && !goal.sharesZone(i) && !b.affords(r, to) {
+					handicap -= riskCost / 2
 				}
 				best.consider(i, goal, b.placementCost(r, &goal)+handicap)
 			}

@@ -199,7 +199,7 @@ func (b *Balancer) addReader(r *Range) bool {
 	}
 	var best choice
 	for i, p := range present {
-		if !p.keeper && !unwanted(p.machine) {
+		if !p.keeper && p.machine.TakesMore() {
 			goal := present.withKeeper(i, true)
 			best.consider(i, goal, b.placementCost(r, &goal))
 		}

@@ -87,7 +87,7 @@ func (b *Balancer) tryLead(r *Range, to int) bool {
 	if b.now < b.leadsHeldUntil && r.since < b.leadsHeldFrom && !b.isHot(r, &b.around.Self) {
 		return false
 	}
-	return !unwanted(c.goal[to].machine) && c.goal[to].machine.Pressure < busyLoad && b.gamble(r, &c, 0, 1)
+	return c.goal[to].machine.TakesMore() && c.goal[to].machine.Pressure < busyLoad && b.gamble(r, &c, 0, 1)
 }
 
 // targets returns the machines that could take over seat i's role, and those of them that are strangers.
@@ -96,7 +96,7 @@ func (b *Balancer) targets(r *Range, i int) (all, strangers []*cluster.Machine) 
 	all, partners := b.outsiders(r)
 	strangers = all[partners:]
 	for _, p := range present {
-		if present[i].keeper && !p.keeper && !unwanted(p.machine) {
+		if present[i].keeper && !p.keeper && p.machine.TakesMore() {
 			all = append(all, p.machine)
 		}
 	}
@@ -123,7 +123,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 	for _, at := range order {
 		to := targets[at]
 		c := b.handOver(r, i, to, 0)
-		if !c.found || b.risk(r, &c.goal) > b.risk(r, &present) || b.doubtful(r, to) || to.Pressure >= busyLoad {
+		if !c.found || b.risk(r, &c.goal) > b.risk(r, &present) || b.shunned(r, to) || to.Pressure >= busyLoad {
 			continue
 		}
 		price, chance := seatPrice, 1.0

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -49,16 +50,77 @@ func (b *Balancer) risk(r *Range, l *layout) int {
 	e := l.exposure()
 	risk := 2*(e.seats+e.copies) + cluster.Voters
 	used := make([]string, 0, cluster.Voters)
-	for i, p := range l {
-		limit := zoneTakes
-		if p.machine == &r.Members[i].Machine {
-			limit = zoneKeeps
-		}
-		if zone := p.machine.Node.Zone; zone == "" || !slices.Contains(used, zone) && b.level(p.machine, seatsHeld) <= limit {
+	for _, p := range l {
+		if zone := p.machine.Node.Zone; zone == "" || !slices.Contains(used, zone) && b.affords(r, p.machine) {
 			used = append(used, zone)
 		}
 	}
 	return risk - len(used)
+}
+
+// affords reports whether a machine's zone counts for a range. One that the range already uses counts
+// while any of its machines has room, so a machine with too many seats hands them on within its zone.
+func (b *Balancer) affords(r *Range, m *cluster.Machine) bool {
+	if b.level(m, seatsHeld) <= zoneTakes {
+		return true
+	}
+	if !slices.ContainsFunc(r.Descriptor.Seats, func(seat cluster.Seat) bool { return seat.Node.Zone == m.Node.Zone }) {
+		return false
+	}
+	for other := range b.around.inZone(m.Node.Zone) {
+		if b.level(other, seatsHeld) <= zoneKeeps && !unwanted(other) {
+			return true
+		}
+	}
+	return b.level(m, seatsHeld) <= zoneKeeps
+}
+
+// inZone yields the live machines that are known in a zone, and whether each is a stranger.
+func (a *Surroundings) inZone(zone string) iter.Seq2[*cluster.Machine, bool] {
+	return func(yield func(*cluster.Machine, bool) bool) {
+		if a.Self.Node.Zone == zone && !yield(&a.Self, false) {
+			return
+		}
+		for strange, group := range [...][]cluster.Machine{a.Partners, a.Strangers} {
+			for i := range group {
+				if group[i].Node.Zone == zone && !yield(&group[i], strange == 1) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// census counts them. This machine counts as its own partner.
+func (a *Surroundings) census(zone string) (known, partners int) {
+	for _, stranger := range a.inZone(zone) {
+		if known++; !stranger {
+			partners++
+		}
+	}
+	return known, partners
+}
+
+// sharesZone reports whether another seat is in the zone of seat i.
+func (l *layout) sharesZone(i int) bool {
+	zone := l[i].machine.Node.Zone
+	return zone != "" && slices.ContainsFunc(l[:], func(p place) bool { return p.machine != l[i].machine && p.machine.Node.Zone == zone })
+}
+
+// holdsForZone reports whether lost seat i should stay for now, since the goal would leave a range that has five zones with four. That
+// would outlast the outage, and a witness can take the copy meanwhile. A stranger is no sign that its zone is up, as word of it may be old.
+func (b *Balancer) holdsForZone(r *Range, i int, goal *layout) bool {
+	present := r.layout()
+	for j := range present {
+		if present.sharesZone(j) {
+			return false
+		}
+	}
+	m, wait := &r.Members[i], b.policy.RepairAfter
+	if _, partners := b.around.census(m.Node.Zone); partners == 0 && m.Silence > 0 {
+		wait = max(wait, b.policy.RepairZoneAfter)
+	}
+	return goal.sharesZone(i) && r.awayFor(m) < wait
 }
 
 // mayMend spares most ranges the search for a better layout. It errs towards true.
@@ -100,10 +162,8 @@ func (b *Balancer) mendZones(r *Range) bool {
 	for i, p := range present {
 		b.eachSuccessor(r, i, func(c *choice) {
 			to := c.goal[c.seat].machine
-			// Every range may want the few machines of a new zone, and reports are seconds old. So where
-			// nothing is at stake but a further zone, each machine draws about a tenth of its share a second.
-			// A witness can do that, with no copy.
-			if c.goal.exposure() == present.exposure() && (p.keeper || b.rand.IntN(2*max(b.around.Nodes, 1)) != 0) {
+			// Where nothing is at stake but a further zone, a witness will do, with no copy.
+			if c.goal.exposure() == present.exposure() && (p.keeper || b.rand.IntN(b.oddsFor(to.Node.Zone)) != 0) {
 				return
 			}
 			if b.risk(r, &c.goal) < risk && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {
@@ -112,6 +172,21 @@ func (b *Balancer) mendZones(r *Range) bool {
 		})
 	}
 	return b.begin(r, &best, "zones")
+}
+
+// oddsFor returns in how many looks a range takes up one machine of a further zone. A zone that is large enough for a seat of every range is
+// taken up at once. But every range may want the few machines of a small one, and reports are seconds old, so each draws about a tenth of its share a second.
+func (b *Balancer) oddsFor(zone string) int {
+	a := b.around
+	suffice := func(machines, among int) bool {
+		return machines > 1 && float64(machines)*zoneTakes*cluster.Voters >= float64(among)
+	}
+	known, partners := a.census(zone)
+	large := zone != "" && a.Nodes > 0 && (suffice(known, a.Nodes) || suffice(partners, max(1+len(a.Partners), freePartners)))
+	if large {
+		return known
+	}
+	return 2 * max(a.Nodes, 1)
 }
 
 // noteDarkZones notes the zones in which two partners or more are silent, and no known machine answers.

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -111,4 +112,34 @@ func TestDisksThatAreNearlyFullDoNotWaitForAZone(t *testing.T) {
 	ranges := slices.Clone(cramped.ranges)
 	w.run(30 * time.Second)
 	w.require(t, !slices.ContainsFunc(ranges, func(r *modelRange) bool { return !r.sound() }), "its ranges have three keepers to shorten their logs")
+}
+
+func TestRepairsCostNoRangeAZone(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for _, machines := range []int{10, 30} {
+			w := settled(seed, machines, 5)
+			for round := range 5 {
+				away := append(w.zone(fmt.Sprint("z", round)), w.machines[(round+1)%5])
+				setDown(away, w.now-w.policy.RepairAfter)
+				w.run(15 * time.Second)
+				setDown(away, 0)
+				w.require(t, w.shareUsing(5) == 1, "every range has five zones as the outage ends")
+				w.run(10 * time.Second)
+			}
+		}
+	})
+}
+
+func TestAZoneThatWasGivenUpIsUsedAgain(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for _, machines := range []int{10, 30} {
+			w := settled(seed, machines, 5)
+			setDown(w.zone("z0"), w.now-w.policy.RepairZoneAfter)
+			w.run(30 * time.Second)
+			w.require(t, w.allRanges((*modelRange).sound), "the zone is given up")
+			setDown(w.zone("z0"), 0)
+			w.run(25 * time.Second)
+			w.require(t, w.shareUsing(5) == 1, "every range uses it again")
+		}
+	})
 }

@@ -19,7 +19,7 @@ const (
 	silentAfter = 4.5
 	// forgetAfter drops peers that are neither watched nor heard.
 	forgetAfter = time.Minute
-	// Peers are told of the machine every machineEvery, or at once if its pressure changes by loadJump.
+	// Peers are told of the machine every machineEvery, or at once if it begins to stop or its pressure changes by loadJump.
 	machineEvery, loadJump = time.Second, 0.2
 	// stallMemory keeps the lead from going round and round among slow machines.
 	stallMemory = 10 * time.Second
@@ -102,7 +102,7 @@ func (t *Table) SetSelf(machine cluster.Machine, stalled bool) {
 	if stalled {
 		t.stalledUntil = t.now + stallMemory
 	}
-	if math.Abs(machine.Pressure-t.machine.Pressure) > loadJump {
+	if math.Abs(machine.Pressure-t.machine.Pressure) > loadJump || machine.Stopping != t.machine.Stopping {
 		for _, p := range t.sorted {
 			p.machineAt, p.beatAt = 0, 0
 		}

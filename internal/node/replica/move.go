@@ -232,6 +232,8 @@ func (s *seat) continueMove() {
 		}
 	}
 	switch ready := s.reportOf(learner) != nil && s.keepsUp(learner.ID); {
+	case s.member(learner).Machine.Stopping:
+		giveUp("the new seat's node is stopping")
 	case ready && s.state.Replaces != s.id && s.mayLoseKeeper(s.state.Replaces):
 		s.proposeChange(&rangestate.Change{Action: rangestate.EnterJoint, Seat: learner})
 	case ready && h.now-began > learnerPatience:

@@ -38,6 +38,9 @@ func (h *Host) BeginStop(now time.Duration) {
 	}
 }
 
+// Stopping reports whether BeginStop has been called.
+func (h *Host) Stopping() bool { return h.stop != nil }
+
 func (h *Host) hasParted() bool { return h.stop != nil && h.stop.parted }
 
 func (h *Host) tickStop() {

@@ -155,7 +155,7 @@ func newestOfEach(pool []sighting) []sighting {
 func (t *Tree) pick(pool []sighting, n int, measures []measure) []sighting {
 	// Long enough for a sighting to go up to the summit and down again.
 	maxAge := time.Duration(2*int(t.totals().Relays)+downlinkBeats) * t.beat()
-	pool = slices.DeleteFunc(pool, func(s sighting) bool { return t.now-s.at > maxAge || s.machine.Leaving || s.machine.Full })
+	pool = slices.DeleteFunc(pool, func(s sighting) bool { return t.now-s.at > maxAge || !s.machine.TakesMore() })
 	t.rand.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
 	turn := t.rand.IntN(len(measures))
 	var zones []string // served in this round
@@ -246,7 +246,7 @@ func (t *Tree) tickOffer() {
 	joining := m.offerWait == 0 && len(t.seats) == 0
 	// With fewer seats than machines, some must stay empty.
 	light := meanSeats >= 1 && slices.Min(append(t.shares(), 1)) < muchLighter
-	if t.now < m.quietUntil || t.machine.Leaving || t.machine.Full || !joining && !light {
+	if t.now < m.quietUntil || !t.machine.TakesMore() || !joining && !light {
 		return
 	}
 	m.offerWait = min(max(2*m.offerWait, minOfferWait), maxOfferWait)

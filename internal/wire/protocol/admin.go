@@ -137,6 +137,8 @@ type RosterReply struct {
 	Seats         []NamedSeat
 	Losses        []Loss
 	Extents       []Extent
+	// Replaced are those of the named nodes that have had a seat in one of its ranges, and have not been heard to be rid of it.
+	Replaced []string
 	// Settings are as the node last read them, and Retention is the latest that its ranges hold.
 	Settings  []Setting
 	Retention Retention

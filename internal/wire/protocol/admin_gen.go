@@ -1522,9 +1522,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "Node"
-	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0xde, 0x0, 0x11, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1597,20 +1597,26 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Replaced"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
+	for za0006 := range z.Replaced {
+		o = msgp.AppendString(o, z.Replaced[za0006])
+	}
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
-	for za0006 := range z.Settings {
+	for za0007 := range z.Settings {
 		// map header, size 3
 		// string "Name"
 		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Settings[za0006].Name)
+		o = msgp.AppendString(o, z.Settings[za0007].Name)
 		// string "Value"
 		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
-		o = msgp.AppendString(o, z.Settings[za0006].Value)
+		o = msgp.AppendString(o, z.Settings[za0007].Value)
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendInt64(o, z.Settings[za0006].Version)
+		o = msgp.AppendInt64(o, z.Settings[za0007].Version)
 	}
 	// string "Retention"
 	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
@@ -1643,14 +1649,14 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "KeptApart"
 	o = append(o, 0xa9, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x70, 0x61, 0x72, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptApart)))
-	for za0007 := range z.KeptApart {
+	for za0008 := range z.KeptApart {
 		// map header, size 2
 		// string "Name"
 		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.KeptApart[za0007].Name)
+		o = msgp.AppendString(o, z.KeptApart[za0008].Name)
 		// string "Problem"
 		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
-		o = msgp.AppendString(o, z.KeptApart[za0007].Problem)
+		o = msgp.AppendString(o, z.KeptApart[za0008].Problem)
 	}
 	// string "Start"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
@@ -1849,59 +1855,82 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Settings":
+		case "Replaced":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settings")
+				err = msgp.WrapError(err, "Replaced")
 				return
 			}
 			if zb0008 > zb6b23df6limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settings) >= int(zb0008) {
-				z.Settings = (z.Settings)[:zb0008]
+			if cap(z.Replaced) >= int(zb0008) {
+				z.Replaced = (z.Replaced)[:zb0008]
 			} else {
-				z.Settings = make([]Setting, zb0008)
+				z.Replaced = make([]string, zb0008)
 			}
-			for za0006 := range z.Settings {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Replaced {
+				z.Replaced[za0006], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settings", za0006)
+					err = msgp.WrapError(err, "Replaced", za0006)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+			}
+		case "Settings":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+			if zb0009 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settings) >= int(zb0009) {
+				z.Settings = (z.Settings)[:zb0009]
+			} else {
+				z.Settings = make([]Setting, zb0009)
+			}
+			for za0007 := range z.Settings {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings", za0007)
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settings", za0006)
+						err = msgp.WrapError(err, "Settings", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Name":
-						z.Settings[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
+						z.Settings[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0006, "Name")
+							err = msgp.WrapError(err, "Settings", za0007, "Name")
 							return
 						}
 					case "Value":
-						z.Settings[za0006].Value, bts, err = msgp.ReadStringBytes(bts)
+						z.Settings[za0007].Value, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0006, "Value")
+							err = msgp.WrapError(err, "Settings", za0007, "Value")
 							return
 						}
 					case "Version":
-						z.Settings[za0006].Version, bts, err = msgp.ReadInt64Bytes(bts)
+						z.Settings[za0007].Version, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0006, "Version")
+							err = msgp.WrapError(err, "Settings", za0007, "Version")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0006)
+							err = msgp.WrapError(err, "Settings", za0007)
 							return
 						}
 					}
@@ -1932,52 +1961,52 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "KeptApart":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "KeptApart")
 				return
 			}
-			if zb0010 > zb6b23df6limitArrays {
+			if zb0011 > zb6b23df6limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.KeptApart) >= int(zb0010) {
-				z.KeptApart = (z.KeptApart)[:zb0010]
+			if cap(z.KeptApart) >= int(zb0011) {
+				z.KeptApart = (z.KeptApart)[:zb0011]
 			} else {
-				z.KeptApart = make([]KeptApart, zb0010)
+				z.KeptApart = make([]KeptApart, zb0011)
 			}
-			for za0007 := range z.KeptApart {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.KeptApart {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "KeptApart", za0007)
+					err = msgp.WrapError(err, "KeptApart", za0008)
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "KeptApart", za0007)
+						err = msgp.WrapError(err, "KeptApart", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Name":
-						z.KeptApart[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
+						z.KeptApart[za0008].Name, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0007, "Name")
+							err = msgp.WrapError(err, "KeptApart", za0008, "Name")
 							return
 						}
 					case "Problem":
-						z.KeptApart[za0007].Problem, bts, err = msgp.ReadStringBytes(bts)
+						z.KeptApart[za0008].Problem, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0007, "Problem")
+							err = msgp.WrapError(err, "KeptApart", za0008, "Problem")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0007)
+							err = msgp.WrapError(err, "KeptApart", za0008)
 							return
 						}
 					}
@@ -2042,12 +2071,16 @@ func (z *RosterReply) Msgsize() (s int) {
 		s += z.Extents[za0005].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0006 := range z.Settings {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0006].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0006].Value) + 8 + msgp.Int64Size
+	for za0006 := range z.Replaced {
+		s += msgp.StringPrefixSize + len(z.Replaced[za0006])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.Settings {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0007].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0007].Value) + 8 + msgp.Int64Size
 	}
 	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 8 + z.Upgrade.Msgsize() + 10 + msgp.ArrayHeaderSize
-	for za0007 := range z.KeptApart {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
+	for za0008 := range z.KeptApart {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Problem)
 	}
 	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem) + 5 + z.Disk.Msgsize()
 	return
