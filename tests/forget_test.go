@@ -27,6 +27,23 @@ func TestForgetReplacesALostNodeAtOnce(t *testing.T) {
 	f.finish()
 }
 
+func TestForgettingANodeThatRepairHasReplacedSucceeds(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, flags: []string{"--repair-after", "2s"}})
+	c.fill(0)
+	first := c.hold()[0]
+	for _, lost := range []*node{first.keepers[0], without(first.seats, first.keepers...)[0]} {
+		destroy(lost)
+		c.add()
+		eventually(t, "its seats to be replaced", func() error {
+			directory, points := c.allRanges()
+			return expect(!slices.ContainsFunc(append(directory, points...), func(s span) bool { return slices.Contains(s.seats, lost) }), "some are not")
+		})
+		c.settle()
+		check(t, c.command("node", "forget", lost.name).is(0, lost.name+" is forgotten"))
+		check(t, c.command("node", "forget", lost.name, lost.name+"x").is(1, `"`+lost.name+`x"`, "meterline node list"))
+	}
+}
+
 func TestBlackoutWaitsForAMissingNodeUntilItIsForgotten(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2).live(1)

@@ -44,7 +44,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	})
 	reply := protocol.RosterReply{
 		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(), Extents: extents,
-		Balancing: n.balancing(request.BalanceVersion),
+		Balancing: n.balancing(request.BalanceVersion), Replaced: n.Seats.DepartedAmong(request.Names),
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total, Unsound: n.unsound(),

@@ -34,6 +34,7 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 
 // ForgetNodes declares nodes gone for good, so that ranges that are waiting to hear from them
 // count them as empty disks, and returns their names in order. It refuses if a named node answers, or calls another node.
+// A node whose seats have already been replaced may be named too.
 //
 // The disks that remain are first compared with what their partners have seen of them, and one that is old counts as lost too.
 //
@@ -96,6 +97,9 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 	}
 	running, heard := nodes.answered(), nodes.hearers()
 	for _, reply := range nodes {
+		if !options.AcceptLoss {
+			forgotten = append(forgotten, reply.Replaced...) // repair may have been quicker than the operator
+		}
 		for _, seat := range reply.Seats {
 			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
 				forgotten = append(forgotten, name)
@@ -110,7 +114,8 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 		case running[name]:
 			return nil, nil, fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", route.ErrInvalid, name)
 		case !slices.Contains(forgotten, name):
-			return nil, nil, fmt.Errorf("%w: no range has a seat on a node named %q", route.ErrInvalid, name)
+			return nil, nil, fmt.Errorf("%w: no range knows of a node named %q; compare the name with `meterline node list`. "+
+				"If it is right, the node held nothing, and need not be forgotten", route.ErrInvalid, name)
 		}
 	}
 	for _, reply := range nodes {

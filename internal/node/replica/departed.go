@@ -113,6 +113,13 @@ func (s *seat) listsAsDeparted(name string) bool {
 	return s.state != nil && slices.ContainsFunc(s.state.Departed, func(node cluster.Node) bool { return node.Name == name })
 }
 
+// DepartedAmong returns those of some nodes that one of this machine's ranges lists.
+func (h *Host) DepartedAmong(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !slices.ContainsFunc(h.ordered, func(s *seat) bool { return s.listsAsDeparted(name) })
+	})
+}
+
 func (s *seat) release(name string, generation uint64) {
 	s.propose(&rangestate.Change{Action: rangestate.Release, Generation: generation, Seat: cluster.Seat{Node: cluster.Node{Name: name}}})
 }
