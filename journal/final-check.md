@@ -77,7 +77,8 @@ One correction leaves a gap: no expired correction goes to a gateway in a body w
 | With unique ids, the earlier of two values in one batch could win. | Mended. |
 | A split and a full retry table left a write's outcome unknown (seed 7130083). | Mended. |
 | A total goes by the median clock, so it ends early, with no mark, if most of those that answer are slow. So do last readings, if three are. | The manual defines them so. |
-| Seeds 6449690975 and 6449690992 | Not explained. |
+| A node with no seat never finished leaving (seed 6449690992). | [Mended](zones.md#a-leave-that-never-ended). |
+| Seed 6449690975 | Not explained. |
 
 ## The last commit: 95adf3b3
 

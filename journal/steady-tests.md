@@ -38,7 +38,7 @@ A leg now remembers its open calls, and gives the others a third of the patience
 The bug had shown in one run of some 45, so that alone proves little.
 
 A draft instead asked last any keeper that had been slow to refuse. We dropped it because the model did not need it, and learnt too late that it had mended the simulator's seed 6442451059.
-The balancer still gives seats to a node that is stopping.
+A node now says that it is stopping, and gets no seat, copy or lead. A move that has already begun is given up (`TestANodeThatIsStoppingIsGivenNoSeat`).
 
 ## The slow piece
 
@@ -52,6 +52,19 @@ Virtual time also showed that an answer in the same instant as its probe was not
 `TestBackupHoldsEveryPointThroughKillsSplitsAndMoves` once saw no split in 90 s, while other work had stalled the disk. Its writers wait for each answer, and a range needed some 220 writes to reach its size.
 Syncs of 250 ms gave the same failure, and failed two more such tests. Their writers now send more after a slow write, as collectors do.
 We first guessed that ranges had been left with no leader, since few were repaired. Only last copies are repaired at once.
+
+## The test that heated its node
+
+`TestAPauseWaitsForACopyAndStandsThoughTheWaitIsCutShort` once waited 90 s for a new node's second copy. The first was not stuck: it had 133 KB to go at 1 KiB a second. But after two seconds the node got no seat of any kind.
+
+A machine at 1.5 times the mean load was not topped up, and the mean counts as 0.05 cores at least. The test read that node's `/metrics` in a loop, and the node used 0.075 cores, which is just on the line.
+With that rule logged, it turned down 52 moves to the node in 15 s. A real node that a monitor watched would have stayed as empty.
+
+| option | verdict |
+|---|---|
+| Poll less often | It hides the bug. |
+| Call a machine hot only above a fifth of its cores | It would also drop the rule for real hot spots on large machines. |
+| The same, unless its seats' counted work is above the mean load | Chosen. `TestAJoinerThatIsBeingWatchedTakesItsShare` failed before, and the first test is unchanged. |
 
 ## The suite's time
 

@@ -29,6 +29,30 @@ The wait is a setting of its own. As a multiple of `--repair-after` it would cha
 a last copy, a log that nears its bound, and a disk that the growing logs could fill. In the run above the zone was away for twice `--repair-after`. It kept its seats, and the cluster was healthy 2.5 s after its return.
 An hour's absence has been run only in the model, where nothing moved.
 
+## Keeping five zones
+
+[A fault run](final-check.md#the-last-commit-95adf3b3) on ten machines left a range with two seats in one zone, and a later loss of that zone and a machine stopped it. We had read that as one bad choice for a paused machine's seat.
+The logs and the balancer's model showed five causes, and the seat in question was one of the paused zone's own.
+
+| cause | now |
+|---|---|
+| A leader with only one partner in the silent zone did not take the zone for dark, and replaced the seat after `--repair-after`. A range that was down to one copy did so after 5 s. | A seat whose replacement would cost a fifth zone waits for `--repair-zone-after`, unless a partner in that zone answers. A witness takes the copy. |
+| The other machine of a zone was a last resort, because it had been given a seat of the range in the last 30 s and had passed it on. | Only a machine that failed to take the seat is a last resort. Balance still avoids both. |
+| With three of ten machines away, the survivor of a zone had 2.004 times the mean seats, so its zone counted as too small. | A repair keeps the zone, and its size is judged afterwards. |
+| Balance could take the only seat of a zone from a machine with over twice its share, though the zone had room elsewhere. | A zone counts while any of its known machines has room. |
+| The lottery that protects a small zone also slowed the return to a large one. | A zone that can hold a seat of every range is taken up at once. |
+
+The price of the first is that a range has four live seats for up to two hours, if a zone's only machine dies. It has three copies meanwhile, and survives any one more zone.
+Mending quickly without waiting would have been simpler, but leaves some seconds after every outage in which the promise is false.
+
+In the model, a zone and a machine were away for ten minutes, in turn, among 10 machines and among 30. Every range had five zones at the end of none of 20 such outages at 788cbf3a, and of all 120 now.
+The table has the seconds until every range used a zone again that had been given up. Each cell has two seeds.
+
+| machines | 10 | 30 | 100 | 300 |
+|---|---|---|---|---|
+| 788cbf3a | 28, 51 | 57, 60 | 96, 111 | 355, 361 |
+| Now | 9, 10 | 9, 10 | 12, 15 | 19, 20 |
+
 ## A machine that returns after it was replaced
 
 It used to delete its files, and was then filled from nothing. It now offers each store to its range for a minute, and a keeper that has files already copies only its hole.
@@ -60,6 +84,12 @@ Three things were wrong at first.
 
 The leave is an empty file in the node's own folder. A cluster setting would also reach a node that was down, but such a node can hand nothing over, and every leader would have to read it.
 The file is written off the loop, and a failure to write it does not stop the leave, since a bad disk is a common reason to leave.
+
+## A leave that never ended
+
+In the simulator's seed 6449690992 at 788cbf3a, a node with no seat was still leaving after 90 s. Such a node waits for 20 s in which no range is unavailable. After each move, a new leader that had
+no reports yet called its range unavailable for a quarter of a second, and the moves were never 20 s apart. A majority has just voted for such a leader, so for its first second it now says only that the range may lack a copy.
+Letting the node overlook short spells would have left the false alarms in `status`.
 
 ## Unchecked files
 
