@@ -53,6 +53,9 @@ The table has the seconds until every range used a zone again that had been give
 | 788cbf3a | 28, 51 | 57, 60 | 96, 111 | 355, 361 |
 | Now | 9, 10 | 9, 10 | 12, 15 | 19, 20 |
 
+One run had 20 processes in five zones, with `--repair-after 10s` and a checked load, on four busy cores and folders in memory. A zone of 12.5 MB was killed for 40 s. No history was copied then, or in the 20 s after its return.
+Then a zone and another machine were killed together for 20 s, three times, each as soon as the last had healed. All 214 to 222 ranges kept five zones, none was seen to stop, and no call failed. All 15.75 million points were read back right.
+
 ## A machine that returns after it was replaced
 
 It used to delete its files, and was then filled from nothing. It now offers each store to its range for a minute, and a keeper that has files already copies only its hole.

@@ -109,9 +109,10 @@ func TestDisksThatAreNearlyFullDoNotWaitForAZone(t *testing.T) {
 	setDown(w.zone("z0"), w.now-time.Hour)
 	cramped := w.zone("z1")[0]
 	cramped.disk = cramped.report(0).Bytes * 21 / 20
-	ranges := slices.Clone(cramped.ranges)
+	ranges, kept := slices.Clone(cramped.ranges), cramped.report(0).Keeps
 	w.run(30 * time.Second)
-	w.require(t, !slices.ContainsFunc(ranges, func(r *modelRange) bool { return !r.sound() }), "its ranges have three keepers to shorten their logs")
+	w.require(t, !slices.ContainsFunc(ranges, func(r *modelRange) bool { return r.count((*seat).whole) < cluster.Copies }), "its ranges have three keepers to shorten their logs")
+	w.require(t, cramped.report(0).Keeps <= kept && w.shareUsing(5) == 1, "it is given no copy, and the zone keeps its seats")
 }
 
 func TestRepairsCostNoRangeAZone(t *testing.T) {
