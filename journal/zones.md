@@ -45,6 +45,8 @@ The logs and the balancer's model showed five causes, and the seat in question w
 The price of the first is that a range has four live seats for up to two hours, if a zone's only machine dies. It has three copies meanwhile, and survives any one more zone.
 Mending quickly without waiting would have been simpler, but leaves some seconds after every outage in which the promise is false.
 
+The simulator then showed a last copy that waited 8 s for a move to a machine in the silent zone, which the tree was still offering. Such a range now makes a witness a keeper first.
+
 In the model, a zone and a machine were away for ten minutes, in turn, among 10 machines and among 30. Every range had five zones at the end of none of 20 such outages at 788cbf3a, and of all 120 now.
 The table has the seconds until every range used a zone again that had been given up. Each cell has two seeds.
 

@@ -32,6 +32,7 @@ func fiveZones(w *world) {
 	calm(w)
 	s := &w.shape
 	s.machines, s.zones, s.policy.MinSplitBytes = 10, 5, pick[int64](w, 8000, 1<<30)
+	s.store.PieceBytes = 4096 // or a copy alone can take half of an outage
 	s.policy.RepairAfter, s.policy.RepairZoneAfter = pick(w, 3*time.Second, 10*time.Minute), 2*time.Hour
 }
 

@@ -159,6 +159,10 @@ func (b *Balancer) replaceLost(r *Range) bool {
 			}
 		})
 	}
+	// The tree goes on offering a silent zone's machines for a while, and a last copy must not wait for a move to one to be given up.
+	if best.found && present.keepers() == 1 && b.around.unheard(best.goal[best.seat].machine.Node.Zone) && b.promote(r) {
+		return true
+	}
 	if best.found && keeper && r.copyTime() > longCopy {
 		return b.dueForLongCopy(r) && (b.promoteInstead(r, &best) || b.begin(r, &best, "a seat is lost"))
 	}

@@ -101,6 +101,12 @@ func (a *Surroundings) census(zone string) (known, partners int) {
 	return known, partners
 }
 
+// unheard reports whether no partner in a zone answers. A stranger is no sign that its zone is up, as word of it may be old.
+func (a *Surroundings) unheard(zone string) bool {
+	_, partners := a.census(zone)
+	return zone != "" && partners == 0
+}
+
 // sharesZone reports whether another seat is in the zone of seat i.
 func (l *layout) sharesZone(i int) bool {
 	zone := l[i].machine.Node.Zone
@@ -108,7 +114,7 @@ func (l *layout) sharesZone(i int) bool {
 }
 
 // holdsForZone reports whether lost seat i should stay for now, since the goal would leave a range that has five zones with four. That
-// would outlast the outage, and a witness can take the copy meanwhile. A stranger is no sign that its zone is up, as word of it may be old.
+// would outlast the outage, and a witness can take the copy meanwhile.
 func (b *Balancer) holdsForZone(r *Range, i int, goal *layout) bool {
 	present := r.layout()
 	for j := range present {
@@ -117,7 +123,7 @@ func (b *Balancer) holdsForZone(r *Range, i int, goal *layout) bool {
 		}
 	}
 	m, wait := &r.Members[i], b.policy.RepairAfter
-	if _, partners := b.around.census(m.Node.Zone); partners == 0 && m.Silence > 0 {
+	if m.Silence > 0 && b.around.unheard(m.Node.Zone) {
 		wait = max(wait, b.policy.RepairZoneAfter)
 	}
 	return goal.sharesZone(i) && r.awayFor(m) < wait

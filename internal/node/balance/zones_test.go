@@ -104,6 +104,26 @@ func TestALastCopyDoesNotWaitForAZone(t *testing.T) {
 	})
 }
 
+// The tree goes on offering a silent zone's machines for some seconds, and a move to one holds up all else.
+func TestALastCopyIsNotStakedOnAStrangerInASilentZone(t *testing.T) {
+	w := settled(1, 10, 5)
+	r := w.ranges[0]
+	for _, s := range r.seats {
+		if s.keeper && s != r.leader {
+			setDown(w.zone(s.on.node.Zone), w.now-urgentAfter)
+		}
+	}
+	around := w.summary
+	for _, m := range w.machines {
+		if m.downAt != 0 && !slices.Contains(m.ranges, r) {
+			around.Strangers = append(around.Strangers, m.report(0))
+		}
+	}
+	w.now += PlanEvery
+	r.leader.on.balancer.Plan(w.now, []Range{{LedRange: r.view(), Do: r}}, &around)
+	w.require(t, r.count(func(s *seat) bool { return s.keeper && s.on.downAt == 0 }) == 2, "a live machine is copying")
+}
+
 func TestDisksThatAreNearlyFullDoNotWaitForAZone(t *testing.T) {
 	w := settled(1, 20, 5)
 	setDown(w.zone("z0"), w.now-time.Hour)
