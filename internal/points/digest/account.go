@@ -97,6 +97,8 @@ type stop struct {
 	// rest is the least cost from here to the end, which begins with best.
 	rest int
 	best passage
+	// pace is that of the change after it, if the next level is a stop too.
+	pace pace
 }
 
 // passage leads to a later stop, from one true reading to another. Unless it is plain, those between are false.
@@ -129,7 +131,9 @@ func likeliestAccount(p run.Points, settled int, inOneBucket func(from, to int64
 	}
 	for at := len(a.stops) - 2; at >= 0; at-- {
 		s := &a.stops[at]
-		s.rest = math.MaxInt
+		if s.rest = math.MaxInt; a.stops[at+1].level == s.level+1 {
+			s.pace = a.pace(s.level, 0)
+		}
 		a.eachPassage(at, func(p passage) {
 			if cost := p.cost + a.stops[p.stop].rest; cost < s.rest {
 				s.rest, s.best = cost, p
@@ -248,8 +252,7 @@ func (a *accounts) eachPassage(at int, take func(passage)) {
 	if next > k+1 {
 		return
 	}
-	pace := a.pace(k, 0)
-	small := 0
+	pace, small := a.stops[at].pace, 0
 	if a.value(k) <= heavyPace*pace.expected(a.change(k)) {
 		small = costSmallRegister
 	}
@@ -369,11 +372,12 @@ func (a *accounts) costOfFreezing(k int, pace pace) (cost int, could bool) {
 	if a.first(k) < a.settled || a.first(k) == a.last(k) || since.value == 0 || rise < 0 || rise > plainPace*pace.expected(since, to) {
 		return 0, false
 	}
-	switch length := between(since.time, to.time); {
 	// A standstill that reaches back to the first reading in sight may be of any length.
-	case k == 0 || between(since.time, a.Times[a.last(k)]) > longestFalse:
+	if k == 0 || between(since.time, a.Times[a.last(k)]) > longestFalse {
 		return costFrozenLong, true
-	case rise > plainPace*pace.mean*length || length < reach*pace.longestWait:
+	}
+	length := between(since.time, to.time)
+	if mean, longest := a.waits(k, pace); rise > plainPace*mean*length || length < reach*longest {
 		return costFrozenMaybe, true
 	}
 	return costFrozen, true

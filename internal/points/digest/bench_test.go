@@ -12,9 +12,8 @@ import (
 	"meterline/internal/points/run"
 )
 
-// hourlyRuns returns a block for each hour of some made-up meters, from three hours before noon.
-func hourlyRuns(tb testing.TB, seed uint64, count, hours int, channel meters.Channel) (runs []run.Run, noon int64) {
-	now := time.Date(2026, 6, 1, 12, 0, 0, 0, time.UTC)
+// hourlyRuns returns a block for each hour of some made-up meters, from three hours before now.
+func hourlyRuns(tb testing.TB, seed uint64, count, hours int, channel meters.Channel, now time.Time) (runs []run.Run) {
 	fleet, err := meters.New(meters.Config{Seed: seed, Meters: count, Now: now})
 	if err != nil {
 		tb.Fatal(err)
@@ -28,21 +27,26 @@ func hourlyRuns(tb testing.TB, seed uint64, count, hours int, channel meters.Cha
 			}
 		}
 	}
-	return runs, now.UnixNano()
+	return runs
 }
 
 func BenchmarkAnHourOfAThousandMeters(b *testing.B) {
+	// At dusk, solar homes' registers fall too seldom to be no registers, so every fall is weighed.
+	noon, dusk := time.Date(2026, 6, 1, 12, 0, 0, 0, time.UTC), time.Date(2026, 1, 8, 20, 0, 0, 0, time.UTC)
+	increase := Spec{Kind: Totals, Increase: true, Buckets: Buckets{Seconds: 900, Zone: []Shift{{}}}}
 	for _, c := range []struct {
 		name    string
 		channel meters.Channel
+		at      time.Time
 		spec    Spec
 	}{
-		{"edges", meters.Power, Spec{Kind: Fringes}},
-		{"total", meters.Power, Spec{Kind: Totals, Buckets: Buckets{Seconds: 60, Zone: []Shift{{}}}}},
-		{"increase", meters.Energy, Spec{Kind: Totals, Increase: true, Buckets: Buckets{Seconds: 900, Zone: []Shift{{}}}}},
+		{"edges", meters.Power, noon, Spec{Kind: Fringes}},
+		{"total", meters.Power, noon, Spec{Kind: Totals, Buckets: Buckets{Seconds: 60, Zone: []Shift{{}}}}},
+		{"increase", meters.Energy, noon, increase},
+		{"increase-after-dusk", meters.Energy, dusk, increase},
 	} {
-		runs, noon := hourlyRuns(b, 1, 1000, 4, c.channel)
-		c.spec.Window = Window{From: noon, To: noon + block.Hour, Now: keys.MaxTime}
+		runs := hourlyRuns(b, 1, 1000, 4, c.channel, c.at)
+		c.spec.Window = Window{From: c.at.UnixNano(), To: c.at.UnixNano() + block.Hour, Now: keys.MaxTime}
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
 				digestOf(b, &c.spec, runs)

@@ -35,6 +35,8 @@ type levels struct {
 	// suspect changes show no pace: they are jumps, or near a fall, so that false readings may have made them.
 	suspect  []bool
 	everFell bool
+	// rises has every change, once the pace of one has been sought.
+	rises []rise
 }
 
 func levelsOf(p run.Points) *levels {
@@ -79,10 +81,10 @@ func (l *levels) change(k int) (from, to reading) {
 
 // pace is how fast a register is known to run near a step. It is zero if the register only stands still.
 type pace struct {
-	// step is a growth in the time of that step. rate and mean are in a nanosecond.
-	step, rate, mean float64
-	// longestWait is the most nanoseconds that it has taken to rise.
-	longestWait float64
+	// step is a growth in the time of that step, and rate one in a nanosecond.
+	step, rate float64
+	// sight is how many changes on each side were looked at.
+	sight int
 	// alone says that the series has no other step.
 	alone bool
 }
@@ -92,62 +94,111 @@ func (p pace) atLeast(other pace) pace {
 	return p
 }
 
-func (p pace) atMost(other pace) pace {
-	p.step, p.rate = min(p.step, other.step), min(p.rate, other.rate)
-	return p
-}
-
 // expected returns the most that the register would usually grow between two readings.
 func (p pace) expected(from, to reading) float64 {
 	return max(p.step, p.rate*max(between(from.time, to.time), shortestStep))
 }
 
-// shownBy returns the pace that change k shows for a step of some length. A coarse register earns each rise over
-// the time for which it stood. A rise from zero shows nothing, since zero is what a faulty meter reads.
-func (l *levels) shownBy(k int, length float64) (p pace, size, stood float64) {
-	if k < 0 || k+1 >= l.count() {
-		return p, 0, 0
+// rise is what a change shows of the pace. A coarse register earns its size over the time for which it stood, so its rate is not that over what its step took.
+// It is zero for a fall, and for a rise from zero, since that is what a faulty meter reads.
+type rise struct{ size, took, rate float64 }
+
+// step returns the growth that it shows for a step of some length.
+func (r *rise) step(length float64) float64 {
+	if length >= r.took {
+		return r.size
 	}
-	from, to := l.change(k)
-	if size = to.value - from.value; size < 0 || from.value == 0 || !finite(size) {
-		return p, 0, 0
+	return r.size * (length / r.took)
+}
+
+func (l *levels) stood(k int) float64 { return between(l.Times[l.first(k)], l.Times[l.first(k+1)]) }
+
+func (l *levels) findRises() {
+	l.rises = make([]rise, max(l.count()-1, 0))
+	for k := range l.rises {
+		from, to := l.change(k)
+		if size := to.value - from.value; size > 0 && from.value != 0 && finite(size) {
+			l.rises[k] = rise{size, between(from.time, to.time), size / l.stood(k)}
+		}
 	}
-	stood = between(l.Times[l.first(k)], to.time)
-	return pace{step: size * min(1, length/between(from.time, to.time)), rate: size / stood}, size, stood
+}
+
+// topTwo is the greatest two of some numbers.
+type topTwo struct{ first, second float64 }
+
+func (t topTwo) with(x float64) topTwo {
+	if x > t.first {
+		return topTwo{x, t.first}
+	}
+	if x > t.second {
+		t.second = x
+	}
+	return t
+}
+
+// fastest is the greatest steps and rates of some rises.
+type fastest struct{ steps, rates topTwo }
+
+// withRises adds the changes from first up to end that are not suspect, for a step of some length.
+func (l *levels) withRises(f fastest, first, end int, length float64) fastest {
+	end = min(max(end, 0), len(l.rises))
+	first = min(max(first, 0), end)
+	rises := l.rises[first:end]
+	for i, suspect := range l.suspect[first:end] {
+		if r := &rises[i]; !suspect && (r.size > f.steps.second || r.rate > f.rates.second) {
+			f = fastest{f.steps.with(r.step(length)), f.rates.with(r.rate)}
+		}
+	}
+	return f
 }
 
 // pace is that of the fastest rise near change k that does not stand alone: another is as fast, or it adjoins the change.
 // So one jump does not make the next look slow. The search ends once the change is no more than so many times the pace.
 func (l *levels) pace(k int, enough float64) pace {
+	if l.rises == nil {
+		l.findRises()
+	}
 	var from, to reading
 	if k+1 < l.count() {
 		from, to = l.change(k)
 	}
-	length := between(from.time, to.time)
-	var fastest pace
-	p, grown, took := pace{alone: len(l.Times) == 2}, 0.0, 0.0
-	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (away <= k || k+away+1 < l.count()); away++ {
-		for _, near := range [...]int{k - away, k + away} {
-			if near < 0 || near+1 >= l.count() || l.suspect[near] {
-				continue
-			}
-			shown, size, stood := l.shownBy(near, length)
-			if size == 0 {
-				continue
-			}
-			if fastest, p = fastest.atLeast(shown), p.atLeast(shown.atMost(fastest)); away == 1 && l.first(max(k, near)) == l.last(max(k, near)) {
-				p = p.atLeast(shown)
-			}
-			grown, took, p.longestWait = grown+size, took+stood, max(p.longestWait, stood)
+	length, growth := between(from.time, to.time), to.value-from.value
+	var f fastest
+	for _, near := range [...]int{k - 1, k + 1} {
+		if shared := max(k, near); near >= 0 && shared < l.count() && l.first(shared) == l.last(shared) {
+			f = l.withRises(f, near, near+1, length) // so it counts twice
 		}
-		if rise := to.value - from.value; enough > 0 && rise > 0 && rise <= enough*p.expected(from, to) {
+	}
+	p, mayEnd := pace{alone: len(l.Times) == 2}, enough > 0 && growth > 0
+	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (away <= k || k+away+1 < l.count()); away++ {
+		if !mayEnd {
+			away = max(away, paceReach)
+		}
+		f = l.withRises(l.withRises(f, k-away, k-p.sight, length), k+p.sight+1, k+away+1, length)
+		if p.step, p.rate, p.sight = f.steps.second, f.rates.second, away; mayEnd && growth <= enough*p.expected(from, to) {
 			return p
 		}
 	}
-	if took > 0 {
-		p.mean = grown / took
+	return l.atLeastUsual(p, k, length)
+}
+
+// waits returns the mean rate of the rises that gave change k its pace, and the most nanoseconds that one of them took.
+func (l *levels) waits(k int, p pace) (mean, longest float64) {
+	grown, took := 0.0, 0.0
+	for away := 1; away <= p.sight; away++ {
+		for _, near := range [...]int{k - away, k + away} {
+			if near >= 0 && near < len(l.rises) && !l.suspect[near] && l.rises[near].size > 0 {
+				stood := l.stood(near)
+				if grown, took = grown+l.rises[near].size, took+stood; stood > longest {
+					longest = stood
+				}
+			}
+		}
 	}
-	return p.atLeast(l.usualPace(k, length))
+	if took > 0 {
+		mean = grown / took
+	}
+	return mean, longest
 }
 
 // seeksPrecedent reports whether change k is still too steep for use, while one so far away is within the margin of a register's readings.
@@ -170,18 +221,30 @@ func (l *levels) likeTheLast(k int, enough float64) bool {
 	return (l.Values[i+1]-l.Values[i])*between(l.Times[i-1], l.Times[i]) <= enough*(l.Values[i]-l.Values[i-1])*max(between(l.Times[i], l.Times[i+1]), shortestStep)
 }
 
-// usualPace is what a quarter of the nearest rises reach. It serves where all are near a fall, as in a register that is reset often.
-func (l *levels) usualPace(k int, length float64) pace {
-	var steps, rates [2 * usualReach]float64
-	n := 0
-	for near := k - usualReach; near <= k+usualReach; near++ {
-		if shown, size, _ := l.shownBy(near, length); size > 0 && near != k {
-			steps[n], rates[n] = shown.step, shown.rate
-			n++
+// atLeastUsual raises the pace of change k to what a quarter of the nearest rises reach. That serves where all are near a fall, as in a register that is reset often.
+func (l *levels) atLeastUsual(p pace, k int, length float64) pace {
+	// Only those above the pace can raise it, and they are seldom enough to need sorting.
+	var room [2][2 * usualReach]float64
+	steps, rates, n := room[0][:0], room[1][:0], 0
+	for near := max(k-usualReach, 0); near < min(k+usualReach+1, len(l.rises)); near++ {
+		r := &l.rises[near]
+		if r.size == 0 || near == k {
+			continue
+		}
+		if n++; r.size > p.step {
+			steps = append(steps, r.step(length))
+		}
+		if r.rate > p.rate {
+			rates = append(rates, r.rate)
 		}
 	}
-	slices.Sort(steps[:n])
-	slices.Sort(rates[:n])
-	quartile := max(n-1, 0) * 3 / 4
-	return pace{step: steps[quartile], rate: rates[quartile]}
+	quartile := func(greatest []float64) float64 {
+		at := (n-1)*3/4 - (n - len(greatest))
+		if n == 0 || at < 0 {
+			return 0
+		}
+		slices.Sort(greatest)
+		return greatest[at]
+	}
+	return p.atLeast(pace{step: quartile(steps), rate: quartile(rates)})
 }
