@@ -119,7 +119,7 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 
 var errInterrupted = errors.New("interrupted before the end of the file")
 
-// readInto returns when ctx ends, even if a pipe is silent, and then has done with l and meter.
+// readInto returns when ctx ends, even if a pipe is silent, and then has done with meter, and with all of l but its unsent batch.
 func readInto(ctx context.Context, l *loader, meter *progress, in io.Reader, o csvimport.Options) (csvimport.Report, error) {
 	var using sync.Mutex
 	use := func(act func() error) error {
@@ -136,12 +136,13 @@ func readInto(ctx context.Context, l *loader, meter *progress, in io.Reader, o c
 	go func() {
 		var err error
 		report, err = csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+			err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
+			if err != nil || l.batch.Len() < batchPoints {
+				return err
+			}
 			return use(func() error {
-				err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
-				if err == nil && l.batch.Len() >= batchPoints {
-					err = l.send()
-					meter.show(l.saved)
-				}
+				err := l.send()
+				meter.show(l.saved)
 				return err
 			})
 		})

@@ -92,20 +92,20 @@ func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
 	return known
 }
 
-func (g *clashGuard) add(line int, series keys.Series, at int64, value float64) error {
-	known := g.find(line, &series)
+func (g *clashGuard) add(line int, series *keys.Series, at int64, value float64) error {
+	known := g.find(line, series)
 	if g.points++; g.points == g.nextCheck {
 		g.nextCheck *= 16
 		if err := g.release(); err != nil {
 			return err
 		}
 	}
-	e := entry{known.hash, known.feeder, at, math.Float64bits(value), line}
+	e := &entry{known.hash, known.feeder, at, math.Float64bits(value), line}
 	g.log.add(e)
 	if s := known.span; s != nil {
 		if !s.all.holds(at) {
 			s.all.extend(at)
-			return g.sink(series, at, value)
+			return g.sink(*series, at, value)
 		}
 		s.waiting.extend(at)
 	}
@@ -198,7 +198,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	parts, seed := make([]spool, 64), maphash.MakeSeed()
 	err = entries.each(nil, func(e entry) error {
 		if wanted(e) {
-			parts[maphash.Comparable(seed, pointKey{e.series, e.time, 0})%uint64(len(parts))].add(e)
+			parts[maphash.Comparable(seed, pointKey{e.series, e.time, 0})%uint64(len(parts))].add(&e)
 		}
 		return nil
 	})

@@ -41,7 +41,7 @@ func TestClashGuardAgreesWithAMap(t *testing.T) {
 				clashes = true
 			}
 			want[k] = value
-			err = guard.add(line, k.series, k.at, value)
+			err = guard.add(line, &k.series, k.at, value)
 		}
 		if err == nil {
 			err = guard.release()

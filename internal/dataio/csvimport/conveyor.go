@@ -12,16 +12,17 @@ type conveyor struct {
 	err error
 }
 
+// A crate has a series' names once for all its points in a row.
 type crate struct {
+	series []keys.Series
 	points []linePoint
 	err    error
 }
 
 type linePoint struct {
-	line   int
-	series keys.Series
-	time   int64
-	value  float64
+	line, series int
+	time         int64
+	value        float64
 }
 
 func newConveyor(receive lineSink) *conveyor {
@@ -34,9 +35,9 @@ func newConveyor(receive lineSink) *conveyor {
 		for next := range c.full {
 			for points := next.points; len(points) > 0 && err == nil; points = points[1:] {
 				p := &points[0]
-				err = receive(p.line, p.series, p.time, p.value)
+				err = receive(p.line, &next.series[p.series], p.time, p.value)
 			}
-			next.points, next.err = next.points[:0], err
+			next.series, next.points, next.err = next.series[:0], next.points[:0], err
 			c.empty <- next
 		}
 	}()
@@ -44,8 +45,12 @@ func newConveyor(receive lineSink) *conveyor {
 }
 
 // add may return the error of an earlier point.
-func (c *conveyor) add(line int, series keys.Series, at int64, value float64) error {
-	if c.filling.points = append(c.filling.points, linePoint{line, series, at, value}); len(c.filling.points) == cratePoints {
+func (c *conveyor) add(line int, series *keys.Series, at int64, value float64) error {
+	f := c.filling
+	if n := len(f.series); n == 0 || series.Meter != f.series[n-1].Meter || series.Channel != f.series[n-1].Channel || series.Feeder != f.series[n-1].Feeder {
+		f.series = append(f.series, *series)
+	}
+	if f.points = append(f.points, linePoint{line, len(f.series) - 1, at, value}); len(f.points) == cratePoints {
 		c.pass()
 	}
 	return c.err

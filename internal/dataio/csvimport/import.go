@@ -155,7 +155,7 @@ type reader struct {
 	// guard is at the far end of conveyor, which must be drained before any other use of it.
 	conveyor *conveyor
 	guard    *clashGuard
-	// source is the names that the last row gave, readings its values, and moments their times.
+	// source is the names that the last row gave, readings its values, and moments their times. It has just one, unless it is a day.
 	source    keys.Series
 	readings  []reading
 	moments   []timedReadings
@@ -175,7 +175,7 @@ func newReader(f *file, l layout, o Options, order func() (*order, error)) *read
 	for i := range l.sides {
 		l.sides[i].said = map[keys.Series]string{}
 	}
-	return &reader{layout: l, origin: f.origin, options: &o, clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
+	return &reader{layout: l, origin: f.origin, options: &o, moments: make([]timedReadings, 1), clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
 }
 
 func (r *reader) run(rows *rows, sink Sink) (Report, error) {
@@ -183,7 +183,7 @@ func (r *reader) run(rows *rows, sink Sink) (Report, error) {
 	defer r.guard.close()
 	receive := r.guard.add
 	if r.options.LastWins {
-		receive = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+		receive = func(_ int, series *keys.Series, at int64, value float64) error { return sink(*series, at, value) }
 	}
 	r.conveyor = newConveyor(receive)
 	r.clock.sink, r.guard.leadingCopies = r.conveyor.add, r.isExport
@@ -235,7 +235,7 @@ func (r *reader) readAll(rows *rows) error {
 			err = r.parse(row)
 		}
 		if err != nil {
-			err = r.reject(row, err)
+			err = r.reject(*row, err)
 		} else {
 			err = r.deliver(row.line)
 		}
@@ -259,7 +259,7 @@ func (r *reader) deliver(line int) error {
 	r.report.Rows++
 	r.report.Points += len(r.readings)
 	for i := range r.moments {
-		if err := r.clock.deliver(line, r.moments[i].at, &r.source, r.moments[i].readings); err != nil {
+		if err := r.clock.deliver(line, &r.moments[i].at, &r.source, r.moments[i].readings); err != nil {
 			return err
 		}
 	}
@@ -324,25 +324,25 @@ func isTotal(cell string) bool {
 }
 
 // parse checks a whole row, and leaves its values in r.moments.
-func (r *reader) parse(record row) error {
+func (r *reader) parse(record *row) error {
 	cells := record.cells
 	if r.separator == ' ' && record.width() < r.minWidth {
 		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", r.minWidth, record.width())
 	}
-	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
+	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(&row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
 	if r.separator == ' ' && !r.options.NoBlankCells && !r.isTable { // ours has none
-		if err := r.checkSpacing(record); err != nil {
+		if err := r.checkSpacing(*record); err != nil {
 			return err
 		}
 	}
-	var at moment
 	var err error
 	if r.slotted {
+		r.moments = r.moments[:0]
 		_, err = r.times.parser.parse(cells[r.timeColumn])
 	} else {
-		at, err = r.timeOf(cells, "")
+		err = r.readTime(&r.moments[0].at, cells, "")
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.describe(r.timeColumn), err)
@@ -351,11 +351,11 @@ func (r *reader) parse(record row) error {
 		return err
 	}
 	if r.local && !r.slotted {
-		if err := r.checkWallClock(record.line, at, cells); err != nil {
+		if err := r.checkWallClock(record.line, r.moments[0].at, cells); err != nil {
 			return err
 		}
 	}
-	r.readings, r.moments = r.readings[:0], r.moments[:0]
+	r.readings = r.readings[:0]
 	for i := range r.values {
 		column, before := &r.values[i], len(r.readings)
 		err := r.parseValue(cells[column.index], column.channel)
@@ -367,7 +367,7 @@ func (r *reader) parse(record row) error {
 		}
 	}
 	if !r.slotted {
-		r.moments = append(r.moments, timedReadings{at, r.readings})
+		r.moments[0].readings = r.readings
 	}
 	for i := range r.sides {
 		side, cell := &r.sides[i], ""
@@ -417,7 +417,8 @@ func (r *reader) parseValue(cell, channel string) error {
 // placeSlot lets an empty cell stand at a time that the day does not have. At any
 // other it is kept, since it may be what shows the pass through the repeated hour.
 func (r *reader) placeSlot(cells []string, slot string, readings []reading) error {
-	at, err := r.timeOf(cells, slot)
+	var at moment
+	err := r.readTime(&at, cells, slot)
 	if err == nil && (len(readings) > 0 || at.early != at.late) {
 		r.moments = append(r.moments, timedReadings{at, readings})
 	}

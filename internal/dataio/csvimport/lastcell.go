@@ -36,7 +36,7 @@ func (s cellSize) fills(longest cellSize) bool {
 }
 
 // checkLastCell is for every row, as each shows how long its last cell can be.
-func (r *reader) checkLastCell(record row) error {
+func (r *reader) checkLastCell(record *row) error {
 	column := len(record.cells) - 1
 	if column >= len(r.roles) || r.roles[column] == leftOut || r.options.WholeFile {
 		return nil

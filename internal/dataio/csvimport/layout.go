@@ -89,7 +89,7 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	l.findDecimalMark(f, o)
 	// Between spaces a blank cell is no cell, and the one to its right would take its place.
 	if l.separator == ' ' {
-		l.minWidth = max(l.minWidth, row{cells: l.names}.width())
+		l.minWidth = max(l.minWidth, (&row{cells: l.names}).width())
 		if l.header == nil {
 			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
@@ -122,7 +122,7 @@ func (l *layout) nameColumns(o *Options) error {
 	case o.ColumnNames != nil:
 		l.names = slices.Clone(o.ColumnNames)
 	case l.header != nil:
-		l.names = slices.Clone(l.header[:row{cells: l.header}.width()])
+		l.names = slices.Clone(l.header[:(&row{cells: l.header}).width()])
 		if l.separator == ' ' {
 			if err := l.checkNameCount(); err != nil {
 				return err
@@ -285,12 +285,13 @@ func (l *layout) takeGiven(o *Options) (err error) {
 }
 
 // sourceOf returns the names that a row gives, or that flags give in their place.
-func (l *layout) sourceOf(cells []string) keys.Series {
-	return keys.Series{
-		Feeder:  nameIn(cells, l.feederColumn, l.feeder),
-		Meter:   nameIn(cells, l.meterColumn, l.meter),
-		Channel: l.channelText(cells),
-	}
+func (l *layout) sourceOf(cells []string) (s keys.Series) {
+	s.Feeder, s.Meter, s.Channel = l.namesOf(cells)
+	return s
+}
+
+func (l *layout) namesOf(cells []string) (feeder, meter, channel string) {
+	return nameIn(cells, l.feederColumn, l.feeder), nameIn(cells, l.meterColumn, l.meter), l.channelText(cells)
 }
 
 func (l *layout) findIDs(o *Options) error {

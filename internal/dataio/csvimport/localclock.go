@@ -48,6 +48,7 @@ type localClock struct {
 	order     func() (*order, error)
 	rowIsADay bool
 	sink      lineSink
+	emitted   keys.Series
 
 	passes map[passKey]*pass
 	held   int
@@ -56,8 +57,8 @@ type localClock struct {
 	autumn             autumnWatch
 }
 
-// lineSink is a Sink that is told where in the file a point is.
-type lineSink func(line int, series keys.Series, time int64, value float64) error
+// lineSink is a Sink that is told where in the file a point is. It must not keep the pointer.
+type lineSink func(line int, series *keys.Series, time int64, value float64) error
 
 type passKey struct {
 	series keys.Series
@@ -89,9 +90,9 @@ type heldPoint struct {
 
 // deliver passes on one row's readings, or holds them. Rows with the same
 // source follow one another in time.
-func (c *localClock) deliver(line int, at moment, source *keys.Series, readings []reading) error {
+func (c *localClock) deliver(line int, at *moment, source *keys.Series, readings []reading) error {
 	if c.options.Zone == nil && (at.local || c.sawLocal) {
-		if err := c.checkUTC(at, *source); err != nil {
+		if err := c.checkUTC(*at, *source); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
@@ -99,12 +100,13 @@ func (c *localClock) deliver(line int, at moment, source *keys.Series, readings 
 	if at.early == at.late {
 		return c.emit(line, at.early+at.length, source, readings)
 	}
-	return c.follow(line, at, source, readings)
+	return c.follow(line, *at, source, readings)
 }
 
 func (c *localClock) emit(line int, at int64, source *keys.Series, readings []reading) error {
 	for _, r := range readings {
-		if err := c.sink(line, r.of(source), at, r.value); err != nil {
+		c.emitted.Feeder, c.emitted.Meter, c.emitted.Channel = source.Feeder, source.Meter, r.channel
+		if err := c.sink(line, &c.emitted, at, r.value); err != nil {
 			return err
 		}
 	}
@@ -172,7 +174,7 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 		return c.cannotTell(line, errors.New("this row may be its second pass or repeat the first; pass --doubled-rows passes or --doubled-rows copies"))
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
 		for _, point := range p.held {
-			if err := c.sink(point.line, point.series, point.at, point.value); err != nil {
+			if err := c.sink(point.line, &point.series, point.at, point.value); err != nil {
 				return err
 			}
 		}
@@ -235,7 +237,7 @@ func (c *localClock) putInNamedPass(p *pass) error {
 		}
 	}
 	for _, point := range p.held {
-		if err := c.sink(point.line, point.series, point.named, point.value); err != nil {
+		if err := c.sink(point.line, &point.series, point.named, point.value); err != nil {
 			return err
 		}
 	}

@@ -16,13 +16,18 @@ type idWatch struct {
 	doubted, sawNoFeeder, sawNoChannel bool
 }
 
-func (r *reader) parseNames(row row) error {
-	series, first := r.sourceOf(row.cells), r.report.Rows == 0
-	sameFeeder, sameChannel := series.Feeder == r.source.Feeder, series.Channel == r.source.Channel
-	r.ids.feedersUnmerged = r.ids.feedersUnmerged || sameFeeder && series.Feeder != ""
-	r.ids.channelsUnmerged = r.ids.channelsUnmerged || sameChannel && series.Channel != ""
-	// Most rows change no name, or only go on to another numbered meter.
-	if first || !sameFeeder || !sameChannel || series.Meter != r.source.Meter && (len(series.Meter) > keys.MaxIDLength || !isDigits(series.Meter)) {
+func (r *reader) parseNames(row *row) error {
+	feeder, meter, channel := r.namesOf(row.cells)
+	sameFeeder, sameMeter, sameChannel := feeder == r.source.Feeder, meter == r.source.Meter, channel == r.source.Channel
+	r.ids.feedersUnmerged = r.ids.feedersUnmerged || sameFeeder && feeder != ""
+	r.ids.channelsUnmerged = r.ids.channelsUnmerged || sameChannel && channel != ""
+	// Most rows change no name, or only go on to another numbered meter. Names that stay keep their addresses, and so compare quickly.
+	switch usual := r.report.Rows > 0 && sameFeeder && sameChannel; {
+	case usual && sameMeter:
+	case usual && len(meter) <= keys.MaxIDLength && isDigits(meter):
+		r.source.Meter = meter
+	default:
+		series := keys.Series{Feeder: feeder, Meter: meter, Channel: channel}
 		if err := checkNames(series, !r.isExport && r.channelColumns != nil && r.values[0].channel == ""); err != nil {
 			return err
 		}
@@ -32,8 +37,8 @@ func (r *reader) parseNames(row row) error {
 		if err := r.doubtNames(series, r.isTable || r.isExport && row.idsQuoted); err != nil {
 			return err
 		}
+		r.source = series
 	}
-	r.source = series
 	return nil
 }
 

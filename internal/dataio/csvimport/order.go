@@ -94,7 +94,7 @@ func (l *layout) surveyOrder(f *file) (o *order, err error) {
 	o = &order{hours: map[passKey]*crossing{}}
 	f.split(f.again(), l.separator).visit(func(r row) bool {
 		if r.line >= l.firstLine && len(r.cells) >= l.minWidth {
-			if at, bad := l.timeOf(r.cells, ""); bad == nil {
+			if at := (moment{}); l.readTime(&at, r.cells, "") == nil {
 				err = o.add(l.sourceOf(r.cells), at, l.times.zone.zone)
 			}
 		}

@@ -111,9 +111,11 @@ func (t *timeReader) isLocal(text string) bool {
 	return err == nil && stamp.local
 }
 
-func (t *timeReader) read(text string) (moment, error) {
+// read sets a moment in place. Returning one through each caller took longer than parsing it.
+func (t *timeReader) read(at *moment, text string) (err error) {
 	if t.options.PeriodEdge.chosen() {
-		return t.period(text)
+		*at, err = t.period(text)
+		return err
 	}
 	stamp, err := t.parser.parse(text)
 	if err != nil || !t.offsets && !stamp.local && text[len(text)-1] != 'Z' {
@@ -122,18 +124,23 @@ func (t *timeReader) read(text string) (moment, error) {
 			if err == nil {
 				advice += ", or --period-edge none if it ends in an offset"
 			}
-			return moment{}, ambiguity{fmt.Errorf("%.60q looks like a period; %s", text, advice)}
+			return ambiguity{fmt.Errorf("%.60q looks like a period; %s", text, advice)}
 		}
 	}
 	if err != nil {
-		return moment{}, err
+		return err
 	}
 	if t.options.Midnight == DayEnd {
 		if w, _ := scanWritten(text); w.clock == 0 {
 			stamp.nanos += day
 		}
 	}
-	return t.zone.place(stamp)
+	if offset, known := t.zone.steadyOffset(stamp); known {
+		at.set(stamp, offset)
+		return nil
+	}
+	*at, err = t.zone.place(stamp)
+	return err
 }
 
 func (t *timeReader) period(text string) (moment, error) {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 const (
@@ -33,10 +32,10 @@ type row struct {
 	gaps []gap
 }
 
-func (r row) blank() bool { return r.width() == 0 }
+func (r *row) blank() bool { return r.width() == 0 }
 
 // width leaves out empty cells at the end.
-func (r row) width() int {
+func (r *row) width() int {
 	n := len(r.cells)
 	for n > 0 && r.cells[n-1] == "" {
 		n--
@@ -188,91 +187,3 @@ func (r *rows) visit(visit func(row) (more bool)) (stopped bool) {
 	}
 }
 
-// block is consecutive rows, and the error that followed them.
-type block struct {
-	rows    []row
-	cells   []string
-	err     error
-	errLine int
-}
-
-func (r *rows) fill(b *block) {
-	b.rows, b.cells, b.err = b.rows[:0], b.cells[:0], nil
-	if r.fillPlain(b) {
-		return
-	}
-	for end := r.csv.InputOffset() + blockBytes; r.csv.InputOffset() < end; {
-		next, err := r.next()
-		if err != nil {
-			b.err, b.errLine = err, next.line
-			return
-		}
-		start := len(b.cells)
-		b.cells = append(b.cells, next.cells...)
-		next.cells = b.cells[start:]
-		b.rows = append(b.rows, next)
-	}
-}
-
-// fillPlain splits the next lines as csv would, unless they have quotes. It makes one string for all their cells.
-func (r *rows) fillPlain(b *block) bool {
-	r.limit.N = maxRowBytes
-	ahead, _ := r.text.Peek(blockBytes) // the decoder gives its error again, to csv
-	ahead = ahead[:bytes.LastIndexByte(ahead, '\n')+1]
-	if len(ahead) == 0 || r.csv.Comma == ' ' || r.csv.Comma >= utf8.RuneSelf || bytes.IndexByte(ahead, '"') >= 0 {
-		return false
-	}
-	text, separator := string(ahead), byte(r.csv.Comma)
-	_, _ = r.text.Discard(len(ahead)) // they are in the buffer
-	for line := range strings.Lines(text) {
-		r.line++
-		r.passed++
-		if line == "\n" || line == "\r\n" {
-			continue
-		}
-		start := len(b.cells)
-		for end := strings.IndexByte(line, separator); end >= 0; end = strings.IndexByte(line, separator) {
-			b.cells, line = append(b.cells, trim(line[:end])), line[end+1:]
-		}
-		b.cells = append(b.cells, trim(line[:len(line)-1]))
-		b.rows = append(b.rows, row{line: r.line, cells: b.cells[start:]})
-	}
-	return true
-}
-
-func trim(cell string) string {
-	if cell != "" && cell[0]-'!' < '~'-' ' && cell[len(cell)-1]-'!' < '~'-' ' {
-		return cell
-	}
-	return strings.TrimSpace(cell)
-}
-
-// readAhead yields every row, while a second goroutine splits the next block into cells.
-func (r *rows) readAhead(yield func(row, error) bool) {
-	const blocks = 3
-	empty, full := make(chan *block, blocks), make(chan *block, blocks)
-	defer close(empty)
-	for range blocks {
-		empty <- new(block)
-	}
-	go func() {
-		for b := range empty {
-			r.fill(b)
-			last := b.err != nil && !errors.Is(b.err, errQuoting)
-			if full <- b; last {
-				return
-			}
-		}
-	}()
-	for b := range full {
-		for _, next := range b.rows {
-			if !yield(next, nil) {
-				return
-			}
-		}
-		if b.err != nil && (errors.Is(b.err, io.EOF) || !yield(row{line: b.errLine}, b.err) || !errors.Is(b.err, errQuoting)) {
-			return
-		}
-		empty <- b
-	}
-}

@@ -160,7 +160,8 @@ func (l *layout) leaveOut(side sideColumn, o *Options) error {
 		}
 		k := key{l.sourceOf(r.cells), l.timeText(r.cells)}
 		earlier, ok := seen[k]
-		if at, err := l.times.read(k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
+		var at moment
+		if err := l.times.read(&at, k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
 			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %s, --meter-column %[4]s or --ignore-column %[4]s",
 				l.describe(column), earlier.line, r.line, l.flagFor(column))
 		}

@@ -16,7 +16,7 @@ const spoolBytes = 512 << 10
 // spool is a sequence of entries that moves to a temporary file as it grows.
 // A failure to write shows only on reading, since most spools are never read.
 type spool struct {
-	// recent follows what the file has, and ends with last.
+	// recent follows what the file has, and ends with last, whose value is not kept.
 	recent []byte
 	last   entry
 	// older may be on its way to the file, in which case writing is set.
@@ -28,9 +28,6 @@ type spool struct {
 }
 
 func (s *spool) spill() {
-	if len(s.recent) < spoolBytes {
-		return
-	}
 	if s.await(); s.file == nil && s.err == nil {
 		s.file, s.err = temporaryFile()
 	}
@@ -95,7 +92,7 @@ const (
 )
 
 // add appends an entry and, after it, any names.
-func (s *spool) add(e entry, names ...string) {
+func (s *spool) add(e *entry, names ...string) {
 	order, start := binary.LittleEndian, len(s.recent)
 	b, flags := order.AppendUint64(append(s.recent, 0), e.bits), byte(0)
 	if e.series != s.last.series || e.feeder != s.last.feeder {
@@ -110,11 +107,13 @@ func (s *spool) add(e entry, names ...string) {
 		b, flags = order.AppendUint64(b, uint64(e.line)), flags|otherLine
 	}
 	b[start] = flags
-	s.recent, s.last = b, e
+	s.recent, s.last.series, s.last.feeder, s.last.time, s.last.line = b, e.series, e.feeder, e.time, e.line
 	for _, name := range names {
 		s.recent = append(append(s.recent, name...), 0) // which no name holds
 	}
-	s.spill()
+	if len(s.recent) >= spoolBytes {
+		s.spill()
+	}
 }
 
 // each visits the entries in order, and fills names for each, which must be as many as were added.

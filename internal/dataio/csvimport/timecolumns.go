@@ -46,25 +46,27 @@ func (l *layout) timeText(cells []string) string {
 	return text
 }
 
-// timeOf reads the time of a row or, if it is a whole day, of one slot.
-func (l *layout) timeOf(cells []string, slot string) (moment, error) {
+// readTime reads the time of a row or, if it is a whole day, of one slot.
+func (l *layout) readTime(at *moment, cells []string, slot string) (err error) {
 	filled := func() bool {
 		return slices.ContainsFunc(l.values, func(v valueColumn) bool { return v.slot == slot && v.index < len(cells) && !isMissing(cells[v.index]) })
 	}
 	switch numbered := l.times.options.Period != 0; {
 	case numbered && l.slotted:
-		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], slot, filled)
+		*at, err = l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], slot, filled)
+		return err
 	case numbered && l.clockColumn != none:
-		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn], filled)
+		*at, err = l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn], filled)
+		return err
 	case l.slotted:
-		return l.times.read(cells[l.timeColumn] + " " + slot)
+		return l.times.read(at, cells[l.timeColumn] + " " + slot)
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
-		return moment{}, fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
+		return fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
 	case l.suffixColumn != none && hasOddMinutes(cells[l.suffixColumn]):
-		return moment{}, ambiguity{fmt.Errorf("%s seemed to complete it, but %.40q is no zone's offset; mend it, or pass --ignore-column %s",
+		return ambiguity{fmt.Errorf("%s seemed to complete it, but %.40q is no zone's offset; mend it, or pass --ignore-column %s",
 			l.describe(l.suffixColumn), cells[l.suffixColumn], l.flagFor(l.suffixColumn))}
 	}
-	return l.times.read(l.timeText(cells))
+	return l.times.read(at, l.timeText(cells))
 }
 
 func hasOddMinutes(offset string) bool {
@@ -166,8 +168,8 @@ func (l *layout) checkAgreement(others []int) error {
 			if len(r.cells) < max(l.minWidth, other+1) {
 				continue
 			}
-			a, err := l.timeOf(r.cells, "")
-			if err != nil {
+			var a moment
+			if l.readTime(&a, r.cells, "") != nil {
 				continue
 			}
 			if compared++; !l.agrees(a, r.cells[other]) {

@@ -26,20 +26,30 @@ type zoneTable struct {
 	steadyFrom, steadyTo, offset int64
 }
 
-func (z *zoneTable) place(s stamp) (moment, error) {
+// steadyOffset returns a time's offset, if it is known to have just one.
+func (z *zoneTable) steadyOffset(s stamp) (offset int64, known bool) {
+	if !s.local || z.zone == nil {
+		return 0, true
+	}
+	return z.offset, s.nanos >= z.steadyFrom && s.nanos < z.steadyTo
+}
+
+func (at *moment) set(s stamp, offset int64) {
+	at.early, at.late, at.wall, at.length, at.lateLength, at.local = s.nanos-offset, s.nanos-offset, s.nanos, 0, 0, s.local
+}
+
+func (z *zoneTable) place(s stamp) (at moment, _ error) {
+	if offset, known := z.steadyOffset(s); known {
+		at.set(s, offset)
+		return at, nil
+	}
 	zone := z.zone
-	if !s.local || zone == nil {
-		return moment{early: s.nanos, late: s.nanos, wall: s.nanos, local: s.local}, nil
-	}
-	if s.nanos >= z.steadyFrom && s.nanos < z.steadyTo {
-		return moment{early: s.nanos - z.offset, late: s.nanos - z.offset, wall: s.nanos, local: true}, nil
-	}
 	offsetAt := func(nanos int64) int64 {
 		_, seconds := time.Unix(0, nanos).In(zone).Zone()
 		return int64(seconds) * 1e9
 	}
 	before, after := offsetAt(s.nanos-day), offsetAt(s.nanos+day)
-	at := moment{early: math.MaxInt64, late: math.MinInt64, wall: s.nanos, local: true}
+	at = moment{early: math.MaxInt64, late: math.MinInt64, wall: s.nanos, local: true}
 	for _, offset := range []int64{before, after} {
 		if instant := s.nanos - offset; offsetAt(instant) == offset {
 			at.early, at.late = min(at.early, instant), max(at.late, instant)

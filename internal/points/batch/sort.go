@@ -32,10 +32,15 @@ func (b *Builder) sort() {
 	s, n := &b.sorter, len(b.points)
 	s.words, s.spare, s.windows = resize(s.words, n), resize(s.spare, n), resize(s.windows, n)
 	b.names = slices.Grow(b.names, windowSize)
-	for i := range s.words {
-		s.words[i] = uint64(i)
+	firsts := s.words[:0]
+	for i := range b.points {
+		if b.beginsRun(i) {
+			firsts = append(firsts, uint64(i))
+		}
 	}
-	b.sortWords(s.words, 0)
+	if b.sortWords(firsts, 0); len(firsts) < n {
+		b.spreadRuns(s.spare[:copy(s.spare, firsts)])
+	}
 
 	sorted := resize(s.points, n)[:0]
 	for _, word := range s.words {
@@ -46,6 +51,29 @@ func (b *Builder) sort() {
 		sorted = append(sorted, p)
 	}
 	b.points, s.points = sorted, b.points
+}
+
+// A run is points of one series that were added together and in order, as history is. Only its first need be sorted.
+func (b *Builder) beginsRun(i int) bool {
+	return i == 0 || b.points[i].series != b.points[i-1].series || b.points[i].time <= b.points[i-1].time
+}
+
+// spreadRuns makes the words of all points from those of the runs' sorted firsts.
+func (b *Builder) spreadRuns(firsts []uint64) {
+	words := b.sorter.words[:0]
+	for len(firsts) > 0 {
+		start, series, overlap := len(words), b.points[uint32(firsts[0])].series, false
+		for ; len(firsts) > 0 && b.sameSeries(b.points[uint32(firsts[0])].series, series); firsts = firsts[1:] {
+			first := int(uint32(firsts[0]))
+			overlap = overlap || len(words) > start && b.points[first].time <= b.points[words[len(words)-1]].time
+			for i := first; i == first || i < len(b.points) && !b.beginsRun(i); i++ {
+				words = append(words, uint64(i))
+			}
+		}
+		if overlap {
+			b.sortByComparing(words[start:])
+		}
+	}
 }
 
 // Places returns where each point is now, in the order of adding. A point that gave way has the place of the one that won.
@@ -89,6 +117,10 @@ func (b *Builder) sortWords(words []uint64, depth uint32) {
 			return
 		}
 	}
+	b.sortByComparing(words)
+}
+
+func (b *Builder) sortByComparing(words []uint64) {
 	slices.SortFunc(words, func(x, y uint64) int {
 		if order := b.compare(&b.points[uint32(x)], &b.points[uint32(y)]); order != 0 {
 			return order
