@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"sync"
 
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
@@ -91,9 +92,15 @@ type twinKey struct {
 func mayBeTwins(points *batch.Builder) iter.Seq2[int, twinKey] {
 	return func(yield func(int, twinKey) bool) {
 		repeated := repeatedMeters(points)
-		for i := 0; len(repeated) > 0 && i < points.Len(); i++ {
+		var pair []byte
+		for i, isRepeated := 0, false; len(repeated) > 0 && i < points.Len(); i++ {
 			series, time, _ := points.Point(i)
-			if _, hash := hashMeter(series); repeated[hash] && !yield(i, twinKey{string(series[len(keys.FirstID(series)):]), time}) {
+			if i == 0 || !bytes.HasPrefix(series, pair) {
+				var hash uint32
+				pair, hash = hashMeter(series)
+				isRepeated = repeated[hash]
+			}
+			if isRepeated && !yield(i, twinKey{string(series[len(keys.FirstID(series)):]), time}) {
 				return
 			}
 		}
@@ -106,15 +113,22 @@ func repeatedMeters(points *batch.Builder) map[uint32]bool {
 	if last, _, _ := points.Point(points.Len() - 1); bytes.HasPrefix(last, keys.FirstID(first)) {
 		return nil
 	}
-	repeated, table := map[uint32]bool{}, make([]uint32, 2<<bits.Len(uint(points.Len())))
-	var pair []byte
+	room := meterTables.Get().(*[]uint32)
+	defer meterTables.Put(room)
+	*room = append((*room)[:0], make([]uint32, 2<<bits.Len(uint(points.Len())))...)
+	repeated, table := map[uint32]bool{}, *room
+	var lastPair []byte
+	var lastHash uint32
 	for i := range points.Len() {
 		series, _, _ := points.Point(i)
-		if i > 0 && bytes.HasPrefix(series, pair) {
+		if i > 0 && &series[0] == &lastPair[0] {
 			continue
 		}
-		var hash uint32
-		pair, hash = hashMeter(series)
+		pair, hash := hashMeter(series)
+		same := hash == lastHash && bytes.Equal(pair, lastPair)
+		if lastPair, lastHash = pair, hash; same {
+			continue
+		}
 		at := int(hash>>1) & (len(table) - 1)
 		for table[at] != 0 && table[at] != hash {
 			at = (at + 1) & (len(table) - 1)
@@ -127,7 +141,10 @@ func repeatedMeters(points *batch.Builder) map[uint32]bool {
 	return repeated
 }
 
-var meterSeed = maphash.MakeSeed()
+var (
+	meterTables = sync.Pool{New: func() any { return new([]uint32) }}
+	meterSeed   = maphash.MakeSeed()
+)
 
 // hashMeter returns a series' key without its channel, and a hash of its meter that is never zero.
 func hashMeter(series []byte) (pair []byte, hash uint32) {

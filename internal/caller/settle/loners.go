@@ -31,26 +31,55 @@ type Loners struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (l *Loners) bitsOf(series []byte) (word *atomic.Uint64, bits uint64) {
+// mark is the bits of a point's meter in the filter.
+type mark struct {
+	point int
+	word  *atomic.Uint64
+	bits  uint64
+}
+
+func (m *mark) set()   { m.word.Or(m.bits) }
+func (m *mark) clear() { m.word.And(^m.bits) }
+
+// eachMark visits those of some points with no feeder whose meters are in the filter, or else those whose meters are not.
+func (l *Loners) eachMark(points *batch.Builder, from, to int, present bool, visit func(*mark)) {
 	l.made.Do(func() { l.words = new([1 << lonerWordBits]atomic.Uint64) })
-	_, meter, _, _ := keys.Cut(series)
-	hash := uint64(crc32.Checksum(meter, castagnoli)) * 0x9e3779b97f4a7c15
-	return &l.words[hash>>(64-lonerWordBits)], 1<<(hash>>39&63) | 1<<(hash>>33&63) | 1<<(hash>>27&63) | 1<<(hash>>21&63)
+	// The words of a group are loaded in a loop of their own, so that their cache misses overlap.
+	const group = 64
+	marks, missing, words := make([]mark, 0, group), [group]uint64{}, l.words[:]
+	for from < to {
+		for marks = marks[:0]; from < to && len(marks) < group; from++ {
+			if series, _, _ := points.Point(from); turns.Unnamed(series) {
+				_, meter, _, _ := keys.Cut(series)
+				hash := uint64(crc32.Checksum(meter, castagnoli)) * 0x9e3779b97f4a7c15
+				marks = append(marks, mark{from, &words[hash>>(64-lonerWordBits)], 1<<(hash>>39&63) | 1<<(hash>>33&63) | 1<<(hash>>27&63) | 1<<(hash>>21&63)})
+			}
+		}
+		for i, m := range marks {
+			missing[i] = m.bits &^ m.word.Load()
+		}
+		for i := range marks {
+			if missing[i] == 0 == present {
+				visit(&marks[i])
+			}
+		}
+	}
 }
 
 // cover reports whether all of a batch's points have no feeder, and are likely to be those of loners, or else new.
 func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
-	var strangers []int
+	var strangers []mark
 	var last []byte
 	for i := range points.Len() {
-		series, _, _ := points.Point(i)
-		if !turns.Unnamed(series) {
+		if series, _, _ := points.Point(i); !turns.Unnamed(series) {
 			return false, nil
 		}
-		if word, bits := l.bitsOf(series); word.Load()&bits != bits && string(turns.PairOf(series)) != string(last) {
-			strangers, last = append(strangers, i), turns.PairOf(series)
-		}
 	}
+	l.eachMark(points, 0, points.Len(), false, func(m *mark) {
+		if series, _, _ := points.Point(m.point); string(turns.PairOf(series)) != string(last) {
+			strangers, last = append(strangers, *m), turns.PairOf(series)
+		}
+	})
 	if len(strangers) == 0 {
 		return true, nil
 	}
@@ -66,13 +95,15 @@ func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 	}
 	var sample []Reading
 	for i := gap / 2; i < len(strangers); i += gap {
-		for _, r := range readingsIn(points, strangers[i], strangers[i]+1) {
+		for _, r := range readingsIn(points, strangers[i].point, strangers[i].point+1) {
 			sample = append(sample, r)
 		}
 	}
 	holders, err := finder.Holders(sample, false)
 	if err == nil && holders.Alone {
-		l.note(points, 0, points.Len(), true)
+		for i := range strangers {
+			strangers[i].set()
+		}
 	}
 	// Meters that have had feeders are not noted, since their next batch may well be of corrections.
 	return err == nil && len(holders.Of) == 0, err
@@ -80,13 +111,9 @@ func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 
 // note takes the outcome of a look-up of some points with no feeder. Forgetting one meter may forget others, which costs them a look-up.
 func (l *Loners) note(points *batch.Builder, from, to int, alone bool) {
-	for i := from; i < to; i++ {
-		if series, _, _ := points.Point(i); turns.Unnamed(series) {
-			if word, bits := l.bitsOf(series); alone {
-				word.Or(bits)
-			} else if word.Load()&bits == bits {
-				word.And(^bits)
-			}
-		}
+	if alone {
+		l.eachMark(points, from, to, false, (*mark).set)
+	} else {
+		l.eachMark(points, from, to, true, (*mark).clear)
 	}
 }
