@@ -172,10 +172,12 @@ func (p *Parser) emitShaped(sink Sink) (addedBytes int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	feeder, meter := s.ids[holeFeeder], s.ids[holeMeter]
+	var pt point
 	var refused fieldErrors
+	pt.feeder, pt.meter, pt.time, pt.stamped = s.ids[holeFeeder], s.ids[holeMeter], at, !s.hasTime
 	for i, channel := range s.last.channels {
-		addedBytes += p.add(sink, point{feeder, meter, channel, at, s.values[i], !s.hasTime}, &refused)
+		pt.channel, pt.value = channel, s.values[i]
+		addedBytes += p.add(sink, &pt, &refused)
 	}
 	return addedBytes, refused.err(addedBytes > 0)
 }
@@ -188,13 +190,13 @@ type point struct {
 }
 
 // add notes why a point was refused, so that its line can go on.
-func (p *Parser) add(sink Sink, pt point, refused *fieldErrors) (addedBytes int) {
+func (p *Parser) add(sink Sink, pt *point, refused *fieldErrors) (addedBytes int) {
 	if len(pt.feeder) == 0 {
 		p.feederless++
 	}
 	var err error
 	if pt.stamped {
-		err = p.Stream.claim(&pt, p.linesRead+1)
+		err = p.Stream.claim(pt, p.linesRead+1)
 	}
 	if err == nil {
 		err = sink.AddBytes(pt.feeder, pt.meter, pt.channel, pt.time, pt.value)
@@ -227,7 +229,7 @@ func (p *Parser) emit(sink Sink, plainText []byte) (addedBytes int, err error) {
 	var refused fieldErrors
 	for _, f := range l.fields {
 		p.channel = l.appendChannel(p.channel[:0], f.key)
-		addedBytes += p.add(sink, point{feeder, meter, p.channel, at, f.value, !l.hasTime}, &refused)
+		addedBytes += p.add(sink, &point{feeder, meter, p.channel, at, f.value, !l.hasTime}, &refused)
 	}
 	if err := refused.err(addedBytes > 0); err != nil {
 		return addedBytes, err

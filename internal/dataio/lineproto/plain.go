@@ -2,6 +2,7 @@ package lineproto
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -116,7 +117,7 @@ func plainNumber(text []byte) (float64, bool) {
 		return 1, true
 	case string(text) == "false":
 		return 0, true
-	case text[0] == '+' || len(bytes.TrimLeft(text, "0123456789.-+e")) > 0:
+	case text[0] == '+' || slices.ContainsFunc(text, func(c byte) bool { return c-'0' > 9 && c != '.' && c != '-' && c != '+' && c != 'e' }):
 		return 0, false
 	}
 	number, err := strconv.ParseFloat(string(text), 64)

@@ -2,6 +2,7 @@ package lineproto
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -19,6 +20,17 @@ type shape struct {
 type step struct {
 	text string
 	hole hole
+	// first is the text's first 16 bytes, and mask covers as many as it has.
+	first, mask [2]uint64
+}
+
+func newStep(text []byte, kind hole) step {
+	s := step{text: string(text), hole: kind}
+	for i, c := range text[:min(len(text), 16)] {
+		s.first[i/8] |= uint64(c) << (i % 8 * 8)
+		s.mask[i/8] |= 0xff << (i % 8 * 8)
+	}
+	return s
 }
 
 type hole uint8
@@ -76,8 +88,13 @@ func (s *shapes) read(text []byte) (size int) {
 func (s *shapes) fit(shape *shape, text []byte) (size int) {
 	s.ids[holeFeeder], s.values = nil, s.values[:0]
 	at := 0
-	for _, step := range shape.steps {
-		if len(text)-at < len(step.text) || string(text[at:at+len(step.text)]) != step.text {
+	for i := range shape.steps {
+		step, rest := &shape.steps[i], text[at:]
+		if len(step.text) > 16 || len(rest) < 16 {
+			if len(rest) < len(step.text) || string(rest[:len(step.text)]) != step.text {
+				return 0
+			}
+		} else if (binary.LittleEndian.Uint64(rest)^step.first[0])&step.mask[0]|(binary.LittleEndian.Uint64(rest[8:])^step.first[1])&step.mask[1] != 0 {
 			return 0
 		}
 		start := at + len(step.text)
@@ -117,7 +134,7 @@ func (s *shapes) learn(text []byte, l *line, feeder, meter []byte) {
 	}
 	learnt, at := new(shape), 0
 	add := func(kind hole, start, end int) {
-		learnt.steps, at = append(learnt.steps, step{string(text[at:start]), kind}), end
+		learnt.steps, at = append(learnt.steps, newStep(text[at:start], kind)), end
 	}
 	ids, order := [...][]byte{holeFeeder: feeder, holeMeter: meter}, []hole{holeFeeder, holeMeter}
 	if cap(meter) > cap(feeder) {
