@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"iter"
 	"math/bits"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -16,8 +18,10 @@ type block struct {
 	cells   []string
 	err     error
 	errLine int
-	// plain takes the place of rows if they have no quotes. It passes between cores in a fraction of the bytes.
-	plain plainLines
+	// plain takes the place of rows if they have no quotes. Another goroutine prepares it, and the draft.
+	plain    plainLines
+	draft    draft
+	prepared sync.WaitGroup
 }
 
 type plainLines struct {
@@ -28,9 +32,13 @@ type plainLines struct {
 	line int
 }
 
-func (r *rows) fill(b *block) {
+func (r *rows) fill(b *block, prepare func(*block)) {
 	b.rows, b.cells, b.plain.ends, b.err = b.rows[:0], b.cells[:0], b.plain.ends[:0], nil
-	if r.fillPlain(&b.plain) {
+	if b.draft.end = nil; r.fillPlain(&b.plain) {
+		b.prepared.Go(func() {
+			b.plain.ends = appendEnds(b.plain.ends, []byte(b.plain.text), byte(r.csv.Comma))
+			prepare(b)
+		})
 		return
 	}
 	for end := r.csv.InputOffset() + blockBytes; r.csv.InputOffset() < end; {
@@ -54,7 +62,7 @@ func (r *rows) fillPlain(p *plainLines) bool {
 	if len(ahead) == 0 || r.csv.Comma == ' ' || r.csv.Comma >= utf8.RuneSelf || bytes.IndexByte(ahead, '"') >= 0 {
 		return false
 	}
-	*p = plainLines{string(ahead), appendEnds(p.ends, ahead, byte(r.csv.Comma)), r.line}
+	p.text, p.line = string(ahead), r.line
 	lines := bytes.Count(ahead, []byte("\n"))
 	r.line, r.passed = r.line+lines, r.passed+lines
 	_, _ = r.text.Discard(len(ahead)) // they are in the buffer
@@ -86,10 +94,10 @@ func appendEnds(ends []uint32, text []byte, separator byte) []uint32 {
 	return ends
 }
 
-// each splits the lines as csv would, and reports whether yield took them all.
-func (p *plainLines) each(next *row, yield func(*row, error) bool) bool {
-	text, cells, start := p.text, next.cells[:0], uint32(0)
-	next.line = p.line
+// all splits the lines as csv would. A row is valid until the next.
+func (p *plainLines) all(yield func(*row, error) bool) {
+	text, next, start := p.text, &row{line: p.line}, uint32(0)
+	var cells []string
 	for _, end := range p.ends {
 		cell := text[start:end]
 		if cells, start = append(cells, cell), end+1; !isTrim(cell) {
@@ -100,47 +108,53 @@ func (p *plainLines) each(next *row, yield func(*row, error) bool) bool {
 		}
 		next.line++
 		if next.cells = cells; (len(cells) > 1 || cell != "" && cell != "\r") && !yield(next, nil) {
-			return false
+			return
 		}
 		cells = cells[:0]
 	}
-	return true
 }
 
 func isTrim(cell string) bool {
 	return cell != "" && cell[0]-'!' < '~'-' ' && cell[len(cell)-1]-'!' < '~'-' '
 }
 
-// readAhead yields every row, while a second goroutine finds the cells of the next block. A row is valid until the next.
-func (r *rows) readAhead(yield func(*row, error) bool) {
-	const blocks = 3
-	empty, full := make(chan *block, blocks), make(chan *block, blocks)
-	defer close(empty)
-	for range blocks {
-		empty <- new(block)
+func (b *block) all(yield func(*row, error) bool) {
+	b.plain.all(yield)
+	for i := range b.rows {
+		if !yield(&b.rows[i], nil) {
+			return
+		}
 	}
-	go func() {
-		for b := range empty {
-			r.fill(b)
-			last := b.err != nil && !errors.Is(b.err, errQuoting)
-			if full <- b; last {
+	if b.err != nil && !errors.Is(b.err, io.EOF) {
+		yield(&row{line: b.errLine}, b.err)
+	}
+}
+
+func (b *block) isLast() bool { return b.err != nil && !errors.Is(b.err, errQuoting) }
+
+// blocks yields each until the next, while other goroutines read and prepare later ones.
+func (r *rows) blocks(prepare func(*block)) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		const ahead = 8
+		empty, full := make(chan *block, ahead), make(chan *block, ahead)
+		defer close(empty)
+		for range ahead {
+			empty <- new(block)
+		}
+		go func() {
+			defer close(full)
+			for b := range empty {
+				r.fill(b, prepare)
+				if full <- b; b.isLast() {
+					return
+				}
+			}
+		}()
+		for b := range full {
+			if b.prepared.Wait(); !yield(b) {
 				return
 			}
+			empty <- b
 		}
-	}()
-	var plain row
-	for b := range full {
-		if !b.plain.each(&plain, yield) {
-			return
-		}
-		for i := range b.rows {
-			if !yield(&b.rows[i], nil) {
-				return
-			}
-		}
-		if b.err != nil && (errors.Is(b.err, io.EOF) || !yield(&row{line: b.errLine}, b.err) || !errors.Is(b.err, errQuoting)) {
-			return
-		}
-		empty <- b
 	}
 }

@@ -37,22 +37,36 @@ func newConveyor(receive lineSink) *conveyor {
 				p := &points[0]
 				err = receive(p.line, &next.series[p.series], p.time, p.value)
 			}
-			next.series, next.points, next.err = next.series[:0], next.points[:0], err
+			next.reset()
+			next.err = err
 			c.empty <- next
 		}
 	}()
 	return c
 }
 
+func (c *crate) add(line int, series *keys.Series, at int64, value float64) {
+	if n := len(c.series); n == 0 || series.Meter != c.series[n-1].Meter || series.Channel != c.series[n-1].Channel || series.Feeder != c.series[n-1].Feeder {
+		c.series = append(c.series, *series)
+	}
+	c.points = append(c.points, linePoint{line, len(c.series) - 1, at, value})
+}
+
+func (c *crate) reset() { c.series, c.points = c.series[:0], c.points[:0] }
+
 // add may return the error of an earlier point.
 func (c *conveyor) add(line int, series *keys.Series, at int64, value float64) error {
-	f := c.filling
-	if n := len(f.series); n == 0 || series.Meter != f.series[n-1].Meter || series.Channel != f.series[n-1].Channel || series.Feeder != f.series[n-1].Feeder {
-		f.series = append(f.series, *series)
-	}
-	if f.points = append(f.points, linePoint{line, len(f.series) - 1, at, value}); len(f.points) == cratePoints {
+	if c.filling.add(line, series, at, value); len(c.filling.points) == cratePoints {
 		c.pass()
 	}
+	return c.err
+}
+
+// addAll is add for the points of another crate, which it leaves empty.
+func (c *conveyor) addAll(other *crate) error {
+	c.pass()
+	*c.filling, *other = *other, *c.filling
+	c.pass()
 	return c.err
 }
 

@@ -146,7 +146,7 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	return newReader(file, *layout, o, order).run(file.rows(layout.separator), sink)
 }
 
-// reader turns rows into points, in one pass through a file.
+// reader turns rows into points, in one pass through a file. What it carries from row to row must be known to draft.go.
 type reader struct {
 	layout
 	origin
@@ -224,7 +224,18 @@ type ambiguity struct{ error }
 func (a ambiguity) Unwrap() error { return a.error }
 
 func (r *reader) readAll(rows *rows) error {
-	for row, err := range rows.readAhead {
+	var drafts drafter
+	for b := range rows.blocks(drafts.prepare) {
+		if err := r.readBlock(b); err != nil {
+			return err
+		}
+		drafts.follow(r)
+	}
+	return cmp.Or(r.midnights.finish(), r.clock.finish(), r.times.finish())
+}
+
+func (r *reader) readBlock(b *block) error {
+	for row, err := range b.all {
 		switch {
 		case err != nil && !errors.Is(err, errQuoting):
 			return err
@@ -236,14 +247,14 @@ func (r *reader) readAll(rows *rows) error {
 		}
 		if err != nil {
 			err = r.reject(*row, err)
-		} else {
-			err = r.deliver(row.line)
+		} else if err = r.deliver(row.line); err == nil && b.draft.fits(r, row.line) {
+			return r.adopt(&b.draft)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return cmp.Or(r.midnights.finish(), r.clock.finish(), r.times.finish())
+	return nil
 }
 
 func (r *reader) deliver(line int) error {

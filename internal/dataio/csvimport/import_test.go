@@ -131,6 +131,16 @@ func TestReformattedIDsGetOneNote(t *testing.T) {
 	}
 }
 
+func (r *rows) readAhead(yield func(*row, error) bool) {
+	for b := range r.blocks(func(*block) {}) {
+		for next, err := range b.all {
+			if !yield(next, err) {
+				return
+			}
+		}
+	}
+}
+
 // FuzzBlocks puts a block of plain lines on either side of the text, so that both ways of splitting take turns.
 func FuzzBlocks(f *testing.F) {
 	for _, text := range []string{"", "a, b ,\u00a0c\r\n\r\n\n \n,\t\n", "\"a\nb\",\"c\n\nd\"\n", "a\"b\n", "\"a\nb\"c\n", "a\t\tb\n"} {

@@ -27,6 +27,10 @@ func (r *reader) sizeOf(column int, cell string) cellSize {
 	return cellSize{length: len(cell)}
 }
 
+func (s cellSize) atLeast(other cellSize) cellSize {
+	return cellSize{max(s.length, other.length), max(s.decimals, other.decimals)}
+}
+
 // fills reports whether no cell so far goes on where this one ends. A cut takes the decimals first, so a value that has some has all its other digits.
 func (s cellSize) fills(longest cellSize) bool {
 	if longest.decimals > 0 {
@@ -47,7 +51,7 @@ func (r *reader) checkLastCell(record *row) error {
 	switch {
 	case isWord: // such as NaN, which no cut leaves of a number
 	case !record.unended:
-		r.longest = cellSize{max(r.longest.length, size.length), max(r.longest.decimals, size.decimals)}
+		r.longest = r.longest.atLeast(size)
 	case size.fills(r.longest):
 		r.options.notef("the last row has no line end; %.40q is as long as any cell above it, and was taken as whole", cell)
 	default:

@@ -186,4 +186,3 @@ func (r *rows) visit(visit func(row) (more bool)) (stopped bool) {
 		}
 	}
 }
-

@@ -59,7 +59,7 @@ func (l *layout) readTime(at *moment, cells []string, slot string) (err error) {
 		*at, err = l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn], filled)
 		return err
 	case l.slotted:
-		return l.times.read(at, cells[l.timeColumn] + " " + slot)
+		return l.times.read(at, cells[l.timeColumn]+" "+slot)
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
 		return fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
 	case l.suffixColumn != none && hasOddMinutes(cells[l.suffixColumn]):
