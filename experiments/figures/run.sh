@@ -42,6 +42,23 @@ ages() {
 	wait
 }
 
+# slow_disk runs two clusters of 20 nodes side by side. Once they are loaded, strace attaches to one node of each, and in one cluster delays its syncs.
+slow_disk() {
+	local first=0 ms
+	for ms in 0 700; do
+		cat >"$scratch/node$ms" <<-END
+			#!/bin/sh
+			case "\$*" in */node7\ *) (sleep 12 && exec strace -fqq -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit=${ms}001 -p \$\$) & esac
+			GOMAXPROCS=1 exec "$programs/meterline" "\$@"
+		END
+		chmod +x "$scratch/node$ms"
+		taskset -c "$first-$((first + 15))" "$programs/meterlab" bench --binary "$scratch/node$ms" --seed "$seed" --nodes 20 --meters 200000 --fleet-history 5m --split-bytes 256KiB \
+			--long-meters 0 --past-feeders 0 --mix feeder-5m --follow=false --rates 200,200,200,200 --settle 4s --warmup 2s --duration 32s --json "${more[@]}" | sum_up | sed "s/^/$ms ms: /" &
+		first=16
+	done
+	wait
+}
+
 # analyst needs $PEER, which is VictoriaMetrics, and a Python with duckdb and pyarrow.
 analyst() {
 	local port=${PORT:-8420} peer own
@@ -61,6 +78,7 @@ analyst() {
 
 case $job in
 ages | analyst) $job ;;
+slow-disk) slow_disk ;;
 calm) tenth --mix daily --duration 15s ;;
 outage) tenth --mix outage --duration 16s --burst-at 1s --check-share 0.1 --final-check=false ;;
 whole-district) "$here/../burst/run.sh" "$programs" --seed "$seed" --settle 3s --warmup 2s --duration 21s --burst-at 1s --json "${more[@]}" | sum_up ;;
