@@ -18,6 +18,8 @@ const (
 	// Every gateway would otherwise look up every meter after each start, which takes a hundred times as long as writing it.
 	manyStrangers, sampleSize = 128, 4
 	waryBatches               = 64
+	// After trustedSamples in a row of only loners, a sample is one meter. Each takes a scan, and four cost as much as a small write.
+	trustedSamples = 16
 )
 
 // Loners is a Bloom filter of the meters that have had no named feeder, whose points need no look-up.
@@ -27,6 +29,8 @@ type Loners struct {
 	words *[1 << lonerWordBits]atomic.Uint64
 	// wary counts the batches that are yet to be looked up in full, because a sample has misled.
 	wary atomic.Int32
+	// trust counts towards trustedSamples.
+	trust atomic.Int64
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -85,9 +89,13 @@ func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 	}
 	if l.wary.Load() > 0 {
 		l.wary.Add(-1)
+		l.trust.Store(0)
 		return false, nil
 	}
 	gap := len(strangers) / sampleSize
+	if l.trust.Load() >= trustedSamples {
+		gap = len(strangers)
+	}
 	if len(strangers) < manyStrangers {
 		if gap = 1; points.Len() < 2*manyStrangers {
 			return false, nil // the whole batch costs little more
@@ -104,6 +112,9 @@ func (l *Loners) cover(points *batch.Builder, finder Finder) (bool, error) {
 		for i := range strangers {
 			strangers[i].set()
 		}
+		l.trust.Add(1)
+	} else if err == nil {
+		l.trust.Store(0)
 	}
 	// Meters that have had feeders are not noted, since their next batch may well be of corrections.
 	return err == nil && len(holders.Of) == 0, err

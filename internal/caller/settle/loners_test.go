@@ -41,3 +41,28 @@ func TestManyNewLonersTakeFewLookUps(t *testing.T) {
 		}
 	}
 }
+
+func TestSamplesShrinkUntilOneMisleads(t *testing.T) {
+	var loners Loners
+	meter := 0
+	lookUps := func() int {
+		var points batch.Builder
+		for range 400 {
+			meter++
+			points.Add(keys.AppendSeries(nil, "", strconv.Itoa(meter), "kw"), 1, 1)
+		}
+		finder := new(lonelyFinder)
+		if _, err := Place(&points, finder, &loners); err != nil {
+			t.Fatal(err)
+		}
+		return finder.asked
+	}
+	for range trustedSamples - 1 {
+		lookUps()
+	}
+	last, trusting := lookUps(), lookUps()
+	loners.wary.Store(1)
+	if got := [...]int{last, trusting, lookUps(), lookUps()}; got != [...]int{sampleSize, 1, 400, sampleSize} {
+		t.Errorf("four batches had %v readings looked up", got)
+	}
+}
