@@ -57,10 +57,10 @@ func (d *draft) read(r *reader, lines *plainLines) {
 	}
 	d.points.reset()
 	d.line, d.mark, r.report = 0, r.numbers.mark, Report{Rows: 1}
-	for row := range lines.all {
+	for row, err := range lines.all {
 		switch {
 		case row.blank():
-		case len(row.cells) < r.minWidth:
+		case err != nil || len(row.cells) < r.minWidth:
 			return
 		case d.line == 0:
 			r.source = r.sourceOf(row.cells)
