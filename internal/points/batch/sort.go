@@ -24,6 +24,8 @@ const (
 	indexBits  = 32
 	// Fewer points than this are compared instead.
 	minRadix = 48
+	// Points that have fewer bytes of keys each than this mostly share them, and so lie in runs.
+	sharedKeyBytes = 4
 )
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
@@ -32,14 +34,13 @@ func (b *Builder) sort() {
 	s, n := &b.sorter, len(b.points)
 	s.words, s.spare, s.windows = resize(s.words, n), resize(s.spare, n), resize(s.windows, n)
 	b.names = slices.Grow(b.names, windowSize)
-	firsts := s.words[:0]
-	for i := range b.points {
-		if b.beginsRun(i) {
-			firsts = append(firsts, uint64(i))
+	if len(b.names) < n*sharedKeyBytes {
+		b.sortRuns()
+	} else {
+		for i := range s.words {
+			s.words[i] = uint64(i)
 		}
-	}
-	if b.sortWords(firsts, 0); len(firsts) < n {
-		b.spreadRuns(s.spare[:copy(s.spare, firsts)])
+		b.sortWords(s.words, 0)
 	}
 
 	sorted := resize(s.points, n)[:0]
@@ -58,9 +59,16 @@ func (b *Builder) beginsRun(i int) bool {
 	return i == 0 || b.points[i].series != b.points[i-1].series || b.points[i].time <= b.points[i-1].time
 }
 
-// spreadRuns makes the words of all points from those of the runs' sorted firsts.
-func (b *Builder) spreadRuns(firsts []uint64) {
+// sortRuns leaves the sorter with the sorted words of all points.
+func (b *Builder) sortRuns() {
 	words := b.sorter.words[:0]
+	for i := range b.points {
+		if b.beginsRun(i) {
+			words = append(words, uint64(i))
+		}
+	}
+	b.sortWords(words, 0)
+	firsts, words := append(b.sorter.spare[:0], words...), words[:0]
 	for len(firsts) > 0 {
 		start, series, overlap := len(words), b.points[uint32(firsts[0])].series, false
 		for ; len(firsts) > 0 && b.sameSeries(b.points[uint32(firsts[0])].series, series); firsts = firsts[1:] {
