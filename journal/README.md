@@ -42,6 +42,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
 | | [The trail](ordering-trail.md) | How does a leader order writes cheaply, and starve no slow one? |
 | | [Cheap points](cheap-points.md) | Heads off the loop, waves, known meters, lines with no feeder, `import` |
+| | [The costs beside the peer](beside-the-peer.md) | Each missed target's floor and profile; increases at dusk; drafting an import |
 | | [What a write costs](write-costs.md) | Syncs, messages, parsing and memory on a running cluster |
 | | [Scattered writes](scattered-writes.md) | Ending their collapse; bundles and a slower wave, against merged batches and relays |
 | | [Gathered writes](gathered-writes.md) | Merging scattered batches down the tree, against passing pieces through partners |
