@@ -26,6 +26,7 @@ func (w *Window) Ended(now, took, allowed time.Duration) {
 	w.ended, w.endedAt = w.ended*float64(span)/float64(span+now-w.endedAt)+1, now
 	if took > max(allowed/3*2, Memory) && w.overtakenFrom < now-took/2 {
 		w.width = min(w.width, max(w.ended*float64(allowed/3)/float64(span), minWidth/2))
+		w.Sound(now, true)
 	}
 }
 

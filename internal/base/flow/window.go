@@ -34,6 +34,7 @@ type Window struct {
 	overtakenFrom time.Duration
 	// lateShare is that of recent answers.
 	lateShare float64
+	calm
 }
 
 // Stage says how much would be wasted if a ticket were refused.
@@ -82,6 +83,7 @@ func (t *Ticket) Stuck() bool { return t.stuck && !t.renewed }
 func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	if w.width == 0 {
 		w.width = float64(cmp.Or(w.First, firstWidth))
+		w.easyWidth = w.width
 	}
 	if !w.inUse() {
 		w.heardAt = now // nothing was owed
@@ -89,7 +91,7 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	w.Advance(now)
 	t.since, t.lane = now, w.laneOf(t.Lane)
 	switch {
-	case float64(w.out.size) < w.width:
+	case float64(w.out.size) < w.width || w.hasRoomBeside(now, t.lane):
 		w.pace.add(now, 1) // with no line, all that is served shows how fast one would move
 		w.place(now, t)
 	case t.Stage == Owed:
@@ -119,7 +121,8 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		return true
 	}
 	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
-	judged := s.behind > Few && !w.Silent(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
+	// In a calm the window is still widening.
+	judged := s.behind > Few && !w.Silent(now) && !w.isCalm(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
 	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
 		t.passedOver, s.grewAt = true, now
 		return false
@@ -135,7 +138,7 @@ func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt > MaxPaus
 
 // NarrowIfSilent is for when silence may mean that the user is too far behind to hear any answer.
 func (w *Window) NarrowIfSilent(now time.Duration) {
-	if w.inUse() && w.Silent(now) && now-w.narrowedAt > Late {
+	if w.inUse() && w.Silent(now) && !w.isCalm(now) && now-w.narrowedAt > Late {
 		w.narrow(now)
 	}
 }

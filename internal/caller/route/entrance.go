@@ -26,6 +26,8 @@ type entrance struct {
 	ticket flow.Ticket
 	// passedOver means that one of its calls was, and that the gate has been told.
 	passedOver bool
+	// renewed means that it has met a sign of load.
+	renewed bool
 	// unheard counts its calls that have had no answer.
 	unheard int
 	// It came at cameAt, and its age counts from admittedAt.
@@ -107,7 +109,9 @@ func (e *env) leave() {
 	}
 	e.router.mu.Lock()
 	defer e.router.unlock(e.now)
-	if in := &e.entrance; e.isWrite() && in.onTheWay > 0 && !in.ticket.Stuck() {
+	if in := &e.entrance; e.isWrite() && e.now >= e.deadline && in.unheard == 0 && !in.renewed {
+		in.standAside(e.now) // it has spent its time being refused, which says nothing of load
+	} else if e.isWrite() && in.onTheWay > 0 && !in.ticket.Stuck() {
 		if in.report(e.now); in.gate != nil {
 			in.gate.Ended(e.now, e.now-in.admittedAt, e.deadline-in.cameAt)
 		}
@@ -134,7 +138,7 @@ func (in *entrance) reportPassedOver(now time.Duration) {
 }
 
 func (in *entrance) renew(now time.Duration) {
-	if in.outer != nil {
+	if in.renewed = true; in.outer != nil {
 		in.outer.Renew()
 	} else if in.gate != nil {
 		in.gate.Renew(now, &in.ticket)

@@ -139,7 +139,16 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
 	c.window().Answered(now, c.sentAt, wait, report.Congested)
+	c.sound(now, report.Congested || wait > flow.Late)
 	c.settle(now)
+}
+
+// sound tells the windows of a write whether load has held its call up.
+func (c *Call) sound(now time.Duration, loaded bool) {
+	if c.ofWrite {
+		c.window().Sound(now, loaded)
+		c.env.router.writeGate.Sound(now, loaded)
+	}
 }
 
 // succeeded takes a lengthy call for a sign of load. One that failed is none: a node also takes long to find that a range is down.
@@ -159,6 +168,7 @@ func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
 	c.window().Renew(now, &c.ticket)
 	c.window().Answered(now, c.sentAt, 0, true)
 	c.env.entrance.renew(now)
+	c.sound(now, true)
 	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
 	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
 	again = !c.heard && c.sentAt < c.ticket.Deadline
