@@ -167,3 +167,21 @@ func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
 		}
 	}
 }
+
+// Each refuses with a newer route, which is no reason to ask the other again before the third, whose order is the dearest.
+func TestAReadAsksTheThirdKeeperWhileTwoAreBehind(t *testing.T) {
+	for _, patience := range []time.Duration{0, 2 * time.Second} {
+		w := coldWorld(t)
+		w.restartClient(route.Config{Patience: patience})
+		w.expect(feeders(0, 0))
+		w.serve = func(call *route.Call) reply {
+			if call.Method != protocol.MethodScan || call.Addr == w.addrs[2] {
+				return w.honest(call)
+			}
+			w.cluster.Move(feederKey(0), 0, 1, 2, 3, 4)
+			behind := protocol.Fault{Code: protocol.Overloaded, Routes: []cluster.Route{w.cluster.Route(feederKey(0))}}
+			return reply{takes: 600 * ms, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: behind})}}
+		}
+		w.expect(feeders(0, 0))
+	}
+}

@@ -79,6 +79,8 @@ type trouble struct {
 	route  *cluster.Route
 	tried  []string
 	rounds int
+	// slow are the keepers that have kept it waiting and then failed it. Whatever the route, they are asked last.
+	slow []string
 	// diverted means that a keeper has answered Behind. It will serve if it is asked again.
 	diverted bool
 	// crowded counts the keepers that had no room for it.
@@ -213,7 +215,10 @@ func (l *leg) grace() time.Duration {
 }
 
 // leaveTimeForOthers is for when a call has failed. If no other keeper was asked while it was awaited, they get a third of the patience.
-func (l *leg) leaveTimeForOthers() {
+func (l *leg) leaveTimeForOthers(failed *Call) {
+	if l.env.now-failed.started > flow.Silence && !slices.Contains(l.slow, failed.Addr) {
+		l.slow = append(l.slow, failed.Addr)
+	}
 	if r := l.env.router; r.grace > 0 && l.rounds == 0 && len(l.calls) == 1 && len(l.complaints) == 1 {
 		l.since = max(l.since, l.env.waited-r.patience*2/3)
 	}
@@ -353,6 +358,10 @@ func (l *leg) untried(at place, keepers []string) []string {
 			keepers = append(keepers, addr)
 		}
 	}
+	isSlow := func(addr string) bool { return slices.Contains(l.slow, addr) }
+	if slices.ContainsFunc(keepers, func(addr string) bool { return !isSlow(addr) }) {
+		keepers = slices.DeleteFunc(keepers, isSlow)
+	}
 	if len(keepers) > 1 && l.env.now < at.shunnedUntil {
 		return slices.DeleteFunc(keepers, func(addr string) bool { return addr == at.shunned })
 	}
@@ -430,7 +439,7 @@ func (l *leg) receive() error {
 				if l.complaints.failed(call.Call); call.failure == Busy {
 					l.crowded++
 				} else {
-					l.leaveTimeForOthers()
+					l.leaveTimeForOthers(call.Call)
 				}
 				l.drop(i)
 			}
@@ -545,7 +554,7 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 	}
 	call.err = nil
 	l.complaints.note(call.Addr, FaultText(fault))
-	l.leaveTimeForOthers()
+	l.leaveTimeForOthers(call.Call)
 	l.drop(i)
 	return nil
 }
