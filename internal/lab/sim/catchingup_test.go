@@ -45,3 +45,29 @@ func serviceBesideLaggards(t *testing.T, seed uint64) (symptom error) {
 	}
 	return symptom
 }
+
+// The network lets the appends of one burst overtake each other, and each holds one entry.
+func TestAKeeperCatchesUpOnAPathThatReorders(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		playSeed(t, seed, func(w *world) {
+			calm(w)
+			s := &w.shape
+			s.zones, s.policy.RepairAfter = 0, time.Hour
+			s.tuning.MessageBytes, s.tuning.MaxLogBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MaxHeadBytes = 100, 1<<30, 1<<20, 1<<30
+			w.found()
+			w.holdDice(true)
+			w.requireHealth()
+			r := w.settled(pointsRange)
+			w.weather.cut.part(r.keepers[:1], w.machines)
+			for range 600 {
+				w.complain(w.write(w.clients[0], w.spread()))
+			}
+			w.weather.cut, s.leastSync = links{}, 30*time.Millisecond
+			end := func(m *machine) uint64 { return m.node.Log.Group(pointsRange).Last().Index }
+			if missed := end(r.leader); !w.runUntil(failoverLimit, func() bool { return end(r.keepers[0]) >= missed }) {
+				w.failf("after %v the keeper has %d of %d entries", failoverLimit, end(r.keepers[0]), missed)
+			}
+		})
+	}
+}

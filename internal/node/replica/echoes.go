@@ -21,7 +21,7 @@ const (
 	changeHaste = 200 * time.Millisecond
 )
 
-// echoes is what a follower has lately told its leader.
+// echoes is what a follower has lately told its leader, and heard from it.
 type echoes struct {
 	lastAck acknowledgement
 	// acksAreSpare means that the latest append was unhurried, and that the leader has not asked since.
@@ -30,6 +30,8 @@ type echoes struct {
 	hurriedTo uint64
 	// askAt is when it may ask for commits again.
 	askAt time.Duration
+	// ahead are the appends that began beyond its log, by index.
+	ahead []*pb.Message
 }
 
 type acknowledgement struct{ to, term, index uint64 }

@@ -120,11 +120,12 @@ func (s *seat) stepRaft(sender cluster.Seat, message *Message) {
 			s.syncHeld()
 		}
 		s.host.hearEntries()
+		s.keepIfAhead(m)
 	case pb.MsgAppResp:
 		s.noteAck(m)
 	case pb.MsgHeartbeat:
 		s.lastAck = acknowledgement{} // the leader may have missed it
-		s.acksAreSpare = false
+		s.acksAreSpare, s.ahead = false, nil
 	case pb.MsgSnap:
 		return
 	}
@@ -154,6 +155,7 @@ func (s *seat) handleReady() {
 			s.sendRaft(m)
 		}
 	}
+	s.takeAhead()
 }
 
 // persist adds a Ready's entries and hard state to the shared log, and holds
