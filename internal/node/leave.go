@@ -31,8 +31,8 @@ type departure struct {
 	stage     stage
 	wasSeated bool
 	cancels   int
-	// neededAt is when a leaving node was last found to be of use.
-	neededAt, refusedAt time.Duration
+	// neededAt is when a leaving node was last found to be of use, and downAt when any range was last down.
+	neededAt, downAt, refusedAt time.Duration
 }
 
 // drain keeps a leave that has begun across restarts, as an empty file. The loop only sets what is wanted, since the disk may be why the node is leaving.
@@ -172,10 +172,13 @@ func (n *Node) Leave() protocol.LeaveReply {
 	// Holding nothing is not enough: a wiped node has seats that it has yet to
 	// hear of, and a range that has just dropped it may not have synced that.
 	status := n.Status()
-	sure := d.stage == leaving && status.Fault.Code == protocol.OK && status.Status.RangesUnavailable == 0 &&
-		!slices.Contains(status.Status.SilentNodes, n.Self.Name)
+	sure := d.stage == leaving && status.Fault.Code == protocol.OK && !slices.Contains(status.Status.SilentNodes, n.Self.Name)
 	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || d.neededAt == 0 {
 		d.neededAt = n.now
+	}
+	// In a large cluster some range is often down for a moment, so the long wait does not begin again for that.
+	if status.Status.RangesUnavailable > 0 {
+		d.downAt = n.now
 	}
 	d.neededAt = max(d.neededAt, n.Seats.AskedIfCleanAt()) // or `purge` would list it for good
 	quiet := blankQuiet
@@ -183,6 +186,6 @@ func (n *Node) Leave() protocol.LeaveReply {
 		quiet = leaveQuiet
 	}
 	// Time spent paused shows nothing, and is noticed only at the next tick.
-	reply.Done = min(n.now, n.balanceAt)-d.neededAt >= quiet
+	reply.Done = min(n.now, n.balanceAt) >= max(d.neededAt+quiet, d.downAt+leaveQuiet)
 	return reply
 }
