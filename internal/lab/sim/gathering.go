@@ -71,7 +71,7 @@ func (m *machine) takeGather(x *exchange) {
 		gatherer.Meet(m.node.GatherersAmong(strangers))
 	}
 	take := func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
-		if item.To != "" && m.node.CutOff() {
+		if m.node.CutOff() {
 			answer(route.RefuseAsCutOff(item))
 			return
 		}
