@@ -14,7 +14,8 @@ type complaints []complaint
 
 type complaint struct {
 	addr, text string
-	denied     bool
+	// behind means that the node is only slow.
+	denied, behind bool
 }
 
 const maxComplaints = 8
@@ -31,6 +32,17 @@ func (c *complaints) note(addr, text string) {
 func (c *complaints) failed(call *Call) {
 	c.note(call.Addr, call.err.Error())
 	(*c)[len(*c)-1].denied = call.failure == Denied
+}
+
+// refused notes a keeper's fault.
+func (c *complaints) refused(addr string, fault protocol.Fault) {
+	c.note(addr, FaultText(fault))
+	(*c)[len(*c)-1].behind = fault.Code == protocol.Behind || fault.Code == protocol.Overloaded
+}
+
+// ruleOut reports whether the node's last trouble was more than being slow.
+func (c complaints) ruleOut(addr string) bool {
+	return slices.ContainsFunc(c, func(old complaint) bool { return old.addr == addr && !old.behind })
 }
 
 // silent notes a node that owes an answer, unless it has said something more telling.

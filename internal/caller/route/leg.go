@@ -192,7 +192,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	return rest, err
 }
 
-// grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault, and answers others.
+// grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault but that it is behind, and answers others.
 func (l *leg) grace() time.Duration {
 	r := l.env.router
 	if r.grace == 0 || l.env.waited-l.since < r.patience/3 {
@@ -200,7 +200,7 @@ func (l *leg) grace() time.Duration {
 	}
 	for _, call := range l.calls {
 		sentAt, _ := r.progress(call.Call)
-		if sentAt == 0 || l.env.now < sentAt || l.complaints.has(call.Addr) {
+		if sentAt == 0 || l.env.now < sentAt || l.complaints.ruleOut(call.Addr) {
 			continue
 		}
 		aliveAt := r.aliveAt(call.Call)
@@ -553,7 +553,7 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	}
 	call.err = nil
-	l.complaints.note(call.Addr, FaultText(fault))
+	l.complaints.refused(call.Addr, fault)
 	l.leaveTimeForOthers(call.Call)
 	l.drop(i)
 	return nil

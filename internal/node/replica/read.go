@@ -52,7 +52,7 @@ func (h *Host) ReadWithin(now time.Duration, id cluster.RangeID, selection *keys
 
 // ReadFor is Read for all that a scan's answer depends on. The request must not change meanwhile.
 func (h *Host) ReadFor(now time.Duration, request *protocol.ScanRequest, done func(ReadGrant)) {
-	read, span := readcheck.Read{Arrived: now, Elsewhere: request.Elsewhere}, request.Selection.Span
+	read, span := readcheck.Read{Arrived: now, Elsewhere: request.Elsewhere, Patient: !request.Elsewhere}, request.Selection.Span
 	switch s := h.seats[request.Range]; {
 	case request.ChangesSince != 0: // it waits for every entry, so that no keeper is behind a cursor
 		done = h.reportingChanges(request, done)
@@ -140,9 +140,18 @@ func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
 	}
 }
 
+// gain is when the ends of a seat's log and store were last seen to move, and their sum.
+type gain struct {
+	to uint64
+	at time.Duration
+}
+
 func (s *seat) tickReads() {
 	now, waiting := s.host.now, s.reads.Waiting()
 	s.tickExpiryWait()
+	if reached := s.log.Last().Index + s.fed; reached != s.gained.to {
+		s.gained = gain{reached, now}
+	}
 	if s.reads.Tick(now); waiting == 0 {
 		return
 	}
@@ -150,7 +159,12 @@ func (s *seat) tickReads() {
 	case !s.hasLiveMajority():
 		s.reads.Fail(s.fault(protocol.Unavailable, s.majorityProblem()), now-2*TickInterval)
 	case s.reads.AwaitLog() && s.hasLiveLeader():
-		s.reads.Fail(s.fault(protocol.Overloaded, "this keeper is behind with the log"), cutoff)
+		// A read that came again would have a later entry to wait for, so one with nowhere else to go stays while the keeper gains.
+		patientCutoff := cutoff
+		if s.gained.at > cutoff {
+			patientCutoff -= catchUpPatience
+		}
+		s.reads.FailApart(s.fault(protocol.Overloaded, "this keeper is behind with the log"), cutoff, patientCutoff)
 	default:
 		s.reads.Fail(s.fault(protocol.Unavailable, "the read check timed out waiting for the log"), cutoff)
 	}

@@ -67,6 +67,7 @@ type seat struct {
 	keeper
 	sleep
 	reads      *readcheck.Checks
+	gained     gain
 	census     census
 	expiryWait expiryWait
 	usage      usage

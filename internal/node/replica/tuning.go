@@ -64,6 +64,8 @@ const (
 	auditAfter = 3 * time.Second
 	// readPatience bounds a read check, after which the client tries another keeper.
 	readPatience = time.Second
+	// catchUpPatience is added if there is no other, and this one is catching up.
+	catchUpPatience = 30 * time.Second
 	// linksSettle is how long the seats take to agree on who is silent.
 	linksSettle = 700 * time.Millisecond
 	// jamPatience is how long a leader's entries may fail to reach a healthy seat.

@@ -46,7 +46,9 @@ type Read struct {
 	Selection *keys.Selection
 	// Elsewhere means that its sender would rather ask another keeper than wait for a slow disk.
 	Elsewhere bool
-	Arrived   time.Duration
+	// Patient means that its sender has no other keeper left to try.
+	Patient bool
+	Arrived time.Duration
 	// Done is called once, with no fault if the check has passed.
 	Done func(protocol.Fault)
 
@@ -174,7 +176,12 @@ func (c *Checks) askAll(r *round) {
 
 // Fail ends the reads that arrived no later than cutoff. Advance must follow.
 func (c *Checks) Fail(fault protocol.Fault, cutoff time.Duration) {
-	expired := func(read *Read) bool { return read.Arrived <= cutoff }
+	c.FailApart(fault, cutoff, cutoff)
+}
+
+// FailApart is Fail with an earlier cutoff for the reads that are Patient.
+func (c *Checks) FailApart(fault protocol.Fault, cutoff, patientCutoff time.Duration) {
+	expired := func(read *Read) bool { return read.Arrived <= patientCutoff || read.Arrived <= cutoff && !read.Patient }
 	c.end(&c.queued, fault, expired)
 	c.dropRounds(func(r *round) { c.end(&r.reads, fault, expired) })
 }
