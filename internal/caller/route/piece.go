@@ -32,12 +32,15 @@ type piece struct {
 	batch []byte
 	// sized means that this piece, or one it was cut from, has left what did not fit to the next round.
 	sized bool
+	// shrunk means that it is small because larger ones were slow to send.
+	shrunk bool
 	// since is below the log index of every attempt that may have been saved.
 	since whereabouts.Stamp
 	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back.
 	// nextBeganBy is that answer's BeganBy, and beganBy that of the answer before, if any.
 	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
 	overtakenIn                       cluster.RangeID
+	turnedBackAt                      time.Duration
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
 	// evicted means that a leader has refused it because it no longer knows the writer.
@@ -91,6 +94,8 @@ type piece struct {
 	search     *search
 	complaints complaints
 }
+
+func (p *piece) heavy() bool { return len(p.batch) > heavyBytes || p.shrunk }
 
 // maybeSaved reports whether any attempt so far could have taken effect, or still can.
 func (p *piece) maybeSaved() bool {
@@ -164,7 +169,7 @@ func (p *piece) target(e *env, route *cluster.Route) (target, bool) {
 // awaiting returns the attempt that addr has, or will get, and may yet answer.
 func (p *piece) awaiting(e *env, addr string) *Call {
 	limit := e.router.resendAfter()
-	if len(p.batch) > heavyBytes {
+	if p.heavy() {
 		limit += time.Duration(len(p.batch)) * slowestByte
 	}
 	for _, call := range p.open {
@@ -182,7 +187,7 @@ func (p *piece) leaderIsBusy(e *env) bool {
 	if call == nil {
 		return false
 	}
-	heavy := len(p.batch) > heavyBytes
+	heavy := p.heavy()
 	if heavy || e.router.heldBack(call) {
 		p.doubtLeader(e)
 	}

@@ -45,6 +45,8 @@ type rounds struct {
 	attempts      []*attempt
 	// singly means that the floors of later pieces no longer part them, so each has a round to itself.
 	singly bool
+	// shrunkBytes, unless zero, takes the place of firstPieceBytes.
+	shrunkBytes int
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
 	kind       whereabouts.Kind
@@ -278,7 +280,7 @@ func (r *rounds) encode(p *piece) bool {
 	if p.batch != nil {
 		return true
 	}
-	limit, to := firstPieceBytes, p.to
+	limit, to := cmp.Or(r.shrunkBytes, firstPieceBytes), p.to
 	if p.sized {
 		limit = protocol.MaxPieceBytes
 	} else if r.smallPieces {
@@ -299,7 +301,7 @@ func (r *rounds) encode(p *piece) bool {
 		}
 		r.later = append(r.later, &piece{from: next, to: p.to, first: r.points.Key(next), floor: p.floor})
 	}
-	p.batch, p.to, p.sized = encoded, next, true
+	p.batch, p.to, p.sized, p.shrunk = encoded, next, true, r.shrunkBytes != 0
 	return true
 }
 
@@ -424,6 +426,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 			p.beganBy = min(p.beganBy, p.nextBeganBy)
 		}
 		p.overtakenIn, p.overtakenAt, p.nextBeganBy, p.nextAt, p.relayed = route.ID, result.Index, result.BeganBy, 0, false
+		r.shrinkIfSlow(p)
 	case protocol.Unregistered:
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		if result.Index <= p.registered || len(result.Unregistered) == 0 {

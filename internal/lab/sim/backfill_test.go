@@ -41,6 +41,40 @@ func TestLiveReadingsStarveNoSlowBackfill(t *testing.T) {
 	})
 }
 
+// The leader forgets which keys the others wrote before a whole piece can arrive, and remembers only that their times were the same.
+func TestReadingsAsOldStarveNoSlowBackfill(t *testing.T) {
+	t.Parallel()
+	playSeed(t, 1, func(w *world) {
+		w.stage(func(w *world) {
+			calm(w)
+			s := &w.shape
+			s.store.BlockPoints, s.store.PieceBytes, s.tuning.MaxHeadBytes, s.tuning.MaxLogBytes = 1000, 1<<20, 1<<30, 1<<30
+		})
+		w.holdDice(true)
+		c, others := w.newClient(), w.spread()
+		old := slices.Clone(others[:1])
+		for i := range 60_000 { // at uneven times, which do not compress
+			old = append(old, point{old[i].Series, old[i].time + 1 + w.rand.Int64N(int64(time.Minute))})
+		}
+		arrivesAt := map[*route.Call]time.Duration{}
+		c.timeout, c.detains = time.Minute, func(call *route.Call) bool {
+			if arrivesAt[call] == 0 {
+				arrivesAt[call] = w.now + time.Duration(len(call.Request))*25*time.Microsecond
+			}
+			return w.now < arrivesAt[call]
+		}
+		ended := false
+		c.write(old, func(err error) {
+			w.complain(err)
+			ended = true
+		})
+		for ; !ended; w.runFor(200 * time.Millisecond) {
+			w.complain(w.write(w.clients[0], others[1:]))
+		}
+		w.complain(w.read())
+	})
+}
+
 func TestDeletesOfOtherKeysStarveNoSlowWriter(t *testing.T) {
 	script(t, func(w *world) {
 		w.hireAdmin()
