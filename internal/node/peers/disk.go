@@ -55,3 +55,6 @@ func reachedBy(samples [syncSamples]time.Duration, count int) time.Duration {
 func (t *Table) SyncIsLate(waited time.Duration) bool {
 	return t.now < t.disk.slowUntil || t.disk.limit > 0 && waited > t.disk.limit
 }
+
+// UsualSync returns how long this node's slower syncs take, or zero.
+func (t *Table) UsualSync() time.Duration { return t.disk.usual }

@@ -56,6 +56,21 @@ const (
 	holdPerPartner, maxHold = time.Millisecond, 40 * time.Millisecond
 )
 
+// A range fills its next entry while the last is on its way. Where a sync takes slowSync or more, that wait would cost each
+// write over a sync, so a machine with cores to spare proposes entriesPerSync in that time, and takes no slow commit for load.
+const slowSync, entriesPerSync = 80 * time.Millisecond, 8
+
+func (h *Host) waitsForDisks() bool { return h.writeWave.ease > 0.5 && h.Peers.UsualSync() >= slowSync }
+
+// mayFollow reports whether an entry that is not full may follow those on their way. None follows one that is stuck.
+func (h *Host) mayFollow(proposed []proposal) bool {
+	if len(proposed) == 0 {
+		return true
+	}
+	sync := h.Peers.UsualSync()
+	return h.waitsForDisks() && h.now-proposed[len(proposed)-1].at >= sync/entriesPerSync && h.now-proposed[0].at < 3*sync
+}
+
 // writeWave paces the entries of the ranges that a machine leads.
 type writeWave struct {
 	waiting []*seat

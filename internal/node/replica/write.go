@@ -248,7 +248,7 @@ func (s *seat) proposeWrites() {
 	s.advanceDeletes()
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
-	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
+	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || s.host.mayFollow(q.proposed) && s.host.mayPropose(s, q.queued)) {
 		s.dropLateWrites()
 		entry := s.takeEntry(limit)
 		if len(entry) == 0 {
@@ -323,7 +323,11 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	if at < 0 {
 		return
 	}
-	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
+	took := s.host.now - q.proposed[at].at
+	if s.host.waitsForDisks() {
+		took = max(took-2*s.host.Peers.UsualSync(), 0) // the sync under way, and its own
+	}
+	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(took)
 	verdicts = s.withUnlogged(q.proposed[at].writes, verdicts)
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {

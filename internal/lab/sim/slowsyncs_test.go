@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A simulated sync covers all that has come by its end. So a write waits for half of one, and for a whole one more if it first waits for the last entry.
+func TestOnSlowDisksAWriteWaitsForNoEarlierEntry(t *testing.T) {
+	const sync = 250 * time.Millisecond
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.tuning.MessageBytes, w.shape.tuning.MaxUnsyncedBytes, w.shape.tuning.RecentSeries = 1<<20, 1<<20, 1<<20
+	}, func(w *world) {
+		w.holdDice(true)
+		w.shape.leastSync = sync
+		var waits []time.Duration
+		for warmAt, end := w.now+3*time.Second, w.now+8*time.Second; w.now < end; w.runFor(100 * time.Millisecond) {
+			began, writer := w.now, &client{w: w, router: w.clients[0].router}
+			writer.write(w.spread(), func(err error) {
+				if w.complain(err); began > warmAt {
+					waits = append(waits, w.now-began)
+				}
+			})
+		}
+		if slices.Sort(waits); waits[len(waits)/2] > sync {
+			w.failf("the median write took %v", waits[len(waits)/2])
+		}
+	})
+}
+
+var serviceBugs = []plantedBug{
+	{
+		name: "fill one entry at a time on slow disks", file: "node/replica/pace.go", old: "return h.waitsForDisks() &&",
+		new: "return !BUG && h.waitsForDisks() &&", story: "TestOnSlowDisksAWriteWaitsForNoEarlierEntry",
+	},
+	{
+		name: "keep no append that is ahead", file: "node/replica/ahead.go", old: "if !kept {", new: "if !BUG && !kept {",
+		story: "TestAKeeperCatchesUpOnAPathThatReorders",
+	},
+	{
+		name: "refuse reads while catching up", file: "node/replica/read.go", old: "if s.gained.at > cutoff {", new: "if !BUG && s.gained.at > cutoff {",
+		story: "TestAQueryWaitsForAKeeperThatIsCatchingUp",
+	},
+	{
+		name: "drop the rest of a piece that is made smaller", file: "caller/route/shrink.go", old: "p.batch, p.sized = nil, false",
+		new: "if p.batch, p.sized = nil, false; BUG {\np.to--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
+	},
+}
