@@ -132,6 +132,22 @@ var otherBugs = []plantedBug{
 		new: "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\ns.reads.Add(read)",
 	},
 	{
+		name: "fill one entry at a time on slow disks", file: "node/replica/pace.go", old: "return h.waitsForDisks() &&",
+		new: "return !BUG && h.waitsForDisks() &&", story: "TestOnSlowDisksAWriteWaitsForNoEarlierEntry",
+	},
+	{
+		name: "keep no append that is ahead", file: "node/replica/ahead.go", old: "if !kept {", new: "if !BUG && !kept {",
+		story: "TestAKeeperCatchesUpOnAPathThatReorders",
+	},
+	{
+		name: "refuse reads while catching up", file: "node/replica/read.go", old: "if s.gained.at > cutoff {", new: "if !BUG && s.gained.at > cutoff {",
+		story: "TestAQueryWaitsForAKeeperThatIsCatchingUp",
+	},
+	{
+		name: "drop the rest of a piece that is made smaller", file: "caller/route/shrink.go", old: "p.batch, p.sized = nil, false",
+		new: "if p.batch, p.sized = nil, false; BUG {\np.to--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
+	},
+	{
 		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "return len(s.held) > 0", new: "return !BUG && len(s.held) > 0",
 		story: "TestOneSlowDiskCostsLittleAndIsNamed",
 	},

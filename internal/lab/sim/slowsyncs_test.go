@@ -29,22 +29,3 @@ func TestOnSlowDisksAWriteWaitsForNoEarlierEntry(t *testing.T) {
 		}
 	})
 }
-
-var serviceBugs = []plantedBug{
-	{
-		name: "fill one entry at a time on slow disks", file: "node/replica/pace.go", old: "return h.waitsForDisks() &&",
-		new: "return !BUG && h.waitsForDisks() &&", story: "TestOnSlowDisksAWriteWaitsForNoEarlierEntry",
-	},
-	{
-		name: "keep no append that is ahead", file: "node/replica/ahead.go", old: "if !kept {", new: "if !BUG && !kept {",
-		story: "TestAKeeperCatchesUpOnAPathThatReorders",
-	},
-	{
-		name: "refuse reads while catching up", file: "node/replica/read.go", old: "if s.gained.at > cutoff {", new: "if !BUG && s.gained.at > cutoff {",
-		story: "TestAQueryWaitsForAKeeperThatIsCatchingUp",
-	},
-	{
-		name: "drop the rest of a piece that is made smaller", file: "caller/route/shrink.go", old: "p.batch, p.sized = nil, false",
-		new: "if p.batch, p.sized = nil, false; BUG {\np.to--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
-	},
-}
