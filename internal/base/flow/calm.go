@@ -35,7 +35,9 @@ func (w *Window) Sound(now time.Duration, loaded bool) {
 
 func (c *calm) isCalm(now time.Duration) bool { return now < c.promptUntil }
 
-// hasRoomBeside reports whether a full window lets a lane pass the others. While calls are prompt, those may be waiting for a stuck range.
-func (w *Window) hasRoomBeside(now time.Duration, l *lane) bool {
-	return w.isCalm(now) && l.waiting() == 0 && float64(l.held) < w.width && float64(w.out.size) < 2*w.width
+// hasRoomBeside reports whether a full window lets a ticket pass those of other lanes, which may be waiting for a stuck range.
+// They may if calls are prompt, or if none is answered at all.
+func (w *Window) hasRoomBeside(now time.Duration, t *Ticket) bool {
+	l := t.lane
+	return (w.isCalm(now) || t.Stage == Owed && w.Silent(now)) && l.waiting() == 0 && float64(l.held) < w.width && float64(w.out.size) < 2*w.width
 }

@@ -133,6 +133,10 @@ func (s *sender) next(now time.Duration) (best *Ticket) {
 			if l.held < best.lane.held {
 				best = t
 			}
+		case t.Stage == Owed && best.Stage == Owed && t.Began != best.Began:
+			if t.Began < best.Began {
+				best = t
+			}
 		case t.isExpress() && !best.isExpress(), t.isExpress() == best.isExpress() && t.since < best.since:
 			best = t
 		}

@@ -91,7 +91,7 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	w.Advance(now)
 	t.since, t.lane = now, w.laneOf(t.Lane)
 	switch {
-	case float64(w.out.size) < w.width || w.hasRoomBeside(now, t.lane):
+	case float64(w.out.size) < w.width || w.hasRoomBeside(now, t):
 		w.pace.add(now, 1) // with no line, all that is served shows how fast one would move
 		w.place(now, t)
 	case t.Stage == Owed:

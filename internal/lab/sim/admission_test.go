@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,12 +18,17 @@ var admissionBugs = []plantedBug{
 	},
 	{
 		name: "keep a place while waiting for a dead range", file: "base/flow/window.go", old: "t != nil && (now-t.since > Memory",
-		new: "!BUG && t != nil && (now-t.since > Memory", story: "TestWritesThatWaitForOneRangeFailNoneOfAnother",
+		new: "!BUG && t != nil && (now-t.since > Memory", story: "TestWritesThatAlsoMeetAStuckRangeFailNoOthers",
 	},
 }
 
 // The silent range has the same machines as the sound one, so they go on answering.
-func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) {
+func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) { writeBesideAStuckRange(t) }
+
+// These begin in the sound range, and so share its lane.
+func TestWritesThatAlsoMeetAStuckRangeFailNoOthers(t *testing.T) { writeBesideAStuckRange(t, "1") }
+
+func writeBesideAStuckRange(t *testing.T, alsoMet ...string) {
 	t.Parallel()
 	playSeed(t, 1, func(w *world) {
 		w.shape.machines = 5
@@ -31,7 +37,11 @@ func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) {
 		router := w.newClient().router
 		write := func(feeder string, at int, detains func(*route.Call) bool, then func(error)) {
 			c := &client{w: w, number: -1, router: router, detains: detains}
-			c.write([]point{{keys.Series{Feeder: feeder, Meter: "on" + feeder, Channel: "gate"}, int64(w.now) + int64(at)}}, then)
+			var points []point
+			for _, on := range slices.Compact(append([]string{feeder}, alsoMet...)) {
+				points = append(points, point{keys.Series{Feeder: on, Meter: "on" + on, Channel: "gate"}, int64(w.now) + int64(at)})
+			}
+			c.write(points, then)
 		}
 		for _, feeder := range []string{"1", "5"} {
 			w.complain(w.await(func(then func(error)) { write(feeder, 0, nil, then) }))

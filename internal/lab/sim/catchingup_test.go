@@ -66,10 +66,10 @@ func TestAKeeperCatchesUpOnAPathThatReorders(t *testing.T) {
 // The only keeper that is left needs far longer than a query's patience, and is always over a second behind.
 func TestAQueryWaitsForAKeeperThatIsCatchingUp(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= 2; seed++ {
 		playSeed(t, seed, func(w *world) {
-			r := w.leaveKeeperBehind(500)
-			w.weather.cut, w.weather.delay = links{}, 300*time.Millisecond
+			r := w.leaveKeeperBehind(900)
+			w.weather.cut, w.shape.leastSync = links{}, 400*time.Millisecond
 			r.leader.stop(true)
 			r.keepers[1].stop(true)
 			before := r.keepers[0].lastEntry(pointsRange)

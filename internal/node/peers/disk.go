@@ -56,5 +56,7 @@ func (t *Table) SyncIsLate(waited time.Duration) bool {
 	return t.now < t.disk.slowUntil || t.disk.limit > 0 && waited > t.disk.limit
 }
 
-// UsualSync returns how long this node's slower syncs take, or zero.
-func (t *Table) UsualSync() time.Duration { return t.disk.usual }
+// UsualSync returns how long the slower syncs take, both here and on most peers, or zero.
+func (t *Table) UsualSync() time.Duration {
+	return min(t.disk.usual, max(t.disk.limit-syncNoise, 0)/slowerBy)
+}

@@ -140,7 +140,7 @@ func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
 	}
 }
 
-// gain is when the ends of a seat's log and store were last seen to move, and their sum.
+// gain is when a seat's store was last seen to have been fed further, and how far.
 type gain struct {
 	to uint64
 	at time.Duration
@@ -149,8 +149,8 @@ type gain struct {
 func (s *seat) tickReads() {
 	now, waiting := s.host.now, s.reads.Waiting()
 	s.tickExpiryWait()
-	if reached := s.log.Last().Index + s.fed; reached != s.gained.to {
-		s.gained = gain{reached, now}
+	if s.fed != s.gained.to {
+		s.gained = gain{s.fed, now}
 	}
 	if s.reads.Tick(now); waiting == 0 {
 		return
