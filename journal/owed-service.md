@@ -23,6 +23,7 @@ The last two rows are starvation. The first two are a bug. A trace of the gate i
 | Half a second in which no write *ended* counted as silence, and narrowed the gate every 0.1 s. A gathered write takes that long on a busy cluster. | A prompt answer to any call ends the silence, and undoes the narrowing. | When saves slow down to 1 s, 132 of 181 writes fail. | None fails. |
 | It widened by one for each write that ended, so slow writes took many seconds to open it. Newcomers were refused by the overload's pace. | A second with no late or congested call brings back the width at which it last had no line. | From 2 s after an overload, up to 185 of 400 fail. | None fails. |
 | Writes for a stuck range filled it, if no other had lately shown that they were stuck. | While calls are prompt, another range's writes pass them, up to twice the width. | A sound range's write waits up to 1 s. | It does not wait. |
+| A node that had only a stuck range's calls seemed silent, and its own window shut. A story found that, when a sound range's lead moved there. | A write's call waits in its first range's lane, and passes other lanes at a silent node. | The sound range's write fails. | It is saved. |
 
 The calm may be due to the narrowing itself. So each such return is to half the width of the last, until the line has gone.
 

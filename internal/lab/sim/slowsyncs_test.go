@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"meterline/internal/node/replica"
 )
 
-// A simulated sync covers all that has come by its end. So a write waits for half of one, and for a whole one more if it first waits for the last entry.
+// A simulated sync covers all that has come by its end. So a write waits for up to one, and for up to two if it first waits for the last entry.
 func TestOnSlowDisksAWriteWaitsForNoEarlierEntry(t *testing.T) {
 	const sync = 250 * time.Millisecond
 	tellShaped(t, func(w *world) {
@@ -24,8 +26,8 @@ func TestOnSlowDisksAWriteWaitsForNoEarlierEntry(t *testing.T) {
 				}
 			})
 		}
-		if slices.Sort(waits); waits[len(waits)/2] > sync {
-			w.failf("the median write took %v", waits[len(waits)/2])
+		if slowest := slices.Max(waits); slowest > sync+replica.TickInterval {
+			w.failf("a write took %v", slowest)
 		}
 	})
 }
