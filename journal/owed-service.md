@@ -33,7 +33,7 @@ The calm may be due to the narrowing itself. So each such return is to half the 
 | One more place for each prompt call | A cold start's first answers are cheap, so thousands of writes would be let in before any cost showed. Not built. |
 | A second gate for writes that meet a stuck range | In a large cluster some range is always electing, so every scattered write would use both. Not built. |
 
-FLEET
+The throttle is untouched, and [its model](couriers.md#the-model) drains as before. Over three seeds, 2,139 to 3,069 batches were unsaved at 20 s with the old gate, and 2,508 to 3,004 with the new.
 
 ## The seeds
 
