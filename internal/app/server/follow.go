@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
-	"meterline/internal/base/flow"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -12,11 +11,11 @@ import (
 
 // following is like a scan, but has a read check for each of many ranges, and one frame.
 type following struct {
-	runner   *runner
-	reply    *transport.Reply
-	request  protocol.FollowRequest
-	checked  *node.FollowCall
-	gathered int
+	runner  *runner
+	reply   *transport.Reply
+	request protocol.FollowRequest
+	checked *node.FollowCall
+	pause   time.Duration
 }
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
@@ -25,35 +24,27 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 	return f, err
 }
 
-// gathering has the calls of crowded clients share their read checks, once those are many. It is for the loop.
-type gathering struct {
-	pace    flow.Pace
-	waiting []*following
-}
-
 func (f *following) begin(now time.Duration) {
-	r, g := f.runner, &f.runner.gathering
-	if !f.request.Crowded {
+	r := f.runner
+	if !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
 		f.check(now)
 		return
 	}
-	if g.waiting = append(g.waiting, f); len(g.waiting) > 1 {
+	var first bool
+	if f.pause, first = r.crowd.Join(now, f); !first {
 		return
 	}
-	if wait := g.pace.Next() - now; wait > 0 {
-		time.AfterFunc(wait, func() { r.post(g.release) })
+	if wait := r.crowd.ReleaseAt() - now; wait > 0 {
+		time.AfterFunc(wait, func() { r.post(r.checkCrowd) })
 	} else {
-		g.release(now)
+		r.checkCrowd(now)
 	}
 }
 
-func (g *gathering) release(now time.Duration) {
-	g.pace.Spend(now, protocol.MaxGathering, protocol.MaxGathering)
-	for _, f := range g.waiting {
-		f.gathered = len(g.waiting)
+func (r *runner) checkCrowd(now time.Duration) {
+	for _, f := range r.crowd.Release(now) {
 		f.check(now)
 	}
-	g.waiting = nil
 }
 
 func (f *following) check(now time.Duration) {
@@ -85,7 +76,7 @@ func (f *following) Run(turn *admission.Turn) {
 	reply.Congested = r.gate.Load(reply.Class).Congested
 	f.checked.Yield = turn.Yield
 	answer := f.checked.Reply(turn.Aside)
-	answer.Gathered = uint32(f.gathered)
+	answer.Pause = f.pause
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))
 	r.metrics.follows.Inc()

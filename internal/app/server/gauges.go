@@ -23,6 +23,7 @@ func (r *runner) gauge(ctx context.Context) error {
 	r.metrics.registry.MustRegister(exported)
 	defer r.metrics.registry.Unregister(exported)
 	var gauges node.Gauges
+	var idleness idleGauge
 	measure := func() error {
 		now := r.clock()
 		gauges.CPU, gauges.Cores = processCPU(), runtime.GOMAXPROCS(0)
@@ -37,13 +38,14 @@ func (r *runner) gauge(ctx context.Context) error {
 		if gauges.LongestSync = time.Duration(r.longestSync.Swap(0)); began != 0 {
 			gauges.LongestSync = max(gauges.LongestSync, now-began)
 		}
-		measured := gauges
+		measured, idle := gauges, idleness.measure(now, gauges.CPU)
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)
 		}
 		r.post(func(time.Duration) {
 			measured.Looped = r.looped
 			r.node.SetGauges(measured)
+			r.crowd.SetRoom(measured.Cores, idle)
 		})
 		return nil
 	}

@@ -32,8 +32,8 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 func (s *server) Admit(method uint8, asked flow.Class, age time.Duration) (take bool, retryAfter time.Duration) {
 	class, take := classOf(method, asked)
 	r := s.current.Load()
-	// A write that has been let in is finished, and its gatherer has a bound of its own.
-	if !take || r == nil || method == protocol.MethodGather || method == protocol.MethodParcel {
+	// A write that has been let in is finished, and its gatherer has a bound of its own. So has the crowd of those who follow.
+	if !take || r == nil || method == protocol.MethodGather || method == protocol.MethodParcel || method == protocol.MethodFollow {
 		return take, 0
 	}
 	if retryAfter = s.gate.Busy(class, age); retryAfter == 0 && class == flow.Write {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/balance"
@@ -34,7 +35,7 @@ type runner struct {
 	calls          sync.RWMutex
 	ready, cleared atomic.Bool
 	writes         writeBacklog
-	gathering      gathering
+	crowd          flow.Crowd[*following] // for the loop
 
 	syncWanted, pauseWanted, jobsDue chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.

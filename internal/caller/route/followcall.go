@@ -18,7 +18,7 @@ type followCall struct {
 	*Call
 	// env is its own, as that of an operation with one call.
 	env     env
-	addr    string
+	keeper  *keeper
 	round   follow.Round
 	needs   []follow.Need
 	request protocol.FollowRequest
@@ -41,7 +41,7 @@ func (f *Follower) collect(call *followCall) bool {
 	}
 	if call.err == nil {
 		f.router.sound(call.Call)
-		f.noteThrong(call.addr, reply.Gathered)
+		call.keeper.answered(reply.Pause)
 		f.slow.Observe(call.answeredAt - call.sentAt)
 		f.usual.Observe(call.answeredAt - call.sentAt)
 		for i := range reply.Results {
@@ -74,7 +74,7 @@ func (f *Follower) take(call *followCall, need follow.Need, result *protocol.Fol
 	if need.Copy == nil && len(result.Points) > 0 {
 		entries, result.Fault = readEntries(need.Part.Span, result.Points)
 	}
-	f.router.learn(call.addr, result.Fault.Routes...)
+	f.router.learn(call.keeper.addr, result.Fault.Routes...)
 	switch p := need.Part; {
 	case p.Span.Empty(): // it has been split and its halves are asked for anew, or it has been looked up
 	case need.Copy == nil && result.Fault.Code == protocol.OK:
@@ -89,7 +89,7 @@ func (f *Follower) take(call *followCall, need follow.Need, result *protocol.Fol
 		}
 	default:
 		if at := f.router.lookup(p.Span.Start); at.route != nil && at.span.Covers(p.Span) {
-			f.router.update(at.route, func(e *entry) { e.shunned, e.shunnedUntil = call.addr, f.now+shunTime })
+			f.router.update(at.route, func(e *entry) { e.shunned, e.shunnedUntil = call.keeper.addr, f.now+shunTime })
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (f *Follower) outlived(call *followCall) bool {
 
 func (f *Follower) hedgeDelay(call *followCall) time.Duration {
 	if call.request.Crowded {
-		return 2*f.slow.Value + protocol.MaxGathering
+		return 2*f.slow.Value + flow.MostGathering
 	}
 	return 2 * f.slow.Value
 }
@@ -152,8 +152,8 @@ func (f *Follower) passOn(call *followCall) {
 	call.hedged = true
 	for _, need := range call.needs {
 		if p := need.Part; call.owes(need) {
-			if f.troubled = true; !slices.Contains(p.Tried, call.addr) {
-				p.Tried = append(p.Tried, call.addr)
+			if f.troubled = true; !slices.Contains(p.Tried, call.keeper.addr) {
+				p.Tried = append(p.Tried, call.keeper.addr)
 			}
 			if p.Asked == call.round {
 				p.Asked = 0

@@ -2,16 +2,12 @@ package route
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
-	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -22,12 +18,6 @@ const (
 	maxWaveGap = 30 * time.Millisecond
 	// A client that is behind spaces its waves by gapPerLateness times its timers' lateness, if that is more.
 	gapPerLateness = 6
-	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
-	maxGathered = 16
-	// If the others are as full, clients space their waves so that each gathers about fullGathering.
-	fullGathering = 24
-	// A part that has been in two slow calls may be their cause, and shares a call with no other range.
-	aloneAfter = 2
 )
 
 // Following sets up a Follower.
@@ -56,10 +46,10 @@ type Follower struct {
 	// usual is its median.
 	slow, usual   flow.Percentile
 	waveAt, ageAt time.Duration
-	// thronged says until when a node is left to other clients.
-	thronged map[string]time.Duration
-	throng   throng
-	lateness time.Duration
+	// putOffUntil, unless zero, is when a keeper may be called for some part that the last wave left out.
+	putOffUntil time.Duration
+	keepers     map[string]*keeper
+	lateness    time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
 	needs    []follow.Need
@@ -72,9 +62,9 @@ func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
 	return &Follower{
 		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
-		thronged: map[string]time.Duration{},
-		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
-		usual:    flow.Percentile{OneIn: 2, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
+		keepers: map[string]*keeper{},
+		slow:    flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
+		usual:   flow.Percentile{OneIn: 2, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
 	}
 }
 
@@ -93,6 +83,9 @@ func (f *Follower) Step(now time.Duration) {
 	f.calls = slices.DeleteFunc(f.calls, f.outlived)
 	f.stepFills()
 	some, all := f.shelf.Crowd()
+	if !some && f.putOffUntil > 0 {
+		some, all = f.due(f.putOffUntil), false
+	}
 	if wave := some && (all || f.due(f.pace.Next())); wave || f.troubled {
 		f.ask(wave)
 	}
@@ -120,7 +113,10 @@ func (f *Follower) noteLateness(now time.Duration) {
 // ask sends a round of calls, one to a node.
 func (f *Follower) ask(wave bool) {
 	// A keeper may add to a wait that is already long, and to no other.
-	crowded := wave && f.waveAt+protocol.MaxGathering <= f.now && f.now < f.pace.Next()+protocol.MaxGathering+gapPerLateness*f.lateness
+	crowded := wave && f.waveAt+flow.LeastGathering <= f.now && f.now < f.pace.Next()+flow.LeastGathering+gapPerLateness*f.lateness
+	if wave {
+		f.putOffUntil = 0
+	}
 	var round follow.Round
 	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
 	first := len(f.calls)
@@ -133,9 +129,10 @@ func (f *Follower) ask(wave bool) {
 		}
 		at := f.places[i]
 		var call *followCall
+		var putOff bool
 		cut := at.route != nil && at.span.End.Less(p.Span.End)
 		if !cut {
-			call = f.callFor(p, at, first, crowded)
+			call, putOff = f.callFor(p, at, crowded)
 		}
 		switch {
 		case call != nil:
@@ -150,7 +147,7 @@ func (f *Follower) ask(wave bool) {
 		case cut && c != nil:
 			left, right := c.Split(p, at.span.End)
 			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
-		case p.Open > 0:
+		case putOff || p.Open > 0:
 		case c == nil:
 			f.shelf.LookedUp(need, round, nil)
 		default:
@@ -163,21 +160,21 @@ func (f *Follower) ask(wave bool) {
 	f.places = f.places[:0]
 	for _, call := range f.calls[first:] {
 		call.request.Crowded, call.owedSince = crowded, f.now
+		call.keeper.called(f.now)
 		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
-		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
+		call.Call = call.env.send(&Call{Addr: call.keeper.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
 		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
 	}
 	f.shelf.Settle(f.now)
 	if f.troubled = false; wave {
-		least, cost := f.throng.nextGap(f.now-f.waveAt), time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores)
 		f.waveAt = f.now
-		f.pace.Spend(f.now, max(cost, least), max(f.longestGap(), least))
+		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores), f.longestGap())
 	}
 }
 
 // longestGap grows when this client is behind, or its keepers are. More calls would then only add to the wait.
 func (f *Follower) longestGap() time.Duration {
-	return min(max(maxWaveGap, gapPerLateness*f.lateness, 2*(f.usual.Value-protocol.MaxGathering)), flow.Silence)
+	return min(max(maxWaveGap, gapPerLateness*f.lateness, 2*(f.usual.Value-flow.MostGathering)), flow.Silence)
 }
 
 // findPlaces takes the cache's lock once for the whole wave, since queries contend for it.
@@ -187,83 +184,6 @@ func (f *Follower) findPlaces() {
 	defer r.routesMu.Unlock()
 	for _, need := range f.needs[len(f.places):] {
 		f.places = append(f.places, r.cache.lookup(need.Part.Span.Start))
-	}
-}
-
-// callFor returns the call, among those from first on, that is to ask for a part, or nil if no keeper is left to ask.
-func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *followCall {
-	if at.route == nil {
-		return nil
-	}
-	var buffer [cluster.Voters + 1]string
-	keepers := buffer[:0]
-	for _, seat := range at.route.Seats {
-		if seat.Keeper && !slices.Contains(p.Tried, seat.Node.Addr) {
-			keepers = append(keepers, seat.Node.Addr)
-		}
-	}
-	if len(keepers) > 1 && f.now < at.shunnedUntil {
-		keepers = slices.DeleteFunc(keepers, func(addr string) bool { return addr == at.shunned })
-	}
-	if len(keepers) == 0 {
-		return nil
-	}
-	alone := len(p.Tried) >= aloneAfter
-	var shared *followCall
-	for _, call := range f.calls[first:] {
-		if len(call.needs) == protocol.MaxFollowAsks || call.alone != alone || !slices.Contains(keepers, call.addr) {
-			continue
-		}
-		// A range's parts go together, and then share their read check.
-		if slices.Contains(call.ranges, at.route.ID) {
-			return call
-		}
-		if shared == nil && !alone {
-			shared = call
-		}
-	}
-	if shared == nil {
-		if crowded {
-			keepers = f.meetingPlace(keepers)
-		}
-		addr, _ := f.router.pick(f.now, keepers)
-		shared = &followCall{addr: addr, alone: alone}
-		f.calls = append(f.calls, shared)
-	}
-	return shared
-}
-
-// meetingPlace narrows the keepers to the one that other clients choose too, so that all share its checks.
-// Nodes have one order for all ranges, which also puts many ranges in one call.
-func (f *Follower) meetingPlace(keepers []string) []string {
-	slices.SortFunc(keepers, func(a, b string) int { return cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)) })
-	for i, addr := range keepers {
-		if f.now >= f.thronged[addr] && !f.router.avoids(f.now, addr) {
-			return keepers[i : i+1]
-		}
-	}
-	return keepers
-}
-
-// throng bounds the calls that a keeper gets from all clients together, which would otherwise grow with their number.
-type throng struct {
-	// gathered is the most that a keeper has reported since the last wave.
-	gathered uint32
-	gap      time.Duration
-}
-
-// nextGap returns the least gap after a wave, given the one before it.
-func (t *throng) nextGap(last time.Duration) time.Duration {
-	wanted := min(min(last, flow.Silence)*time.Duration(t.gathered)/fullGathering, flow.Silence)
-	t.gathered, t.gap = 0, t.gap+(wanted-t.gap)/4
-	return t.gap
-}
-
-// noteThrong leaves a keeper by a small chance, since all its clients hear the same many times a second.
-func (f *Follower) noteThrong(addr string, gathered uint32) {
-	if f.throng.gathered = max(f.throng.gathered, gathered); gathered > maxGathered && 16*f.router.chance() < 1-maxGathered/float64(gathered) {
-		maps.DeleteFunc(f.thronged, func(_ string, until time.Duration) bool { return until <= f.now })
-		f.thronged[addr] = f.now + flow.Memory
 	}
 }
 

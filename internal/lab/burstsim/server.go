@@ -11,6 +11,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+const gaugeEvery = 250 * time.Millisecond
+
 const callCost, askCost, lookUpCost = 40 * time.Microsecond, 10 * time.Microsecond, 35 * time.Microsecond
 
 // server stands in for a node. It has the real door and read checks, and makes up its answers.
@@ -23,8 +25,7 @@ type server struct {
 	slowAt    map[string]time.Duration
 	alarmAt   time.Duration
 
-	pace    flow.Pace
-	waiting []func(int)
+	crowd flow.Crowd[func()]
 }
 
 func (w *world) newServer(number int) *server {
@@ -33,12 +34,19 @@ func (w *world) newServer(number int) *server {
 	if s.idleAlong(w.Writing); number%4 == 0 { // a gatherer or a courier
 		s.idleAlong(w.Writing / 3)
 	}
+	w.after(w.upTo(gaugeEvery), func() { s.gauge(1) })
 	return s
+}
+
+func (s *server) gauge(idle float64) {
+	s.crowd.SetRoom(s.ServerCores, idle)
+	before := s.busy
+	s.after(gaugeEvery, func() { s.gauge((idle + max(1-float64(s.busy-before)/float64(gaugeEvery), 0)) / 2) })
 }
 
 func (s *server) serve(x *stream) {
 	class := x.call.Class
-	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 {
+	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 && x.call.Method != protocol.MethodFollow {
 		s.step().Refusals++
 		x.refuse(retryAfter)
 		return
@@ -75,8 +83,8 @@ func (s *server) serve(x *stream) {
 }
 
 func (s *server) follow(x *stream, request *protocol.FollowRequest) {
-	check := func(gathered int) {
-		reply := protocol.FollowReply{Results: make([]protocol.FollowResult, len(request.Asks)), Gathered: uint32(gathered)}
+	reply := protocol.FollowReply{Results: make([]protocol.FollowResult, len(request.Asks))}
+	check := func() {
 		left, cost := len(request.Asks), callCost
 		for i, ask := range request.Asks {
 			if cost += askCost; ask.LookUp {
@@ -90,18 +98,16 @@ func (s *server) follow(x *stream, request *protocol.FollowRequest) {
 			})
 		}
 	}
-	release := func() {
-		s.pace.Spend(s.now, protocol.MaxGathering, protocol.MaxGathering)
-		for _, f := range s.waiting {
-			f(len(s.waiting))
-		}
-		s.waiting = nil
-		s.flush()
-	}
-	if !request.Crowded {
-		check(0)
-	} else if s.waiting = append(s.waiting, check); len(s.waiting) == 1 {
-		s.after(s.pace.Next()-s.now, release)
+	var first bool
+	if !request.Crowded && !s.queue.Load(s.now, flow.Small).Congested {
+		check()
+	} else if reply.Pause, first = s.crowd.Join(s.now, check); first {
+		s.after(s.crowd.ReleaseAt()-s.now, func() {
+			for _, check := range s.crowd.Release(s.now) {
+				check()
+			}
+			s.flush()
+		})
 	}
 }
 

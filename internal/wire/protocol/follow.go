@@ -15,9 +15,6 @@ import (
 // MaxFollowAsks bounds a FollowRequest.
 const MaxFollowAsks = 1024
 
-// MaxGathering is the longest that a node puts off the checks of a Crowded request.
-const MaxGathering = 20 * time.Millisecond
-
 // Era is a stretch of a range's log in which only writes change its points. Every keeper
 // gives it the same name, and a split does not end it.
 type Era struct {
@@ -34,7 +31,7 @@ type Bookmark struct {
 // FollowRequest asks for what has been written since a client took its copies. Each ask gets a read check.
 type FollowRequest struct {
 	Asks []FollowAsk `msg:",limit=1024"`
-	// Crowded says that the sender has too many queries to send each at once, so the node may gather checks too.
+	// Crowded says that the sender has too many queries to send each at once, so the node may gather checks too, and ask for a pause.
 	Crowded bool
 }
 
@@ -63,8 +60,8 @@ func (a *FollowAsk) Selection() keys.Selection {
 // FollowReply has a result for each ask.
 type FollowReply struct {
 	Results []FollowResult `msg:",limit=1024"`
-	// Gathered is how many requests shared their checks with this one.
-	Gathered uint32
+	// Pause, counted from the request's sending, is how long its sender should make no other to this node.
+	Pause time.Duration
 }
 
 // FollowResult brings a copy up to date, unless Fault or Stale is set.

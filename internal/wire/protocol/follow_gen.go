@@ -228,7 +228,7 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint32(o, z.Gathered)
+	o = msgp.AppendDuration(o, z.Pause)
 	return
 }
 
@@ -266,9 +266,9 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Gathered, bts, err = msgp.ReadUint32Bytes(bts)
+	z.Pause, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Gathered")
+		err = msgp.WrapError(err, "Pause")
 		return
 	}
 	o = bts
@@ -281,7 +281,7 @@ func (z *FollowReply) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.DurationSize
 	return
 }
 

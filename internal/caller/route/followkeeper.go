@@ -1,0 +1,112 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/follow"
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// A part that has been in two slow calls may be their cause, and shares a call with no other range.
+const aloneAfter = 2
+
+// keeper is what a Follower knows of a node.
+type keeper struct {
+	addr string
+	// rank is the same for all clients and ranges. So clients meet at one keeper and share its checks, and a call has many ranges.
+	rank uint64
+	// It last asked for this pause between calls, and so is to get none before openAt. See flow.Crowd.
+	pause, openAt time.Duration
+	// drafts are its calls of the round that is being made.
+	drafts []*followCall
+}
+
+func (f *Follower) keeperAt(addr string) *keeper {
+	k := f.keepers[addr]
+	if k == nil {
+		if len(f.keepers) == maxNodes {
+			clear(f.keepers)
+		}
+		k = &keeper{addr: addr, rank: xxhash.Sum64String(addr)}
+		f.keepers[addr] = k
+	}
+	return k
+}
+
+func (k *keeper) called(now time.Duration) { k.drafts, k.openAt = nil, now+k.pause }
+
+func (k *keeper) answered(pause time.Duration) {
+	pause = min(max(pause, 0), flow.Memory)
+	k.pause, k.openAt = pause, k.openAt-k.pause+pause
+}
+
+// callFor returns the call of this round that is to ask for a part. With none, the part is put off, or else no keeper is left to ask.
+func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *followCall, putOff bool) {
+	if at.route == nil {
+		return nil, false
+	}
+	var buffer [cluster.Voters + 1]*keeper
+	keepers := buffer[:0]
+	for _, seat := range at.route.Seats {
+		if seat.Keeper && !slices.Contains(p.Tried, seat.Node.Addr) {
+			keepers = append(keepers, f.keeperAt(seat.Node.Addr))
+		}
+	}
+	if len(keepers) > 1 && f.now < at.shunnedUntil {
+		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return k.addr == at.shunned })
+	}
+	slices.SortFunc(keepers, func(a, b *keeper) int { return cmp.Compare(a.rank, b.rank) })
+	alone := len(p.Tried) >= aloneAfter
+	for _, k := range keepers {
+		for _, call := range k.drafts {
+			switch {
+			case len(call.needs) == protocol.MaxFollowAsks || call.alone != alone:
+			case slices.Contains(call.ranges, at.route.ID): // a range's parts go together, and then share their read check
+				return call, false
+			case shared == nil && !alone:
+				shared = call
+			}
+		}
+	}
+	if shared != nil || len(keepers) == 0 {
+		return shared, false
+	}
+	k := f.choose(keepers, crowded)
+	if f.now < k.openAt {
+		f.putOffUntil = min(cmp.Or(f.putOffUntil, k.openAt), k.openAt)
+		f.due(f.putOffUntil)
+		return nil, true
+	}
+	shared = &followCall{keeper: k, alone: alone}
+	f.calls, k.drafts = append(f.calls, shared), append(k.drafts, shared)
+	return shared, false
+}
+
+// choose takes keepers in order of rank. If all that are sound have asked for a pause, it returns the one that opens first.
+func (f *Follower) choose(keepers []*keeper, crowded bool) (soonest *keeper) {
+	var buffer [cluster.Voters + 1]string
+	addrs := buffer[:0]
+	for _, k := range keepers {
+		addrs, crowded = append(addrs, k.addr), crowded || f.now < k.openAt
+	}
+	for _, k := range keepers {
+		switch {
+		case !crowded || soonest != nil && soonest.openAt <= k.openAt || f.router.avoids(f.now, k.addr):
+		case k.openAt <= f.now:
+			return k
+		default:
+			soonest = k
+		}
+	}
+	if soonest == nil {
+		addr, _ := f.router.pick(f.now, addrs)
+		return f.keeperAt(addr)
+	}
+	return soonest
+}
