@@ -11,6 +11,8 @@ import (
 type Window struct {
 	// Least and First, if set, are the width below which it never narrows, and the one at which it begins.
 	Least, First int
+	// Fixed keeps it from widening.
+	Fixed bool
 	// Late, if set, takes the place of the constant.
 	Late time.Duration
 	// Elastic adds a place for each ticket that is Stuck while others wait, so that an outage of most ranges leaves the rest their rate.
@@ -210,7 +212,7 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 		return
 	}
 	w.lateShare, w.overtakenFrom = w.lateShare*(1-weight), max(w.overtakenFrom, sentAt+1)
-	if 2*float64(w.out.size) < w.width {
+	if w.Fixed || 2*float64(w.out.size) < w.width {
 		return // a window that is hardly used proves nothing about a wider one
 	}
 	if delay < late/4 && now >= w.congestedUntil {

@@ -50,7 +50,7 @@ type Fill struct {
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Rejoin, Detour, Resumed, Note, Served and Stats. The rest is for the one that makes the calls.
+// Rejoin, Detour, Resumed, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -62,6 +62,8 @@ type Shelf struct {
 	settledAt time.Duration
 
 	answers, detourAt atomic.Int64
+	// unfilled counts the orders that have not ended.
+	unfilled atomic.Int64
 
 	mu      sync.Mutex
 	feeders map[string]*feeder
@@ -162,8 +164,12 @@ func (s *Shelf) order(f *feeder, from int64) {
 	f.fill = &Fill{Feeder: f.name, From: earlier(from, margin)}
 	s.demand.earn(-usualFillBytes)
 	s.orders = append(s.orders, f.fill)
+	s.unfilled.Add(1)
 	s.wake()
 }
+
+// Filling reports whether so many copies are on their way that an outage has probably begun.
+func (s *Shelf) Filling() bool { return s.unfilled.Load() >= strickenAt }
 
 // NextFill returns the order that most queries wait for, if there is any. Its scan must be sent afterwards, and so is a read check for all who wait now.
 func (s *Shelf) NextFill() *Fill {
@@ -219,6 +225,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 	f := s.feeders[fill.Feeder]
 	f.fill, f.slideAt = nil, now+slideAfter+time.Duration(chance*float64(slideAfter))
 	s.stats.Bytes -= fill.bytes
+	s.unfilled.Add(-1)
 	s.demand.earn(usualFillBytes - 2*fetched)
 	if c == nil {
 		s.demand.shun(now+restFor, f.name)

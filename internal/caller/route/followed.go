@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/points/keys"
 )
@@ -20,6 +21,8 @@ type followed struct {
 	plain, joined bool
 	// blocked means that its caller has had to wait for the copy.
 	blocked bool
+	// scout means that it is for a meter that no copy had, while many were being fetched.
+	scout bool
 }
 
 // newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
@@ -50,7 +53,7 @@ func (f *followed) step(q *Query) bool {
 	}
 	if f.since == 0 {
 		f.since, f.plain = max(q.now, 1), !q.router.shelf.Join(q.now, &f.waiter)
-		f.joined = !f.plain
+		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && q.router.shelf.Filling()
 	}
 	if f.waiter.Refused() {
 		q.Close(errBehind)
@@ -76,6 +79,18 @@ func (f *followed) step(q *Query) bool {
 		q.Close(errBehind)
 	}
 	return !f.plain
+}
+
+// When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
+// which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
+const scoutsPerCore = 2
+
+// gate returns what lets a query go the plain way, and how long it may wait there.
+func (f *followed) gate(r *Router) (*flow.Window, time.Duration) {
+	if f != nil && f.scout {
+		return &r.scoutGate, r.patience + r.grace
+	}
+	return &r.queryGate, r.patience
 }
 
 // rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.

@@ -60,6 +60,8 @@ type Follower struct {
 // Follow makes the router's later queries use copies. Call it at most once, before any query.
 func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
+	scouts := scoutsPerCore * cmp.Or(config.Cores, 1)
+	r.scoutGate = flow.Window{First: scouts, Least: scouts, Fixed: true}
 	return &Follower{
 		env: env{router: r, net: network}, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
 		keepers: map[string]*keeper{},

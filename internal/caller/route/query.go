@@ -285,7 +285,8 @@ func (q *Query) Step(now time.Duration) {
 		return
 	}
 	inLine := !q.admitted
-	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience, q.lane); !admitted {
+	gate, patience := q.followed.gate(q.router)
+	if admitted, refused := q.admit(gate, now+patience, q.lane); !admitted {
 		if refused {
 			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
 		}

@@ -80,6 +80,8 @@ type Router struct {
 	heardAt time.Duration
 	// The gates hold back whole queries and writes.
 	queryGate, writeGate flow.Window
+	// scoutGate takes the place of queryGate for the queries that a copy is about to serve.
+	scoutGate flow.Window
 	// readsLateUntil is a while after the answer to a query was last held up on its way.
 	readsLateUntil time.Duration
 	// granted has the calls that must be sent when mu is released.
