@@ -11,11 +11,11 @@ import (
 
 // following is like a scan, but has a read check for each of many ranges, and one frame.
 type following struct {
-	runner  *runner
-	reply   *transport.Reply
-	request protocol.FollowRequest
-	checked *node.FollowCall
-	pause   time.Duration
+	runner       *runner
+	reply        *transport.Reply
+	request      protocol.FollowRequest
+	checked      *node.FollowCall
+	began, pause time.Duration
 }
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
@@ -26,7 +26,7 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 
 func (f *following) begin(now time.Duration) {
 	r := f.runner
-	if !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
+	if f.began = now; !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
 		f.check(now)
 		return
 	}
@@ -80,4 +80,6 @@ func (f *following) Run(turn *admission.Turn) {
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))
 	r.metrics.follows.Inc()
+	r.metrics.followPauses.Add(f.pause.Seconds())
+	r.metrics.followSeconds.Observe((r.clock() - f.began).Seconds())
 }

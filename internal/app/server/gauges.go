@@ -39,6 +39,7 @@ func (r *runner) gauge(ctx context.Context) error {
 			gauges.LongestSync = max(gauges.LongestSync, now-began)
 		}
 		measured, idle := gauges, idleness.measure(now, gauges.CPU)
+		r.metrics.idle.Set(idle)
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)
 		}

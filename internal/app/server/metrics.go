@@ -19,8 +19,9 @@ type metrics struct {
 
 	pointsWritten, pointsRead, scans, follows, offers prometheus.Counter
 	searches, packets, bytesCopied, diskFailures      prometheus.Counter
-	parcels, carried                                  prometheus.Counter
-	syncSeconds                                       prometheus.Histogram
+	parcels, carried, followPauses                    prometheus.Counter
+	idle                                              prometheus.Gauge
+	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds                                      *prometheus.HistogramVec
 	badMessage                                        rate.Sometimes
 }
@@ -51,10 +52,16 @@ func newMetrics(s *server) *metrics {
 		pointsRead:    counter("points_read_total", "Points in the blocks that this node sent to readers."),
 		scans:         counter("scans_total", "Scans that this node answered."),
 		follows:       counter("follows_total", "Calls from clients that keep copies, for what has been written since."),
+		followPauses:  counter("follow_pause_seconds_total", "Time for which this node asked those clients to make no other."),
 		searches:      counter("searches_total", "Hops of clients' tree searches that reached this node."),
 		packets:       counter("peer_messages_total", "Envelopes sent to other nodes."),
 		bytesCopied:   counter("repair_bytes_total", "Bytes of history copied from other nodes."),
 		diskFailures:  counter("disk_failures_total", "Disk errors that took this node's seats out."),
+		idle:          factory.NewGauge(prometheus.GaugeOpts{Namespace: "meterline", Name: "idle_share", Help: "Share of the cores that nothing has lately used."}),
+		followSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Namespace: "meterline", Name: "follow_seconds", Help: "Time until this node answered a client that keeps copies.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 8),
+		}),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Namespace: "meterline", Name: "log_sync_seconds", Help: "Time to write and sync the log.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),

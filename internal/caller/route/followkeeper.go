@@ -69,7 +69,7 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 			case len(call.needs) == protocol.MaxFollowAsks || call.alone != alone:
 			case slices.Contains(call.ranges, at.route.ID): // a range's parts go together, and then share their read check
 				return call, false
-			case shared == nil && !alone:
+			case shared == nil && !alone && !(crowded && f.hasBetter(keepers, k)):
 				shared = call
 			}
 		}
@@ -86,6 +86,13 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 	shared = &followCall{keeper: k, alone: alone}
 	f.calls, k.drafts = append(f.calls, shared), append(k.drafts, shared)
 	return shared, false
+}
+
+// hasBetter reports whether a keeper that ranks before k may be called. A call to that costs less than a second keeper's checks.
+func (f *Follower) hasBetter(keepers []*keeper, k *keeper) bool {
+	return slices.ContainsFunc(keepers, func(other *keeper) bool {
+		return other.rank < k.rank && other.openAt <= f.now && !f.router.avoids(f.now, other.addr)
+	})
 }
 
 // choose takes keepers in order of rank. If all that are sound have asked for a pause, it returns the one that opens first.
