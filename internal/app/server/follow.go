@@ -11,11 +11,11 @@ import (
 
 // following is like a scan, but has a read check for each of many ranges, and one frame.
 type following struct {
-	runner       *runner
-	reply        *transport.Reply
-	request      protocol.FollowRequest
-	checked      *node.FollowCall
-	began, pause time.Duration
+	runner  *runner
+	reply   *transport.Reply
+	request protocol.FollowRequest
+	checked *node.FollowCall
+	began   time.Duration
 }
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
@@ -26,12 +26,12 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 
 func (f *following) begin(now time.Duration) {
 	r := f.runner
-	if f.began = now; !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
+	if f.began = now; !r.throng.Meet(now, f.reply.Flusher()) && !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
 		f.check(now)
 		return
 	}
 	var first bool
-	if f.pause, first = r.crowd.Join(now, f); !first {
+	if f.reply.Pause, first = r.crowd.Join(now, f); !first {
 		return
 	}
 	if wait := r.crowd.ReleaseAt() - now; wait > 0 {
@@ -76,10 +76,9 @@ func (f *following) Run(turn *admission.Turn) {
 	reply.Congested = r.gate.Load(reply.Class).Congested
 	f.checked.Yield = turn.Yield
 	answer := f.checked.Reply(turn.Aside)
-	answer.Pause = f.pause
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))
 	r.metrics.follows.Inc()
-	r.metrics.followPauses.Add(f.pause.Seconds())
+	r.metrics.followPauses.Add(f.reply.Pause.Seconds())
 	r.metrics.followSeconds.Observe((r.clock() - f.began).Seconds())
 }

@@ -43,10 +43,11 @@ func (r *runner) gauge(ctx context.Context) error {
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)
 		}
-		r.post(func(time.Duration) {
+		r.post(func(now time.Duration) {
 			measured.Looped = r.looped
 			r.node.SetGauges(measured)
 			r.crowd.SetRoom(measured.Cores, idle)
+			r.spacing.Store(r.throng.Gauge(now, measured.Cores, idle, r.gate.Load(flow.Small).Congested || r.gate.Load(flow.Scan).Congested))
 		})
 		return nil
 	}

@@ -19,7 +19,7 @@ type metrics struct {
 
 	pointsWritten, pointsRead, scans, follows, offers prometheus.Counter
 	searches, packets, bytesCopied, diskFailures      prometheus.Counter
-	parcels, carried, followPauses                    prometheus.Counter
+	parcels, carried, followPauses, scanPauses        prometheus.Counter
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds                                      *prometheus.HistogramVec
@@ -51,6 +51,7 @@ func newMetrics(s *server) *metrics {
 		carried:       counter("carried_requests_total", "Requests of scattered writes that this node was given as a courier."),
 		pointsRead:    counter("points_read_total", "Points in the blocks that this node sent to readers."),
 		scans:         counter("scans_total", "Scans that this node answered."),
+		scanPauses:    counter("scan_pause_seconds_total", "Time for which this node asked their clients to send no other."),
 		follows:       counter("follows_total", "Calls from clients that keep copies, for what has been written since."),
 		followPauses:  counter("follow_pause_seconds_total", "Time for which this node asked those clients to make no other."),
 		searches:      counter("searches_total", "Hops of clients' tree searches that reached this node."),

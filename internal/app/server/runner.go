@@ -35,7 +35,10 @@ type runner struct {
 	calls          sync.RWMutex
 	ready, cleared atomic.Bool
 	writes         writeBacklog
-	crowd          flow.Crowd[*following] // for the loop
+	// These are for the loop, and spacing says to others that the throng is being spaced out.
+	crowd   flow.Crowd[*following]
+	throng  flow.Throng
+	spacing atomic.Bool
 
 	syncWanted, pauseWanted, jobsDue chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.

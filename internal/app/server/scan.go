@@ -34,7 +34,10 @@ func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 
 func (s *scan) begin(now time.Duration) {
 	r := s.runner
+	r.throng.Meet(now, s.reply.Flusher())
+	s.reply.Pause = r.throng.Book(now)
 	r.node.Seats.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
+		r.throng.Checked(r.clock() - now)
 		if s.grant = grant; s.isSlight() {
 			r.followUps.slight = append(r.followUps.slight, s)
 		} else {
@@ -117,6 +120,7 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 	}
 	if reply.End(err); reply.Method == protocol.MethodScan {
 		r.metrics.scans.Inc()
+		r.metrics.scanPauses.Add(reply.Pause.Seconds())
 		r.metrics.pointsRead.Add(float64(frames.Points()))
 	}
 }

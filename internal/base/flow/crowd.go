@@ -29,9 +29,8 @@ func (c *Crowd[T]) SetRoom(cores int, idle float64) {
 
 // Join adds a call, and returns how long its sender should wait before the next. If it is the first, Release is due at ReleaseAt.
 func (c *Crowd[T]) Join(now time.Duration, call T) (pause time.Duration, first bool) {
-	c.calls.Spend(now, c.gap, Memory)
 	c.gathered = append(c.gathered, call)
-	return max(c.calls.Next()-now, 0), len(c.gathered) == 1
+	return c.calls.book(now, c.gap), len(c.gathered) == 1
 }
 
 // ReleaseAt may be past.

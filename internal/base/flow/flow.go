@@ -70,6 +70,8 @@ type Report struct {
 	Explained time.Duration
 	// Congested is from the node's Load.
 	Congested bool
+	// Pause is how long after this call the client should send the node no other of its kind. See Crowd and Throng.
+	Pause time.Duration
 }
 
 // Backoff returns the pause after so many failures. It doubles from base, and

@@ -15,3 +15,9 @@ func (p *Pace) Next() time.Duration { return p.next }
 func (p *Pace) Spend(now, cost, longest time.Duration) {
 	p.next = min(max(p.next, now-paceBurst)+cost, now+longest)
 }
+
+// book gives a caller the next free time, and returns the wait until then. Callers who keep to that come once in each gap, however many they are.
+func (p *Pace) book(now, gap time.Duration) time.Duration {
+	p.Spend(now, gap, Memory)
+	return max(p.next-now, 0)
+}

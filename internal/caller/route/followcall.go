@@ -41,7 +41,7 @@ func (f *Follower) collect(call *followCall) bool {
 	}
 	if call.err == nil {
 		f.router.sound(call.Call)
-		call.keeper.answered(reply.Pause)
+		call.keeper.answered(call.pause)
 		f.slow.Observe(call.answeredAt - call.sentAt)
 		f.usual.Observe(call.answeredAt - call.sentAt)
 		for i := range reply.Results {

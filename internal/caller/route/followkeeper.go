@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
@@ -42,7 +41,6 @@ func (f *Follower) keeperAt(addr string) *keeper {
 func (k *keeper) called(now time.Duration) { k.drafts, k.openAt = nil, now+k.pause }
 
 func (k *keeper) answered(pause time.Duration) {
-	pause = min(max(pause, 0), flow.Memory)
 	k.pause, k.openAt = pause, k.openAt-k.pause+pause
 }
 

@@ -50,6 +50,8 @@ type node struct {
 	tickets, offers flow.Window
 	// follows stand for hundreds of queries each, so they do not wait behind the scans that they would spare.
 	follows flow.Window
+	// spacing is what it has asked of scans.
+	spacing spacing
 	// lagsUntil is while it is taken to have a slow disk.
 	lagsUntil time.Duration
 	// distance is the least time that a call has spent on its way.
@@ -121,7 +123,7 @@ func (n *node) cost(now time.Duration) time.Duration {
 	if now < n.lagsUntil {
 		wait += flow.Late
 	}
-	return wait * time.Duration(n.scans+1)
+	return wait*time.Duration(n.scans+1) + n.spacing.wait(now)
 }
 
 // pick chooses among one or more addresses, which it reorders. It takes one at
@@ -180,8 +182,9 @@ func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
 func (r *Router) probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now >= call.node.askAt && r.health.probe(call.Addr) {
-		call.node.askAt = now + leastStillness/2
+	if n := call.node; now >= n.askAt && r.health.probe(call.Addr) {
+		// A node that is slow to answer has many clients waiting, so each asks ever more seldom.
+		n.askAt = now + min(max(leastStillness/2, now-max(call.started, n.heardAt, n.reachedAt)), flow.MaxPause)
 	}
 }
 

@@ -28,18 +28,22 @@ type paced struct {
 	heard, ofWrite bool
 	// lengthy means that its node took long over it.
 	lengthy bool
+	// pause is that of its answer's report.
+	pause time.Duration
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
 func (r *Router) unlock(now time.Duration) {
 	granted := r.granted
 	r.granted = nil
-	for _, call := range granted {
-		call.sentAt = now
+	waits := make([]time.Duration, len(granted))
+	for i, call := range granted {
+		call.sentAt = call.takeTurn(now)
+		waits[i] = call.sentAt - now
 	}
 	r.mu.Unlock()
-	for _, call := range granted {
-		call.stream.SendAfter(0)
+	for i, call := range granted {
+		call.stream.SendAfter(waits[i])
 	}
 }
 
@@ -62,11 +66,14 @@ func (e *env) enter(call *Call) bool {
 	if call.Method != protocol.MethodParcel {
 		call.window().NarrowIfSilent(e.now)
 	}
-	if !call.window().Enter(e.now, &call.ticket) {
+	wait := call.turnIn(e.now)
+	if wait > flow.Memory && call.ticket.Stage == flow.New || !call.window().Enter(e.now, &call.ticket) {
 		call.Fail(Busy, errInLine)
 		e.stepAgain()
+	} else if call.ticket.Granted() && wait > 0 {
+		call.ticket.Wake()
 	} else if call.ticket.Granted() {
-		call.sentAt = e.now
+		call.sentAt = call.takeTurn(e.now)
 	}
 	switch in := &e.entrance; {
 	case in.gate == nil && in.outer == nil:
@@ -78,7 +85,7 @@ func (e *env) enter(call *Call) bool {
 	case call.ticket.PassedOver() && !in.passedOver:
 		in.reportPassedOver(e.now)
 	}
-	return call.ticket.Granted()
+	return call.ticket.Granted() && wait == 0
 }
 
 func (c *Call) window() *flow.Window {
@@ -119,6 +126,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	if c.heard {
 		return
 	}
+	c.notePause(now, report.Pause)
 	// The least wait ever seen is distance, and the rest is queues.
 	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
 	r.heardAt, r.nearest = now, min(cmp.Or(r.nearest, flow.MaxPause), wait)

@@ -117,7 +117,7 @@ type stream struct {
 	*driver
 	call                                         *route.Call
 	to                                           *server
-	age, arrivedAt                               time.Duration
+	age, arrivedAt, pause                        time.Duration
 	sent, answered, withdrawn, closed, cancelled bool
 }
 
@@ -158,7 +158,7 @@ func (s *stream) refuse(retryAfter time.Duration) {
 
 // answer sends a frame that stands for so many bytes.
 func (s *stream) answer(frame []byte, bytes int, congested bool) {
-	report := flow.Report{Explained: s.now - s.arrivedAt, Congested: congested}
+	report := flow.Report{Explained: s.now - s.arrivedAt, Congested: congested, Pause: s.pause}
 	s.to.send(s.machine, bytes, func() {
 		if s.answered = true; !s.closed {
 			s.call.Heard(s.now, report)

@@ -25,7 +25,9 @@ type server struct {
 	slowAt    map[string]time.Duration
 	alarmAt   time.Duration
 
-	crowd flow.Crowd[func()]
+	crowd   flow.Crowd[func()]
+	throng  flow.Throng
+	spacing bool
 }
 
 func (w *world) newServer(number int) *server {
@@ -40,13 +42,14 @@ func (w *world) newServer(number int) *server {
 
 func (s *server) gauge(idle float64) {
 	s.crowd.SetRoom(s.ServerCores, idle)
+	s.spacing = s.throng.Gauge(s.now, s.ServerCores, idle, s.queue.Load(s.now, flow.Small).Congested || s.queue.Load(s.now, flow.Scan).Congested)
 	before := s.busy
 	s.after(gaugeEvery, func() { s.gauge((idle + max(1-float64(s.busy-before)/float64(gaugeEvery), 0)) / 2) })
 }
 
 func (s *server) serve(x *stream) {
 	class := x.call.Class
-	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 && x.call.Method != protocol.MethodFollow {
+	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 && x.call.Method != protocol.MethodFollow && (!s.spacing || retryAfter >= flow.MaxPause) {
 		s.step().Refusals++
 		x.refuse(retryAfter)
 		return
@@ -60,9 +63,12 @@ func (s *server) serve(x *stream) {
 		s.follow(x, routetest.Decode[protocol.FollowRequest](x.call.Request))
 	default:
 		s.step().Scans++
+		s.throng.Meet(s.now, x.client)
+		x.pause = s.throng.Book(s.now)
 		request := routetest.Decode[protocol.ScanRequest](x.call.Request)
 		frame, bytes := s.frame(request.Selection)
 		scan := func() {
+			s.throng.Checked(s.now - x.arrivedAt)
 			s.work(class, callCost, func() {
 				if x.cancelled {
 					return
@@ -99,9 +105,9 @@ func (s *server) follow(x *stream, request *protocol.FollowRequest) {
 		}
 	}
 	var first bool
-	if !request.Crowded && !s.queue.Load(s.now, flow.Small).Congested {
+	if !s.throng.Meet(s.now, x.client) && !request.Crowded && !s.queue.Load(s.now, flow.Small).Congested {
 		check()
-	} else if reply.Pause, first = s.crowd.Join(s.now, check); first {
+	} else if x.pause, first = s.crowd.Join(s.now, check); first {
 		s.after(s.crowd.ReleaseAt()-s.now, func() {
 			for _, check := range s.crowd.Release(s.now) {
 				check()

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
@@ -60,8 +58,6 @@ func (a *FollowAsk) Selection() keys.Selection {
 // FollowReply has a result for each ask.
 type FollowReply struct {
 	Results []FollowResult `msg:",limit=1024"`
-	// Pause, counted from the request's sending, is how long its sender should make no other to this node.
-	Pause time.Duration
 }
 
 // FollowResult brings a copy up to date, unless Fault or Stale is set.

@@ -41,6 +41,8 @@ const (
 	messageHeaderBytes = 4
 
 	noDeadline time.Duration = 0
+	// pauseUnit is that of a reply's pause, which takes the place of its method.
+	pauseUnit = 4 * time.Millisecond
 )
 
 // header begins each frame of a session.

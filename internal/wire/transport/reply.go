@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type Reply struct {
 	Request []byte
 	// Congested asks the client to slow down.
 	Congested bool
+	// Pause is as in flow.Report.
+	Pause time.Duration
 
 	session   *callServer
 	ctx       context.Context // only for a Handler
@@ -107,7 +110,8 @@ func (r *Reply) DropIfExpired() bool {
 
 func (r *Reply) add(k kind, parts ...[]byte) error {
 	clock := now()
-	err := r.session.out.add(header{kind: k, id: r.id, congested: r.Congested, wait: clock - r.arrived, clock: clock}, parts...)
+	pause := uint8(min(r.Pause/pauseUnit, math.MaxUint8))
+	err := r.session.out.add(header{kind: k, method: pause, id: r.id, congested: r.Congested, wait: clock - r.arrived, clock: clock}, parts...)
 	if k != kindData && (err == nil || k != kindLast) {
 		r.ended = true
 		r.session.release(r)

@@ -183,7 +183,7 @@ func (s *session) receive(frames frameReader) error {
 			return errors.New("a reply to no call")
 		}
 		if h.kind == kindData || h.kind == kindLast {
-			c.Receiver.Frame(body, flow.Report{Explained: h.wait + c.sentAt - c.queuedAt, Congested: h.congested})
+			c.Receiver.Frame(body, flow.Report{Explained: h.wait + c.sentAt - c.queuedAt, Congested: h.congested, Pause: time.Duration(h.method) * pauseUnit})
 		}
 		switch h.kind {
 		case kindData:
