@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
@@ -22,6 +23,8 @@ type keeper struct {
 	rank uint64
 	// It last asked for this pause between calls, and so is to get none before openAt. See flow.Crowd.
 	pause, openAt time.Duration
+	// owesSince is when it was first called after its last answer, or zero.
+	owesSince time.Duration
 	// drafts are its calls of the round that is being made.
 	drafts []*followCall
 }
@@ -35,13 +38,22 @@ func (f *Follower) keeperAt(addr string) *keeper {
 		k = &keeper{addr: addr, rank: xxhash.Sum64String(addr)}
 		f.keepers[addr] = k
 	}
+	if f.now > k.openAt+flow.Memory { // or one that is never chosen could never say that it has room again
+		k.pause = 0
+	}
 	return k
 }
 
-func (k *keeper) called(now time.Duration) { k.drafts, k.openAt = nil, now+k.pause }
+// called lengthens the pause of a keeper that owes answers, since one that is far behind cannot ask for that.
+func (k *keeper) called(now time.Duration) {
+	if k.owesSince = cmp.Or(k.owesSince, now); now > k.owesSince+flow.Late {
+		k.pause = max(k.pause, min(now-k.owesSince, flow.Memory))
+	}
+	k.drafts, k.openAt = nil, now+k.pause
+}
 
 func (k *keeper) answered(pause time.Duration) {
-	k.pause, k.openAt = pause, k.openAt-k.pause+pause
+	k.pause, k.openAt, k.owesSince = pause, k.openAt-k.pause+pause, 0
 }
 
 // callFor returns the call of this round that is to ask for a part. With none, the part is put off, or else no keeper is left to ask.
@@ -59,15 +71,17 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 	if len(keepers) > 1 && f.now < at.shunnedUntil {
 		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return k.addr == at.shunned })
 	}
-	slices.SortFunc(keepers, func(a, b *keeper) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortFunc(keepers, func(a, b *keeper) int {
+		return cmp.Or(cmp.Compare(a.pause/maxWaveGap, b.pause/maxWaveGap), cmp.Compare(a.rank, b.rank))
+	})
 	alone := len(p.Tried) >= aloneAfter
-	for _, k := range keepers {
+	for i, k := range keepers {
 		for _, call := range k.drafts {
 			switch {
 			case len(call.needs) == protocol.MaxFollowAsks || call.alone != alone:
 			case slices.Contains(call.ranges, at.route.ID): // a range's parts go together, and then share their read check
 				return call, false
-			case shared == nil && !alone && !(crowded && f.hasBetter(keepers, k)):
+			case shared == nil && !alone && !(crowded && slices.ContainsFunc(keepers[:i], f.isOpen)):
 				shared = call
 			}
 		}
@@ -86,11 +100,8 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 	return shared, false
 }
 
-// hasBetter reports whether a keeper that ranks before k may be called. A call to that costs less than a second keeper's checks.
-func (f *Follower) hasBetter(keepers []*keeper, k *keeper) bool {
-	return slices.ContainsFunc(keepers, func(other *keeper) bool {
-		return other.rank < k.rank && other.openAt <= f.now && !f.router.avoids(f.now, other.addr)
-	})
+func (f *Follower) isOpen(k *keeper) bool {
+	return k.openAt <= f.now && !f.router.avoids(f.now, k.addr)
 }
 
 // choose takes keepers in order of rank. If all that are sound have asked for a pause, it returns the one that opens first.
