@@ -6,7 +6,7 @@ const (
 	// A core gives a crowd mostCalls a second when it is idle, and leastCalls when it is full.
 	leastCalls, mostCalls = 50, 2500
 	// A gathering lasts as long as it takes to earn gatheredCalls, within its bounds.
-	gatheredCalls = 10
+	gatheredCalls = 20
 	// LeastGathering and MostGathering are those bounds.
 	LeastGathering, MostGathering = 20 * time.Millisecond, 50 * time.Millisecond
 )

@@ -21,10 +21,7 @@ type keeper struct {
 	addr string
 	// rank is the same for all clients and ranges. So clients meet at one keeper and share its checks, and a call has many ranges.
 	rank uint64
-	// It last asked for this pause between calls, and so is to get none before openAt. See flow.Crowd.
-	pause, openAt time.Duration
-	// owesSince is when it was first called after its last answer, or zero.
-	owesSince time.Duration
+	spacing
 	// drafts are its calls of the round that is being made.
 	drafts []*followCall
 }
@@ -38,22 +35,15 @@ func (f *Follower) keeperAt(addr string) *keeper {
 		k = &keeper{addr: addr, rank: xxhash.Sum64String(addr)}
 		f.keepers[addr] = k
 	}
-	if f.now > k.openAt+flow.Memory { // or one that is never chosen could never say that it has room again
-		k.pause = 0
-	}
 	return k
 }
 
-// called lengthens the pause of a keeper that owes answers, since one that is far behind cannot ask for that.
-func (k *keeper) called(now time.Duration) {
-	if k.owesSince = cmp.Or(k.owesSince, now); now > k.owesSince+flow.Late {
-		k.pause = max(k.pause, min(now-k.owesSince, flow.Memory))
+// wanted is how many waves it has lately asked this client to sit out.
+func (k *keeper) wanted(now time.Duration) time.Duration {
+	if now > k.openAt()+flow.Memory { // or one that is never chosen could never say that it has room again
+		return 0
 	}
-	k.drafts, k.openAt = nil, now+k.pause
-}
-
-func (k *keeper) answered(pause time.Duration) {
-	k.pause, k.openAt, k.owesSince = pause, k.openAt-k.pause+pause, 0
+	return k.pause / maxWaveGap
 }
 
 // callFor returns the call of this round that is to ask for a part. With none, the part is put off, or else no keeper is left to ask.
@@ -72,7 +62,7 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return k.addr == at.shunned })
 	}
 	slices.SortFunc(keepers, func(a, b *keeper) int {
-		return cmp.Or(cmp.Compare(a.pause/maxWaveGap, b.pause/maxWaveGap), cmp.Compare(a.rank, b.rank))
+		return cmp.Or(cmp.Compare(a.wanted(f.now), b.wanted(f.now)), cmp.Compare(a.rank, b.rank))
 	})
 	alone := len(p.Tried) >= aloneAfter
 	for i, k := range keepers {
@@ -90,8 +80,8 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 		return shared, false
 	}
 	k := f.choose(keepers, crowded)
-	if f.now < k.openAt {
-		f.putOffUntil = min(cmp.Or(f.putOffUntil, k.openAt), k.openAt)
+	if f.now < k.openAt() {
+		f.putOffUntil = min(cmp.Or(f.putOffUntil, k.openAt()), k.openAt())
 		f.due(f.putOffUntil)
 		return nil, true
 	}
@@ -101,7 +91,7 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 }
 
 func (f *Follower) isOpen(k *keeper) bool {
-	return k.openAt <= f.now && !f.router.avoids(f.now, k.addr)
+	return k.openAt() <= f.now && !f.router.avoids(f.now, k.addr)
 }
 
 // choose takes keepers in order of rank. If all that are sound have asked for a pause, it returns the one that opens first.
@@ -109,12 +99,12 @@ func (f *Follower) choose(keepers []*keeper, crowded bool) (soonest *keeper) {
 	var buffer [cluster.Voters + 1]string
 	addrs := buffer[:0]
 	for _, k := range keepers {
-		addrs, crowded = append(addrs, k.addr), crowded || f.now < k.openAt
+		addrs, crowded = append(addrs, k.addr), crowded || f.now < k.openAt()
 	}
 	for _, k := range keepers {
 		switch {
-		case !crowded || soonest != nil && soonest.openAt <= k.openAt || f.router.avoids(f.now, k.addr):
-		case k.openAt <= f.now:
+		case !crowded || soonest != nil && soonest.openAt() <= k.openAt() || f.router.avoids(f.now, k.addr):
+		case k.openAt() <= f.now:
 			return k
 		default:
 			soonest = k

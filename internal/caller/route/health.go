@@ -123,7 +123,7 @@ func (n *node) cost(now time.Duration) time.Duration {
 	if now < n.lagsUntil {
 		wait += flow.Late
 	}
-	return wait*time.Duration(n.scans+1) + n.spacing.wait(now)
+	return wait*time.Duration(n.scans+1) + max(n.spacing.openAt()-now, 0)
 }
 
 // pick chooses among one or more addresses, which it reorders. It takes one at

@@ -84,6 +84,8 @@ type Router struct {
 	scoutGate flow.Window
 	// readsLateUntil is a while after the answer to a query was last held up on its way.
 	readsLateUntil time.Duration
+	// throngedUntil is a while after any node last asked for a pause between scans.
+	throngedUntil time.Duration
 	// granted has the calls that must be sent when mu is released.
 	granted []*Call
 	// writers is a stack, so that the next write fences one just abandoned.
