@@ -7,8 +7,8 @@ const (
 	thronging = Few / 2
 	// A machine with less than leastIdle of its cores to spare keeps writes waiting.
 	leastIdle = 0.15
-	// Each gauge moves the rate of scans by one of these.
-	rateCut, rateRise = 0.85, 1.1
+	// Each gauge that finds it so cuts the rate of scans to this share. Any other raises it by half of the idle share, or by leastRise.
+	rateCut, leastRise = 0.85, 0.05
 )
 
 // Throng bounds the scans that reach a node from many clients. Their excess would wait in the network, where writes cannot
@@ -65,11 +65,11 @@ func (t *Throng) Gauge(now time.Duration, cores int, idle float64, congested boo
 		if t.rate == 0 || came < t.rate {
 			t.rate = came
 		}
-		t.rate = max(t.rate*rateCut, least)
+		t.rate = max(t.rate*rateCut, came/3, least) // until clients have heard, a deeper cut changes nothing
 	case t.rate > 4*max(came, least):
 		t.rate = 0
 	default:
-		t.rate *= rateRise
+		t.rate *= 1 + max(idle/2, leastRise)
 	}
 	t.scans, t.waited, t.gaugedAt = 0, 0, now
 	return t.rate > 0

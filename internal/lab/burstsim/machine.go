@@ -62,7 +62,9 @@ func (w *world) often(rate float64, run func()) {
 	next = func() {
 		w.after(time.Duration(w.rand.ExpFloat64()/rate*float64(time.Second)), func() { run(); next() })
 	}
-	next()
+	if rate > 0 {
+		next()
+	}
 }
 
 func (w *world) upTo(limit time.Duration) time.Duration {
