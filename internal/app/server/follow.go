@@ -26,7 +26,7 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 
 func (f *following) begin(now time.Duration) {
 	r := f.runner
-	if f.began = now; !r.throng.Meet(now, f.reply.Flusher()) && !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
+	if f.began = now; !r.throng.Meet(now, f.reply.Host()) && !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
 		f.check(now)
 		return
 	}

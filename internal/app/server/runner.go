@@ -6,6 +6,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type runner struct {
 	writes         writeBacklog
 	// These are for the loop, and spacing says to others that the throng is being spaced out.
 	crowd   flow.Crowd[*following]
-	throng  flow.Throng
+	throng  flow.Throng[netip.Addr]
 	spacing atomic.Bool
 
 	syncWanted, pauseWanted, jobsDue chan struct{}

@@ -34,7 +34,7 @@ func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 
 func (s *scan) begin(now time.Duration) {
 	r := s.runner
-	r.throng.Meet(now, s.reply.Flusher())
+	r.throng.Meet(now, s.reply.Host())
 	s.reply.Pause = r.throng.Book(now)
 	r.node.Seats.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
 		r.throng.Checked(r.clock() - now)

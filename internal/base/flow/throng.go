@@ -13,10 +13,10 @@ const (
 
 // Throng bounds the scans that reach a node from many clients. Their excess would wait in the network, where writes cannot
 // pass it, and each refusal would cost two messages and be repeated. So every answer says when its client may send another.
-// The zero value is ready.
-type Throng struct {
+// A C tells clients apart. The zero value is ready.
+type Throng[C comparable] struct {
 	// clients have called since countedAt. There were many until about a second before manyUntil.
-	clients              map[any]struct{}
+	clients              map[C]struct{}
 	countedAt, manyUntil time.Duration
 	// These are of the scans since gaugedAt.
 	scans            int
@@ -26,13 +26,13 @@ type Throng struct {
 	pace Pace
 }
 
-// Meet notes a read, by anything that tells its client from others, and reports whether those are many.
-func (t *Throng) Meet(now time.Duration, client any) bool {
+// Meet notes a client's read, and reports whether clients are many.
+func (t *Throng[C]) Meet(now time.Duration, client C) bool {
 	if now > t.countedAt+Memory {
 		t.clients, t.countedAt = nil, now
 	}
 	if t.clients == nil {
-		t.clients = map[any]struct{}{}
+		t.clients = map[C]struct{}{}
 	}
 	if len(t.clients) < thronging {
 		t.clients[client] = struct{}{}
@@ -43,7 +43,7 @@ func (t *Throng) Meet(now time.Duration, client any) bool {
 }
 
 // Book notes a scan, and returns how long its client should wait before the next.
-func (t *Throng) Book(now time.Duration) (pause time.Duration) {
+func (t *Throng[C]) Book(now time.Duration) (pause time.Duration) {
 	if t.scans++; t.rate == 0 {
 		return 0
 	}
@@ -51,11 +51,11 @@ func (t *Throng) Book(now time.Duration) (pause time.Duration) {
 }
 
 // Checked notes how long a scan's read check took. That shows the queues in the machine's network, which it has passed twice.
-func (t *Throng) Checked(took time.Duration) { t.waited += took }
+func (t *Throng[C]) Checked(took time.Duration) { t.waited += took }
 
 // Gauge is called a few times a second, with the share of the cores that is idle, and whether reads wait for one.
 // It reports whether scans are being spaced out.
-func (t *Throng) Gauge(now time.Duration, cores int, idle float64, congested bool) bool {
+func (t *Throng[C]) Gauge(now time.Duration, cores int, idle float64, congested bool) bool {
 	came := float64(t.scans) / max(now-t.gaugedAt, 1).Seconds()
 	least := float64(leastCalls * cores)
 	switch {

@@ -67,7 +67,7 @@ func (e *env) enter(call *Call) bool {
 		call.window().NarrowIfSilent(e.now)
 	}
 	wait := call.turnIn(e.now)
-	if wait > flow.Memory || !call.window().Enter(e.now, &call.ticket) {
+	if wait > r.patience/2 || !call.window().Enter(e.now, &call.ticket) {
 		call.Fail(Busy, errInLine)
 		e.stepAgain()
 	} else if call.ticket.Granted() && wait > 0 {

@@ -34,7 +34,7 @@ func requirePromptWrites(t *testing.T, s *Step, limit time.Duration) {
 
 func TestAnOutageIsServedOnTimeAndFillsNoServer(t *testing.T) {
 	s := lastStep(t, fleet(35, 15, 3))
-	if s.Served < s.Queries || s.OnTime < s.Queries*98/100 || Percentile(s.ServersBusy, 100) > s.length*8/10 {
+	if s.Served < s.Queries || s.OnTime < s.Queries*99/100 || Percentile(s.ServersBusy, 100) > s.length*8/10 {
 		t.Error(s)
 	}
 	requirePromptWrites(t, s, 100*time.Millisecond)

@@ -26,7 +26,7 @@ type server struct {
 	alarmAt   time.Duration
 
 	crowd   flow.Crowd[func()]
-	throng  flow.Throng
+	throng  flow.Throng[*client]
 	spacing bool
 }
 

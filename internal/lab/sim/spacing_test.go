@@ -30,7 +30,7 @@ var spacingBugs = []plantedBug{
 	},
 }
 
-// requireSpaced has every answer to a method ask for a pause, while points are written and read for three seconds. The ledger checks each answer.
+// requireSpaced has every answer to a method ask for a pause, while points are written and read. The ledger checks each answer.
 func (w *world) requireSpaced(router *route.Router, method protocol.Method, pause time.Duration, together int) {
 	const rounds = 10
 	calledAt, hasty, others := map[*machine]time.Duration{}, 0, 0
@@ -50,14 +50,15 @@ func (w *world) requireSpaced(router *route.Router, method protocol.Method, paus
 		if w.complain(w.write(w.clients[0], w.spread())); round == 2 { // by now each keeper has been heard
 			hasty = 0
 		}
-		for range together {
-			began, c := w.now, &client{w: w, router: router}
+		for i := range together {
 			asked++
-			c.query(feederRequest(1), func(err error) {
-				w.complain(err)
-				answered, slowest = answered+1, max(slowest, w.now-began)
+			w.after(time.Duration(2*i)*time.Millisecond, func() {
+				began, c := w.now, &client{w: w, router: router}
+				c.query(feederRequest(1), func(err error) {
+					w.complain(err)
+					answered, slowest = answered+1, max(slowest, w.now-began)
+				})
 			})
-			w.runFor(2 * time.Millisecond)
 		}
 		w.until("all are answered", func() bool { return answered == asked })
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,9 @@ func (r *Reply) add(k kind, parts ...[]byte) error {
 	}
 	return err
 }
+
+// Host returns the caller's address.
+func (r *Reply) Host() netip.Addr { return r.session.out.wire.socket.holding.addr }
 
 // Deadline returns when the caller gives up, if it has said.
 func (r *Reply) Deadline() (time.Time, bool) {
