@@ -163,7 +163,7 @@ func (f *Follower) ask(wave bool) {
 	for _, call := range f.calls[first:] {
 		call.request.Crowded, call.owedSince = crowded, f.now
 		call.keeper.drafts = nil
-		call.keeper.called(f.now)
+		call.keeper.called(f.now, f.now)
 		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
 		call.Call = call.env.send(&Call{Addr: call.keeper.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
 		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))

@@ -324,7 +324,10 @@ func (l *leg) makeRoom() {
 }
 
 // owedSince returns when the newest open call began to owe a frame.
-func (l *leg) owedSince() time.Duration { return max(l.quiet, l.calls[len(l.calls)-1].started) }
+func (l *leg) owedSince() time.Duration {
+	newest := l.calls[len(l.calls)-1]
+	return max(l.quiet, newest.started, newest.turnAt.get())
+}
 
 // choose picks a keeper. A directory scan follows the brief scan before it if
 // it can, so that the two share their messages and their node's wave of read checks.

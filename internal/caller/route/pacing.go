@@ -28,6 +28,8 @@ type paced struct {
 	heard, ofWrite bool
 	// lengthy means that its node took long over it.
 	lengthy bool
+	// turnAt is when a call that was spaced left, or is due to. It owes nothing before.
+	turnAt published
 	// pause is that of its answer's report.
 	pause time.Duration
 }

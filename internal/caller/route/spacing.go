@@ -21,12 +21,12 @@ const longestPause = 2 * flow.Memory
 func (s *spacing) openAt() time.Duration { return s.lastAt + s.pause }
 
 // called lengthens the pause of a node that owes answers, since one that is far behind cannot ask for that.
-func (s *spacing) called(at time.Duration) {
+func (s *spacing) called(now, at time.Duration) {
 	if at > s.openAt()+longestPause {
 		*s = spacing{}
 	}
-	if s.lastAt, s.owedSince = at, cmp.Or(s.owedSince, at); at > s.owedSince+flow.Late {
-		s.pause = max(s.pause, min(at-s.owedSince, longestPause))
+	if s.lastAt, s.owedSince = at, cmp.Or(s.owedSince, at); now > s.owedSince+flow.Late {
+		s.pause = max(s.pause, min(now-s.owedSince, longestPause))
 	}
 }
 
@@ -49,7 +49,8 @@ func (c *Call) turnIn(now time.Duration) time.Duration {
 func (c *Call) takeTurn(now time.Duration) time.Duration {
 	at := now + c.turnIn(now)
 	if c.isSpaced(now) {
-		c.node.spacing.called(at)
+		c.node.spacing.called(now, at)
+		c.turnAt.set(at)
 	}
 	return at
 }
