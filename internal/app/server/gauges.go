@@ -45,13 +45,23 @@ func (r *runner) gauge(ctx context.Context) error {
 		}
 		r.post(func(now time.Duration) {
 			measured.Looped = r.looped
+			measured.Refused += r.spaceReads(now, measured.Cores, idle)
 			r.node.SetGauges(measured)
-			r.crowd.SetRoom(measured.Cores, idle)
-			r.spacing.Store(r.throng.Gauge(now, measured.Cores, idle, r.gate.Load(flow.Small).Congested || r.gate.Load(flow.Scan).Congested))
 		})
 		return nil
 	}
 	return r.every(ctx, gaugeEvery, measure)
+}
+
+// spaceReads sets how often clients may read. It counts the times that it has found them kept waiting, which the balancer takes for refusals.
+func (r *runner) spaceReads(now time.Duration, cores int, idle float64) int64 {
+	small := r.gate.Load(flow.Small)
+	r.crowd.SetRoom(cores, idle)
+	r.spacing.Store(r.throng.Gauge(now, cores, idle, small.Congested || r.gate.Load(flow.Scan).Congested))
+	if r.spacing.Load() || small.RetryAfter > 0 {
+		r.pressed++
+	}
+	return r.pressed
 }
 
 func processCPU() time.Duration {

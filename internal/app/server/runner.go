@@ -39,6 +39,7 @@ type runner struct {
 	// These are for the loop, and spacing says to others that the throng is being spaced out.
 	crowd   flow.Crowd[*following]
 	throng  flow.Throng[netip.Addr]
+	pressed int64
 	spacing atomic.Bool
 
 	syncWanted, pauseWanted, jobsDue chan struct{}

@@ -138,7 +138,7 @@ func TestUnansweredCallsHoldUpNoOneAndFailAtTheEnd(t *testing.T) {
 
 func TestABusyNodeSaysWhenToTryAgainAndKeepsTheSession(t *testing.T) {
 	n, pool, taker := startTaking(t, Security{}, func(r *Reply) {
-		r.Congested = true
+		r.Congested, r.Pause = true, flow.Memory
 		answerNoise(r)
 	})
 	taker.busy.Store(int64(70 * time.Millisecond))
@@ -148,7 +148,7 @@ func TestABusyNodeSaysWhenToTryAgainAndKeepsTheSession(t *testing.T) {
 	}
 	taker.busy.Store(0)
 	o := small(pool, n.addr, sized(1))
-	if _, err := o.await(t); err != nil || !o.report.Congested || len(n.conns()) != 1 {
+	if _, err := o.await(t); err != nil || !o.report.Congested || o.report.Pause != flow.Memory || len(n.conns()) != 1 {
 		t.Errorf("got %+v, %v, over %d connections", o.report, err, len(n.conns()))
 	}
 }
