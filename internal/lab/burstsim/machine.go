@@ -11,10 +11,12 @@ import (
 const (
 	// messageCost is paid at each end.
 	messageCost, megabyteCost = 130 * time.Microsecond, 2 * time.Millisecond
+	// A small message needs no waking, and costs less, behind a backlog.
+	backlog, backlogCost = 16, 90 * time.Microsecond
 	// A host lets a machine run for quota in each period.
 	quota, period = 70 * time.Millisecond, 100 * time.Millisecond
 	// When both wait, messages get networkShares times as much of a core as other work.
-	networkShares = 3
+	networkShares = 12
 	slice         = time.Millisecond
 )
 
@@ -117,7 +119,10 @@ func (m *machine) work(class flow.Class, cost time.Duration, then func()) {
 func (m *machine) next() (next job, ok bool) {
 	others := m.begun.then != nil || m.queue.Len() > 0
 	if len(m.network) > 0 && (!others || m.lead <= 0) {
-		if next, m.network = m.network[0], m.network[1:]; others {
+		if next, m.network = m.network[0], m.network[1:]; len(m.network) > backlog && next.cost == messageCost {
+			next.cost = backlogCost
+		}
+		if others {
 			m.lead += next.cost
 		}
 		return next, true
