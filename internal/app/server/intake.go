@@ -37,7 +37,7 @@ func (s *server) Admit(method uint8, asked flow.Class, age time.Duration) (take 
 		return take, 0
 	}
 	// While clients are being told when to come, a refusal would only add messages.
-	if class != flow.Write && r.spacing.Load() && s.gate.Load(class).RetryAfter < flow.MaxPause && s.diskGate.Busy(class) == 0 {
+	if class != flow.Write && r.spacing.Load() && s.diskGate.Busy(class) == 0 {
 		return true, 0
 	}
 	if retryAfter = s.gate.Busy(class, age); retryAfter == 0 && class == flow.Write {

@@ -42,10 +42,7 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 	var part uint64
 	if !e.arrived {
 		e.arrived, in.cameAt, in.admittedAt = true, e.now, e.now
-		if passing, ok := e.net.(Passing); ok {
-			in.outer = passing.Pass()
-		}
-		if in.outer != nil {
+		if in.outer = e.outerPass(); in.outer != nil {
 			e.admitted, in.admittedAt = true, e.now-in.outer.Age()
 		}
 		if e.passed = e.admitted; !e.admitted {
@@ -73,6 +70,13 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
 	}
 	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
+}
+
+func (e *env) outerPass() flow.Pass {
+	if passing, ok := e.net.(Passing); ok {
+		return passing.Pass()
+	}
+	return nil
 }
 
 func (e *env) inTheWay() bool {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/points/keys"
 )
@@ -23,6 +24,7 @@ type fill struct {
 	*Query
 	order   *follow.Fill
 	builder *follow.Builder
+	begunAt time.Duration
 	// tell wakes the Follower.
 	tell func()
 
@@ -39,12 +41,20 @@ const fillStep = 1 << 20
 
 func (f *Follower) stepFills() {
 	f.fills = slices.DeleteFunc(f.fills, f.tendFill)
-	for len(f.fills) < min(f.cores*(usualFills+int(f.lateness/latenessPerFill)), maxFills) {
+	room := f.cores * (usualFills + int(f.lateness/latenessPerFill))
+	for _, fl := range f.fills {
+		// One that waits for a busy keeper uses nothing here, and must not hold up those of other keepers.
+		if fl.bytes.Load() == 0 && f.due(fl.begunAt+flow.Late) {
+			room++
+		}
+	}
+	for len(f.fills) < min(room, maxFills) {
 		order := f.shelf.NextFill()
 		if order == nil {
 			return
 		}
-		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From), tell: f.net.Wake}
+		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From), tell: f.net.Wake, begunAt: f.now}
+		f.due(f.now + flow.Late)
 		f.fills = append(f.fills, next)
 		f.start(func(network Network) Operation {
 			q := f.router.Query(network, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})

@@ -48,12 +48,16 @@ func newFollowed(r *Router, network Network, request *Request) *followed {
 
 // step reports whether the query is in the hands of a copy.
 func (f *followed) step(q *Query) bool {
+	if f != nil && f.scout && q.admitted && q.due(q.entrance.admittedAt+scoutsLead) {
+		f.scout = false
+		q.leave()
+	}
 	if f == nil || f.plain || f.reader != nil {
 		return f != nil && !f.plain
 	}
 	if f.since == 0 {
 		f.since, f.plain = max(q.now, 1), !q.router.shelf.Join(q.now, &f.waiter)
-		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && q.router.shelf.Filling()
+		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && !q.admitted && q.outerPass() == nil && q.router.shelf.Filling()
 	}
 	if f.waiter.Refused() {
 		q.Close(errBehind)
@@ -83,7 +87,8 @@ func (f *followed) step(q *Query) bool {
 
 // When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
 // which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
-const scoutsPerCore = 2
+// A slow one gives up its place after scoutsLead.
+const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
 
 // gate returns what lets a query go the plain way, and how long it may wait there.
 func (f *followed) gate(r *Router) (*flow.Window, time.Duration) {
@@ -96,6 +101,9 @@ func (f *followed) gate(r *Router) (*flow.Window, time.Duration) {
 // rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.
 // A line of thousands then drains at the cost of a copy's answers.
 func (f *followed) rejoin(q *Query) bool {
+	if f != nil && f.scout {
+		q.due(q.now + scoutsLead)
+	}
 	if f == nil || f.joined || q.now == f.since {
 		return false
 	}

@@ -180,6 +180,7 @@ func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
 	c.env.entrance.renew(now)
 	c.sound(now, true)
 	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
+	pause = max(pause, c.takeTurn(now)-now)
 	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
 	again = !c.heard && c.sentAt < c.ticket.Deadline
 	r.mu.Unlock()

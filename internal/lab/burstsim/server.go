@@ -49,7 +49,7 @@ func (s *server) gauge(idle float64) {
 
 func (s *server) serve(x *stream) {
 	class := x.call.Class
-	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 && x.call.Method != protocol.MethodFollow && (!s.spacing || retryAfter >= flow.MaxPause) {
+	if retryAfter := s.queue.Load(s.now, class).For(x.age); retryAfter > 0 && x.call.Method != protocol.MethodFollow && !s.spacing {
 		s.step().Refusals++
 		x.refuse(retryAfter)
 		return
