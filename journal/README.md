@@ -60,6 +60,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
 | | [The whole burst](burst.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
 | | [Calls that were owed service](owed-service.md) | Why did a client's gate, a keeper that was behind, or a slow disk fail them? |
+| | [An outage on hundreds of small machines](outage-on-a-fleet.md) | What bounds a keeper's cost when clients are many, and each message is dear? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [steady tests](steady-tests.md) | What the checks found, and whether they can fail |

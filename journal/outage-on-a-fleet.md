@@ -1,0 +1,77 @@
+# An outage on hundreds of small machines
+
+## The problem
+
+On [210 and 350 one-core servers](separate-machines.md#with-couriers), 3 to 6% of an outage's queries were on time, and nine in ten scattered batches were given up. Each machine's counters, from 10 to 35 s into the burst, showed where the cores went.
+
+| | 210 servers, 89 small drivers | 350 servers, ten large drivers |
+|---|---|---|
+| A median server's core: calm; in the burst | 36%; 65% | 46%; 61% |
+| The full servers | About twelve. Each refused 1,100 to 1,800 calls a second, and answered 400 to 600. | Mostly couriers and gatherers, with under 100 follows a second |
+| Peers' messages added for each follow | | Six |
+| Drivers | All at their hosts' limit, with about 1,050 calls a second each | At it too, with 5.4 cores in the program itself |
+| Copies | Still being fetched after 40 s | Fetched within 20 s |
+
+Fits across the machines put a call at 0.2 to 0.4 ms, a peer's message and its answer at 0.2, and a megabyte at 2.5. **So a refusal costs nearly as much as an answer,** and it is repeated.
+Windows could not bound that: 89 clients with four places in each of three classes are a thousand calls.
+
+## The roofline
+
+A host allows about 68% of a core, so a server has some 30 points to spare, or 2,000 messages a second.
+
+| | messages |
+|---|---|
+| A query by meter, the plain way: a peek, two scans and two checks | 14 |
+| The burst's 38,000 of those a second | 4,000 a second at each server, or twice what it can spare |
+| The hottest range, if each of 89 clients asks every 30 ms | 5,900 a second, and 600 for three keepers' checks. That is all that those three have. |
+| The same, every 100 ms | 800 at each keeper |
+
+So the start must avoid the plain way. After it, clients that call keepers directly cannot all have the hottest ranges within 100 ms, though they can have them within 200.
+
+## The model
+
+`go run ./experiments/burst/fleet` has real clients, read checks and queues, ranges that only answer, and those prices. Writes are a steady load, with a few timed **pieces** for one range each.
+With the old code it served 85% of the burst on 210 servers and had 11% on time, with 34,000 follows and 40,000 scans a second. The real figures were 82 to 90%, 4%, 27,000 and 34,000. On 70 servers it had 85 to 91% on time, and they had 83 to 96%.
+It made a twentieth of the real refusals, since its excess waits in the network.
+
+## What each change gained
+
+These are **modelled,** one run each, and each row adds to the last. The figures are from 6 to 8 s into the burst.
+
+| 210 servers, 89 clients | served | on time | a piece's p99, ms |
+|---|---|---|---|
+| Before | 86% | 15% | 4,406 |
+| Keepers ask for [pauses](../docs/internals/architecture.md#following), and refuse no follow. | 99.2% | 52% | 2,569 |
+| Only scouts go the plain way at the start. | all | 73% | 90 |
+| A range is checked by one keeper where that will do. On 350 servers this took 78% on time to 81. | all | 74% | 90 |
+| Scans have pauses too. | all | 75% | 51 |
+| Clients turn first to keepers with short pauses. | all | 79% | 67 |
+| Busy keepers gather for twice as long, which saves a fifth of the checks. | all | 82% | 69 |
+| Fills and scouts that wait for one keeper hold up no others. The model's queue was also made harsher. | all | 84% | 40 |
+
+The last row is for a cluster that is already full. On 100 such servers it took the first two seconds from 85% served to 97%. On 70 servers over 99% are on time from the first two rows on, and on 350 about 83%.
+
+Pauses for scans matter where copies cannot help:
+
+| | without | with |
+|---|---|---|
+| Ten servers, 150 clients, and three times the plain queries that they can serve | 12% served, and pieces take over 5 s | 50% after 8 s, and 0.2 s |
+| The burst on 70 servers from 300 small clients | 40% served after 8 s, and falling | 72%, and stuck |
+| The same, once clients leave a silent node alone | | 99.7% after 14 s |
+
+A node that is seconds behind is never heard to ask for a pause, since its callers have given up by then. That is why the last row was needed.
+
+## What was not built
+
+| option | why not |
+|---|---|
+| Relays that merge many clients' waves | One that hears all clients, or calls all keepers, has over 4,000 messages a second. A grid of 48 would save about a third of the servers' messages, by calculation, and add a hop and a wait to a budget that has room for neither. It would also cut a small client's calls to a third. A [gateway](gateway.md) beside the readers is such a relay. |
+| Waves and checks at beats of the time of day | In the model, with perfect clocks, 83% on time became 87. [The patch](../experiments/burst/beats.patch) is kept. |
+| Waves 40 ms apart; a slow peer asked last for 0.5 s, and not 0.1 | No gain in the model |
+| More calls for an idle core, or fewer for a busy one | 77 and 79% on time |
+| [Skipping the directory](skipping-the-directory.md), whose ranges have most of the checks | It still costs service. |
+
+## Wrong guesses
+
+- We suspected that hot ranges were not spread soon enough. The stricken ones already lay on half of the machines, and the directory on nearly all.
+- We first raced scans that were still waiting for their turn. Each race took another turn, and nine queries needed a second.
