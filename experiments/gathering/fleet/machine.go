@@ -2,9 +2,9 @@ package main
 
 import (
 	"bytes"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -29,6 +29,28 @@ type machine struct {
 
 	freeAt, used, diedAt time.Duration
 	packets              int
+	onDeath              []orphan
+}
+
+// orphan is a write that came through a machine, and what its collector does if that dies.
+type orphan struct {
+	op     route.Operation
+	resend func()
+}
+
+func (m *machine) die() {
+	m.dead, m.diedAt = true, now
+	for _, o := range m.onDeath {
+		if !o.op.Done() {
+			after(time.Second, o.resend)
+		}
+	}
+}
+
+func (m *machine) steal() {
+	length := upTo(200 * time.Millisecond)
+	m.freeAt = max(m.freeAt, now) + length
+	after(m.freeAt-now+length*3/2, m.steal)
 }
 
 func newMachine(addr string) *machine {
@@ -66,7 +88,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 	case protocol.MethodLocate:
 		tally["searches"]++
 		request := routetest.Decode[protocol.LocateRequest](call.Request)
-		at := sort.Search(len(ranges), func(i int) bool { return request.Key.Less(ranges[i].Span.End) })
+		at := rangeAt(request.Key)
 		reply := protocol.LocateReply{Routes: []cluster.Route{*elect(&ranges[at])}}
 		reply.Between = ranges[at/siblings*siblings : min((at/siblings+1)*siblings, len(ranges))]
 		if request.Plan {
@@ -75,6 +97,13 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 		send(routetest.Encode(&reply))
 	case protocol.MethodWrite:
 		m.lead(routetest.Decode[protocol.WriteRequest](call.Request), send)
+	case protocol.MethodLookUp:
+		tally["look-ups"]++
+		request := routetest.Decode[protocol.ScanRequest](call.Request)
+		r := &ranges[request.Range-1]
+		m.involve(r.Seats[:3])
+		frame := protocol.ScanFrame{Covered: request.Selection.Span.Intersect(r.Span), Last: true, Route: r}
+		after(5*time.Millisecond+upTo(10*time.Millisecond), func() { send(routetest.Encode(&frame)) })
 	case protocol.MethodParcel:
 		parcel := routetest.Decode[protocol.Parcel](call.Request)
 		m.gatherer.Meet(m.gatherer.Strangers(parcel))
@@ -103,7 +132,9 @@ func (m *machine) counted(request *protocol.GatherRequest, limit time.Duration, 
 	}
 	m.work(time.Duration(batch.Batch(request.Batch).Len()*fullBatch / *batchPoints)*pointCost, func() {})
 	return func(reply *protocol.GatherReply) {
-		if tally[reply.Outcome()]++; m.behind() >= limit {
+		if request.Ticket.Gatherer == 0 {
+			tally["entries-"+reply.Outcome()]++
+		} else if tally[reply.Outcome()]++; m.behind() >= limit {
 			reply.Spare = receipts.Ticket{}
 		}
 		answer(reply)
@@ -135,12 +166,15 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}
 		case piece.Asks:
 			result.Fault.Code = protocol.Forgotten
+		case piece.Kind == whereabouts.Points && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory)):
+			m.involve(r.Seats)
+			result.Sifted, result.Familiar = list(r.ID, piece.Batch)
 		case piece.Kind == whereabouts.Points:
 			if result.Unregistered = newMeters(piece.Batch, piece.Registered != 0); len(result.Unregistered) > 0 {
 				result.Fault.Code = protocol.Unregistered
 			}
 		}
-		result.Relayed, result.Sifted = request.Relay, true
+		result.Relayed = request.Relay
 		reply.Results = append(reply.Results, result)
 	}
 	var wait time.Duration
@@ -150,16 +184,46 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 	after(wait, func() { send(routetest.Encode(&reply)) })
 }
 
-// stored has the series that were new.
-var stored = map[string]bool{}
+// involve charges for an exchange with other seats. Those of one wave a beat are part of what -spare leaves out.
+func (m *machine) involve(seats []cluster.Seat) {
+	for _, seat := range seats {
+		if other := byAddr[seat.Node.Addr]; other != m {
+			m.work(*packet, func() {})
+			other.work(*packet, func() {})
+		}
+	}
+}
+
+var (
+	// stored has the hashes of the series that were new, and of their directory entries.
+	stored = map[uint64]bool{}
+	salt   = maphash.MakeSeed()
+	listed = map[cluster.RangeID]int{}
+)
+
+// A range cannot tell which entries are their meters' first until it has had so many.
+const entriesToSift = 160
+
+func list(id cluster.RangeID, entries batch.Batch) (sifted bool, familiar []uint32) {
+	reader := entries.Reader()
+	for at := uint32(0); reader.Next(); at++ {
+		hash := maphash.Bytes(salt, reader.Series())
+		if stored[hash] {
+			familiar = append(familiar, at)
+		}
+		stored[hash] = true
+	}
+	listed[id] += entries.Len() * fullBatch / *batchPoints
+	return listed[id] > entriesToSift, familiar
+}
 
 func newMeters(points batch.Batch, registered bool) (positions []uint32) {
 	reader := points.Reader()
 	for at := uint32(0); reader.Next(); at++ {
-		if series := reader.Series(); series[0] == keys.SpacePoints && bytes.Contains(series, []byte(newChannel)) {
-			if registered {
-				stored[string(series)] = true
-			} else if !stored[string(series)] {
+		if series := reader.Series(); bytes.Contains(series, []byte(newChannel)) {
+			if hash := maphash.Bytes(salt, series); registered {
+				stored[hash] = true
+			} else if !stored[hash] {
 				positions = append(positions, at)
 			}
 		}

@@ -3,11 +3,14 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -22,14 +25,14 @@ import (
 
 var (
 	servers     = flag.Int("servers", 350, "machines, each of which leads 12 ranges")
-	doors       = flag.Int("doors", 149, "those that batches come through")
 	rate        = flag.Int("rate", 400, "batches a second")
 	batchPoints = flag.Int("batch", 500, "points in one, which cost as much as 5,000")
-	newShare    = flag.Float64("new", 0.5, "new meters in the mean batch")
-	couriers    = flag.Bool("couriers", true, "whether the plan has any")
-	leastSpan   = flag.Int("span", 45, "ranges in the least span")
+	newShare    = flag.Float64("new", 0.3, "new meters in the mean batch")
+	unknown     = flag.Float64("unknown", 0, "share of all meters that no range has at the start")
+	topSize     = flag.Int("top", tree.DefaultTopSize, "ranges in the tree's top")
+	stolen      = flag.Float64("stolen", 0.02, "share of the machines whose hosts take two fifths of their time")
 	packet      = flag.Duration("packet", 150*time.Microsecond, "price of a message and its acknowledgement, at each end")
-	spare       = flag.Float64("spare", 0.45, "share of a core that replication and the host leave")
+	spare       = flag.Float64("spare", 0.3, "share of a core that replication and the host leave")
 	dial        = flag.Duration("dial", 200*time.Millisecond, "longest delay of a link that has been idle")
 	stall       = flag.Duration("stall", 5*time.Second, "the same, at the start")
 	seconds     = flag.Int("seconds", 40, "length of the run")
@@ -38,6 +41,7 @@ var (
 	queueLimit  = flag.Duration("queue", route.CarriedQueueLimit, "wait for the core from which new carried writes are refused")
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
+	verbose     = flag.Bool("v", false, "whether to print why each write failed")
 	seed        = flag.Uint64("seed", 1, "of the dice")
 )
 
@@ -48,7 +52,8 @@ const (
 	// A failed batch is sent again each second, for resendFor.
 	resendFor   = 30 * time.Second
 	reportEvery = 5
-	topRanges   = 235 // those of points
+	// Every meter reports once in so long.
+	interval = 10 * time.Second
 	// A search learns of so many neighbours.
 	siblings   = 8
 	newChannel = "new"
@@ -76,9 +81,9 @@ func main() {
 	}
 	cutRanges()
 	gatherers, carriers := drawPlan()
-	gap := time.Second * time.Duration(*doors) / time.Duration(*rate)
-	for _, m := range machines[:*doors] {
-		after(upTo(gap), func() { m.collect(gap) })
+	collect(0)
+	for _, m := range machines[:int(*stolen*float64(*servers))] {
+		after(upTo(time.Second), m.steal)
 	}
 	if *kill > 0 {
 		after(*kill, func() {
@@ -98,11 +103,11 @@ func main() {
 	}
 }
 
-// strike spares the doors, whose batches would be lost with them.
 func strike(among []*machine, count int) {
 	for _, m := range among {
-		if count > 0 && !m.dead && slices.Index(machines, m) >= *doors {
-			m.dead, m.diedAt, count = true, now, count-1
+		if count > 0 && !m.dead {
+			m.die()
+			count--
 		}
 	}
 }
@@ -128,26 +133,41 @@ func cutRanges() {
 	}
 }
 
-// drawPlan cuts, as the tree does, only at the few ranges of its top.
+// drawTop gives the ranges levels, and returns those with the largest subtrees.
+func drawTop() (top []tree.TopEntry) {
+	for i := range ranges {
+		for dice.IntN(tree.Branching) == 0 {
+			ranges[i].Level++
+		}
+	}
+	ranges[0].Level = cluster.RootLevel
+	for i, r := range ranges {
+		end, weight, highest := i+1, 1.0, uint8(0)
+		for ; end < len(ranges) && ranges[end].Level < r.Level; end++ {
+			if level := ranges[end].Level; level >= highest {
+				highest, weight = level, weight+math.Pow(tree.Branching, float64(level))
+			}
+		}
+		if r.Level > 0 {
+			top = append(top, tree.TopEntry{Route: &ranges[i], Reach: ranges[end-1].Span.End, Weight: uint32(weight)})
+		}
+	}
+	slices.SortStableFunc(top, func(a, b tree.TopEntry) int { return cmp.Compare(b.Weight, a.Weight) })
+	top = top[:min(len(top), *topSize)]
+	slices.SortFunc(top, func(a, b tree.TopEntry) int { return cmp.Compare(a.Route.ID, b.Route.ID) })
+	return top
+}
+
+func rangeAt(key keys.Key) int {
+	return sort.Search(len(ranges), func(i int) bool { return key.Less(ranges[i].Span.End) })
+}
+
 func drawPlan() (gatherers, carriers []*machine) {
-	plan = protocol.GatherPlan{Ranges: len(ranges), Pace: protocol.MaxWavePace}
-	cuts := []int{0, len(feeders)}
-	for _, cut := range dice.Perm(len(feeders))[:topRanges] {
-		if at, _ := slices.BinarySearch(cuts, cut); cut > 0 && min(cut-cuts[at-1], cuts[at]-cut) >= *leastSpan {
-			cuts = slices.Insert(cuts, at, cut)
-		}
-	}
-	largest := 0
-	for i, at := range dice.Perm(*servers)[:len(cuts)-1] {
-		first := feeders[cuts[i]]
-		span := protocol.GatherSpan{Start: keys.Feeders(first, first).Start, Gatherers: []string{machines[at].addr}}
-		for _, seat := range ranges[cuts[i]].Seats[1:] {
-			span.Gatherers = append(span.Gatherers, seat.Node.Addr)
-		}
-		plan.Spans, gatherers, largest = append(plan.Spans, span), append(gatherers, machines[at]), max(largest, cuts[i+1]-cuts[i])
-	}
-	if *couriers {
-		plan.Crews = tree.CrewsOf(plan.Spans)
+	plan = *tree.PlanOf(drawTop(), *servers, len(ranges))
+	largest, end := 0, len(ranges)
+	for _, span := range slices.Backward(plan.Spans) {
+		first := rangeAt(span.Start)
+		gatherers, largest, end = append(gatherers, byAddr[span.Gatherers[0]]), max(largest, end-first), first
 	}
 	for _, addr := range slices.Concat(plan.Crews...) {
 		carriers = append(carriers, byAddr[addr])
@@ -156,38 +176,53 @@ func drawPlan() (gatherers, carriers []*machine) {
 	return gatherers, carriers
 }
 
-func (m *machine) collect(gap time.Duration) {
+// collect sends the batch of a number, and later the next.
+func collect(number int) {
+	points, own := new(batch.Builder), rand.New(rand.NewPCG(uint64(number%(*rate*int(interval.Seconds()))), 0))
+	var series []byte
+	add := func(by *rand.Rand, channel string) {
+		series = keys.AppendSeries(series[:0], feeders[by.IntN(len(feeders))], strconv.Itoa(by.IntN(*servers*50_000)), channel)
+		points.Add(series, int64(now), 1)
+	}
+	for range *batchPoints {
+		if own.Float64() < *unknown {
+			add(own, newChannel)
+		} else {
+			add(own, "kw")
+		}
+		if dice.Float64()*float64(*batchPoints) < *newShare {
+			add(dice, newChannel)
+		}
+	}
 	unsaved++
-	m.write(dice.Uint64(), now)
-	after(gap/2+upTo(gap), func() { m.collect(gap) })
+	write(points, now)
+	after(upTo(2*time.Second/time.Duration(*rate)), func() { collect(number + 1) })
 }
 
-func (m *machine) write(seed uint64, dueAt time.Duration) {
-	points, own := new(batch.Builder), rand.New(rand.NewPCG(seed, 0))
-	var series []byte
-	for range *batchPoints {
-		channel := "kw"
-		if own.Float64()*float64(*batchPoints) < *newShare {
-			channel = newChannel
-		}
-		series = keys.AppendSeries(series[:0], feeders[own.IntN(len(feeders))], strconv.Itoa(own.IntN(*servers*50_000)), channel)
-		points.Add(series, int64(dueAt), 1)
+// write goes through any live machine, as a collector with all their addresses does.
+func write(points *batch.Builder, dueAt time.Duration) {
+	m := machines[dice.IntN(*servers)]
+	for m.dead {
+		m = machines[dice.IntN(*servers)]
 	}
-	write := &driver{machine: m}
-	op := m.router.Write(write, points, writeTimeout)
-	write.op, write.ended = op, func() {
+	d := &driver{machine: m}
+	op := m.router.Write(d, points, writeTimeout)
+	m.onDeath = append(slices.DeleteFunc(m.onDeath, func(o orphan) bool { return o.op.Done() }), orphan{op, func() { write(points, dueAt) }})
+	d.op, d.ended = op, func() {
 		switch {
 		case op.Err() == nil:
 			waits, unsaved = append(waits, now-dueAt), unsaved-1
 		case now < dueAt+resendFor:
-			tally["failed"]++
-			after(time.Second, func() { m.write(seed, dueAt) })
+			if tally["failed"]++; *verbose {
+				fmt.Println(now-began, op.Err())
+			}
+			after(time.Second, func() { write(points, dueAt) })
 		default:
 			tally["abandoned"]++
 			unsaved--
 		}
 	}
-	write.step()
+	d.step()
 }
 
 func report(gatherers, carriers []*machine) {

@@ -75,7 +75,7 @@ type link struct{ readyAt, usedAt, arrives time.Duration }
 
 func (m *machine) linkTo(to *machine) *link {
 	l := m.links[to]
-	if l == nil || now > l.usedAt+30*time.Second {
+	if l == nil || now > l.usedAt+5*time.Minute {
 		l = &link{readyAt: now + upTo(*dial)}
 		if now < began+*stall {
 			l.readyAt += upTo(began + *stall - now)

@@ -33,16 +33,21 @@ const courierNodes, courierRanges = 100, 500
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
 func (t *Tree) GatherPlan() *protocol.GatherPlan {
 	totals := t.totals()
-	plan := &protocol.GatherPlan{Ranges: totals.Ranges, Pace: minWavePace}
-	for 2*plan.Pace <= min(max(time.Duration(totals.Nodes)*pacePerNode, time.Duration(totals.Ranges)*pacePerRange), protocol.MaxWavePace) {
+	return PlanOf(t.top.entries, totals.Nodes, totals.Ranges)
+}
+
+// PlanOf is GatherPlan, for a top with these ascending entries.
+func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
+	plan := &protocol.GatherPlan{Ranges: ranges, Pace: minWavePace}
+	for 2*plan.Pace <= min(max(time.Duration(nodes)*pacePerNode, time.Duration(ranges)*pacePerRange), protocol.MaxWavePace) {
 		plan.Pace *= 2
 	}
-	least := math.Sqrt(float64(totals.Ranges)) * leastSpan
-	carried := totals.Nodes >= courierNodes && totals.Ranges >= courierRanges
+	least := math.Sqrt(float64(ranges)) * leastSpan
+	carried := nodes >= courierNodes && ranges >= courierRanges
 	if carried {
 		least = min(least, leastCarriedSpan)
 	}
-	for _, cut := range t.top.cuts(least) {
+	for _, cut := range (&top{entries: entries}).cuts(least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
