@@ -27,7 +27,7 @@ type machine struct {
 	slowness      float64
 	dead, flooded bool
 
-	freeAt, used, diedAt time.Duration
+	freeAt, paidAt, used, diedAt time.Duration
 	packets              int
 	onDeath              []orphan
 }

@@ -53,11 +53,15 @@ func pass(length time.Duration) {
 
 func upTo(limit time.Duration) time.Duration { return time.Duration(dice.Float64() * float64(limit)) }
 
+// A machine works in all of its idle time, until it is grace ahead of what its host allows.
+const idleShare, grace = 0.65, 400 * time.Millisecond
+
 // work queues for the machine's one core.
 func (m *machine) work(cost time.Duration, then func()) {
 	cost = time.Duration(float64(cost) * m.slowness)
 	m.used += cost
-	m.freeAt = max(m.freeAt, now) + time.Duration(float64(cost) / *spare)
+	m.paidAt = max(m.paidAt, now) + time.Duration(float64(cost) / *spare)
+	m.freeAt = max(max(m.freeAt, now)+time.Duration(float64(cost)/idleShare), m.paidAt-grace)
 	after(m.freeAt-now, func() {
 		if !m.dead {
 			then()
@@ -128,7 +132,11 @@ func (d *driver) step() {
 		d.ended()
 	} else if d.wakeAt <= now || d.op.Wake() < d.wakeAt {
 		d.wakeAt = max(d.op.Wake(), now+time.Microsecond)
-		after(d.wakeAt-now, d.step)
+		after(d.wakeAt-now, func() {
+			if d.wakeAt == now {
+				d.step()
+			}
+		})
 	}
 }
 
