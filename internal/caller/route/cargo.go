@@ -1,7 +1,6 @@
 package route
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -28,6 +27,9 @@ type cargo struct {
 	places []int32
 	// clashes are the ascending places at which the value of a member with a spare ticket has given way.
 	clashes []int32
+	// aside, unless nil, marks the points that wait for a registration while the rest of their range's go on. They are of so many delayed members.
+	aside   []bool
+	delayed int
 	fates   []protocol.Fate
 	saved   int
 	horizon int64
@@ -43,8 +45,9 @@ type member struct {
 	points batch.Batch
 	answer func(*protocol.GatherReply)
 	// Its points were added to the merged ones from this position on.
-	from  int
-	reply protocol.GatherReply
+	from    int
+	delayed bool
+	reply   protocol.GatherReply
 }
 
 var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
@@ -96,47 +99,67 @@ func (c *cargo) unload() {
 	*c = cargo{}
 }
 
-func (c *cargo) markSaved(from, to int, horizon *int64) {
-	clear(c.fates[from:to])
-	c.saved, c.news = c.saved+to-from, true
-	for i := from; i < to && horizon != nil; i++ {
-		if _, at, _ := c.merged.Point(i); at < *horizon {
-			c.fates[i], c.horizon, c.saved = protocol.Expired, max(c.horizon, *horizon), c.saved-1
+// owns reports whether a point within a piece's bounds is one that it stands for.
+func (c *cargo) owns(p *piece, i int) bool { return c.aside == nil || c.aside[i] == p.aside }
+
+func (c *cargo) markSaved(p *piece, horizon *int64) {
+	if c.news = true; horizon == nil && p.tickets == nil {
+		clear(c.fates[p.from:p.to])
+		c.saved += p.to - p.from
+		return
+	}
+	for i := p.from; i < p.to; i++ {
+		switch _, at, _ := c.merged.Point(i); {
+		case !c.owns(p, i):
+		case horizon != nil && at < *horizon:
+			c.fates[i], c.horizon = protocol.Expired, max(c.horizon, *horizon)
+		default:
+			c.fates[i], c.saved = protocol.Saved, c.saved+1
 		}
 	}
 }
 
-func (c *cargo) markUnsaved(from, to int, fate protocol.Fate) {
-	for i := from; i < to; i++ {
-		if (c.fates[i] == barred || c.fates[i] == protocol.Alone) && fate == protocol.Again {
+func (c *cargo) markUnsaved(p *piece, fate protocol.Fate) {
+	for i := p.from; i < p.to; i++ {
+		switch {
+		case !c.owns(p, i):
+		case (c.fates[i] == barred || c.fates[i] == protocol.Alone) && fate == protocol.Again:
 			c.fates[i] = protocol.Alone
-		} else {
+		default:
 			c.fates[i] = fate
 		}
 	}
 	c.news = true
 }
 
+// bar keeps points from being offered again.
 func (c *cargo) bar(from, to int) {
 	for i := from; i < to; i++ {
-		if c.fates[i] == pending || c.fates[i] == protocol.Again {
+		switch c.fates[i] {
+		case pending:
 			c.fates[i] = barred
+		case protocol.Again:
+			c.fates[i] = protocol.Alone
+		default:
 		}
 	}
 }
 
-// returnAllBut has the points from one index up to another come again, but for those of the series at some positions.
-func (c *cargo) returnAllBut(from, to int, positions []uint32) {
-	slices.Sort(positions)
-	var last []byte
-	for i, position := from, -1; i < to; i++ {
-		if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {
-			last, position = series, position+1
-		}
-		if _, named := slices.BinarySearch(positions, uint32(position)); !named && c.fates[i] == pending {
+// returnAllBut has a piece's points come again, but for those of the series that are being registered.
+func (c *cargo) returnAllBut(p *piece) {
+	for i, named := range c.unregisteredIn(p) {
+		if i += p.from; !named && c.owns(p, i) && c.fates[i] == pending {
 			c.fates[i], c.news = protocol.Again, true
 		}
 	}
+}
+
+// placesOf returns the ascending indexes of a member's points.
+func (c *cargo) placesOf(m *member) []int32 {
+	if c.places == nil {
+		c.places = c.merged.Places()
+	}
+	return c.places[m.from:][:m.points.Len()]
 }
 
 // judge reports whether all of a member's points have their fates, and if so lists those that are not saved.
@@ -144,10 +167,7 @@ func (c *cargo) judge(m *member) bool {
 	if c.saved == c.merged.Len() {
 		return true
 	}
-	if c.places == nil {
-		c.places = c.merged.Places()
-	}
-	for position, place := range c.places[m.from:][:m.points.Len()] {
+	for position, place := range c.placesOf(m) {
 		switch i, fate, last := uint32(position), c.fates[place], len(m.reply.Unsaved)-1; {
 		case fate == protocol.Saved:
 		case fate >= barred:

@@ -261,7 +261,7 @@ func (r *rounds) cut(i int, at place) {
 		return
 	}
 	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered, joined: p.joined, proviso: p.proviso}
-	half.heardAt = r.env.now
+	half.heardAt, half.parting = r.env.now, p.parting
 	if len(p.open) > 0 {
 		half.whole = p
 	}

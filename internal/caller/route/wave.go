@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -97,6 +98,7 @@ func (w *Wave) Step(now time.Duration) {
 		r.beginRound()
 	}
 	r.collect(true)
+	w.setAsideNewcomers()
 	if r.register(); r.failure == nil {
 		r.send()
 	}
@@ -138,7 +140,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 		default:
 			// Known meters do not need the directory, and must not wait long for it.
 			if p.unregistered != nil && !p.sifted && !p.maybeSaved() && w.due(w.leftAt+flow.Silence) {
-				w.returnAllBut(p.from, p.to, p.unregistered)
+				w.returnAllBut(p)
 				p.sifted = true
 			}
 			if unsettled += p.to - p.from; p.unregistered == nil {
@@ -193,11 +195,12 @@ func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, con
 func (w *Wave) maySend(p *piece, at place) bool {
 	_, known := w.oldest.known[at.route.ID]
 	p.returning = !known && !p.asksFirst(&w.env, at) || w.hasClash(p.from, p.to)
-	return !p.returning
+	return !p.returning && (p.batch != nil || p.tickets == nil || w.encodeRest(p))
 }
 
 // limit keeps an attempt to what the senders have vouched for.
 func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
+	next.Tickets = cmp.Or(p.tickets, next.Tickets)
 	known, vouched := w.oldest.known[next.Range], w.oldest.vouched
 	if next.Seen, next.Since = known, min(next.Since, known); len(vouched) == 0 {
 		return
@@ -213,6 +216,11 @@ func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
 func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	switch result.Fault.Code {
 	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
+	case protocol.Unregistered:
+		// A registration for the rest of a piece would vouch for the points that are set aside, which its range has not judged with them.
+		if p.tickets == nil {
+			return false
+		}
 	case protocol.Invalid, protocol.Restoring, protocol.Fenced:
 		w.bar(p.from, p.to)
 	default:
@@ -223,7 +231,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 }
 
 func (w *Wave) noteSaved(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
-	w.markSaved(p.from, p.to, result.Horizon)
+	w.markSaved(p, result.Horizon)
 }
 
 func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
@@ -234,7 +242,7 @@ func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
 	}
 	p.search.close()
 	p.settled = true
-	w.markUnsaved(p.from, p.to, fate)
+	w.markUnsaved(p, fate)
 }
 
 // answer replies to the members whose points all have a fate, so that a stuck range holds up only the writes that need it.
