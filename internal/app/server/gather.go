@@ -42,9 +42,12 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	switch {
 	case item.To == "" && len(item.Request.Batch) > 0:
 		s.metrics.offers.Inc()
-		began, send, carried := time.Now(), answer, item.Carried
+		began, send, carried, waits := time.Now(), answer, item.Carried, s.metrics.offerSeconds
+		if item.Request.Ticket.Gatherer == 0 {
+			waits = s.metrics.listingSeconds
+		}
 		answer = func(outcome *protocol.GatherReply) {
-			s.metrics.offerSeconds.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
+			waits.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
 			// A spare ticket would take its holder past the door.
 			load := s.gate.Load(flow.Write)
 			if outcome.Strained = outcome.Strained || load.Congested; load.Congested && (!carried || load.RetryAfter >= route.CarriedQueueLimit) {

@@ -22,7 +22,7 @@ type metrics struct {
 	parcels, carried, followPauses, scanPauses        prometheus.Counter
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
-	offerSeconds                                      *prometheus.HistogramVec
+	offerSeconds, listingSeconds                      *prometheus.HistogramVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -69,6 +69,10 @@ func newMetrics(s *server) *metrics {
 		}),
 		offerSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Namespace: "meterline", Name: "gathered_offer_seconds", Help: "Time until this node answered an offer, by what became of its points.",
+			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
+		}, []string{"outcome"}),
+		listingSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Namespace: "meterline", Name: "gathered_listing_seconds", Help: "Time until this node answered an offer of directory entries, by what became of them.",
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
 		}, []string{"outcome"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},

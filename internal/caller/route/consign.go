@@ -139,7 +139,9 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 		sh.unreached = true
 		s.router.shun(s.now, sh.gatherers[0])
 	}
-	s.noteLoad(sh, reply)
+	if s.listing == nil {
+		s.noteLoad(sh, reply)
+	}
 	if sh.repeats && reply.Fault.Code != protocol.OK {
 		reply = doubtAll() // it says nothing of the first copy
 	}
@@ -176,7 +178,7 @@ var errThrottled = fmt.Errorf("%w: %s", ErrUnavailable, gathererBehind)
 
 // passesThrottle reports whether a write may make calls. One that has waited until it could hardly finish is refused.
 func (s *scatter) passesThrottle() bool {
-	if !s.carried || s.passage != nil {
+	if !s.carried || s.passage != nil || s.listing != nil {
 		return true
 	}
 	if s.router.throttle.enter(s.now) {

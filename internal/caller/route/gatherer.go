@@ -67,6 +67,9 @@ type gathering struct {
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
 	current *issue
 	open    *Wave
+	// enrolling is the latest wave to take directory entries.
+	enrolling *Wave
+	entries   traffic
 	// senders says when each last called.
 	senders         map[uint64]time.Duration
 	askedAt, leftAt time.Duration
@@ -105,6 +108,8 @@ type boarding struct {
 	pace                    time.Duration
 	// carried means that some member came by a courier.
 	carried bool
+	// roll is set if the points are directory entries, which have no tickets and no oldest.
+	roll *roll
 	departure
 }
 
@@ -122,10 +127,12 @@ func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	switch {
 	case item.To != "":
 		reply = g.carry(*item, answer)
-	case item.Request.Ticket.Gatherer == 0:
-		reply = g.giveTicket(g.clock(), item)
-	default:
+	case item.Request.Ticket.Gatherer != 0:
 		reply = g.board(item, answer)
+	case len(item.Request.Batch) > 0:
+		reply = g.enrol(item, answer)
+	default:
+		reply = g.giveTicket(g.clock(), item)
 	}
 	if reply != nil {
 		answer(reply)
@@ -147,10 +154,9 @@ func RefuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
 
 const gathererBehind = "scattered writes are arriving faster than their ranges take them"
 
-func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {
+// gatheringOf returns a new one, which it does not keep, if it knows nothing of the item's span. It needs mu.
+func (g *Gatherer) gatheringOf(now time.Duration, item *protocol.ParcelItem) *gathering {
 	request := &item.Request
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	at := g.spans[request.Span]
 	if at == nil {
 		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+WaveLife })
@@ -162,6 +168,14 @@ func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *pro
 			at.took = longestBeat // until one is answered, each wave would search for the same ranges
 		}
 	}
+	return at
+}
+
+func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {
+	request := &item.Request
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := g.gatheringOf(now, item)
 	switch {
 	case g.stopping:
 		return refuseToGather(protocol.Unavailable, "it is stopping")
@@ -217,7 +231,7 @@ func (g *Gatherer) ticketOf(i *issue) receipts.Ticket {
 func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
 	request := &item.Request
 	points, ticket := batch.Batch(request.Batch), request.Ticket
-	bytes, err := weighOffer(points)
+	bytes, err := weighOffer(points, pointSpace)
 	if err != nil {
 		return refuseToGather(protocol.Invalid, err.Error())
 	}
@@ -228,13 +242,11 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		return refuseToGather(protocol.Overtaken, "the ticket is too old")
 	}
 	of, now := g.issues[place], g.clock()
-	switch earlier := of.offers[ticket.Number]; {
+	switch earlier, refusal := of.offers[ticket.Number], g.refuseOffer(bytes); {
 	case earlier != nil:
 		return earlier.repeat(answer)
-	case g.stopping:
-		return refuseToGather(protocol.Unavailable, "it is stopping")
-	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves:
-		return refuseToGather(protocol.Overloaded, gathererBehind)
+	case refusal != nil:
+		return refusal
 	}
 	of.hear(now, request)
 	of.vast = item.Carried && len(of.known) > vastSpan
@@ -250,8 +262,7 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 	if item.Carried {
 		w.carried, answer = true, g.remember(of, ticket.Number, answer)
 	}
-	w.members = append(w.members, &member{ticket: ticket, early: request.Early, points: points, answer: answer})
-	w.points, w.bytes, g.bytes = w.points+points.Len(), w.bytes+bytes, g.bytes+bytes
+	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
 	switch {
 	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*max(len(of.known), 4):
 		w.closed = true
@@ -260,6 +271,31 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		w.leaveBy(now)
 	}
 	return nil
+}
+
+// refuseOffer returns nil if there is room for one. It needs mu.
+func (g *Gatherer) refuseOffer(bytes int) *protocol.GatherReply {
+	switch {
+	case g.stopping:
+		return refuseToGather(protocol.Unavailable, "it is stopping")
+	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves || len(g.spans) > maxWaves:
+		return refuseToGather(protocol.Overloaded, gathererBehind)
+	}
+	return nil
+}
+
+// admit needs mu.
+func (g *Gatherer) admit(w *Wave, m *member, bytes int) {
+	w.members, w.points = append(w.members, m), w.points+m.points.Len()
+	w.bytes, g.bytes = w.bytes+bytes, g.bytes+bytes
+}
+
+// newWave needs mu.
+func (g *Gatherer) newWave(at *gathering, b boarding) *Wave {
+	w := &Wave{env: env{router: g.router}, gatherer: g, gathering: at, boarding: b}
+	g.waves++
+	g.run(w)
+	return w
 }
 
 // waveFor returns the wave that a ticket is to join. It needs mu.
@@ -278,9 +314,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
 		b.leaveAt += g.router.until(beat, 0)
 	}
-	g.waves++
-	*open = &Wave{env: env{router: g.router}, gatherer: g, gathering: of.gathering, boarding: b}
-	g.run(*open)
+	*open = g.newWave(of.gathering, b)
 	return *open
 }
 
@@ -296,14 +330,14 @@ func (at *gathering) beat() time.Duration {
 	return beat
 }
 
-// weighOffer returns the memory that an offer will take. It refuses all but readings, since the gatherer writes with a node's rights.
-func weighOffer(points batch.Batch) (bytes int, err error) {
+// weighOffer returns the memory that an offer will take. It refuses all but the plain points of one space, since the gatherer writes with a node's rights.
+func weighOffer(points batch.Batch, space keys.Span) (bytes int, err error) {
 	found, err := points.Inspect()
 	if err != nil {
 		return 0, err
 	}
-	if found.Exchanges || !points.Within(pointSpace) {
-		return 0, errors.New("only readings are gathered")
+	if found.Exchanges || !points.Within(space) {
+		return 0, errors.New("only readings are gathered, or directory entries with no ticket")
 	}
 	if bytes = 8*found.Weight + gatheredPointBytes*points.Len(); bytes > maxWaveBytes {
 		return 0, errors.New("so many points are not gathered")
@@ -328,7 +362,10 @@ func (w *Wave) forget() {
 	if w.gathering.open == w {
 		w.gathering.open = nil
 	}
-	if w.oldest.apart == w {
+	if w.gathering.enrolling == w {
+		w.gathering.enrolling = nil
+	}
+	if w.roll == nil && w.oldest.apart == w {
 		w.oldest.apart = nil
 	}
 }

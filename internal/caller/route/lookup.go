@@ -26,6 +26,8 @@ type lookUp struct {
 	// entries ascend, and are those whose meters have yet to be read.
 	entries []string
 	ids     declared.IDs
+	// shared are the ascending entries whose meters have been found with others.
+	shared []string
 	// joins has, for the pair of each entry, the pairs that are joined to it.
 	joins map[string][]string
 	// tells says that rows are wanted, and mutual that the other feeders are to be told too.
@@ -104,6 +106,7 @@ func (l *lookUp) unread() *Gap {
 func (l *lookUp) endMeter() {
 	for ; len(l.entries) > 0 && keys.FirstID(l.entries[0]) <= string(l.meter); l.entries = l.entries[1:] {
 		if entry := l.entries[0]; keys.FirstID(entry) == string(l.meter) && string(l.feeders) != entry[len(l.meter):] {
+			l.shared = append(l.shared, entry)
 			l.addRows([]byte(entry[len(l.meter):]))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -101,4 +102,33 @@ func (w *Wave) encodeRest(p *piece) bool {
 	encoded, next := rest.Encode(nil, 0, rest.Len(), protocol.MaxPieceBytes)
 	p.batch, p.returning = encoded, next < rest.Len()
 	return !p.returning
+}
+
+// gathersEntries reports whether the cluster is so large that a wave's entries would cost a call each.
+func (w *Wave) gathersEntries() bool { return w.pace == protocol.MaxWavePace }
+
+// awaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
+func (w *Wave) awaitsRefusals(refused int) bool {
+	return w.gathersEntries() && refused < len(w.rounds.pieces) && !w.due(w.leftAt+w.pace/8)
+}
+
+// leavesToSenders ends a slow registration without the meters that hold it up, so that one stuck range of the directory holds up no other meter.
+// Each then costs its sender calls of its own, so many of many senders are waited for.
+func (w *Wave) leavesToSenders(g *registration) bool {
+	if !w.gathersEntries() || !w.due(max(g.beganAt+wavePatience, w.gathering.warmAt)) {
+		return false
+	}
+	entries := g.offering.rounds.points
+	if len(g.offering.shares) > 0 {
+		entries = entries.Subset(func(i int) bool { return g.offering.fates[i] != protocol.Saved })
+	}
+	if entries.Len() >= manyPieces && len(w.members) >= manyPieces {
+		return false
+	}
+	for i := range entries.Len() {
+		entry, _, _ := entries.Point(i)
+		meter, feeder, _, _ := keys.Cut(entry)
+		w.bar(w.rounds.indexesOf(pointSpace.Start.Series + string(feeder) + string(meter)))
+	}
+	return true
 }

@@ -28,7 +28,7 @@ type parcel struct {
 func (p *parcel) add(item protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 	p.items, p.answers = append(p.items, item), append(p.answers, answer)
 	p.bytes, p.awaited = p.bytes+itemBytes(&item), p.awaited+1
-	p.hasOffer = p.hasOffer || item.Request.Ticket.Gatherer != 0
+	p.hasOffer = p.hasOffer || len(item.Request.Batch) > 0
 }
 
 func itemBytes(item *protocol.ParcelItem) int {

@@ -75,12 +75,16 @@ func (r *Router) width(points *batch.Builder, enough int) (ranges, unplaced int)
 	return ranges, unplaced
 }
 
+// spanAt returns the position of a key's span, in a plan that has some.
+func spanAt(plan *protocol.GatherPlan, key keys.Key) int {
+	return sort.Search(len(plan.Spans), func(i int) bool { return key.Less(plan.Spans[i].Start) }) - 1
+}
+
 // sharesOf cuts sorted points at the spans of a plan that has some.
 func sharesOf(plan *protocol.GatherPlan, points *batch.Builder) (shares []*share) {
 	spans := plan.Spans
 	for from := 0; from < points.Len(); from = shares[len(shares)-1].to {
-		first := points.Key(from)
-		next := sort.Search(len(spans), func(i int) bool { return first.Less(spans[i].Start) })
+		next := spanAt(plan, points.Key(from)) + 1
 		s := &share{from: from, to: points.Len(), position: next - 1, span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, gatherers: spans[next-1].Gatherers}
 		if next < len(spans) {
 			s.to, s.span.End = points.Search(spans[next].Start), spans[next].Start

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
@@ -32,6 +33,9 @@ type registration struct {
 	ids    declared.IDs
 	// entries are those to look up.
 	entries []string
+	// offering comes before the steps of a wave's, and leaves them the entries for which gatherers have not done all. It began at beganAt.
+	offering scatter
+	beganAt  time.Duration
 	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
 	listing   *rounds
 	lookUp    *lookUp
@@ -48,7 +52,7 @@ type registration struct {
 // register lets the pieces whose leaders have asked for it go again, once their meters are registered.
 func (r *rounds) register() {
 	if g := r.registration; g != nil {
-		done := g.step()
+		done := g.step() || r.wave != nil && r.wave.leavesToSenders(g)
 		if r.fail(g.failure); !done {
 			return
 		}
@@ -73,7 +77,7 @@ func (r *rounds) register() {
 			pieces = append(pieces, p)
 		}
 	}
-	if len(pieces) == 0 {
+	if len(pieces) == 0 || r.wave != nil && r.wave.awaitsRefusals(len(pieces)) {
 		return
 	}
 	entries := new(batch.Builder)
@@ -82,12 +86,13 @@ func (r *rounds) register() {
 	}
 	g := &registration{env: r.env, rounds: r, pieces: pieces, ids: declared.IDsPerFeeder, listing: newRepeatable(r.env, whereabouts.Points, entries)}
 	for _, p := range pieces {
-		if g.notify = g.notify || p.notify; g.ids == declared.IDsPerFeeder || p.ids == declared.IDsUnique {
-			g.ids = p.ids
-		}
+		g.notify, g.ids = g.notify || p.notify, joinsMore(g.ids, p.ids)
 	}
 	if r.registration, r.tries = g, r.tries+1; g.notify || g.ids != declared.IDsPerFeeder {
 		g.listing.onSaved = g.noteListed
+	}
+	if g.beganAt = r.env.now; r.wave != nil && r.wave.gathersEntries() {
+		g.offering = scatter{env: r.env, rounds: g.listing, timeout: longestWave, undecided: true, begun: true, listing: g}
 	}
 	if g.step() {
 		r.env.stepAgain()
@@ -117,20 +122,16 @@ func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) 
 
 // noteListed keeps the entries of a saved piece whose meters may have others.
 func (g *registration) noteListed(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
-	keep := func(i int) { g.entries = append(g.entries, g.listing.points.Key(i).Series) }
-	if !result.Sifted {
-		for i := p.from; i < p.to; i++ {
-			keep(i)
-		}
-	}
-	for _, at := range result.Familiar {
-		if i := p.from + int(at); i < p.to {
-			keep(i)
-		}
+	for _, i := range familiarIn(p, result) {
+		g.entries = append(g.entries, g.listing.points.Key(i).Series)
 	}
 }
 
 func (g *registration) step() (done bool) {
+	if !g.offering.step(true) {
+		g.failure = g.listing.failure
+		return false
+	}
 	if g.listing != nil {
 		if !g.finish(g.listing) {
 			return false
@@ -238,6 +239,7 @@ func (g *registration) explain(cause error) error {
 }
 
 func (g *registration) close() {
+	g.offering.close()
 	if g.lookUp != nil {
 		g.lookUp.scan.close()
 	}

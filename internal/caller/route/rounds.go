@@ -233,7 +233,7 @@ func (r *rounds) place(i int) (place, bool) {
 	}
 	if at.route == nil || at.route.Span.Start.Less(p.floor) {
 		if p.route = nil; !r.putOff(p, at) {
-			if p.search == nil && r.tickets != nil { // a wave or a recall goes on through many ranges
+			if p.search == nil && (r.wave != nil || r.tickets != nil) { // a wave or a recall goes on through many ranges
 				p.search = newSearch(r.env, p.first)
 				p.search.until = r.spanOf(p.from, p.to).End
 			}

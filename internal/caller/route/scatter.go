@@ -27,6 +27,8 @@ type scatter struct {
 	*env
 	rounds  *rounds
 	timeout time.Duration
+	// listing is set if the points are its directory entries.
+	listing *registration
 	// planning fetches a plan. The write waits for that only if it has none.
 	planning *search
 	// undecided means that it may be scattered, if it meets enough ranges.
@@ -128,6 +130,9 @@ func (s *scatter) step(maySend bool) (over bool) {
 func (s *scatter) decide() {
 	points := s.rounds.points
 	enough := max(s.router.plans.scattered, 2*points.Len()/fullPiece)
+	if s.listing != nil {
+		enough = 0
+	}
 	ranges, unplaced := s.router.width(points, enough)
 	if s.undecided = ranges+unplaced >= enough; !s.undecided {
 		return
@@ -142,14 +147,14 @@ func (s *scatter) decide() {
 	}
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
 	shares := sharesOf(plan, points)
-	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans), enough) {
+	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans)-spanAt(plan, pointSpace.Start), enough) {
 		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
 		crews := s.router.crewsFor(s.now, plan, points.Len())
 		if s.carried = len(crews) > 0; s.carried {
 			for _, sh := range shares {
 				sh.crew = &crews[sh.position*len(crews)/len(plan.Spans)]
 			}
-		} else {
+		} else if s.listing == nil {
 			s.takeSpares()
 		}
 	}
@@ -205,6 +210,10 @@ func (s *scatter) send(sh *share) {
 		s.stepAgain()
 		return
 	}
+	if s.listing != nil {
+		s.offer(sh)
+		return
+	}
 	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.writer.id})
 }
 
@@ -238,7 +247,11 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	s.ask(sh, &protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded})
+	request := &protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
+	if g := s.listing; g != nil {
+		request.Span, request.IDs, request.Notify = sh.span.Intersect(directory), g.ids, g.notify
+	}
+	s.ask(sh, request)
 }
 
 // listen acts on the end of a share's own call.
@@ -268,7 +281,7 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 	offeredTo, addr := sh.ticket, sh.gatherers[0]
 	sh.call, sh.ticket, sh.early, sh.repeats, sh.ticketAt = nil, noTicket, false, false, s.now
 	switch code := reply.Fault.Code; {
-	case code == protocol.OK && offeredTo.Gatherer != 0:
+	case code == protocol.OK && (offeredTo.Gatherer != 0 || s.listing != nil):
 		s.takeOutcome(sh, offeredTo, reply)
 		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	case code == protocol.OK:
@@ -290,7 +303,7 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 // silent reports whether a gatherer is to be given up. That costs nothing if it has only been asked for a ticket, and is then done sooner.
 func (s *scatter) silent(sh *share) bool {
 	expected, patience, life := time.Duration(0), s.router.leaderPatience(), time.Duration(0)
-	if sh.hasTicket() {
+	if sh.hasTicket() || s.listing != nil {
 		expected, patience, life = s.pace, flow.Memory, WaveLife
 	}
 	if s.pace == protocol.MaxWavePace {

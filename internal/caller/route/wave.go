@@ -93,7 +93,11 @@ func (w *Wave) Step(now time.Duration) {
 		}
 		w.load(w.members)
 		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+w.answerGap()
-		r.wave, r.onSaved, r.tickets = w, w.noteSaved, &w.tickets
+		if r.wave = w; w.roll == nil {
+			r.onSaved, r.tickets = w.noteSaved, &w.tickets
+		} else {
+			r.onSaved, r.repeatable = w.noteListed, true
+		}
 		r.init(&w.env, w.merged)
 		r.beginRound()
 	}
@@ -107,7 +111,7 @@ func (w *Wave) Step(now time.Duration) {
 		w.timed = true
 		w.gatherer.halfAnswered(w)
 	}
-	if r.complete() || r.failure != nil || w.due(w.deadline) {
+	if w.lookUp() && r.complete() || r.failure != nil || w.due(w.deadline) {
 		w.Close(nil)
 		return
 	}
@@ -162,7 +166,7 @@ func (w *Wave) doesBetterThanSenders(p *piece) bool {
 // Calls stand in line for a silent node too.
 func (w *Wave) isOnlyBusy(p *piece) bool {
 	if g := w.rounds.registration; p.unregistered != nil {
-		return g != nil && g.listing != nil && !slices.ContainsFunc(g.listing.pieces, func(entries *piece) bool {
+		return w.gathersEntries() || g != nil && g.listing != nil && !slices.ContainsFunc(g.listing.pieces, func(entries *piece) bool {
 			answers, _ := w.router.leaderOf(w.now, entries.route)
 			return !answers
 		})
@@ -193,6 +197,9 @@ func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, con
 
 // maySend reports whether a piece may go to a range, if only to ask for an index.
 func (w *Wave) maySend(p *piece, at place) bool {
+	if w.roll != nil {
+		return true
+	}
 	_, known := w.oldest.known[at.route.ID]
 	p.returning = !known && !p.asksFirst(&w.env, at) || w.hasClash(p.from, p.to)
 	return !p.returning && (p.batch != nil || p.tickets == nil || w.encodeRest(p))
@@ -200,6 +207,9 @@ func (w *Wave) maySend(p *piece, at place) bool {
 
 // limit keeps an attempt to what the senders have vouched for.
 func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
+	if w.roll != nil {
+		return
+	}
 	next.Tickets = cmp.Or(p.tickets, next.Tickets)
 	known, vouched := w.oldest.known[next.Range], w.oldest.vouched
 	if next.Seen, next.Since = known, min(next.Since, known); len(vouched) == 0 {
@@ -216,6 +226,9 @@ func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
 func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	switch result.Fault.Code {
 	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
+		if w.roll != nil {
+			return false
+		}
 	case protocol.Unregistered:
 		// A registration for the rest of a piece would vouch for the points that are set aside, which its range has not judged with them.
 		if p.tickets == nil {
@@ -235,7 +248,7 @@ func (w *Wave) noteSaved(p *piece, _ *cluster.Route, result *protocol.WriteResul
 }
 
 func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
-	if p.maybeSaved() {
+	if p.maybeSaved() && w.roll == nil {
 		fate = protocol.Doubted
 	} else if fate == protocol.Again && p.registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.spanOf(p.from, p.to), p.registered})
@@ -255,7 +268,7 @@ func (w *Wave) answer() {
 		}
 		return judged
 	})
-	if len(ready) > 0 {
+	if len(ready) > 0 && w.roll == nil {
 		w.gatherer.giveTickets(w, ready)
 	}
 	for _, m := range ready {
@@ -267,7 +280,7 @@ func (w *Wave) answer() {
 
 // answerGap parts its answers, each of which may bring a sequel, and costs a packet to every courier.
 func (w *Wave) answerGap() time.Duration {
-	if w.carried {
+	if w.carried && w.roll == nil {
 		return max(w.pace, flow.Late)
 	}
 	return flow.Late
@@ -298,6 +311,7 @@ func (w *Wave) Close(error) {
 	for _, p := range w.rounds.pieces {
 		w.giveBack(p, fate)
 	}
+	w.closeRoll(fate)
 	w.rounds.close()
 	w.answer()
 	w.unload()

@@ -28,7 +28,7 @@ const leastCarriedSpan = 45
 // With under courierRanges they would be so few that each heard nearly every write.
 const courierNodes, courierRanges = 100, 500
 
-// GatherPlan cuts the points' keys at ranges of the top. Machines with the same copy of that give the same plan.
+// GatherPlan cuts the keys at ranges of the top. Machines with the same copy of that give the same plan.
 //
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
 func (t *Tree) GatherPlan() *protocol.GatherPlan {
@@ -47,7 +47,14 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	if carried {
 		least = min(least, leastCarriedSpan)
 	}
-	for _, cut := range (&top{entries: entries}).cuts(least) {
+	tp := &top{entries: entries}
+	if first, found := tp.search(keys.Space(keys.SpacePoints).Start); plan.Pace < protocol.MaxWavePace { // no entries are gathered
+		if !found {
+			first = max(first-1, 0)
+		}
+		tp.entries = entries[first:]
+	}
+	for _, cut := range tp.cuts(least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
@@ -98,11 +105,7 @@ func (t *Tree) GatherersAmong(addrs []string) []string {
 //
 // They are tried in an order that never changes, and each depends only on its neighbours. So a split seldom moves a span, whose new gatherer would have its ranges to find.
 func (tp *top) cuts(least float64) []*cluster.Route {
-	first, found := tp.search(keys.Space(keys.SpacePoints).Start)
-	if !found {
-		first = max(first-1, 0)
-	}
-	entries := tp.entries[first:]
+	entries := tp.entries
 	if len(entries) == 0 {
 		return nil
 	}

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"meterline/internal/cluster/receipts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple GatherPlan GatherSpan GatherRequest GatherReply Stretch
+//msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:1048576
 
 // MaxWavePace bounds GatherPlan.Pace.
@@ -31,7 +33,7 @@ type GatherSpan struct {
 	Gatherers []string
 }
 
-// GatherRequest asks for a ticket if it has none, and otherwise offers points.
+// GatherRequest asks for a ticket if it has no Batch. Otherwise it offers readings with a ticket, or directory entries with none.
 type GatherRequest struct {
 	// Span and Pace are from the plan. Sender is the write's own writer.
 	Span   keys.Span
@@ -43,6 +45,9 @@ type GatherRequest struct {
 	// Early says that the ticket was a Spare, which may be older than the write.
 	Early bool
 	Batch []byte
+	// IDs and Notify are those of the WriteResults that asked for the entries. An entry comes back Alone if under them its meter may have another.
+	IDs    declared.IDs
+	Notify bool
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.

@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/points/declared"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -317,8 +319,8 @@ func (z *GatherReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -333,6 +335,8 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Early)
 	o = msgp.AppendBytes(o, z.Batch)
+	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendBool(o, z.Notify)
 	return
 }
 
@@ -344,8 +348,8 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -394,13 +398,27 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Batch, bts[:zb0002])
 	bts = bts[zb0002:]
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		z.IDs = declared.IDs(zb0003)
+	}
+	z.Notify, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Notify")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,165 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/wire/protocol"
+)
+
+// The directory is in the order of meters, so a wave's new meters are scattered over all its ranges. In a large cluster the wave therefore offers
+// their entries to the gatherers of the directory's spans, as a write offers its points. An entry may be saved late or twice, and so needs no ticket.
+//
+// A wave of entries takes the first two steps of a registration. It calls an entry Saved only if its meter has no other that matters.
+
+// roll is what a wave of entries has besides.
+type roll struct {
+	// notify and ids are the most that any member has asked for. Gatherer.mu guards them until the wave has left.
+	notify bool
+	ids    declared.IDs
+	// familiar are the indexes of the saved entries that are to be looked up, at lookAt or when the last is saved.
+	familiar []int
+	lookAt   time.Duration
+	checks   []rollCheck
+}
+
+// rollCheck is a look-up, with the indexes of its entries.
+type rollCheck struct {
+	*lookUp
+	all []int
+}
+
+// enrol returns the answer to an offer of entries, unless that is to come from a wave.
+func (g *Gatherer) enrol(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	request := &item.Request
+	entries := batch.Batch(request.Batch)
+	bytes, err := weighOffer(entries, directory)
+	if err != nil {
+		return refuseToGather(protocol.Invalid, err.Error())
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock()
+	at := g.gatheringOf(now, item)
+	if refusal := g.refuseOffer(bytes); refusal != nil {
+		return refusal
+	}
+	g.spans[at.span] = at
+	at.askedAt, at.pace = now, paceOf(request)
+	w := at.enrolling
+	if w == nil || w.closed {
+		w = g.newWave(at, boarding{departure: departure{leaveAt: Forever}, pace: at.pace, roll: &roll{ids: request.IDs}})
+		at.enrolling = w
+	}
+	w.roll.notify, w.roll.ids = w.roll.notify || request.Notify, joinsMore(w.roll.ids, request.IDs)
+	w.carried = w.carried || item.Carried
+	g.admit(w, &member{points: entries, answer: answer}, bytes)
+	// A few entries would meet no others in their ranges by waiting.
+	if w.closed = w.bytes >= maxWaveBytes; at.entries.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
+		w.leaveBy(now)
+	} else {
+		w.leaveBy(now + max(at.pace/4, min(at.took/2, at.pace)))
+	}
+	return nil
+}
+
+// joinsMore returns the rule under which more feeders are joined.
+func joinsMore(a, b declared.IDs) declared.IDs {
+	if a == declared.IDsPerFeeder || b == declared.IDsUnique {
+		return b
+	}
+	return a
+}
+
+// familiarIn returns the indexes of those of a saved piece's entries whose meters may have others.
+func familiarIn(p *piece, result *protocol.WriteResult) (indexes []int) {
+	for i := p.from; i < p.to && !result.Sifted; i++ {
+		indexes = append(indexes, i)
+	}
+	for _, at := range result.Familiar {
+		if i := p.from + int(at); i < p.to && result.Sifted {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+func (w *Wave) noteListed(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
+	if w.markSaved(p, nil); len(w.roll.familiar) == 0 {
+		w.roll.lookAt = w.now + flow.Late
+	}
+	for _, i := range familiarIn(p, result) {
+		if w.fates[i] == protocol.Saved {
+			w.fates[i], w.saved, w.roll.familiar = pending, w.saved-1, append(w.roll.familiar, i)
+		}
+	}
+}
+
+// lookUp reports whether each entry that has been saved has its fate.
+func (w *Wave) lookUp() (idle bool) {
+	roll := w.roll
+	if roll == nil {
+		return true
+	}
+	if len(roll.familiar) > 0 && (w.rounds.complete() || w.due(roll.lookAt)) {
+		slices.Sort(roll.familiar)
+		l := &lookUp{ids: roll.ids, tells: roll.notify}
+		for _, i := range roll.familiar {
+			l.entries = append(l.entries, w.merged.Key(i).Series)
+		}
+		roll.checks, roll.familiar = append(roll.checks, rollCheck{l.begin(&w.env), roll.familiar}), nil
+	}
+	roll.checks = slices.DeleteFunc(roll.checks, func(c rollCheck) bool {
+		if !c.step(&w.env) {
+			return false
+		}
+		c.scan.close()
+		sure := c.query.err == nil && len(c.query.gaps) == 0
+		for _, i := range c.all {
+			if _, shared := slices.BinarySearch(c.shared, w.merged.Key(i).Series); sure && !shared {
+				w.fates[i], w.saved = protocol.Saved, w.saved+1
+			} else {
+				w.fates[i] = protocol.Alone
+			}
+		}
+		w.news = true
+		return true
+	})
+	return len(roll.checks) == 0 && len(roll.familiar) == 0
+}
+
+func (w *Wave) closeRoll(fate protocol.Fate) {
+	if w.roll == nil {
+		return
+	}
+	for _, c := range w.roll.checks {
+		c.scan.close()
+	}
+	for i := range w.fates {
+		if w.fates[i] == pending {
+			w.fates[i] = fate
+		}
+	}
+}
+
+// traffic counts what has come in this beat and the last.
+type traffic struct {
+	beat       time.Duration
+	this, last int
+}
+
+func (t *traffic) add(now, pace time.Duration, count int) (most int) {
+	switch beat := now / pace; beat - t.beat {
+	case 0:
+	case 1:
+		*t = traffic{beat: beat, last: t.this}
+	default:
+		*t = traffic{beat: beat}
+	}
+	t.this += count
+	return max(t.this, t.last)
+}
