@@ -183,7 +183,6 @@ func (s *scatter) passesThrottle() bool {
 	}
 	if s.router.throttle.enter(s.now) {
 		s.passage = &passage{enteredAt: s.now}
-		s.takeSpares()
 		return true
 	}
 	if s.due(s.now + flow.Late/2); s.due(s.deadline - min((beatsNeeded+1)*s.pace, s.timeout/4*3)) {

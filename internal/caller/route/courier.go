@@ -11,7 +11,8 @@ import (
 // If every write called every gatherer, each gatherer's packets would grow with the whole cluster's writes, and with their repeats.
 // So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes, at most two a beat.
 //
-// A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer. See journal/couriers.md.
+// A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer.
+// It keeps the spare tickets for its next writes, since one sender has too few to have any in hand. See journal/couriers.md.
 
 const (
 	// tripLife bounds the time from a trip's first item to its last answer.
@@ -19,6 +20,8 @@ const (
 	// CarriedQueueLimit is the wait for a core from which a node turns new carried writes away. A shorter one is only a beat's burst,
 	// and a refusal would cost more packets than the write.
 	CarriedQueueLimit = flow.Late
+	// A spare ticket is handed on for stockBeats. It must then have time to come back.
+	stockBeats = 5
 	// A carried byte is held as a request, and in its connection's queue. tripBytes is for the goroutine.
 	copiesCarried, tripBytes = 3, 16 << 10
 )
@@ -69,7 +72,8 @@ func (g *Gatherer) Meet(addrs []string) {
 	}
 }
 
-func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherReply)) (refusal *protocol.GatherReply) {
+// carry returns the answer to an item, unless that is to come from its gatherer.
+func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
 	if g.hasRoad(item.To) && g.router.avoids(g.clock(), item.To) {
 		return refuseToGather(protocol.Unavailable, "it has stopped answering its courier")
 	}
@@ -88,13 +92,22 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	case g.bytes+bytes > g.maxBytes, !item.Begun && g.bytes > g.maxBytes/2:
 		return refuseToGather(protocol.Overloaded, gathererBehind)
 	}
+	at := spot{item.Request.Span, addr}
+	if len(item.Request.Batch) == 0 && !item.Begun {
+		if ticket := g.stock.takeOldest(at, now-stockBeats*paceOf(&item.Request)); ticket != noTicket {
+			return &protocol.GatherReply{Spare: ticket}
+		}
+	}
 	if road.usedAt = now; road.next == nil || road.next.closed {
 		road.next = &trip{env: env{router: g.router}, departure: departure{leaveAt: Forever}, courier: g, addr: addr}
 		g.trips, g.bytes = g.trips+1, g.bytes+tripBytes
 		g.run(road.next)
 	}
 	t := road.next
-	t.parcel.add(item, answer)
+	t.parcel.add(item, func(reply *protocol.GatherReply) {
+		g.stock.keep(at, reply.Spare, g.clock())
+		answer(reply)
+	})
 	g.bytes += bytes
 	if t.closed = t.parcel.isFull(); t.closed {
 		t.leaveBy(now)

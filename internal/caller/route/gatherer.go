@@ -45,6 +45,8 @@ type Gatherer struct {
 	clock    func() time.Duration
 	run      func(Task)
 	maxBytes int
+	// stock has the spare tickets of the offers that it has carried.
+	stock spares
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering

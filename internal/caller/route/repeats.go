@@ -35,9 +35,11 @@ func (g *Gatherer) remember(of *issue, number uint64, answer func(*protocol.Gath
 		g.mu.Lock()
 		waiting := o.waiting
 		o.reply, o.waiting = new(*reply), nil
+		o.reply.Spare = noTicket // two couriers would hand it to two writes, and the second would pass for a copy of the first
 		g.mu.Unlock()
-		for _, answer := range waiting {
-			answer(new(*reply))
+		waiting[0](reply)
+		for _, answer := range waiting[1:] {
+			answer(new(*o.reply))
 		}
 	}
 }

@@ -165,7 +165,7 @@ func (s *scatter) decide() {
 func (s *scatter) takeSpares() {
 	for _, sh := range s.shares {
 		if s.passSuspects(sh); len(sh.gatherers) > 0 {
-			sh.ticket, sh.ticketAt = s.router.spares.take(spot{sh.span, sh.gatherers[0]}, s.now-spareLife(s.pace)+3*s.detour()), s.now
+			sh.ticket, sh.ticketAt = s.router.spares.take(spot{sh.span, sh.gatherers[0]}, s.now-spareLife(s.pace)), s.now
 			sh.early = sh.hasTicket()
 		}
 	}
@@ -247,7 +247,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	request := &protocol.GatherRequest{Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
+	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
 	if g := s.listing; g != nil {
 		request.Span, request.IDs, request.Notify = sh.span.Intersect(directory), g.ids, g.notify
 	}
@@ -280,13 +280,16 @@ func (s *scatter) listen(sh *share, maySend bool) {
 func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 	offeredTo, addr := sh.ticket, sh.gatherers[0]
 	sh.call, sh.ticket, sh.early, sh.repeats, sh.ticketAt = nil, noTicket, false, false, s.now
+	if !s.carried { // or else it is the courier's
+		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
+	}
 	switch code := reply.Fault.Code; {
 	case code == protocol.OK && (offeredTo.Gatherer != 0 || s.listing != nil):
 		s.takeOutcome(sh, offeredTo, reply)
-		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
+	case code == protocol.OK && reply.Ticket == noTicket && s.carried:
+		sh.ticket, sh.early, sh.ended = reply.Spare, true, reply.Spare == noTicket
 	case code == protocol.OK:
 		sh.ticket, sh.ended = reply.Ticket, reply.Ticket.Gatherer == 0
-		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	case code == protocol.Overtaken:
 	case code == protocol.Overloaded:
 		sh.complaints.note(addr, FaultText(reply.Fault))

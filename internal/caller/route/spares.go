@@ -2,6 +2,7 @@ package route
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,19 @@ func (s *spares) keep(at spot, ticket receipts.Ticket, now time.Duration) {
 	}
 	list := s.kept[at]
 	s.kept[at] = append(list[max(0, len(list)+1-maxSpares):], spare{ticket, now})
+}
+
+// takeOldest returns the first to have come since a time. So a stock that has once been enough for a busy beat is kept up.
+func (s *spares) takeOldest(at spot, since time.Duration) receipts.Ticket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := s.kept[at]
+	first := slices.IndexFunc(list, func(s spare) bool { return s.at >= since })
+	if first < 0 {
+		return receipts.Ticket{}
+	}
+	s.kept[at] = list[first+1:]
+	return list[first].ticket
 }
 
 // take returns the newest, unless it came before a time.

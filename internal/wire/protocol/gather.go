@@ -57,6 +57,7 @@ type GatherReply struct {
 	// Ticket is the one that was asked for, or the one for the points that are to come Again.
 	Ticket receipts.Ticket
 	// Spare is for the sender's next write, which then need not ask. A gatherer that is short of room gives none.
+	// If there is a courier, that keeps it, and may answer a request for a ticket with only a Spare.
 	Spare receipts.Ticket
 	// Unsaved ascend. All other points are saved.
 	Unsaved []Stretch
