@@ -22,6 +22,8 @@ const (
 	CarriedQueueLimit = flow.Late
 	// A spare ticket is handed on for stockBeats. It must then have time to come back.
 	stockBeats = 5
+	// While a road has only loneTrips later offers in a beat, each goes at once.
+	loneTrips = 2
 	// A carried byte is held as a request, and in its connection's queue. tripBytes is for the goroutine.
 	copiesCarried, tripBytes = 3, 16 << 10
 )
@@ -31,6 +33,8 @@ type road struct {
 	// next is the trip that takes more items, if any does.
 	next   *trip
 	usedAt time.Duration
+	// later counts the offers that are not a share's first.
+	later traffic
 }
 
 // trip is a Task that takes one parcel to a gatherer. Gatherer.mu guards the parcel and the departure until it has left.
@@ -112,18 +116,23 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	if t.closed = t.parcel.isFull(); t.closed {
 		t.leaveBy(now)
 	} else {
-		t.leaveBy(now + g.waitOf(&item))
+		t.leaveBy(now + g.waitOf(now, road, &item))
 	}
 	return nil
 }
 
 // waitOf has a first offer reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
-func (g *Gatherer) waitOf(item *protocol.ParcelItem) time.Duration {
+func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelItem) time.Duration {
 	pace := paceOf(&item.Request)
-	if item.First {
+	switch {
+	case item.First:
 		return g.router.until(pace, pace/4)
+	case len(item.Request.Batch) == 0:
+		return g.router.until(pace/2, pace/4)
+	case road.later.add(now, pace, 1) <= loneTrips:
+		return 0
 	}
-	return g.router.until(pace/2, pace/4)
+	return g.router.until(pace/4, 0)
 }
 
 // until returns the wait for the next time of day that is early of a whole number of periods.

@@ -310,7 +310,9 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 		return w
 	}
 	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
-	if beat := of.beat(); apart {
+	if beat := of.beat(); of.sequel && of.awaited >= manyPieces {
+		b.leaveAt += beat // each part of so many would call most ranges
+	} else if apart {
 		b.leaveAt += min(beat, flow.Late)
 	} else if now < of.leftAt+2*beat {
 		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
