@@ -15,6 +15,7 @@ import (
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
+	queryplan "meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
@@ -102,8 +103,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 		request := routetest.Decode[protocol.ScanRequest](call.Request)
 		r := &ranges[request.Range-1]
 		m.involve(r.Seats[:3])
-		frame := protocol.ScanFrame{Covered: request.Selection.Span.Intersect(r.Span), Last: true, Route: r}
-		after(5*time.Millisecond+upTo(10*time.Millisecond), func() { send(routetest.Encode(&frame)) })
+		after(5*time.Millisecond+upTo(10*time.Millisecond), func() { send(noEntries(request, r)) })
 	case protocol.MethodParcel:
 		parcel := routetest.Decode[protocol.Parcel](call.Request)
 		m.gatherer.Meet(m.gatherer.Strangers(parcel))
@@ -182,6 +182,18 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 		wait = 30*time.Millisecond + time.Duration(dice.ExpFloat64()*float64(20*time.Millisecond))
 	}
 	after(wait, func() { send(routetest.Encode(&reply)) })
+}
+
+func noEntries(request *protocol.ScanRequest, r *cluster.Route) []byte {
+	head := protocol.ScanFrame{Covered: request.Selection.Span.Intersect(r.Span), Last: true, Route: r}
+	b, err := queryplan.NewBuilder(request.Digest, request.Selection)
+	if err != nil {
+		panic(err)
+	}
+	defer b.Close()
+	b.Begin(head.Covered.Start)
+	body, _ := b.End(head.Covered.End)
+	return append(routetest.Encode(&head), body...)
 }
 
 // involve charges for an exchange with other seats. Those of one wave a beat are part of what -spare leaves out.
