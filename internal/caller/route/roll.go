@@ -62,7 +62,7 @@ func (g *Gatherer) enrol(item *protocol.ParcelItem, answer func(*protocol.Gather
 	if w.closed = w.bytes >= maxWaveBytes; at.entries.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
 		w.leaveBy(now)
 	} else {
-		w.leaveBy(now + max(at.pace/4, min(at.took/2, at.pace)))
+		w.leaveBy(max(now+at.pace/8, at.leftAt+at.beat()))
 	}
 	return nil
 }
@@ -111,7 +111,8 @@ func (w *Wave) lookUp() (idle bool) {
 		for _, i := range roll.familiar {
 			l.entries = append(l.entries, w.merged.Key(i).Series)
 		}
-		roll.checks, roll.familiar = append(roll.checks, rollCheck{l.begin(&w.env), roll.familiar}), nil
+		l.begin(&w.env).scan.wider = mostAhead - legsAhead // each range has little to give
+		roll.checks, roll.familiar = append(roll.checks, rollCheck{l, roll.familiar}), nil
 	}
 	roll.checks = slices.DeleteFunc(roll.checks, func(c rollCheck) bool {
 		if !c.step(&w.env) {
