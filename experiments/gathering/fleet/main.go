@@ -27,9 +27,8 @@ var (
 	servers     = flag.Int("servers", 350, "machines, each of which leads 12 ranges")
 	rate        = flag.Int("rate", 400, "batches a second")
 	batchPoints = flag.Int("batch", 500, "points in one, which cost as much as 5,000")
-	newShare    = flag.Float64("new", 0.3, "new meters in the mean batch")
+	newShare    = flag.Float64("new", 0.5, "new meters in the mean batch")
 	unknown     = flag.Float64("unknown", 0, "share of all meters that no range has at the start")
-	topSize     = flag.Int("top", tree.DefaultTopSize, "ranges in the tree's top")
 	stolen      = flag.Float64("stolen", 0.02, "share of the machines whose hosts take two fifths of their time")
 	packet      = flag.Duration("packet", 150*time.Microsecond, "price of a message and its acknowledgement, at each end")
 	spare       = flag.Float64("spare", 0.3, "share of a core that replication and the host leave")
@@ -142,18 +141,19 @@ func drawTop() (top []tree.TopEntry) {
 	}
 	ranges[0].Level = cluster.RootLevel
 	for i, r := range ranges {
-		end, weight, highest := i+1, 1.0, uint8(0)
+		entry, end, weight, highest := tree.TopEntry{Route: &ranges[i]}, i+1, 1.0, uint8(0)
 		for ; end < len(ranges) && ranges[end].Level < r.Level; end++ {
 			if level := ranges[end].Level; level >= highest {
+				entry.NoteChild(&ranges[end], weight)
 				highest, weight = level, weight+math.Pow(tree.Branching, float64(level))
 			}
 		}
-		if r.Level > 0 {
-			top = append(top, tree.TopEntry{Route: &ranges[i], Reach: ranges[end-1].Span.End, Weight: uint32(weight)})
+		if entry.Reach, entry.Weight = ranges[end-1].Span.End, uint32(weight); r.Level > 0 {
+			top = append(top, entry)
 		}
 	}
 	slices.SortStableFunc(top, func(a, b tree.TopEntry) int { return cmp.Compare(b.Weight, a.Weight) })
-	top = top[:min(len(top), *topSize)]
+	top = top[:min(len(top), tree.DefaultTopSize)]
 	slices.SortFunc(top, func(a, b tree.TopEntry) int { return cmp.Compare(a.Route.ID, b.Route.ID) })
 	return top
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -129,6 +130,7 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), call.Addr)
 	}
 	if lost {
+		sh.hungUp = call.Addr == sh.gatherers[0] && !errors.Is(call.err, errSilent)
 		sh.complaints.note(call.Addr, cmp.Or(reply.Fault.Message, errSilent.Error()))
 		if sh.call, sh.repeats = nil, sh.repeats || reply.Fault.Code == protocol.OK; !sh.repeats {
 			sh.ticket = noTicket
@@ -149,8 +151,9 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 }
 
 // repeat makes an offer again whose courier has failed. A gatherer remembers only carried ones.
+// If it has fallen silent itself, there is no time for the next courier to find that too.
 func (s *scatter) repeat(sh *share) {
-	if sh.hasCourier() && !s.router.avoids(s.now, sh.gatherers[0]) {
+	if sh.hasCourier() && (sh.hungUp || !s.router.avoids(s.now, sh.gatherers[0])) {
 		s.offer(sh)
 	} else {
 		s.take(sh, doubtAll())

@@ -127,12 +127,10 @@ func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelIt
 	switch {
 	case item.First:
 		return g.router.until(pace, pace/4)
-	case len(item.Request.Batch) == 0:
-		return g.router.until(pace/2, pace/4)
-	case road.later.add(now, pace, 1) <= loneTrips:
+	case len(item.Request.Batch) > 0 && road.later.add(now, pace, 1) <= loneTrips:
 		return 0
 	}
-	return g.router.until(pace/4, 0)
+	return g.router.until(pace/2, pace/4)
 }
 
 // until returns the wait for the next time of day that is early of a whole number of periods.

@@ -79,6 +79,8 @@ type gathering struct {
 	took time.Duration
 	// vast means that it is carried to, and has over vastSpan ranges.
 	vast bool
+	// Until doubledUntil its waves are likely to have crowded sequels, which cost as much again.
+	doubledUntil time.Duration
 	// behind counts the waves that are mostly unsaved, though their ranges have had time.
 	behind int
 }
@@ -311,7 +313,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	}
 	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
 	if beat := of.beat(); of.sequel && of.awaited >= manyPieces {
-		b.leaveAt += beat // each part of so many would call most ranges
+		b.leaveAt, of.doubledUntil = now+of.pace, now+senderMemory // each part of so many would call most ranges
 	} else if apart {
 		b.leaveAt += min(beat, flow.Late)
 	} else if now < of.leftAt+2*beat {
@@ -325,7 +327,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 // beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
 func (at *gathering) beat() time.Duration {
 	beat := at.pace
-	if at.vast {
+	if at.vast || at.askedAt < at.doubledUntil {
 		beat *= 2
 	}
 	for 2*beat <= min(3*at.took, longestBeat) {

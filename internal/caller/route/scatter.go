@@ -66,7 +66,8 @@ type share struct {
 	// strained means that an answer by a courier has shown load, and unreached that one has ruled a gatherer out.
 	strained, unreached bool
 	// repeats means that the ticket has been offered, by a courier that has then failed.
-	repeats bool
+	// hungUp means that this was its gatherer too, and that only the connection may have failed.
+	repeats, hungUp bool
 	// call offers the points if there is a ticket, and otherwise asks for one. It may be a parcel's.
 	call             *Call
 	offers, refusals int

@@ -99,10 +99,7 @@ func isTrip(x *exchange) bool {
 
 // forbidSenders fails the story if a write takes its points or its recall to a range itself. Only a wave's calls name no width.
 func (w *world) forbidSenders(x *exchange) {
-	if x.method != protocol.MethodWrite {
-		return
-	}
-	if request := routetest.Decode[protocol.WriteRequest](x.request); request.Nodes > 0 && request.Pieces[0].Range == pointsRange {
+	if x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes > 0 {
 		w.failf("a sender has called a range")
 	}
 }
@@ -178,7 +175,7 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 				w.complain(w.read())
 				w.runFor(wait)
 				w.complain(w.write(w.newClient(), points))
-				if w.complain(w.read()); wait == 0 && offer.addr != itemsOf(offer.method, offer.request)[0].To {
+				if w.complain(w.read()); wait == 0 {
 					w.weather.intercept = func(_ *machine, x *exchange) bool { w.forbidSenders(x); return false }
 				}
 				c.within = nil

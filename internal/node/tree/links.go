@@ -326,6 +326,7 @@ func (s *seat) subtree() (entry TopEntry, settled bool) {
 	weight := 1.0
 	for _, l := range s.links {
 		if l.relation&isChild != 0 {
+			entry.NoteChild(l.route, weight)
 			weight += math.Pow(Branching, float64(l.route.Level))
 		}
 		if l.relation&isBeyond != 0 {

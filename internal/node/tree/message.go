@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy TopEntry TopBucket Query Answer Totals
+//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy Landmark TopBucket Query Answer Totals
+//msgp:vartuple TopEntry
 //msgp:limit arrays:65536
 
 // Message is what one machine's tree sends to another's. Any message may be
@@ -195,6 +196,16 @@ type TopEntry struct {
 	// Reach is where its subtree ends, and Weight estimates the ranges in it.
 	Reach  keys.Key
 	Weight uint32
+	// Landmarks ascend. The hints of earlier releases have none.
+	Landmarks []Landmark
+}
+
+// Landmark is a child of a range of the top, at which a gatherer's span may begin. It is not kept current, since an old one does as well.
+type Landmark struct {
+	Start keys.Key
+	// Before is the part of the Weight that lies before it, and Addr that of one of its nodes.
+	Before uint32
+	Addr   string
 }
 
 // TopBucket replaces all entries of the top whose ids fall in one bucket.

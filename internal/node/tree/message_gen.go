@@ -194,6 +194,58 @@ func (z *Heavy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Landmark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Before)
+	o = msgp.AppendString(o, z.Addr)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Landmark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Start.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	z.Before, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	z.Addr, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Addr")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Landmark) Msgsize() (s int) {
+	s = 1 + z.Start.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Addr)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Leaver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2513,8 +2565,8 @@ func (z *TopBucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TopEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Route == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2530,6 +2582,18 @@ func (z *TopEntry) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Weight)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Landmarks)))
+	for za0001 := range z.Landmarks {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Landmarks[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Landmarks", za0001, "Start")
+			return
+		}
+		o = msgp.AppendUint32(o, z.Landmarks[za0001].Before)
+		o = msgp.AppendString(o, z.Landmarks[za0001].Addr)
+	}
 	return
 }
 
@@ -2541,35 +2605,94 @@ func (z *TopEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Route = nil
+		} else {
+			if z.Route == nil {
+				z.Route = new(cluster.Route)
+			}
+			bts, err = z.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Reach.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Reach")
 			return
 		}
-		z.Route = nil
-	} else {
-		if z.Route == nil {
-			z.Route = new(cluster.Route)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Route.UnmarshalMsg(bts)
+		z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Route")
+			err = msgp.WrapError(err, "Weight")
 			return
 		}
-	}
-	bts, err = z.Reach.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reach")
-		return
-	}
-	z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Weight")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Landmarks")
+			return
+		}
+		if zb0002 > zdc5d9100limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Landmarks) >= int(zb0002) {
+			z.Landmarks = (z.Landmarks)[:zb0002]
+		} else {
+			z.Landmarks = make([]Landmark, zb0002)
+		}
+		for za0001 := range z.Landmarks {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landmarks", za0001)
+				return
+			}
+			if zb0003 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+				return
+			}
+			bts, err = z.Landmarks[za0001].Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landmarks", za0001, "Start")
+				return
+			}
+			z.Landmarks[za0001].Before, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landmarks", za0001, "Before")
+				return
+			}
+			z.Landmarks[za0001].Addr, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landmarks", za0001, "Addr")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2583,7 +2706,10 @@ func (z *TopEntry) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += z.Reach.Msgsize() + msgp.Uint32Size
+	s += z.Reach.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Landmarks {
+		s += 1 + z.Landmarks[za0001].Start.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Landmarks[za0001].Addr)
+	}
 	return
 }
 

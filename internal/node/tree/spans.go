@@ -22,13 +22,13 @@ const (
 const leastSpan = 1.25
 
 // Couriers take most of a span's cost from the writes, so with them its least number of ranges stops growing.
-const leastCarriedSpan = 45
+const leastCarriedSpan = 40
 
 // A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
 // With under courierRanges they would be so few that each heard nearly every write.
 const courierNodes, courierRanges = 100, 500
 
-// GatherPlan cuts the keys at ranges of the top. Machines with the same copy of that give the same plan.
+// GatherPlan cuts the keys at ranges of the top, and at their landmarks. Machines with the same copy of those give the same plan.
 //
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
 func (t *Tree) GatherPlan() *protocol.GatherPlan {
@@ -47,19 +47,17 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	if carried {
 		least = min(least, leastCarriedSpan)
 	}
-	tp := &top{entries: entries}
-	if first, found := tp.search(keys.Space(keys.SpacePoints).Start); plan.Pace < protocol.MaxWavePace { // no entries are gathered
-		if !found {
-			first = max(first-1, 0)
-		}
-		tp.entries = entries[first:]
+	large := plan.Pace == protocol.MaxWavePace
+	for !large && len(entries) > 1 && !keys.Space(keys.SpacePoints).Start.Less(entries[1].Route.Span.Start) {
+		entries = entries[1:] // only a large cluster gathers directory entries
 	}
-	for _, cut := range tp.cuts(least) {
-		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.Span.Start, Gatherers: gatherersOf(cut, plan.Spans)})
+	duties := map[string]int{}
+	for _, cut := range cuts(stretchesOf(entries, large), least) {
+		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.start, Gatherers: cut.gatherers(duties)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
 	if carried {
-		plan.Crews = CrewsOf(plan.Spans)
+		plan.Crews = crewsOf(plan.Spans)
 	}
 	return plan
 }
@@ -67,8 +65,8 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 // A crew has up to crewSpans, and half as many couriers. So neither a courier nor a gatherer has more partners as the cluster grows.
 const crewSpans = 32
 
-// CrewsOf chooses the couriers of some ascending spans from among their own nodes, but for those that have a duty already.
-func CrewsOf(spans []protocol.GatherSpan) [][]string {
+// crewsOf chooses the couriers of some ascending spans from among their own nodes, but for those that have a duty already.
+func crewsOf(spans []protocol.GatherSpan) [][]string {
 	taken := map[string]bool{}
 	for _, span := range spans {
 		taken[span.Gatherers[0]] = true
@@ -97,33 +95,84 @@ func (t *Tree) GatherersAmong(addrs []string) []string {
 		for _, seat := range e.Route.Seats {
 			seated[seat.Node.Addr] = true
 		}
+		for _, landmark := range e.Landmarks {
+			seated[landmark.Addr] = true
+		}
 	}
 	return slices.DeleteFunc(addrs, func(addr string) bool { return !seated[addr] })
 }
 
-// cuts returns the first range of each span, such that none has under about `least` ranges, and none that has twice as many could be cut again.
-//
-// They are tried in an order that never changes, and each depends only on its neighbours. So a split seldom moves a span, whose new gatherer would have its ranges to find.
-func (tp *top) cuts(least float64) []*cluster.Route {
-	entries := tp.entries
-	if len(entries) == 0 {
-		return nil
+// One leaf in leavesPerLandmark is a landmark, and so is each child that is no leaf.
+const leavesPerLandmark, maxLandmarks = 8, 128
+
+// NoteChild takes the children of the entry's range in order, each with the weight that comes before it.
+func (e *TopEntry) NoteChild(child *cluster.Route, before float64) {
+	lot := mix(1, uint64(child.ID))
+	if (child.Level > 0 || lot%leavesPerLandmark == 0) && len(e.Landmarks) < maxLandmarks && before < math.MaxUint32 {
+		seat := child.Seats[lot/leavesPerLandmark%uint64(len(child.Seats))]
+		e.Landmarks = append(e.Landmarks, Landmark{child.Span.Start, uint32(before), seat.Node.Addr})
 	}
-	before, order := make([]float64, len(entries)+1), make([]int, len(entries))
-	for i := range entries {
-		before[i+1], order[i] = before[i]+rangesUntilNext(entries[i:]), i
-	}
-	slices.SortFunc(order[1:], func(i, j int) int {
-		a, b := entries[i].Route, entries[j].Route
-		return cmp.Or(cmp.Compare(b.Level, a.Level), cmp.Compare(a.ID, b.ID))
-	})
-	routes, taken := []*cluster.Route{entries[0].Route}, []int{0, len(entries)}
-	for _, i := range order[1:] {
-		if at, _ := slices.BinarySearch(taken, i); before[i]-before[taken[at-1]] >= least && before[taken[at]]-before[i] >= least {
-			routes, taken = append(routes, entries[i].Route), slices.Insert(taken, at, i)
+}
+
+// stretch runs from one place at which a span may begin to the next.
+type stretch struct {
+	start  keys.Key
+	ranges float64
+	// of is a range of the top. addr is set if the stretch begins at one of its landmarks.
+	of   *cluster.Route
+	addr string
+}
+
+// stretchesOf returns them in order. A small cluster does without landmarks, since its spans would move more often as it grew.
+func stretchesOf(entries []TopEntry, landmarks bool) (all []stretch) {
+	// A child that is not in the top is lighter than all that are.
+	light := slices.ContainsFunc(entries, func(e TopEntry) bool { return e.Weight < 2*Branching })
+	for i, e := range entries {
+		if !landmarks || len(e.Landmarks) == 0 {
+			all = append(all, stretch{start: e.Route.Span.Start, ranges: rangesUntilNext(entries[i:]), of: e.Route})
+			continue
+		}
+		from := Landmark{Start: e.Route.Span.Start}
+		for _, to := range append(slices.Clip(e.Landmarks), Landmark{Before: e.Weight}) {
+			ranges := min(to.Before-from.Before, Branching*Branching)
+			if light && e.Route.Level > 1 && ranges%Branching == 0 {
+				ranges = Branching / 2
+			}
+			all, from = append(all, stretch{from.Start, float64(ranges), e.Route, from.Addr}), to
 		}
 	}
-	return routes
+	slices.SortStableFunc(all, func(a, b stretch) int { return cmp.Or(a.start.Compare(b.start), cmp.Compare(a.addr, b.addr)) })
+	return slices.CompactFunc(all, func(a, b stretch) bool { return a.start == b.start })
+}
+
+// cuts returns the first stretch of each span, such that none has under about `least` ranges, and none that has twice as many could be cut again.
+//
+// They are tried in an order that never changes, and each depends only on its neighbours. So a split seldom moves a span, whose new gatherer would have its ranges to find.
+func cuts(all []stretch, least float64) []stretch {
+	if len(all) == 0 {
+		return nil
+	}
+	before, order, ranks := make([]float64, len(all)+1), make([]int, len(all)), make([]Rank, len(all))
+	for i, s := range all {
+		before[i+1], order[i], ranks[i] = before[i]+s.ranges, i, s.rank()
+	}
+	slices.SortFunc(order[1:], func(i, j int) int {
+		return cmp.Or(cmp.Compare(ranks[j].Level, ranks[i].Level), cmp.Compare(ranks[i].Tie, ranks[j].Tie))
+	})
+	firsts, taken := []stretch{all[0]}, []int{0, len(all)}
+	for _, i := range order[1:] {
+		if at, _ := slices.BinarySearch(taken, i); before[i]-before[taken[at-1]] >= least && before[taken[at]]-before[i] >= least {
+			firsts, taken = append(firsts, all[i]), slices.Insert(taken, at, i)
+		}
+	}
+	return firsts
+}
+
+func (s *stretch) rank() Rank {
+	if s.addr != "" {
+		return Rank{Tie: mix(hashKey(s.start), 0)}
+	}
+	return Rank{s.of.Level, uint64(s.of.ID)}
 }
 
 // rangesUntilNext estimates the ranges from the first of some entries up to the second.
@@ -142,19 +191,18 @@ func rangesUntilNext(entries []TopEntry) float64 {
 	return float64(e.Weight)
 }
 
-// gatherersOf orders a range's nodes by how many other spans they gather, and then by chance.
-func gatherersOf(route *cluster.Route, others []protocol.GatherSpan) []string {
+// gatherers orders a stretch's nodes by how many other spans they gather, and then by chance. It adds to the first one's duties.
+func (s *stretch) gatherers(duties map[string]int) []string {
 	var addrs []string
-	duties := map[string]int{}
-	for _, seat := range route.Seats {
+	for _, seat := range s.of.Seats {
 		addrs = append(addrs, seat.Node.Addr)
 	}
-	for _, other := range others {
-		if first := other.Gatherers[0]; slices.Contains(addrs, first) {
-			duties[first]++
-		}
+	tie := s.rank().Tie
+	slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(mix(hashString(a), tie), mix(hashString(b), tie)) })
+	if s.addr != "" && !slices.Contains(addrs, s.addr) {
+		addrs[0] = s.addr
 	}
-	lot := func(addr string) uint64 { return mix(hashString(addr), uint64(route.ID)) }
-	slices.SortFunc(addrs, func(a, b string) int { return cmp.Or(duties[a]-duties[b], cmp.Compare(lot(a), lot(b))) })
+	slices.SortStableFunc(addrs, func(a, b string) int { return duties[a] - duties[b] })
+	duties[addrs[0]]++
 	return addrs
 }

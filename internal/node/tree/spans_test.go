@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"testing"
 
@@ -13,30 +14,49 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// topOf returns the top of ranges with these levels. The id of each is its position.
-func topOf(levels []uint8) *top {
-	start := func(i int) keys.Key {
-		if i == len(levels) {
-			return keys.Everything.End
-		}
-		return keys.Feeders(fmt.Sprint(i), fmt.Sprint(i)).Start
+// topOf returns the top of so many ranges, of which each has the feeder of its position. There are 12 for each node.
+func topOf(r *rand.Rand, count int) (entries []TopEntry) {
+	routes := make([]*cluster.Route, count)
+	for i, end := count-1, keys.Everything.End; i >= 0; i-- {
+		span := keys.Span{Start: keys.Feeders(fmt.Sprint(i), fmt.Sprint(i)).Start, End: end}
+		routes[i], end = &cluster.Route{Descriptor: cluster.Descriptor{ID: cluster.RangeID(i), Span: span}}, span.Start
 	}
-	var entries []TopEntry
-	for i, level := range levels {
-		end, weight, highest := i+1, 1.0, uint8(0)
-		for ; end < len(levels) && levels[end] < level; end++ {
-			if levels[end] >= highest {
-				highest, weight = levels[end], weight+math.Pow(Branching, float64(levels[end]))
+	for _, route := range routes {
+		for r.IntN(Branching) == 0 {
+			route.Level++
+		}
+	}
+	for _, route := range routes {
+		for range cluster.Voters {
+			route.Seats = append(route.Seats, cluster.Seat{Node: node(r.IntN(count / 12))})
+		}
+	}
+	routes[0].Level = 5
+	for i, route := range routes {
+		entry, end, weight, highest := TopEntry{Route: route}, i+1, 1.0, uint8(0)
+		for ; end < count && routes[end].Level < route.Level; end++ {
+			if level := routes[end].Level; level >= highest {
+				entry.NoteChild(routes[end], weight)
+				highest, weight = level, weight+math.Pow(Branching, float64(level))
 			}
 		}
-		if level > 0 {
-			route := &cluster.Route{Descriptor: cluster.Descriptor{ID: cluster.RangeID(i), Level: level, Span: keys.Span{Start: start(i), End: start(i + 1)}}}
-			entries = append(entries, TopEntry{Route: route, Reach: start(end), Weight: uint32(weight)})
+		if entry.Reach, entry.Weight = routes[end-1].Span.End, uint32(weight); route.Level > 0 {
+			entries = append(entries, entry)
 		}
 	}
 	entries = firstN(slices.SortedFunc(slices.Values(entries), heavierFirst), DefaultTopSize)
 	slices.SortFunc(entries, func(a, b TopEntry) int { return a.Route.Span.Start.Compare(b.Route.Span.Start) })
-	return &top{entries: entries}
+	return entries
+}
+
+// largestOf returns the most ranges that lie between any two neighbours among some starts.
+func largestOf(starts []keys.Key, ranges int) (largest int) {
+	slices.SortFunc(starts, keys.Key.Compare)
+	for _, start := range slices.Backward(starts) {
+		first := sort.Search(ranges, func(i int) bool { return !keys.Feeders(fmt.Sprint(i), fmt.Sprint(i)).Start.Less(start) })
+		largest, ranges = max(largest, ranges-first), first
+	}
+	return largest
 }
 
 func TestNoSpanIsFarLargerThanTheRest(t *testing.T) {
@@ -44,26 +64,31 @@ func TestNoSpanIsFarLargerThanTheRest(t *testing.T) {
 		const runs = 10
 		sum := 0.0
 		for seed := range uint64(runs) {
-			r, levels := rand.New(rand.NewPCG(seed, 0)), make([]uint8, ranges)
-			for i := range levels {
-				for r.IntN(Branching) == 0 {
-					levels[i]++
-				}
+			var starts []keys.Key
+			for _, first := range cuts(stretchesOf(topOf(rand.New(rand.NewPCG(seed, 0)), ranges), false), leastSpan*math.Sqrt(float64(ranges))) {
+				starts = append(starts, first.start)
 			}
-			levels[0] = 5
-			bounds := []int{ranges}
-			for _, route := range topOf(levels).cuts(leastSpan * math.Sqrt(float64(ranges))) {
-				bounds = append(bounds, int(route.ID))
-			}
-			slices.Sort(bounds)
-			largest := 0
-			for i := 1; i < len(bounds); i++ {
-				largest = max(largest, bounds[i]-bounds[i-1])
-			}
-			sum += float64(largest) / math.Sqrt(float64(ranges))
+			sum += float64(largestOf(starts, ranges)) / math.Sqrt(float64(ranges))
 		}
 		if sum/runs > 3.5 {
 			t.Errorf("of %d ranges, the largest span has %.1f times their root", ranges, sum/runs)
+		}
+	}
+}
+
+func TestSpansDoNotGrowWithTheCluster(t *testing.T) {
+	const most = 160 // a larger one has only every second beat
+	for _, nodes := range []int{350, 1000, 3000} {
+		for seed := range uint64(5) {
+			var starts []keys.Key
+			duties := map[string]int{}
+			for _, span := range PlanOf(topOf(rand.New(rand.NewPCG(seed, 0)), 12*nodes), nodes, 12*nodes).Spans {
+				starts = append(starts, span.Start)
+				duties[span.Gatherers[0]]++
+			}
+			if largest := largestOf(starts, 12*nodes); largest > most || len(duties) < len(starts)*98/100 {
+				t.Errorf("%d nodes have %d spans of up to %d ranges, and %d gatherers", nodes, len(starts), largest, len(duties))
+			}
 		}
 	}
 }
@@ -77,7 +102,7 @@ func TestNoNodeHasTwoDutiesOrMorePartnersInALargerCluster(t *testing.T) {
 				spans[i].Gatherers = append(spans[i].Gatherers, strconv.Itoa(r.IntN(5*count)))
 			}
 		}
-		crews := CrewsOf(spans)
+		crews := crewsOf(spans)
 		for _, crew := range crews {
 			if len(crew) < 8 || len(crew) > 17 || count > 32*len(crews) {
 				t.Errorf("%d spans have %d crews, one of %d couriers", count, len(crews), len(crew))

@@ -63,7 +63,8 @@ func (tp *top) wants(e TopEntry) bool {
 	}
 	old := tp.entries[i]
 	return e.Route.Generation() >= old.Route.Generation() && (outdated(old.Route, e.Route, true) ||
-		e.Reach != old.Reach || clearlyOver(e.Weight, old.Weight) || clearlyOver(old.Weight, e.Weight))
+		e.Reach != old.Reach || clearlyOver(e.Weight, old.Weight) || clearlyOver(old.Weight, e.Weight) ||
+		e.Weight != old.Weight && len(e.Landmarks) > len(old.Landmarks)+1)
 }
 
 // setTop replaces the top with the heaviest of entries, which it takes over.
