@@ -62,7 +62,7 @@ func (g *Gatherer) enrol(item *protocol.ParcelItem, answer func(*protocol.Gather
 	if w.closed = w.bytes >= maxWaveBytes; at.entries.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
 		w.leaveBy(now)
 	} else {
-		w.leaveBy(max(now+at.pace/8, at.leftAt+at.beat()))
+		w.leaveBy(max(now+at.pace/8, at.leftAt+min(at.took, at.pace)))
 	}
 	return nil
 }

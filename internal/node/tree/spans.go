@@ -24,6 +24,9 @@ const leastSpan = 1.25
 // Couriers take most of a span's cost from the writes, so with them its least number of ranges stops growing.
 const leastCarriedSpan = 40
 
+// While all meters are new, the directory's few ranges take as many entries as all the others take points. So each counts for several.
+const directoryWeight = 6
+
 // A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
 // With under courierRanges they would be so few that each heard nearly every write.
 const courierNodes, courierRanges = 100, 500
@@ -154,6 +157,9 @@ func cuts(all []stretch, least float64) []stretch {
 	}
 	before, order, ranks := make([]float64, len(all)+1), make([]int, len(all)), make([]Rank, len(all))
 	for i, s := range all {
+		if i+1 < len(all) && keys.Space(keys.SpaceDirectory).Contains(all[i+1].start) {
+			s.ranges *= directoryWeight
+		}
 		before[i+1], order[i], ranks[i] = before[i]+s.ranges, i, s.rank()
 	}
 	slices.SortFunc(order[1:], func(i, j int) int {
