@@ -105,7 +105,7 @@ func (w *Wave) encodeRest(p *piece) bool {
 }
 
 // gathersEntries reports whether the cluster is so large that a wave's entries would cost a call each.
-func (w *Wave) gathersEntries() bool { return w.pace == protocol.MaxWavePace }
+func (w *Wave) gathersEntries() bool { return w.carried || w.pace == protocol.MaxWavePace }
 
 // awaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
 func (w *Wave) awaitsRefusals(refused int) bool {

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+var newcomerBugs = []plantedBug{
+	{
+		name: "send a whole wave round again for one new meter", file: "caller/route/newcomers.go", old: "if p.unregistered == nil ||",
+		new: "if BUG || p.unregistered == nil ||", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+	},
+	{
+		name: "give a receipt for points that are set aside", file: "caller/route/wave.go", old: "next.Tickets = cmp.Or(p.tickets, next.Tickets)",
+		new: "if !BUG {\nnext.Tickets = cmp.Or(p.tickets, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
+	},
+	{
+		name: "take points that are set aside for saved with the rest", file: "caller/route/cargo.go", old: "horizon == nil && p.tickets == nil",
+		new: "horizon == nil && (BUG || p.tickets == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+	},
+	{
+		name: "have each wave list its own meters", file: "caller/route/register.go", old: "r.wave != nil && r.wave.gathersEntries()",
+		new: "!BUG && r.wave != nil && r.wave.gathersEntries()", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+	},
+	{
+		name: "call a gathered entry its meter's only one", file: "caller/route/roll.go", old: "sure && !shared",
+		new: "sure && (BUG || !shared)", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
+	},
+	{
+		name: "vouch for a meter whose entry was given up", file: "caller/route/newcomers.go", old: "for i := range entries.Len() {",
+		new: "for i := 0; !BUG && i < entries.Len(); i++ {", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+	},
+	{
+		name: "keep all of a wave's new meters waiting for one", file: "caller/route/newcomers.go", old: "if entries.Len() >= manyPieces &&",
+		new: "if BUG || entries.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+	},
+	{
+		name: "give two couriers one spare ticket", file: "caller/route/repeats.go", old: "o.reply.Spare = noTicket",
+		new: "if !BUG {\no.reply.Spare = noTicket\n}", story: "TestNoSpareTicketIsGivenTwice",
+	},
+	{
+		name: "keep no spare tickets at a courier", file: "caller/route/courier.go", old: "; ticket != noTicket {",
+		new: "; !BUG && ticket != noTicket {", story: "TestACourierHasTicketsInHand",
+	},
+}
+
+// writeTogether has some writes begin in good time for one wave, and returns their outcomes.
+func (w *world) writeTogether(clients []*client, points ...[]point) []error {
+	w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
+	outcomes, ended := make([]error, len(points)), 0
+	for i := range points {
+		if i == len(clients) {
+			clients = append(clients, w.newClient())
+		}
+		clients[i].write(points[i], func(err error) { outcomes[i], ended = err, ended+1 })
+	}
+	w.until("all have ended", func() bool { return ended == len(points) })
+	return outcomes
+}
+
+// listsMeter reports whether a call takes a meter's entry to the directory.
+func listsMeter(x *exchange, meter string) bool {
+	return x.method == protocol.MethodWrite && slices.ContainsFunc(routetest.Decode[protocol.WriteRequest](x.request).Pieces, func(piece protocol.WritePiece) bool {
+		return len(piece.Batch) > 0 && batch.Batch(piece.Batch).Within(keys.Directory(meter))
+	})
+}
+
+func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		// The directory is slow, so that the rest are answered first.
+		delayed := false
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if w.forbidSenders(x); delayed || !listsMeter(x, "77") {
+				return false
+			}
+			w.after(protocol.MaxWavePace, func() { delayed = true; w.call(to.self.Addr, x) })
+			return true
+		}
+		before := w.counts["offers to come again"]
+		for _, err := range w.writeTogether(nil, w.spread(), append(w.spread(), w.readingOf("1", "77")...), w.spread(), w.spread()) {
+			w.complain(err)
+		}
+		if again := w.counts["offers to come again"] - before; again != 1 {
+			w.failf("%d offers came again", again)
+		}
+		w.readOften()
+	})
+}
+
+// Their sender hears nothing, and asks the range.
+func TestPointsThatWereSetAsideHaveNoReceipt(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		c := w.newClient()
+		c.carry = func(addr string, x *exchange) {
+			c.carry, x.deliver = nil, func([]byte, flow.Report) { x.broken(route.Broken) }
+			w.call(addr, x)
+		}
+		w.writeTogether(nil, w.spread(), w.spread(), w.spread())
+		for _, err := range w.writeTogether([]*client{c}, append(w.spread(), w.readingOf("1", "77")...), w.spread(), w.spread()) {
+			w.complain(err)
+		}
+		w.readOften()
+	})
+}
+
+// The meter's readings with no feeder must yield, which only its sender may ask.
+func TestAGatheredEntryFindsItsMetersOtherFeeder(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
+		yielded := false
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			yielded = yielded || x.method == protocol.MethodYield
+			return false
+		}
+		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); !yielded {
+			w.failf("the meter was written out of turn")
+		}
+		w.readOften()
+	})
+}
+
+func TestAStuckEntryHoldsUpNoOtherMeter(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if x.method != protocol.MethodWrite {
+				return false
+			}
+			for reader := batch.Batch(routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Batch).Reader(); reader.Next(); {
+				if keys.Directory("77").Contains(keys.First(string(reader.Series()))) {
+					return true
+				}
+			}
+			return false
+		}
+		outcomes := w.writeTogether(nil, w.readingOf("1", "77"), w.readingOf("1", "78"))
+		if w.complain(outcomes[1]); outcomes[0] == nil {
+			w.failf("a meter's first write needed no directory")
+		}
+		w.readOften()
+	})
+}
+
+// The second write to come with it would pass for a copy of the first, and be lost.
+func TestNoSpareTicketIsGivenTwice(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		var trip *exchange
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if isTrip(x) && carriesPoints(x.method, x.request) {
+				trip = x
+			}
+			return false
+		}
+		w.complain(w.write(w.newClient(), w.spread()))
+		answered := false
+		w.byAddr[trip.addr].gatherer.Take(&itemsOf(trip.method, trip.request)[0], func(reply *protocol.GatherReply) {
+			if answered = reply.Outcome() == "saved"; reply.Spare.Gatherer != 0 {
+				w.failf("a repeat has brought the spare ticket again")
+			}
+		})
+		if !answered {
+			w.failf("the story is stuck before an offer is repeated")
+		}
+	})
+}
+
+func TestACourierHasTicketsInHand(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if isTrip(x) && !carriesPoints(x.method, x.request) {
+				w.failf("a write has waited for a gatherer's ticket")
+			}
+			return false
+		}
+		for range 5 {
+			w.complain(w.write(w.newClient(), w.spread()))
+		}
+	})
+}
