@@ -28,6 +28,8 @@ const (
 	fullWavePiece = 8192
 	// A core cannot call more than vastSpan ranges at every beat. The top of a large tree has too few places to cut all spans smaller.
 	vastSpan = 160
+	// In a cluster of up to quietPace, up to quietOffers a beat have waves of their own, while their ranges answer promptly.
+	quietPace, quietOffers = protocol.MaxWavePace / 8, 5
 	// senderMemory is how long a wave is kept open for a sender that came before.
 	senderMemory = 2 * time.Second
 	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
@@ -71,7 +73,8 @@ type gathering struct {
 	open    *Wave
 	// enrolling is the latest wave to take directory entries.
 	enrolling *Wave
-	entries   traffic
+	// traffic counts its offers, or its entries.
+	traffic traffic
 	// senders says when each last called.
 	senders         map[uint64]time.Duration
 	askedAt, leftAt time.Duration
@@ -267,14 +270,20 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		w.carried, answer = true, g.remember(of, ticket.Number, answer)
 	}
 	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
-	switch {
+	switch quiet := of.isQuiet(now); {
 	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*max(len(of.known), 4):
 		w.closed = true
 		fallthrough
-	case apart && of.awaited <= 0, !apart && len(w.members) >= len(of.senders): // nobody else is likely to come
+	case apart && of.awaited <= 0, !apart && (quiet || len(w.members) >= len(of.senders)): // nobody else is likely to come
 		w.leaveBy(now)
 	}
 	return nil
+}
+
+// isQuiet counts an offer, and reports whether to wait for the beat would save too little. It needs mu.
+func (at *gathering) isQuiet(now time.Duration) bool {
+	const beats = 8
+	return at.traffic.add(now, beats*at.pace, 1) <= beats*quietOffers && at.pace <= quietPace && 2*at.took <= at.pace
 }
 
 // refuseOffer returns nil if there is room for one. It needs mu.

@@ -59,7 +59,7 @@ func (g *Gatherer) enrol(item *protocol.ParcelItem, answer func(*protocol.Gather
 	w.carried = w.carried || item.Carried
 	g.admit(w, &member{points: entries, answer: answer}, bytes)
 	// A few entries would meet no others in their ranges by waiting.
-	if w.closed = w.bytes >= maxWaveBytes; at.entries.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
+	if w.closed = w.bytes >= maxWaveBytes; at.traffic.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
 		w.leaveBy(now)
 	} else {
 		w.leaveBy(max(now+at.pace/8, at.leftAt+min(at.took, at.pace)))
@@ -145,22 +145,4 @@ func (w *Wave) closeRoll(fate protocol.Fate) {
 			w.fates[i] = fate
 		}
 	}
-}
-
-// traffic counts what has come in this beat and the last.
-type traffic struct {
-	beat       time.Duration
-	this, last int
-}
-
-func (t *traffic) add(now, pace time.Duration, count int) (most int) {
-	switch beat := now / pace; beat - t.beat {
-	case 0:
-	case 1:
-		*t = traffic{beat: beat, last: t.this}
-	default:
-		*t = traffic{beat: beat}
-	}
-	t.this += count
-	return max(t.this, t.last)
 }

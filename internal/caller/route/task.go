@@ -36,3 +36,21 @@ func (d *departure) leaves(e *env) bool {
 	d.closed, d.wakeUp = true, nil
 	return true
 }
+
+// traffic counts what has come in this beat and the last.
+type traffic struct {
+	beat       time.Duration
+	this, last int
+}
+
+func (t *traffic) add(now, pace time.Duration, count int) (most int) {
+	switch beat := now / pace; beat - t.beat {
+	case 0:
+	case 1:
+		*t = traffic{beat: beat, last: t.this}
+	default:
+		*t = traffic{beat: beat}
+	}
+	t.this += count
+	return max(t.this, t.last)
+}
