@@ -132,7 +132,9 @@ func (m *machine) counted(request *protocol.GatherRequest, limit time.Duration, 
 	}
 	m.work(time.Duration(batch.Batch(request.Batch).Len()*fullBatch / *batchPoints)*pointCost, func() {})
 	return func(reply *protocol.GatherReply) {
-		if request.Ticket.Gatherer == 0 {
+		if request.Doubted.Gatherer != 0 {
+			tally["recalled-"+reply.Outcome()]++
+		} else if request.Ticket.Gatherer == 0 {
 			tally["entries-"+reply.Outcome()]++
 		} else if tally[reply.Outcome()]++; m.behind() >= limit {
 			reply.Spare = receipts.Ticket{}
@@ -160,10 +162,14 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 	var reply protocol.WriteReply
 	for _, piece := range request.Pieces {
 		r := elect(&ranges[piece.Range-1])
-		result := protocol.WriteResult{Index: whereabouts.Stamp(now / time.Microsecond), Recalled: piece.Kind == whereabouts.Recall}
+		result := protocol.WriteResult{Index: whereabouts.Stamp(now / time.Microsecond)}
 		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
 		case leader != m && (!request.Relay || leader.dead):
 			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}
+		case piece.Kind == whereabouts.Recall:
+			for _, word := range piece.Tickets.Words {
+				result.Receipts = append(result.Receipts, receipts.Page{Index: word.Index, Recalled: word.Bits})
+			}
 		case piece.Asks:
 			result.Fault.Code = protocol.Forgotten
 		case piece.Kind == whereabouts.Points && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory)):

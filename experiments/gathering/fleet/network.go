@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/wire/protocol"
 )
 
@@ -70,8 +71,22 @@ func (m *machine) work(cost time.Duration, then func()) {
 }
 
 func packetCost(bytes int) time.Duration {
-	bytes = bytes * fullBatch / *batchPoints
 	return *packet*time.Duration(1+bytes/60000) + time.Duration(bytes)*byteCost
+}
+
+// fullSize is that which a call would have if batches were full.
+func fullSize(call *route.Call) int {
+	points := 0
+	switch call.Method {
+	case protocol.MethodParcel:
+		for _, item := range routetest.Decode[protocol.Parcel](call.Request).Items {
+			points += len(item.Request.Batch)
+		}
+	case protocol.MethodWrite, protocol.MethodGather:
+		points = len(call.Request)
+	default:
+	}
+	return len(call.Request) + points*(fullBatch-*batchPoints) / *batchPoints
 }
 
 // link is a connection. arrives keeps its messages in order.
@@ -178,7 +193,7 @@ func (s *stream) Send() {
 			}
 		})
 	}
-	s.send(to, l, len(s.call.Request), func() {
+	s.send(to, l, fullSize(s.call), func() {
 		arrived := now
 		if behind := to.behind(); behind > 4*flow.QueueTarget && (s.call.Method == protocol.MethodWave || s.call.Method == protocol.MethodWrite) {
 			tally["busy"]++

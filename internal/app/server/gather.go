@@ -43,7 +43,7 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	case item.To == "" && len(item.Request.Batch) > 0:
 		s.metrics.offers.Inc()
 		began, send, carried, waits := time.Now(), answer, item.Carried, s.metrics.offerSeconds
-		if item.Request.Ticket.Gatherer == 0 {
+		if item.Request.Ticket.Gatherer == 0 && item.Request.Doubted.Gatherer == 0 {
 			waits = s.metrics.listingSeconds
 		}
 		answer = func(outcome *protocol.GatherReply) {

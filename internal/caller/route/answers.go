@@ -51,6 +51,9 @@ func firstFrameBy(pace time.Duration) time.Duration { return 2 * pace }
 
 // answerWait is how long an answer waits for the rest of its parcel's, which came so long ago.
 func answerWait(carried bool, pace, age time.Duration, reply *protocol.GatherReply) time.Duration {
+	if reply.Gone {
+		return 0
+	}
 	if !carried || age > 2*pace || reply.Fault.Code == protocol.Unavailable ||
 		slices.ContainsFunc(reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Doubted }) {
 		return pace / 4

@@ -17,6 +17,8 @@ import (
 const (
 	pending protocol.Fate = math.MaxUint8 - iota
 	barred
+	// byReceipt is that of a recalled point, which each member reads for itself.
+	byReceipt
 )
 
 // cargo is the points of a wave's members in one order, and what has become of each.
@@ -31,8 +33,10 @@ type cargo struct {
 	aside   []bool
 	delayed int
 	fates   []protocol.Fate
-	saved   int
-	horizon int64
+	// receipts has those of each recalled point's range.
+	receipts [][]receipts.Page
+	saved    int
+	horizon  int64
 	// news means that some points have had their fates since members were last answered. The next are at answerAt.
 	news     bool
 	answerAt time.Duration
@@ -168,7 +172,11 @@ func (c *cargo) judge(m *member) bool {
 		return true
 	}
 	for position, place := range c.placesOf(m) {
-		switch i, fate, last := uint32(position), c.fates[place], len(m.reply.Unsaved)-1; {
+		fate := c.fates[place]
+		if fate == byReceipt {
+			fate = c.fateByReceipt(m, int(place))
+		}
+		switch i, last := uint32(position), len(m.reply.Unsaved)-1; {
 		case fate == protocol.Saved:
 		case fate >= barred:
 			m.reply.Unsaved = nil

@@ -145,7 +145,7 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 		s.noteLoad(sh, reply)
 	}
 	if sh.repeats && reply.Fault.Code != protocol.OK {
-		reply = doubtAll() // it says nothing of the first copy
+		reply = &protocol.GatherReply{Unsaved: doubtAll().Unsaved, Gone: reply.Fault.Code == protocol.Unavailable} // it says nothing of the first copy
 	}
 	s.take(sh, reply)
 }
@@ -156,7 +156,7 @@ func (s *scatter) repeat(sh *share) {
 	if sh.hasCourier() && (sh.hungUp || !s.router.avoids(s.now, sh.gatherers[0])) {
 		s.offer(sh)
 	} else {
-		s.take(sh, doubtAll())
+		s.take(sh, &protocol.GatherReply{Unsaved: doubtAll().Unsaved, Gone: true})
 	}
 }
 

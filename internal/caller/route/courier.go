@@ -31,8 +31,8 @@ const (
 // road is a courier's way to one gatherer.
 type road struct {
 	// next is the trip that takes more items, if any does.
-	next   *trip
-	usedAt time.Duration
+	next             *trip
+	usedAt, recallAt time.Duration
 	// later counts the offers that are not a share's first.
 	later traffic
 }
@@ -123,10 +123,15 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 
 // waitOf has a first offer reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
 func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelItem) time.Duration {
+	if item.Request.Doubted != noTicket {
+		road.recallAt = now
+	}
 	pace := paceOf(&item.Request)
 	switch {
 	case item.First:
 		return g.router.until(pace, pace/4)
+	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already
+		return pace / 16
 	case len(item.Request.Batch) > 0 && road.later.add(now, pace, 1) <= loneTrips:
 		return 0
 	}

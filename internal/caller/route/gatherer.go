@@ -71,8 +71,8 @@ type gathering struct {
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
 	current *issue
 	open    *Wave
-	// enrolling is the latest wave to take directory entries.
-	enrolling *Wave
+	// These are the latest waves to take directory entries, and recalls.
+	enrolling, recalling *Wave
 	// traffic counts its offers, or its entries.
 	traffic traffic
 	// senders says when each last called.
@@ -80,6 +80,8 @@ type gathering struct {
 	askedAt, leftAt time.Duration
 	// took is how long a wave has lately taken to be half answered.
 	took time.Duration
+	// warm means that all ranges of some wave have answered, so that it knows its ranges.
+	warm bool
 	// vast means that it is carried to, and has over vastSpan ranges.
 	vast bool
 	// Until doubledUntil its waves are likely to have crowded sequels, which cost as much again.
@@ -107,7 +109,7 @@ type issue struct {
 
 // boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
 type boarding struct {
-	// oldest is the earliest issue of any member's ticket. Their numbers lie from firstNumber to lastNumber.
+	// oldest is the earliest issue of any member's ticket, or nil for entries and recalls. The tickets' numbers lie from firstNumber to lastNumber.
 	oldest                  *issue
 	firstNumber, lastNumber uint64
 	members                 []*member
@@ -115,7 +117,7 @@ type boarding struct {
 	pace                    time.Duration
 	// carried means that some member came by a courier.
 	carried bool
-	// roll is set if the points are directory entries, which have no tickets and no oldest.
+	// roll is set if the points are directory entries.
 	roll *roll
 	departure
 }
@@ -137,7 +139,7 @@ func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	case item.Request.Ticket.Gatherer != 0:
 		reply = g.board(item, answer)
 	case len(item.Request.Batch) > 0:
-		reply = g.enrol(item, answer)
+		reply = g.boardFreely(item, answer)
 	default:
 		reply = g.giveTicket(g.clock(), item)
 	}
@@ -192,7 +194,8 @@ func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *pro
 	g.spans[at.span] = at
 	at.hear(now, request)
 	reply := &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
-	if item.Carried && g.bytes <= g.maxBytes/4 && at.behind == 0 { // its client has run short, and asking costs it a whole round
+	// Its courier has run short. But a spare that knows of no range would send the whole of some later wave round again.
+	if item.Carried && g.bytes <= g.maxBytes/4 && at.behind == 0 && at.warm {
 		reply.Spare = g.freshTicket(now, at)
 	}
 	return reply
@@ -265,7 +268,6 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 	if of.awaited--; of.date < w.oldest.date {
 		w.oldest = of
 	}
-	w.firstNumber, w.lastNumber = min(w.firstNumber, ticket.Number), max(w.lastNumber, ticket.Number)
 	if item.Carried {
 		w.carried, answer = true, g.remember(of, ticket.Number, answer)
 	}
@@ -275,6 +277,37 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		w.closed = true
 		fallthrough
 	case apart && of.awaited <= 0, !apart && (quiet || len(w.members) >= len(of.senders)): // nobody else is likely to come
+		w.leaveBy(now)
+	}
+	return nil
+}
+
+// boardFreely is board for directory entries and recalls, which need no ticket.
+func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	request, space := &item.Request, directory
+	if request.Doubted.Gatherer != 0 {
+		space = pointSpace
+	}
+	bytes, err := weighOffer(request.Batch, space)
+	if err != nil {
+		return refuseToGather(protocol.Invalid, err.Error())
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock()
+	at := g.gatheringOf(now, item)
+	if refusal := g.refuseOffer(bytes); refusal != nil {
+		return refusal
+	}
+	g.spans[at.span], at.askedAt, at.pace = at, now, paceOf(request)
+	var w *Wave
+	if space == directory {
+		w = g.rollFor(now, at, request)
+	} else {
+		w = g.recallFor(now, at, request.Doubted)
+	}
+	g.admit(w, &member{ticket: request.Doubted, points: request.Batch, answer: answer}, bytes)
+	if w.carried, w.closed = w.carried || item.Carried, w.bytes >= maxWaveBytes; w.closed {
 		w.leaveBy(now)
 	}
 	return nil
@@ -299,6 +332,7 @@ func (g *Gatherer) refuseOffer(bytes int) *protocol.GatherReply {
 
 // admit needs mu.
 func (g *Gatherer) admit(w *Wave, m *member, bytes int) {
+	w.firstNumber, w.lastNumber = min(w.firstNumber, m.ticket.Number), max(w.lastNumber, m.ticket.Number)
 	w.members, w.points = append(w.members, m), w.points+m.points.Len()
 	w.bytes, g.bytes = w.bytes+bytes, g.bytes+bytes
 }
@@ -317,12 +351,14 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	if apart {
 		open = &of.apart
 	}
-	if w := *open; w != nil && !w.closed && max(w.lastNumber, number)-min(w.firstNumber, number) < maxTickets {
+	if w := *open; w != nil && w.hasRoomFor(number) {
 		return w
 	}
 	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
 	if beat := of.beat(); of.sequel && of.awaited >= manyPieces {
-		b.leaveAt, of.doubledUntil = now+of.pace, now+senderMemory // each part of so many would call most ranges
+		if b.leaveAt += of.pace; len(of.vouched) > 0 { // each part of so many would call most ranges
+			of.doubledUntil = now + senderMemory
+		}
 	} else if apart {
 		b.leaveAt += min(beat, flow.Late)
 	} else if now < of.leftAt+2*beat {
@@ -331,6 +367,10 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	}
 	*open = g.newWave(of.gathering, b)
 	return *open
+}
+
+func (b *boarding) hasRoomFor(number uint64) bool {
+	return !b.closed && max(b.lastNumber, number)-min(b.firstNumber, number) < maxTickets
 }
 
 // beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
@@ -380,7 +420,10 @@ func (w *Wave) forget() {
 	if w.gathering.enrolling == w {
 		w.gathering.enrolling = nil
 	}
-	if w.roll == nil && w.oldest.apart == w {
+	if w.gathering.recalling == w {
+		w.gathering.recalling = nil
+	}
+	if w.oldest != nil && w.oldest.apart == w {
 		w.oldest.apart = nil
 	}
 }
@@ -391,6 +434,7 @@ func (g *Gatherer) giveTickets(w *Wave, members []*member) {
 	defer g.mu.Unlock()
 	at := w.gathering
 	at.current = nil // later tickets are to know of what w has saved
+	at.warm = at.warm || w.rounds.complete()
 	hasRoom := at.behind == 0 && g.bytes-w.bytes <= g.maxBytes/4 && !g.stopping
 	var sequel *issue
 	for _, m := range members {

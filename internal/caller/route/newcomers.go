@@ -112,23 +112,35 @@ func (w *Wave) awaitsRefusals(refused int) bool {
 	return w.gathersEntries() && refused < len(w.rounds.pieces) && !w.due(w.leftAt+w.pace/8)
 }
 
-// leavesToSenders ends a slow registration without the meters that hold it up, so that one stuck range of the directory holds up no other meter.
-// Each then costs its sender calls of its own, so many of many senders are waited for.
-func (w *Wave) leavesToSenders(g *registration) bool {
+// cutsShort ends a slow registration without the meters that hold it up, so that one stuck range of the directory holds up no other meter.
+// Their pieces wait for another, or as a last resort their senders are left to register them.
+func (w *Wave) cutsShort(g *registration) bool {
 	if !w.gathersEntries() || !w.due(max(g.beganAt+wavePatience, w.gathering.warmAt)) {
 		return false
 	}
-	entries := g.offering.rounds.points
-	if len(g.offering.shares) > 0 {
-		entries = entries.Subset(func(i int) bool { return g.offering.fates[i] != protocol.Saved })
+	all, offered := g.offering.rounds.points, len(g.offering.shares) > 0
+	slow := all.Subset(func(i int) bool { return !offered || g.offering.fates[i] != protocol.Saved })
+	if slow.Len() >= manyPieces && len(w.members) >= manyPieces {
+		return false // it is load, to which they would add
 	}
-	if entries.Len() >= manyPieces && len(w.members) >= manyPieces {
-		return false
-	}
-	for i := range entries.Len() {
-		entry, _, _ := entries.Point(i)
+	var pairs []string
+	free := slices.Clone(g.pieces)
+	for i := range slow.Len() {
+		entry, _, _ := slow.Point(i)
 		meter, feeder, _, _ := keys.Cut(entry)
-		w.bar(w.rounds.indexesOf(pointSpace.Start.Series + string(feeder) + string(meter)))
+		pairs = append(pairs, pointSpace.Start.Series+string(feeder)+string(meter))
+		from, to := w.rounds.indexesOf(pairs[i])
+		free = slices.DeleteFunc(free, func(p *piece) bool { return p.settled || p.from < to && from < p.to })
+	}
+	if len(free) > 0 {
+		g.pieces = free
+		return true
+	}
+	if offered && slow.Len() == all.Len() && w.pace == protocol.MaxWavePace {
+		return false // the senders have yet to find those ranges, and would be no sooner
+	}
+	for _, pair := range pairs {
+		w.bar(w.rounds.indexesOf(pair))
 	}
 	return true
 }

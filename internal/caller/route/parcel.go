@@ -80,6 +80,9 @@ func (p *parcel) isSilent(e *env, life time.Duration) bool {
 	} else if !p.hasOffer {
 		patience = e.router.leaderPatience()
 	}
+	if p.items[0].Carried && e.now >= e.router.aliveAt(p.call)+patience && e.router.avoids(e.now, p.call.Addr) {
+		return true // an earlier trip has found that
+	}
 	if p.call.answeredAt == 0 {
 		life = firstFrameBy(pace)
 	}
@@ -115,9 +118,12 @@ func (p *parcel) answer(item int, reply *protocol.GatherReply) {
 // end has the call's failure answer the items that are left.
 func (p *parcel) end(e *env) {
 	p.failed = p.awaited > 0
+	onlyLost := errors.Is(p.call.err, errSilent) && e.now < e.router.aliveAt(p.call)+flow.Memory
 	for i, answer := range p.answers {
 		if answer != nil {
-			p.answer(i, replyFor(p.call, p.items[i].Request.Ticket.Gatherer != 0))
+			reply := replyFor(p.call, p.items[i].Request.Ticket.Gatherer != 0)
+			reply.Gone = !onlyLost
+			p.answer(i, reply)
 		}
 	}
 	e.end(p.call)

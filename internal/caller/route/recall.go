@@ -2,11 +2,13 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -21,11 +23,12 @@ func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
 	recall.tickets = new(receipts.Tickets)
 	recall.tickets.Add(ticket)
 	recall.onSaved = func(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
+		status, horizon := ticket.StatusIn(result.Receipts)
 		for _, i := range indexes[p.from:p.to] {
-			if result.Recalled {
+			if status == receipts.Recalled {
 				s.fates[i] = protocol.Alone
-			} else if s.fates[i], all.saved = protocol.Saved, true; result.Horizon != nil {
-				all.noteExpired(i, i+1, *result.Horizon)
+			} else if s.fates[i], all.saved = protocol.Saved, true; horizon != keys.MinTime {
+				all.noteExpired(i, i+1, horizon)
 			}
 		}
 	}
@@ -40,4 +43,51 @@ func (s *scatter) stepRecalls(maySend bool) {
 		}
 		return recall.complete()
 	})
+}
+
+// A carried gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
+// So they send their points to its successor, whose wave recalls all their tickets at once. That is safe to do late or twice, and needs no ticket.
+
+// passesRecall reports whether the next gatherer is to settle an offer.
+func (s *scatter) passesRecall(sh *share, ticket receipts.Ticket, reply *protocol.GatherReply) bool {
+	if !sh.hasCourier() || len(sh.gatherers) < 2 || !reply.Gone {
+		return false
+	}
+	sh.doubted, sh.gatherers, sh.refusals = ticket, sh.gatherers[1:], 0
+	return true
+}
+
+// recallFor returns the wave that a recall is to join. It needs mu.
+func (g *Gatherer) recallFor(now time.Duration, at *gathering, ticket receipts.Ticket) *Wave {
+	w := at.recalling
+	if w == nil || !w.hasRoomFor(ticket.Number) || w.members[0].ticket.Gatherer != ticket.Gatherer {
+		w = g.newWave(at, boarding{firstNumber: ticket.Number, departure: departure{leaveAt: max(now+at.pace/4, at.leftAt+at.pace/2)}, pace: at.pace})
+		at.recalling = w
+	}
+	return w
+}
+
+func (w *Wave) noteRecalled(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
+	if w.receipts == nil {
+		w.receipts = make([][]receipts.Page, w.merged.Len())
+	}
+	for i := p.from; i < p.to; i++ {
+		w.fates[i], w.receipts[i] = byReceipt, result.Receipts
+	}
+	w.news = true
+}
+
+// fateByReceipt may differ between two members with one key.
+func (c *cargo) fateByReceipt(m *member, place int) protocol.Fate {
+	_, at, _ := c.merged.Point(place)
+	switch status, horizon := m.ticket.StatusIn(c.receipts[place]); {
+	case status == receipts.Recalled:
+		return protocol.Again
+	case status != receipts.Saved:
+		return protocol.Doubted
+	case at < horizon:
+		c.horizon = max(c.horizon, horizon)
+		return protocol.Expired
+	}
+	return protocol.Saved
 }

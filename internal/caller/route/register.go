@@ -52,7 +52,7 @@ type registration struct {
 // register lets the pieces whose leaders have asked for it go again, once their meters are registered.
 func (r *rounds) register() {
 	if g := r.registration; g != nil {
-		done := g.step() || r.wave != nil && r.wave.leavesToSenders(g)
+		done := g.step() || r.wave != nil && r.wave.cutsShort(g)
 		if r.fail(g.failure); !done {
 			return
 		}

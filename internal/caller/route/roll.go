@@ -33,38 +33,19 @@ type rollCheck struct {
 	all []int
 }
 
-// enrol returns the answer to an offer of entries, unless that is to come from a wave.
-func (g *Gatherer) enrol(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
-	request := &item.Request
-	entries := batch.Batch(request.Batch)
-	bytes, err := weighOffer(entries, directory)
-	if err != nil {
-		return refuseToGather(protocol.Invalid, err.Error())
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.clock()
-	at := g.gatheringOf(now, item)
-	if refusal := g.refuseOffer(bytes); refusal != nil {
-		return refusal
-	}
-	g.spans[at.span] = at
-	at.askedAt, at.pace = now, paceOf(request)
+// rollFor returns the wave that some entries are to join. It needs mu.
+func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.GatherRequest) *Wave {
 	w := at.enrolling
 	if w == nil || w.closed {
-		w = g.newWave(at, boarding{departure: departure{leaveAt: Forever}, pace: at.pace, roll: &roll{ids: request.IDs}})
+		leaveAt := max(now+at.pace/8, at.leftAt+min(at.took, at.pace))
+		w = g.newWave(at, boarding{departure: departure{leaveAt: leaveAt}, pace: at.pace, roll: &roll{ids: request.IDs}})
 		at.enrolling = w
 	}
 	w.roll.notify, w.roll.ids = w.roll.notify || request.Notify, joinsMore(w.roll.ids, request.IDs)
-	w.carried = w.carried || item.Carried
-	g.admit(w, &member{points: entries, answer: answer}, bytes)
-	// A few entries would meet no others in their ranges by waiting.
-	if w.closed = w.bytes >= maxWaveBytes; at.traffic.add(now, at.pace, entries.Len()) < manyPieces || w.closed {
+	if at.traffic.add(now, at.pace, batch.Batch(request.Batch).Len()) < manyPieces { // so few would meet no others in their ranges
 		w.leaveBy(now)
-	} else {
-		w.leaveBy(max(now+at.pace/8, at.leftAt+min(at.took, at.pace)))
 	}
-	return nil
+	return w
 }
 
 // joinsMore returns the rule under which more feeders are joined.

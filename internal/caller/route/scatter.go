@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,8 @@ type share struct {
 	gatherers []string
 	ticket    receipts.Ticket
 	ticketAt  time.Duration
+	// doubted is the ticket of an offer that this gatherer is to recall.
+	doubted receipts.Ticket
 	// early means that the ticket is a spare.
 	early bool
 	// strained means that an answer by a courier has shown load, and unreached that one has ruled a gatherer out.
@@ -79,6 +82,8 @@ type share struct {
 var noTicket receipts.Ticket
 
 func (sh *share) hasTicket() bool { return sh.ticket.Gatherer != 0 }
+
+func (s *scatter) needsNoTicket(sh *share) bool { return s.listing != nil || sh.doubted != noTicket }
 
 func (sh *share) callsItself() bool { return sh.call != nil && sh.call.Method != protocol.MethodParcel }
 
@@ -116,6 +121,9 @@ func (s *scatter) step(maySend bool) (over bool) {
 	for _, sh := range s.shares {
 		if maySend && s.rounds.failure == nil && !sh.ended && sh.call == nil && s.due(sh.nextAt) {
 			s.send(sh)
+		}
+		if sh.ended && sh.doubted != noTicket {
+			s.takeOutcome(sh, sh.doubted, doubtAll())
 		}
 	}
 	s.sendParcels()
@@ -211,7 +219,7 @@ func (s *scatter) send(sh *share) {
 		s.stepAgain()
 		return
 	}
-	if s.listing != nil {
+	if s.needsNoTicket(sh) {
 		s.offer(sh)
 		return
 	}
@@ -248,7 +256,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Batch: encoded}
+	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.writer.id, Ticket: sh.ticket, Early: sh.early, Doubted: sh.doubted, Batch: encoded}
 	if g := s.listing; g != nil {
 		request.Span, request.IDs, request.Notify = sh.span.Intersect(directory), g.ids, g.notify
 	}
@@ -285,8 +293,9 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	}
 	switch code := reply.Fault.Code; {
-	case code == protocol.OK && (offeredTo.Gatherer != 0 || s.listing != nil):
-		s.takeOutcome(sh, offeredTo, reply)
+	case code == protocol.OK && offeredTo != noTicket && s.passesRecall(sh, offeredTo, reply):
+	case code == protocol.OK && (offeredTo != noTicket || s.needsNoTicket(sh)):
+		s.takeOutcome(sh, cmp.Or(sh.doubted, offeredTo), reply)
 	case code == protocol.OK && reply.Ticket == noTicket && s.carried:
 		sh.ticket, sh.early, sh.ended = reply.Spare, true, reply.Spare == noTicket
 	case code == protocol.OK:
@@ -307,7 +316,7 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 // silent reports whether a gatherer is to be given up. That costs nothing if it has only been asked for a ticket, and is then done sooner.
 func (s *scatter) silent(sh *share) bool {
 	expected, patience, life := time.Duration(0), s.router.leaderPatience(), time.Duration(0)
-	if sh.hasTicket() || s.listing != nil {
+	if sh.hasTicket() || s.needsNoTicket(sh) {
 		expected, patience, life = s.pace, flow.Memory, WaveLife
 	}
 	if s.pace == protocol.MaxWavePace {
@@ -329,7 +338,7 @@ func (s *scatter) backOff(sh *share) {
 // takeOutcome goes through the points that were offered.
 func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol.GatherReply) {
 	r, unsaved, position := s.rounds, reply.Unsaved, uint32(0)
-	sh.ticket, sh.ended = reply.Ticket, true
+	sh.ticket, sh.doubted, sh.ended = reply.Ticket, noTicket, true
 	var doubted []int
 	for i := sh.from; i < sh.to; i++ {
 		if s.fates[i] != protocol.Again {
@@ -360,13 +369,13 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 
 // awaitsOutcome reports whether a call is out that may tell what has become of some of the points.
 func (s *scatter) awaitsOutcome() bool {
-	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && sh.hasTicket() }) ||
+	return slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.call != nil && (sh.hasTicket() || sh.doubted != noTicket) }) ||
 		slices.ContainsFunc(s.recalls, func(recall *rounds) bool { return len(recall.attempts) > 0 })
 }
 
 // maybeSaved reports whether a wave may have saved points that have no outcome yet, or still can.
 func (s *scatter) maybeSaved() bool {
-	return len(s.recalls) > 0 || s.awaitsOutcome() || slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.repeats })
+	return len(s.recalls) > 0 || s.awaitsOutcome() || slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.repeats || sh.doubted != noTicket })
 }
 
 // explain adds to cause what the stage is waiting for, if anything.

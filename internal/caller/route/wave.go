@@ -93,10 +93,13 @@ func (w *Wave) Step(now time.Duration) {
 		}
 		w.load(w.members)
 		w.leftAt, w.deadline, w.answerAt = now, now+longestWave, now+w.answerGap()
-		if r.wave = w; w.roll == nil {
+		switch r.wave, r.repeatable = w, w.oldest == nil; {
+		case w.roll != nil:
+			r.onSaved = w.noteListed
+		case r.repeatable:
+			r.onSaved, r.tickets, r.kind = w.noteRecalled, &w.tickets, whereabouts.Recall
+		default:
 			r.onSaved, r.tickets = w.noteSaved, &w.tickets
-		} else {
-			r.onSaved, r.repeatable = w.noteListed, true
 		}
 		r.init(&w.env, w.merged)
 		r.beginRound()
@@ -107,6 +110,7 @@ func (w *Wave) Step(now time.Duration) {
 		r.send()
 	}
 	unsettled, unanswered := w.sweep()
+	w.hurryLastPieces()
 	if !w.timed && 2*unanswered <= w.merged.Len() {
 		w.timed = true
 		w.gatherer.halfAnswered(w)
@@ -136,7 +140,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p); {
 		case p.settled:
-		case p.returning && (!p.maybeSaved() || p.inDoubt()):
+		case p.returning && (!p.maybeSaved() || p.inDoubt() || impatient):
 			w.giveBack(p, protocol.Again)
 		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)
@@ -156,10 +160,20 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	return unsettled, unanswered
 }
 
+// hurryLastPieces has a carried wave hear soon of a new leader. Its few calls stand for hundreds of writes.
+func (w *Wave) hurryLastPieces() {
+	if pieces := w.rounds.pieces; w.carried && len(pieces) < manyPieces && w.due(w.leftAt+wavePatience/2) {
+		for _, p := range pieces {
+			p.nextAt = min(p.nextAt, w.now+flow.Silence)
+			w.due(p.nextAt)
+		}
+	}
+}
+
 // doesBetterThanSenders reports whether a piece is to stay with a wave of carried offers. Hundreds of senders would each have to find its
 // range and connect to it, and could then only wait as the wave does. So they get it only if this node may be cut off from the range.
 func (w *Wave) doesBetterThanSenders(p *piece) bool {
-	return w.carried && (!w.due(p.heardAt+wavePatience) || !p.mayBeCutOff && !w.due(w.gathering.warmAt))
+	return w.carried && (!w.due(p.heardAt+wavePatience) || w.roll == nil && !p.mayBeCutOff && !w.due(w.gathering.warmAt))
 }
 
 // isOnlyBusy reports whether a piece waits for a leader that answers and is behind, or for a directory whose leaders answer.
@@ -197,7 +211,7 @@ func (r *Router) leaderOf(now time.Duration, route *cluster.Route) (answers, con
 
 // maySend reports whether a piece may go to a range, if only to ask for an index.
 func (w *Wave) maySend(p *piece, at place) bool {
-	if w.roll != nil {
+	if w.rounds.repeatable {
 		return true
 	}
 	_, known := w.oldest.known[at.route.ID]
@@ -207,7 +221,7 @@ func (w *Wave) maySend(p *piece, at place) bool {
 
 // limit keeps an attempt to what the senders have vouched for.
 func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
-	if w.roll != nil {
+	if w.rounds.repeatable {
 		return
 	}
 	next.Tickets = cmp.Or(p.tickets, next.Tickets)
@@ -226,7 +240,7 @@ func (w *Wave) limit(p *piece, next *protocol.WritePiece) {
 func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	switch result.Fault.Code {
 	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
-		if w.roll != nil {
+		if w.rounds.repeatable {
 			return false
 		}
 	case protocol.Unregistered:
@@ -234,7 +248,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 		if p.tickets == nil {
 			return false
 		}
-	case protocol.Invalid, protocol.Restoring, protocol.Fenced:
+	case protocol.Invalid, protocol.Restoring, protocol.Fenced, protocol.Undecided:
 		w.bar(p.from, p.to)
 	default:
 		return false
@@ -248,7 +262,7 @@ func (w *Wave) noteSaved(p *piece, _ *cluster.Route, result *protocol.WriteResul
 }
 
 func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
-	if p.maybeSaved() && w.roll == nil {
+	if p.maybeSaved() && w.roll == nil || w.rounds.kind == whereabouts.Recall {
 		fate = protocol.Doubted
 	} else if fate == protocol.Again && p.registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.spanOf(p.from, p.to), p.registered})

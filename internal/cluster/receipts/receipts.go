@@ -88,24 +88,63 @@ const (
 
 // Status returns that of the first of the tickets that is not open, and its horizon if it is saved.
 func (r *Record) Status(t *Tickets) (_ Status, horizon int64) {
-	book := Book{Forgotten: r.Forgotten}
-	if at := r.find(t.Gatherer); at >= 0 {
-		book = r.Books[at]
-	}
+	book := r.bookOf(t)
 	for _, word := range t.Words {
 		from, to := book.search(word.Index)
-		for _, page := range book.Pages[from:to] {
-			if page.Saved&word.Bits != 0 {
-				return Saved, page.Horizon
-			} else if page.Recalled&word.Bits != 0 {
-				return Recalled, 0
-			}
+		if status, horizon := statusIn(book.Pages[from:to], word); status != Open {
+			return status, horizon
 		}
-		if word.Index < book.From || t.Earliest <= book.Forgotten {
+		if book.forgets(t, word) {
 			return Forgotten, 0
 		}
 	}
 	return Open, 0
+}
+
+func statusIn(pages []Page, word Word) (_ Status, horizon int64) {
+	for _, page := range pages {
+		switch {
+		case page.Index != word.Index:
+		case page.Saved&word.Bits != 0:
+			return Saved, page.Horizon
+		case page.Recalled&word.Bits != 0:
+			return Recalled, 0
+		}
+	}
+	return Open, 0
+}
+
+// StatusIn returns a ticket's in some of its gatherer's pages, or Open if they lack it.
+func (t Ticket) StatusIn(pages []Page) (_ Status, horizon int64) {
+	return statusIn(pages, Word{t.Number / 64, 1 << (t.Number % 64)})
+}
+
+// Sort returns pages that have those of the tickets which are decided, and the tickets that are open. Any others are forgotten.
+func (r *Record) Sort(t *Tickets) (decided []Page, open Tickets) {
+	book, open := r.bookOf(t), Tickets{Gatherer: t.Gatherer, Earliest: t.Earliest, Latest: t.Latest}
+	for _, word := range t.Words {
+		from, to := book.search(word.Index)
+		for _, page := range book.Pages[from:to] {
+			if page.Saved, page.Recalled = page.Saved&word.Bits, page.Recalled&word.Bits; page.Saved|page.Recalled != 0 {
+				decided, word.Bits = append(decided, page), word.Bits&^(page.Saved|page.Recalled)
+			}
+		}
+		if word.Bits != 0 && !book.forgets(t, word) {
+			open.Words = append(open.Words, word)
+		}
+	}
+	return decided, open
+}
+
+func (r *Record) bookOf(t *Tickets) Book {
+	if at := r.find(t.Gatherer); at >= 0 {
+		return r.Books[at]
+	}
+	return Book{Forgotten: r.Forgotten}
+}
+
+func (b *Book) forgets(t *Tickets, word Word) bool {
+	return word.Index < b.From || t.Earliest <= b.Forgotten
 }
 
 func (r *Record) find(gatherer uint64) int {
@@ -128,9 +167,11 @@ func (r *Record) Save(t *Tickets, horizon int64) {
 	r.decide(t, horizon, func(p *Page, bits uint64) { p.Saved |= bits })
 }
 
-// Recall takes open tickets.
+// Recall decides those of the tickets that are open.
 func (r *Record) Recall(t *Tickets, horizon int64) {
-	r.decide(t, horizon, func(p *Page, bits uint64) { p.Recalled |= bits })
+	if _, open := r.Sort(t); len(open.Words) > 0 {
+		r.decide(&open, horizon, func(p *Page, bits uint64) { p.Recalled |= bits })
+	}
 }
 
 func (r *Record) decide(t *Tickets, horizon int64, mark func(*Page, uint64)) {

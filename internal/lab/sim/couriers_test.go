@@ -11,6 +11,8 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -74,6 +76,18 @@ var courierBugs = []plantedBug{
 	{
 		name: "give a new gatherer no time to connect", file: "caller/route/gatherer.go", old: "at.warmAt = now + warmUp",
 		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
+	},
+	{
+		name: "have each sender recall for itself", file: "caller/route/recall.go", old: "if !sh.hasCourier() ||",
+		new: "if BUG || !sh.hasCourier() ||", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
+	},
+	{
+		name: "save again what a failed gatherer has saved", file: "caller/route/recall.go", old: "case status == receipts.Recalled:",
+		new: "case BUG || status == receipts.Recalled:", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
+	},
+	{
+		name: "give a ticket the receipt of its neighbour", file: "cluster/receipts/receipts.go", old: "case page.Saved&word.Bits != 0:",
+		new: "case page.Saved&word.Bits != 0 || BUG && page.Saved != 0 && page.Recalled != 0:", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
 }
 
@@ -187,6 +201,47 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 	}
 }
 
+// One was saved and has since been corrected, and the other never arrived. They are recalled by one piece.
+func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		var trips []*exchange
+		answered, recalls, ended := false, 0, 0
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if !isTrip(x) || !carriesPoints(x.method, x.request) {
+				return false
+			}
+			trips, x.deliver = append(trips, x), func([]byte, flow.Report) { answered = true }
+			return len(trips) > 1
+		}
+		write := func(points []point) {
+			w.newClient().write(points, func(err error) { w.complain(err); ended++ })
+		}
+		points := w.spread()
+		write(points)
+		w.until("the first is saved", func() bool { return answered })
+		write(w.spread())
+		w.complain(w.read())
+		w.scattered = 0
+		w.complain(w.write(w.newClient(), points))
+		w.until("the second is lost", func() bool { return len(trips) > 1 })
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if w.forbidSenders(x); x.method == protocol.MethodWrite {
+				if piece := routetest.Decode[protocol.WriteRequest](x.request).Pieces[0]; piece.Kind == whereabouts.Recall {
+					recalls = max(recalls, batch.Batch(piece.Batch).Len()/len(points))
+				}
+			}
+			return false
+		}
+		for _, x := range trips {
+			x.broken(route.Broken)
+		}
+		if w.until("both end", func() bool { return ended == 2 }); recalls != 2 {
+			w.failf("the story is stuck before both are recalled together")
+		}
+		w.readOften()
+	})
+}
+
 func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
 	tellCarried(t, 1, func(w *world) {
 		directory := w.newestRoutes()[slices.IndexFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Span.Overlaps(keys.Directory("77")) })].ID
@@ -196,7 +251,9 @@ func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
 		c := w.newClient()
 		for range 30 {
 			began := w.now
-			c.twin().write(w.readingOf("1", "77"), func(error) {})
+			for range 2 { // more than the throttle would ever leave room for
+				c.twin().write(w.readingOf("1", "77"), func(error) {})
+			}
 			c.twin().write(w.spread(), func(err error) {
 				if w.complain(err); w.now-began > 2*time.Second {
 					w.failf("a write of known meters took %v", w.now-began)

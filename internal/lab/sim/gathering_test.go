@@ -61,12 +61,12 @@ var gatheringBugs = []plantedBug{
 		new: "own.Reset(); !BUG && m.early", story: "TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket",
 	},
 	{
-		name: "save again what a wave has saved", file: "caller/route/recall.go", old: "if result.Recalled {",
-		new: "if BUG || result.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
+		name: "save again what a wave has saved", file: "caller/route/recall.go", old: "if status == receipts.Recalled {",
+		new: "if BUG || status == receipts.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
 	},
 	{
-		name: "take a recalled ticket for a saved one", file: "node/replica/gathered.go", old: "result.Recalled = true",
-		new: "result.Recalled = !BUG", story: "TestAnOfferThatMissesItsWaveIsSavedByItsSender",
+		name: "take a recalled ticket for a saved one", file: "node/replica/gathered.go", old: "return result\n",
+		new: "for i := 0; BUG && i < len(result.Receipts); i++ {\nresult.Receipts[i].Saved |= result.Receipts[i].Recalled\n}\nreturn result\n", story: "TestAnOfferThatMissesItsWaveIsSavedByItsSender",
 	},
 	{
 		name: "save a wave whose ticket has been recalled", file: "node/replica/rangestate/apply.go", old: "w.Tickets != nil && !s.isOpen(w.Tickets)",

@@ -34,12 +34,12 @@ var newcomerBugs = []plantedBug{
 		new: "sure && (BUG || !shared)", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
 	},
 	{
-		name: "vouch for a meter whose entry was given up", file: "caller/route/newcomers.go", old: "for i := range entries.Len() {",
-		new: "for i := 0; !BUG && i < entries.Len(); i++ {", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+		name: "vouch for a meter whose entry was given up", file: "caller/route/newcomers.go", old: "w.bar(w.rounds.indexesOf(pair))",
+		new: "if !BUG {\nw.bar(w.rounds.indexesOf(pair))\n}", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "keep all of a wave's new meters waiting for one", file: "caller/route/newcomers.go", old: "if entries.Len() >= manyPieces &&",
-		new: "if BUG || entries.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+		name: "keep all of a wave's new meters waiting for one", file: "caller/route/newcomers.go", old: "if slow.Len() >= manyPieces &&",
+		new: "if BUG || slow.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
 		name: "give two couriers one spare ticket", file: "caller/route/repeats.go", old: "o.reply.Spare = noTicket",

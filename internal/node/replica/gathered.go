@@ -30,25 +30,21 @@ func (w *Write) forLog() rangestate.Write {
 	return w.Write
 }
 
-// receipt answers a recall whose ticket is no longer open. A split may have come before its entry.
+// receipt answers a recall of which no ticket is still open. A split may have come before its entry.
 func (s *seat) receipt(w *Write) protocol.WriteResult {
-	result := protocol.WriteResult{Index: s.state.Stamp()}
-	switch status, horizon := s.state.Receipts.Status(w.Tickets); {
-	case !batch.Batch(w.Batch).Within(s.state.Descriptor.Span):
+	if !batch.Batch(w.Batch).Within(s.state.Descriptor.Span) {
 		return s.result(w, rangestate.Outside)
-	case status == receipts.Recalled:
-		result.Recalled = true
-	case status != receipts.Saved:
+	}
+	result := protocol.WriteResult{Index: s.state.Stamp()}
+	if result.Receipts, _ = s.state.Receipts.Sort(w.Tickets); len(result.Receipts) == 0 {
 		result.Fault = s.fault(protocol.Undecided, "a gatherer that has not answered may have saved the points, and the range no longer knows")
-	case horizon != keys.MinTime:
-		result.Horizon = &horizon
 	}
 	return result
 }
 
 // debtsOfRecall returns all that the wave may have left for these points. A receipt does not name its entry.
 func (s *seat) debtsOfRecall(w *Write) (debts []uint64) {
-	if status, _ := s.state.Receipts.Status(w.Tickets); status != receipts.Saved {
+	if decided, _ := s.state.Receipts.Sort(w.Tickets); !slices.ContainsFunc(decided, func(p receipts.Page) bool { return p.Saved != 0 }) {
 		return nil
 	}
 	for _, debt := range s.state.Turns.Debts {

@@ -33,7 +33,7 @@ type GatherSpan struct {
 	Gatherers []string
 }
 
-// GatherRequest asks for a ticket if it has no Batch. Otherwise it offers readings with a ticket, or directory entries with none.
+// GatherRequest asks for a ticket if it has no Batch. Otherwise it offers readings with a ticket, or with none directory entries, or readings that are Doubted.
 type GatherRequest struct {
 	// Span and Pace are from the plan. Sender is the write's own writer.
 	Span   keys.Span
@@ -45,6 +45,8 @@ type GatherRequest struct {
 	// Early says that the ticket was a Spare, which may be older than the write.
 	Early bool
 	Batch []byte
+	// Doubted is the ticket under which a gatherer that has failed was offered the Batch. It is recalled, and the unsaved points are to come Again.
+	Doubted receipts.Ticket
 	// IDs and Notify are those of the WriteResults that asked for the entries. An entry comes back Alone if under them its meter may have another.
 	IDs    declared.IDs
 	Notify bool
@@ -65,6 +67,8 @@ type GatherReply struct {
 	Horizon int64
 	// Strained means that the span's waves, or the courier's calls to its gatherer, are slow for load.
 	Strained bool
+	// Gone means that all is Doubted because the gatherer has stopped answering.
+	Gone bool
 }
 
 // Outcome names the worst that has become of an offer's points.

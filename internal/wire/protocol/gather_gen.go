@@ -213,8 +213,8 @@ func (z *GatherPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -240,6 +240,7 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Horizon)
 	o = msgp.AppendBool(o, z.Strained)
+	o = msgp.AppendBool(o, z.Gone)
 	return
 }
 
@@ -251,8 +252,8 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -302,6 +303,11 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Strained")
 		return
 	}
+	z.Gone, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gone")
+		return
+	}
 	o = bts
 	return
 }
@@ -312,15 +318,15 @@ func (z *GatherReply) Msgsize() (s int) {
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -335,6 +341,11 @@ func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Early)
 	o = msgp.AppendBytes(o, z.Batch)
+	o, err = z.Doubted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
 	o = msgp.AppendUint8(o, uint8(z.IDs))
 	o = msgp.AppendBool(o, z.Notify)
 	return
@@ -348,8 +359,8 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -398,6 +409,11 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Batch, bts[:zb0002])
 	bts = bts[zb0002:]
+	bts, err = z.Doubted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
 	{
 		var zb0003 uint8
 		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
@@ -418,7 +434,7 @@ func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch) + z.Doubted.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

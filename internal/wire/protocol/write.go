@@ -73,7 +73,7 @@ type WritePiece struct {
 	Batch  []byte
 	// Restore, unless zero, is the run of a restore that sends it.
 	Restore uint64
-	// Tickets are those of a wave's offers, of which the piece has every point in the range. A Recall has the one that it settles.
+	// Tickets are those of a wave's offers, of which the piece has every point in the range. A Recall has those that it settles.
 	Tickets *receipts.Tickets
 }
 
@@ -107,6 +107,6 @@ type WriteResult struct {
 	Restores restoring.Marks
 	// BeganBy comes with Overtaken. No seat had committed a later entry.
 	BeganBy whereabouts.Stamp
-	// Recalled answers a Recall, if its wave has not saved the points and never will. Otherwise OK says that it has.
-	Recalled bool
+	// Receipts answer a Recall. A ticket's wave has saved its points, or never will. They lack any that the range has forgotten.
+	Receipts []receipts.Page
 }

@@ -406,7 +406,14 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.BeganBy))
-	o = msgp.AppendBool(o, z.Recalled)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
+	for za0003 := range z.Receipts {
+		o, err = z.Receipts[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -543,10 +550,27 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.BeganBy = whereabouts.Stamp(zb0007)
 	}
-	z.Recalled, bts, err = msgp.ReadBoolBytes(bts)
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Recalled")
+		err = msgp.WrapError(err, "Receipts")
 		return
+	}
+	if zb0008 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Receipts) >= int(zb0008) {
+		z.Receipts = (z.Receipts)[:zb0008]
+	} else {
+		z.Receipts = make([]receipts.Page, zb0008)
+	}
+	for za0003 := range z.Receipts {
+		bts, err = z.Receipts[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0003)
+			return
+		}
 	}
 	o = bts
 	return
@@ -560,6 +584,9 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Receipts {
+		s += z.Receipts[za0003].Msgsize()
+	}
 	return
 }

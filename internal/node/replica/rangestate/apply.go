@@ -61,9 +61,8 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	for i := range command.Writes {
 		w := &command.Writes[i]
 		if w.Kind == whereabouts.Recall {
-			if verdicts[i] = Repeated; s.isOpen(w.Tickets) {
-				s.Receipts.Recall(w.Tickets, s.Erased.Retention.Oldest())
-			}
+			verdicts[i] = Repeated
+			s.Receipts.Recall(w.Tickets, s.Erased.Retention.Oldest())
 		} else if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
 			if w.Kind.Stores() {
 				s.Changes.Write(at.Index, changes.Outline(w.Outline).Full(w.Batch))
@@ -93,7 +92,7 @@ func (s *State) Judge(w *Write) Verdict {
 		return Outside
 	}
 	if w.Kind == whereabouts.Recall {
-		if s.isOpen(w.Tickets) {
+		if _, open := s.Receipts.Sort(w.Tickets); len(open.Words) > 0 {
 			return Saved
 		}
 		return Repeated
