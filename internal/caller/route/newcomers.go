@@ -136,8 +136,8 @@ func (w *Wave) cutsShort(g *registration) bool {
 		g.pieces = free
 		return true
 	}
-	if offered && slow.Len() == all.Len() && w.pace == protocol.MaxWavePace {
-		return false // the senders have yet to find those ranges, and would be no sooner
+	if offered && slow.Len() == all.Len() && w.pace == protocol.MaxWavePace && !w.due(g.beganAt+2*wavePatience) {
+		return false // an election ends sooner than the senders could find those ranges
 	}
 	for _, pair := range pairs {
 		w.bar(w.rounds.indexesOf(pair))

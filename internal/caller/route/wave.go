@@ -173,7 +173,7 @@ func (w *Wave) hurryLastPieces() {
 // doesBetterThanSenders reports whether a piece is to stay with a wave of carried offers. Hundreds of senders would each have to find its
 // range and connect to it, and could then only wait as the wave does. So they get it only if this node may be cut off from the range.
 func (w *Wave) doesBetterThanSenders(p *piece) bool {
-	return w.carried && (!w.due(p.heardAt+wavePatience) || w.roll == nil && !p.mayBeCutOff && !w.due(w.gathering.warmAt))
+	return w.carried && (!w.due(p.heardAt+wavePatience) || !p.mayBeCutOff && !w.due(w.gathering.warmAt))
 }
 
 // isOnlyBusy reports whether a piece waits for a leader that answers and is behind, or for a directory whose leaders answer.
