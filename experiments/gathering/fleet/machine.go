@@ -29,8 +29,8 @@ type machine struct {
 	dead, flooded bool
 
 	freeAt, paidAt, used, diedAt time.Duration
-	packets              int
-	onDeath              []orphan
+	packets                      int
+	onDeath                      []orphan
 }
 
 // orphan is a write that came through a machine, and what its collector does if that dies.
@@ -173,12 +173,16 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 		case piece.Asks:
 			result.Fault.Code = protocol.Forgotten
 		case piece.Kind == whereabouts.Points && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory)):
-			m.involve(r.Seats)
 			result.Sifted, result.Familiar = list(r.ID, piece.Batch)
 		case piece.Kind == whereabouts.Points:
 			if result.Unregistered = newMeters(piece.Batch, piece.Registered != 0); len(result.Unregistered) > 0 {
 				result.Fault.Code = protocol.Unregistered
 			}
+		}
+		if result.Fault.Code == protocol.OK && (now%protocol.MaxWavePace > protocol.MaxWavePace/2 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2 || listed[r.ID] > 0) {
+			m.involve(r.Seats)
+		} else if result.Fault.Code == protocol.OK {
+			enteredAt[r.ID] = now
 		}
 		result.Relayed = request.Relay
 		reply.Results = append(reply.Results, result)
@@ -206,17 +210,18 @@ func noEntries(request *protocol.ScanRequest, r *cluster.Route) []byte {
 func (m *machine) involve(seats []cluster.Seat) {
 	for _, seat := range seats {
 		if other := byAddr[seat.Node.Addr]; other != m {
-			m.work(*packet, func() {})
-			other.work(*packet, func() {})
+			m.work(2**packet, func() {})
+			other.work(2**packet, func() {})
 		}
 	}
 }
 
 var (
 	// stored has the hashes of the series that were new, and of their directory entries.
-	stored = map[uint64]bool{}
-	salt   = maphash.MakeSeed()
-	listed = map[cluster.RangeID]int{}
+	stored    = map[uint64]bool{}
+	salt      = maphash.MakeSeed()
+	enteredAt = map[cluster.RangeID]time.Duration{}
+	listed    = map[cluster.RangeID]int{}
 )
 
 // A range cannot tell which entries are their meters' first until it has had so many.

@@ -23,6 +23,7 @@ type metrics struct {
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds, listingSeconds                      *prometheus.HistogramVec
+	returned                                          *prometheus.CounterVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -75,6 +76,9 @@ func newMetrics(s *server) *metrics {
 			Namespace: "meterline", Name: "gathered_listing_seconds", Help: "Time until this node answered an offer of directory entries, by what became of them.",
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
 		}, []string{"outcome"}),
+		returned: factory.NewCounterVec(prometheus.CounterOpts{
+			Namespace: "meterline", Name: "gathered_pieces_returned_total", Help: "Pieces that this node's waves gave back to their senders.",
+		}, []string{"why"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},
 	}
 }

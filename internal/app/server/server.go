@@ -141,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
+	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }
 	if config.WrapDisk != nil {
 		s.disk = config.WrapDisk(disk)
 	}

@@ -43,6 +43,9 @@ const (
 // Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and puts the offers that come with them in waves.
 // It is also the node's courier. It stores nothing. Any goroutine may use it.
 type Gatherer struct {
+	// OnReturn, if set before any use, hears why each piece goes back to its senders.
+	OnReturn func(why string)
+
 	router   *Router
 	clock    func() time.Duration
 	run      func(Task)

@@ -56,7 +56,7 @@ type piece struct {
 	settled bool
 	// returning means that it is a wave's, and goes back to its senders once its attempts have ended.
 	// sifted means that those of its points which need no registration have gone ahead.
-	returning, sifted bool
+	returning, turnedBack, sifted bool
 	parting
 	// checking means that it waits for the outcome of a Check.
 	checking bool

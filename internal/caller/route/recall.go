@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
@@ -48,12 +49,15 @@ func (s *scatter) stepRecalls(maySend bool) {
 // A carried gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
 // So they send their points to its successor, whose wave recalls all their tickets at once. That is safe to do late or twice, and needs no ticket.
 
-// passesRecall reports whether the next gatherer is to settle an offer.
-func (s *scatter) passesRecall(sh *share, ticket receipts.Ticket, reply *protocol.GatherReply) bool {
-	if !sh.hasCourier() || len(sh.gatherers) < 2 || !reply.Gone {
+// passesRecall reports whether a gatherer is to settle so many points of a share. A sender may do better for itself, if they are few and their gatherer lives.
+func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherReply) bool {
+	if !sh.hasCourier() || len(sh.gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && points < manyPieces {
 		return false
 	}
-	sh.doubted, sh.gatherers, sh.refusals = ticket, sh.gatherers[1:], 0
+	// One that has given them up may not reach their ranges. But the next needs time to find those.
+	if onlyLost := slices.Equal(reply.Unsaved, doubtAll().Unsaved); reply.Gone || !onlyLost && s.now < s.deadline-flow.Memory {
+		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
+	}
 	return true
 }
 

@@ -123,6 +123,7 @@ func (s *scatter) step(maySend bool) (over bool) {
 			s.send(sh)
 		}
 		if sh.ended && sh.doubted != noTicket {
+			sh.offers = maxOffers
 			s.takeOutcome(sh, sh.doubted, doubtAll())
 		}
 	}
@@ -242,7 +243,7 @@ func (s *scatter) offer(sh *share) {
 	r := s.rounds
 	points, from, to := r.points, sh.from, sh.to
 	if sh.offers > 0 {
-		points = points.Subset(func(i int) bool { return sh.from <= i && i < sh.to && s.fates[i] == protocol.Again })
+		points = points.Subset(func(i int) bool { return sh.from <= i && i < sh.to && s.fates[i] == sh.offered() })
 		from, to = 0, points.Len()
 	}
 	encoded, next := points.Encode(nil, from, to, protocol.MaxPieceBytes)
@@ -293,7 +294,6 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 		s.router.spares.keep(spot{sh.span, addr}, reply.Spare, s.now)
 	}
 	switch code := reply.Fault.Code; {
-	case code == protocol.OK && offeredTo != noTicket && s.passesRecall(sh, offeredTo, reply):
 	case code == protocol.OK && (offeredTo != noTicket || s.needsNoTicket(sh)):
 		s.takeOutcome(sh, cmp.Or(sh.doubted, offeredTo), reply)
 	case code == protocol.OK && reply.Ticket == noTicket && s.carried:
@@ -337,11 +337,12 @@ func (s *scatter) backOff(sh *share) {
 
 // takeOutcome goes through the points that were offered.
 func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol.GatherReply) {
-	r, unsaved, position := s.rounds, reply.Unsaved, uint32(0)
+	r, unsaved, position, offered := s.rounds, reply.Unsaved, uint32(0), sh.offered()
 	sh.ticket, sh.doubted, sh.ended = reply.Ticket, noTicket, true
 	var doubted []int
 	for i := sh.from; i < sh.to; i++ {
-		if s.fates[i] != protocol.Again {
+		if s.fates[i] != offered {
+			sh.ended = sh.ended && s.fates[i] != protocol.Again
 			continue
 		}
 		for len(unsaved) > 0 && unsaved[0].To <= position {
@@ -359,12 +360,27 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 			sh.ended = false
 		case protocol.Alone:
 		default:
-			doubted = append(doubted, i)
+			s.fates[i], doubted = protocol.Doubted, append(doubted, i)
 		}
 	}
-	if len(doubted) > 0 {
+	switch {
+	case len(doubted) == 0:
+	case s.passesRecall(sh, len(doubted), reply):
+		for _, i := range doubted {
+			s.fates[i] = byReceipt
+		}
+		sh.ticket, sh.doubted, sh.ended = noTicket, ticket, false
+	default:
 		s.recall(ticket, doubted)
 	}
+}
+
+// offered is the fate of those of its points that are in its offers.
+func (sh *share) offered() protocol.Fate {
+	if sh.doubted != noTicket {
+		return byReceipt
+	}
+	return protocol.Again
 }
 
 // awaitsOutcome reports whether a call is out that may tell what has become of some of the points.

@@ -53,6 +53,7 @@ func (s *spares) keep(at spot, ticket receipts.Ticket, now time.Duration) {
 }
 
 // takeOldest returns the first to have come since a time. So a stock that has once been enough for a busy beat is kept up.
+// It is given the newest one's date, which knows of later entries, since a wave goes by the oldest of its members'.
 func (s *spares) takeOldest(at spot, since time.Duration) receipts.Ticket {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -62,7 +63,11 @@ func (s *spares) takeOldest(at spot, since time.Duration) receipts.Ticket {
 		return receipts.Ticket{}
 	}
 	s.kept[at] = list[first+1:]
-	return list[first].ticket
+	ticket, newest := list[first].ticket, list[len(list)-1].ticket
+	if ticket.Gatherer == newest.Gatherer {
+		ticket.Date = max(ticket.Date, newest.Date)
+	}
+	return ticket
 }
 
 // take returns the newest, unless it came before a time.

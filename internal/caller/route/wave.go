@@ -253,7 +253,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	default:
 		return false
 	}
-	p.returning = true
+	p.returning, p.turnedBack = true, true
 	return true
 }
 
@@ -267,9 +267,24 @@ func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
 	} else if fate == protocol.Again && p.registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.spanOf(p.from, p.to), p.registered})
 	}
+	if hear := w.gatherer.OnReturn; hear != nil {
+		hear(p.whyReturned())
+	}
 	p.search.close()
 	p.settled = true
 	w.markUnsaved(p, fate)
+}
+
+func (p *piece) whyReturned() string {
+	switch {
+	case p.askedAt != 0:
+		return "new_meter"
+	case p.turnedBack:
+		return "turned_back"
+	case p.returning:
+		return "new_range"
+	}
+	return "no_answer"
 }
 
 // answer replies to the members whose points all have a fate, so that a stuck range holds up only the writes that need it.

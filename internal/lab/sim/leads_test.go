@@ -261,9 +261,13 @@ func (w *world) leadBothFromOneMachine() {
 	keepers := append(r.keepers, r.leader)
 	both := keepers[slices.IndexFunc(keepers, func(m *machine) bool { return !slices.Contains(root.witnesses, m) })]
 	for _, id := range []cluster.RangeID{pointsRange, cluster.RootRange} {
-		w.insist(id, "one machine leads both", func(now *target) bool {
-			now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(both)) })
-			return now.leader == both
-		})
+		w.passLead(id, both)
 	}
+}
+
+func (w *world) passLead(id cluster.RangeID, to *machine) {
+	w.insist(id, "the lead has passed", func(now *target) bool {
+		now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(to)) })
+		return now.leader == to
+	})
 }

@@ -27,7 +27,8 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.host.RaiseVersion(state.Version())
-	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
+	s.state, s.checkpoints = state, nil
+	s.legacy.Blur(state.Applied.Index)
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
 	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
@@ -80,9 +81,7 @@ func (s *seat) apply(e wal.Entry) {
 	s.host.RaiseVersion(s.state.Version())
 	s.showToScans()
 
-	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see Write.logged
-		s.lastWritten = at.Index
-	}
+	s.bequeath(at.Index, &command)
 	s.noteForFeed(at.Index, &command, &effect)
 	s.usage.noteWrites(&command)
 	s.noteApplied(at.Index, &command)

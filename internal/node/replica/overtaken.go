@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 
 	"meterline/internal/cluster/whereabouts"
@@ -85,10 +87,28 @@ func (s *seat) passDeletes(w *Write) {
 func (s *seat) traceEntry(command *rangestate.Command, deleted uint64) {
 	l, at := s.leader, s.state.Applied
 	if l.trail == nil && at.Term == l.term {
-		l.trail = s.host.trails.Begin(at.Index, s.lastWritten)
+		l.trail = s.host.trails.Inherit(at.Index, &s.legacy)
 	}
 	if l.trail != nil && s.state.Erased.Deleted == at.Index {
 		l.trail.Deleted(deleted, at.Index, command.Change.Selections)
+	}
+}
+
+// bequeath keeps the legacy in step with an entry that has just been applied. Only one with a wave's piece is sure to have all of its writes: see Write.logged.
+func (s *seat) bequeath(index uint64, command *rangestate.Command) {
+	switch {
+	case len(command.Writes) == 0 && (command.Change != nil || command.Proposal == 0):
+		if s.state.Checkpoint == index {
+			s.legacy.Fade()
+		}
+	case !s.isKeeper() || !slices.ContainsFunc(command.Writes, func(w rangestate.Write) bool { return w.Tickets != nil }):
+		s.legacy.Blur(index)
+	default:
+		for i := range command.Writes {
+			if w := &command.Writes[i]; w.Kind.Stores() {
+				s.legacy.Keep(index, w.Batch)
+			}
+		}
 	}
 }
 

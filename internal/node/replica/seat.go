@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
@@ -32,8 +33,7 @@ type seat struct {
 	state *rangestate.State
 	// checkpoints are the states above the log's base that it may be trimmed to.
 	checkpoints []checkpoint
-	// lastWritten is an index after which no applied entry has points.
-	lastWritten uint64
+	legacy      ordering.Legacy
 	// turns and oldest are those of the state, for scans on other goroutines. They are set before the store is fed.
 	turns     atomic.Pointer[turns.Record]
 	oldest    atomic.Int64

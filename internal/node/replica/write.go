@@ -279,14 +279,15 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 		return nil
 	}
 	q, bytes := &s.leader.writeQueue, 0
-	waiting := q.queued[:0]
+	waiting, mixed := q.queued[:0], mixture{}
 	for _, w := range q.queued {
 		size, order := w.Weight, ordering.InALaterEntry
-		if bytes < limit && !s.waitsForDelete(&w) {
+		if bytes < limit && !s.waitsForDelete(&w) && mixed.with(&w).allowed() {
 			order = s.orderOf(&w, commit)
 		}
 		switch order {
 		case ordering.InThisEntry:
+			mixed = mixed.with(&w)
 			s.dropTickets(w.voids)
 			s.leader.turning.endClaim(w.Writer)
 			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size

@@ -26,7 +26,12 @@ type Memory struct {
 	finder                    finder
 }
 
-// Begin returns the trail of a leader whose first entry has been applied. lastWritten is the last before it that may have written points.
+// Begin returns the trail of a leader whose first entry has been applied.
+func (m *Memory) Inherit(first uint64, legacy *Legacy) *Trail {
+	return m.Begin(first, legacy.blurred).inherit(legacy)
+}
+
+// Begin is Inherit for a seat that knows only the last entry that may have written points.
 func (m *Memory) Begin(first, lastWritten uint64) *Trail {
 	return &Trail{memory: m, first: first, blurs: []blur{{mark: lastWritten, times: allTimes}}}
 }
