@@ -140,7 +140,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p); {
 		case p.settled:
-		case p.returning && (!p.maybeSaved() || p.inDoubt() || impatient):
+		case p.returning && (!p.maybeSaved() || p.inDoubt() || impatient && w.due(p.heardAt+flow.Silence)):
 			w.giveBack(p, protocol.Again)
 		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)
@@ -160,12 +160,14 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	return unsettled, unanswered
 }
 
-// hurryLastPieces has a carried wave hear soon of a new leader. Its few calls stand for hundreds of writes.
+// hurryLastPieces has a carried wave hear soon who succeeds a silent leader. Its few calls stand for hundreds of writes.
 func (w *Wave) hurryLastPieces() {
 	if pieces := w.rounds.pieces; w.carried && len(pieces) < manyPieces && w.due(w.leftAt+wavePatience/2) {
 		for _, p := range pieces {
-			p.nextAt = min(p.nextAt, w.now+flow.Silence)
-			w.due(p.nextAt)
+			if answers, _ := w.router.leaderOf(w.now, p.route); !answers {
+				p.nextAt = min(p.nextAt, w.now+flow.Silence)
+				w.due(p.nextAt)
+			}
 		}
 	}
 }
