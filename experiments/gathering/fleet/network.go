@@ -195,7 +195,7 @@ func (s *stream) Send() {
 	}
 	s.send(to, l, fullSize(s.call), func() {
 		arrived := now
-		if behind := to.behind(); behind > 4*flow.QueueTarget && (s.call.Method == protocol.MethodWave || s.call.Method == protocol.MethodWrite) {
+		if behind := to.behind(); behind > 4*flow.QueueTarget && s.call.Age(now) < flow.Eldest && (s.call.Method == protocol.MethodWave || s.call.Method == protocol.MethodWrite) {
 			tally["busy"]++
 			back(0, func() {
 				if !s.call.Busy(now, min(behind, flow.MaxPause)) {

@@ -50,10 +50,13 @@ type Load struct {
 	leastAge time.Duration
 }
 
+// Eldest is the age of a call that finishes hundreds of requests which were let in elsewhere. Such calls are few, and none is refused.
+const Eldest = time.Hour
+
 // For returns RetryAfter for a call whose request has the given age. All
 // nodes thus refuse the same requests, and finish those that are under way.
 func (l Load) For(age time.Duration) time.Duration {
-	if l.leastAge > 0 && age > l.leastAge {
+	if l.leastAge > 0 && age > l.leastAge || age >= Eldest {
 		return 0
 	}
 	return l.RetryAfter

@@ -95,6 +95,8 @@ type Call struct {
 	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
 	Unhurried bool
 
+	// forMany marks a carried wave's. To refuse it would fail nearly all of the cluster's writes.
+	forMany bool
 	// forRange is zero unless the call is for one.
 	forRange cluster.RangeID
 	env      *env

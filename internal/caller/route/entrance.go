@@ -164,4 +164,9 @@ func (in *entrance) pass(now time.Duration) {
 }
 
 // Age returns how long ago the call's request was let in. With its class, that is its priority. Any goroutine may call it.
-func (c *Call) Age(now time.Duration) time.Duration { return max(now-c.ticket.Began, 0) }
+func (c *Call) Age(now time.Duration) time.Duration {
+	if c.forMany {
+		return flow.Eldest
+	}
+	return min(max(now-c.ticket.Began, 0), flow.Eldest/2)
+}

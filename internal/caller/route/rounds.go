@@ -209,6 +209,7 @@ func (r *rounds) send() {
 		a.request.Nodes = uint32(nodes)
 		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
 		call.forRange = a.routes[0].ID
+		call.forMany = r.wave != nil && r.wave.carried
 		a.call = r.env.send(call, &a.request)
 		for i, p := range a.pieces {
 			if p.sent(r.env, a.call); a.request.Pieces[i].Asks {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -88,6 +89,14 @@ var courierBugs = []plantedBug{
 	{
 		name: "take what a legacy has dropped for unwritten", file: "node/replica/ordering/legacy.go", old: "l.batches = slices.Delete(l.batches, 0, 1)",
 		new: "if l.batches = slices.Delete(l.batches, 0, 1); BUG {\nl.blurred = 1\n}", story: "TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader",
+	},
+	{
+		name: "stay with a busy courier", file: "caller/route/consign.go", old: "if reply.ByCourier &&",
+		new: "if !BUG && reply.ByCourier &&", story: "TestABusyCourierIsPassedOver",
+	},
+	{
+		name: "refuse a carried wave at the door", file: "caller/route/entrance.go", old: "if c.forMany {",
+		new: "if !BUG && c.forMany {", story: "TestNoDoorRefusesACarriedWave",
 	},
 	{
 		name: "have each sender recall for itself", file: "caller/route/recall.go", old: "if !sh.hasCourier() ||",
@@ -258,11 +267,14 @@ func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
 	})
 }
 
+// keepLegacies puts off the checkpoints at which they fade.
+func keepLegacies(w *world) {
+	rememberAll(w)
+	w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<19, time.Hour
+}
+
 func TestANewLeaderSendsNoWaveRoundAgain(t *testing.T) {
-	tellShaped(t, func(w *world) {
-		rememberAll(w)
-		w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<19, time.Hour
-	}, func(w *world) {
+	tellShaped(t, keepLegacies, func(w *world) {
 		w.beginCarrying(1)
 		points := w.spread()
 		w.complain(w.write(w.newClient(), points))
@@ -283,8 +295,8 @@ func TestANewLeaderSendsNoWaveRoundAgain(t *testing.T) {
 func TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader(t *testing.T) {
 	for _, between := range []int{0, 8} {
 		t.Run(fmt.Sprint(between, " waves later"), func(t *testing.T) {
-			tellGathered(t, func(w *world) {
-				w.weather.intercept = nil
+			tellShaped(t, keepLegacies, func(w *world) {
+				w.beginGathering()
 				points := w.spread()
 				held := w.abandonOffer(points[:1])
 				w.complain(w.write(w.newClient(), points[:1]))
@@ -308,9 +320,10 @@ func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
 		c := w.newClient()
 		for range 30 {
 			began := w.now
-			for range 2 { // more than the throttle would ever leave room for
-				c.twin().write(w.readingOf("1", "77"), func(error) {})
-			}
+			c.twin().write(w.readingOf("1", "77"), func(error) {})
+			hasty := c.twin() // it runs out of time while its gatherer still has it
+			hasty.timeout = 2 * time.Second
+			hasty.write(w.readingOf("1", "77"), func(error) {})
 			c.twin().write(w.spread(), func(err error) {
 				if w.complain(err); w.now-began > 2*time.Second {
 					w.failf("a write of known meters took %v", w.now-began)
@@ -352,6 +365,42 @@ func TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime(t *testing.T) {
 		flood(50, func(error) {})
 		flood(20, w.complain)
 		w.runFor(writeTimeout)
+	})
+}
+
+func TestABusyCourierIsPassedOver(t *testing.T) {
+	tellCarried(t, 3, func(w *world) {
+		var busy *machine
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method != protocol.MethodParcel || isTrip(x) || to != cmp.Or(busy, to) {
+				return false
+			}
+			if busy != nil {
+				w.failf("the busy courier is asked again")
+			}
+			busy, x.arrived = to, w.now
+			x.answer(&protocol.ParcelReply{Answers: []protocol.ParcelAnswer{{Reply: protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}, ByCourier: true}}}})
+			return true
+		}
+		c := w.newClient()
+		for range 3 {
+			w.complain(w.write(c, w.spread()))
+		}
+	})
+}
+
+// A courier may well be that busy, and nearly every write needs one of the ranges that it leads.
+func TestNoDoorRefusesACarriedWave(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		full := flow.Load{Congested: true, RetryAfter: flow.MaxPause}
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			refused := x.method == protocol.MethodWrite && full.For(x.age) > 0
+			if refused {
+				x.later(func() { x.busy(full.RetryAfter) })
+			}
+			return refused
+		}
+		w.complain(w.write(w.newClient(), w.spread()))
 	})
 }
 

@@ -110,13 +110,17 @@ var gatheringBugs = []plantedBug{
 func tellGathered(t *testing.T, story func(*world)) {
 	t.Helper()
 	script(t, func(w *world) {
-		w.holdDice(true)
-		w.scattered = 1
-		w.until("a gathered write", func() bool { return w.write(w.newClient(), w.spread()) == nil && w.counts["offers saved"] > 1 })
+		w.beginGathering()
 		w.weather.intercept = slowWaves
 		w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
 		story(w)
 	})
+}
+
+func (w *world) beginGathering() {
+	w.holdDice(true)
+	w.scattered = 1
+	w.until("a gathered write", func() bool { return w.write(w.newClient(), w.spread()) == nil && w.counts["offers saved"] > 1 })
 }
 
 func slowWaves(_ *machine, x *exchange) bool {
