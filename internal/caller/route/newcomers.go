@@ -109,7 +109,11 @@ func (w *Wave) gathersEntries() bool { return w.carried || w.pace == protocol.Ma
 
 // awaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
 func (w *Wave) awaitsRefusals(refused int) bool {
-	return w.gathersEntries() && refused < len(w.rounds.pieces) && !w.due(w.leftAt+w.pace/8)
+	wait := w.pace / 8
+	if refused >= manyPieces/4 {
+		wait = w.pace * 5 / 8 // more are sure to come, and would have to wait for this one's end
+	}
+	return w.gathersEntries() && refused < len(w.rounds.pieces) && !w.due(w.leftAt+wait)
 }
 
 // cutsShort ends a slow registration without the meters that hold it up, so that one stuck range of the directory holds up no other meter.
