@@ -48,6 +48,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Gathered writes](gathered-writes.md) | Merging scattered batches down the tree, against passing pieces through partners |
 | | [Waves on real networks](waves-on-real-networks.md) | Why gathering collapsed on separate machines; spare tickets, even spans and the beat |
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
+| | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
 | | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |

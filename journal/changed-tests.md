@@ -447,8 +447,8 @@ A model that wrote none of these read every test that lost a line. The verdicts 
 | `FuzzAGlanceAgreesWithNetHTTP` | Stricter: it compares a token in the address too. |
 | The suite's overlapping stages | Every test still runs, and any failure still fails it. Those with deadlines wait for all other stages. |
 | The independent history checker's totals | It lacked a rule: a lone reading takes over the hold that it cuts short by a beat. That rule was [written down](bugs/wandering-meter-counts-twice.md) and in the plain model before abbebab. The checker now requires it where the cut is sure, and judges as many rows exactly as before. A second model read the change, and found one slack: the longer hold is also allowed for a lone reading that borrows an interval. |
-| `TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce` | **Weaker in one way.** Where the failed courier is also the gatherer, the sender may now call the range, as it must to be in time. Values are checked on every seed. |
-| The stories of couriers, in `forbidSenders` | **Slightly weaker.** It wrongly counted a wave's writes to the directory. It now misses a sender's own writes there too. |
+| `TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce` | **Weaker in one way.** Where the failed courier is also the gatherer, the sender may now call the range, as it must to be in time. Values are checked on every seed. [Since restored](level-waves.md#the-two-weakened-checks). |
+| The stories of couriers, in `forbidSenders` | **Slightly weaker.** It wrongly counted a wave's writes to the directory. It now misses a sender's own writes there too. Since restored. |
 | The simulator's courier | It refuses when its node is cut off, as the server does. That came with a fix, after a seed had failed, and the fix was not run without it. |
 | `TestMirroringSeeds` | Stricter: a value that the pull did not give must be that of the export before it or after it. |
 | The tests of handshakes in a crowd | They stand. One required a drop after 0.5 s, which failed writes. It makes the same checks when the line is full. |

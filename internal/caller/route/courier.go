@@ -9,7 +9,7 @@ import (
 )
 
 // If every write called every gatherer, each gatherer's packets would grow with the whole cluster's writes, and with their repeats.
-// So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes, at most two a beat.
+// So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes, and a few more a beat for their sequels.
 //
 // A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer.
 // It keeps the spare tickets for its next writes, since one sender has too few to have any in hand. See journal/couriers.md.

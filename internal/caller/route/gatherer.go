@@ -26,7 +26,7 @@ const (
 	leastGatheredBytes = 8 * maxWaveBytes
 	// A wave that has fullWavePiece points for each range leaves before the beat, and so shares no sync. A piece has room for ten times as many.
 	fullWavePiece = 8192
-	// A core cannot call more than vastSpan ranges at every beat. The top of a large tree has too few places to cut all spans smaller.
+	// A core cannot call more than vastSpan ranges at every beat. A plan only estimates their number.
 	vastSpan = 160
 	// In a cluster of up to quietPace, up to quietOffers a beat have waves of their own, while their ranges answer promptly.
 	quietPace, quietOffers = protocol.MaxWavePace / 8, 5

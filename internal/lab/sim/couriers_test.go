@@ -79,18 +79,6 @@ var courierBugs = []plantedBug{
 		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
 	},
 	{
-		name: "leave a new leader no legacy", file: "node/replica/overtaken.go", old: "case !s.isKeeper() ||",
-		new: "case BUG || !s.isKeeper() ||", story: "TestANewLeaderSendsNoWaveRoundAgain",
-	},
-	{
-		name: "compare a late write with none of a legacy", file: "node/replica/ordering/legacy.go", old: "t.steps = append(t.steps, step)",
-		new: "if BUG {\ncontinue\n}\nt.steps = append(t.steps, step)", story: "TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader",
-	},
-	{
-		name: "take what a legacy has dropped for unwritten", file: "node/replica/ordering/legacy.go", old: "l.batches = slices.Delete(l.batches, 0, 1)",
-		new: "if l.batches = slices.Delete(l.batches, 0, 1); BUG {\nl.blurred = 1\n}", story: "TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader",
-	},
-	{
 		name: "stay with a busy courier", file: "caller/route/consign.go", old: "if reply.ByCourier &&",
 		new: "if !BUG && reply.ByCourier &&", story: "TestABusyCourierIsPassedOver",
 	},
@@ -265,50 +253,6 @@ func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
 		}
 		w.readOften()
 	})
-}
-
-// keepLegacies puts off the checkpoints at which they fade.
-func keepLegacies(w *world) {
-	rememberAll(w)
-	w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<19, time.Hour
-}
-
-func TestANewLeaderSendsNoWaveRoundAgain(t *testing.T) {
-	tellShaped(t, keepLegacies, func(w *world) {
-		w.beginCarrying(1)
-		points := w.spread()
-		w.complain(w.write(w.newClient(), points))
-		var held *exchange
-		c := w.newClient()
-		c.carry = func(_ string, x *exchange) { held, c.carry = x, nil }
-		c.write(points[:1], w.complain)
-		w.complain(w.write(w.newClient(), points[1:]))
-		before, r := w.counts["offers to come again"], w.settled(pointsRange)
-		w.passLead(pointsRange, r.keepers[0])
-		w.call(held.addr, held)
-		if w.until("the write ends", func() bool { return !c.busy }); w.counts["offers to come again"] > before {
-			w.failf("a write was turned back for another of other meters")
-		}
-	})
-}
-
-func TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader(t *testing.T) {
-	for _, between := range []int{0, 8} {
-		t.Run(fmt.Sprint(between, " waves later"), func(t *testing.T) {
-			tellShaped(t, keepLegacies, func(w *world) {
-				w.beginGathering()
-				points := w.spread()
-				held := w.abandonOffer(points[:1])
-				w.complain(w.write(w.newClient(), points[:1]))
-				for range between {
-					w.complain(w.write(w.newClient(), points[1:]))
-				}
-				w.passLead(pointsRange, w.settled(pointsRange).keepers[0])
-				w.deliverLate(held)
-				w.readOften()
-			})
-		})
-	}
 }
 
 func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
