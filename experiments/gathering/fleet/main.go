@@ -34,6 +34,7 @@ var (
 	spare       = flag.Float64("spare", 0.3, "share of a core that replication and the host leave")
 	dial        = flag.Duration("dial", 200*time.Millisecond, "longest delay of a link that has been idle")
 	stall       = flag.Duration("stall", 5*time.Second, "the same, at the start")
+	ramp        = flag.Duration("ramp", 0, "for so long there is a tenth of the load")
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
@@ -196,7 +197,11 @@ func collect(number int) {
 	}
 	unsaved++
 	write(points, now)
-	after(upTo(2*time.Second/time.Duration(*rate)), func() { collect(number + 1) })
+	gap := time.Second / time.Duration(*rate)
+	if now < began+*ramp {
+		gap *= 10
+	}
+	after(upTo(2*gap), func() { collect(number + 1) })
 }
 
 // write goes through any live machine, as a collector with all their addresses does.

@@ -71,7 +71,7 @@ func (r *Router) crewsFor(now time.Duration, plan *protocol.GatherPlan, points i
 func (r *Router) suspectsLast(now time.Duration, addrs []string, first int) []string {
 	var sound, suspects []string
 	for i := range addrs {
-		if addr := addrs[(first+i)%len(addrs)]; r.avoids(now, addr) || r.shuns(now, addr) {
+		if addr := addrs[(first+i)%len(addrs)]; r.avoids(now, addr) {
 			suspects = append(suspects, addr)
 		} else {
 			sound = append(sound, addr)
@@ -139,7 +139,6 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 	}
 	if reply.ByCourier && !sh.diverted && !sh.hasTicket() && len(crew.couriers) > 1 { // one busy courier is no overload
 		sh.call, sh.diverted = nil, true
-		s.router.shun(s.now, call.Addr)
 		return
 	}
 	if reply.Fault.Code == protocol.Unavailable {
@@ -165,22 +164,21 @@ func (s *scatter) repeat(sh *share) {
 	}
 }
 
-// shun sends the next writes straight to another gatherer or courier. It is no strike, as this client may well reach the node.
+// shun sends the next writes straight to another gatherer. It is no strike, as this client may well reach the node.
 func (r *Router) shun(now time.Duration, addr string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.health.node(addr).shunnedUntil = now + lastProbe
 }
 
-func (r *Router) shuns(now time.Duration, addr string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return now < r.health.node(addr).shunnedUntil
-}
-
 // shuns always leaves a share some gatherers, or a courier that reaches none would send the next writes to the ranges.
 func (s *scatter) shuns(sh *share) bool {
-	return s.carried && len(sh.gatherers) > cluster.Voters && s.router.shuns(s.now, sh.gatherers[0])
+	if !s.carried || len(sh.gatherers) <= cluster.Voters {
+		return false
+	}
+	s.router.mu.Lock()
+	defer s.router.mu.Unlock()
+	return s.now < s.router.health.node(sh.gatherers[0]).shunnedUntil
 }
 
 var errThrottled = fmt.Errorf("%w: %s", ErrUnavailable, gathererBehind)

@@ -196,12 +196,15 @@ func (s *scatter) holdsUp(sh *share) bool {
 	return !sh.callsItself() || sh.refusals > 0 || !s.due(sh.call.started+ticketPatience) || s.router.heldBack(sh.call)
 }
 
-// detour is about how much longer an answer may take by way of a courier.
-func (s *scatter) detour() time.Duration {
-	if !s.carried {
-		return 0
+// keepsFor is how long a ticket is kept in hand. A courier's are kept longest, or a write that waits for one gatherer would use up its stock of all the others'.
+func (s *scatter) keepsFor(sh *share) time.Duration {
+	switch {
+	case !s.carried:
+		return flow.MaxPause / 2
+	case sh.early:
+		return flow.MaxPause/2 + 4*s.pace
 	}
-	return s.pace
+	return flow.MaxPause/2 + s.pace
 }
 
 func (s *scatter) send(sh *share) {
@@ -212,7 +215,7 @@ func (s *scatter) send(sh *share) {
 	if sh.hasTicket() && !s.begun {
 		return
 	}
-	if sh.hasTicket() && s.now <= sh.ticketAt+flow.MaxPause/2+s.detour() {
+	if sh.hasTicket() && s.now <= sh.ticketAt+s.keepsFor(sh) {
 		s.offer(sh)
 		return
 	}
