@@ -22,7 +22,7 @@ const (
 	CarriedQueueLimit = flow.Late
 	// A spare ticket is handed on for stockBeats. It must then have time to come back.
 	stockBeats = 5
-	// While a road has only loneTrips later offers in a beat, each goes at once.
+	// While a road has only loneTrips later requests in a beat, each goes at once.
 	loneTrips = 2
 	// A carried byte is held as a request, and in its connection's queue. tripBytes is for the goroutine.
 	copiesCarried, tripBytes = 3, 16 << 10
@@ -33,7 +33,7 @@ type road struct {
 	// next is the trip that takes more items, if any does.
 	next             *trip
 	usedAt, recallAt time.Duration
-	// later counts the offers that are not a share's first.
+	// later counts the requests other than a share's first offer.
 	later traffic
 }
 
@@ -132,8 +132,10 @@ func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelIt
 		return g.router.until(pace, pace/4)
 	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already
 		return pace / 16
-	case len(item.Request.Batch) > 0 && road.later.add(now, pace, 1) <= loneTrips:
+	case road.later.add(now, pace, 1) <= loneTrips:
 		return 0
+	case len(item.Request.Batch) == 0 && !item.Begun: // tickets run short in an overload, which must cost no more trips
+		return g.router.until(pace, pace/4)
 	}
 	return g.router.until(pace/2, pace/4)
 }

@@ -84,8 +84,7 @@ func (t *throttle) leave(now time.Duration, p passage) {
 // least leaves room for the rate that the cluster has lately borne with ease. If that is now slow, it is for reads, and those are to give way.
 func (t *throttle) least(now time.Duration) float64 {
 	rate := fade(t.calm, now-t.calmAt, 2*time.Minute) / throttleMemory.Seconds()
-	mean := rate * (beatsNeeded * protocol.MaxWavePace).Seconds()
-	return max(mean+2*math.Sqrt(mean), leastCarried) // they come at random
+	return max(rate*(beatsNeeded*protocol.MaxWavePace).Seconds(), leastCarried)
 }
 
 func fade(count float64, age, memory time.Duration) float64 {

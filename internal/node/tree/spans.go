@@ -56,7 +56,7 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	}
 	duties := map[string]int{}
 	for _, cut := range cuts(stretchesOf(entries, large), least) {
-		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.start, Gatherers: cut.gatherers(duties)})
+		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.start, Gatherers: cut.gatherers(duties, entries)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
 	if carried {
@@ -198,7 +198,7 @@ func rangesUntilNext(entries []TopEntry) float64 {
 }
 
 // gatherers orders a stretch's nodes by how many other spans they gather, and then by chance. It adds to the first one's duties.
-func (s *stretch) gatherers(duties map[string]int) []string {
+func (s *stretch) gatherers(duties map[string]int, top []TopEntry) []string {
 	var addrs []string
 	for _, seat := range s.of.Seats {
 		addrs = append(addrs, seat.Node.Addr)
@@ -209,6 +209,12 @@ func (s *stretch) gatherers(duties map[string]int) []string {
 		addrs[0] = s.addr
 	}
 	slices.SortStableFunc(addrs, func(a, b string) int { return duties[a] - duties[b] })
+	for i := uint64(0); s.addr != "" && duties[addrs[0]] > 0 && i < Branching; i++ { // two spans may be too much for a core
+		seats := top[mix(tie, i)%uint64(len(top))].Route.Seats
+		if addr := seats[i%uint64(len(seats))].Node.Addr; duties[addr] == 0 {
+			addrs[0] = addr
+		}
+	}
 	duties[addrs[0]]++
 	return addrs
 }

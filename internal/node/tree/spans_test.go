@@ -86,7 +86,7 @@ func TestSpansDoNotGrowWithTheCluster(t *testing.T) {
 				starts = append(starts, span.Start)
 				duties[span.Gatherers[0]]++
 			}
-			if largest := largestOf(starts, 12*nodes); largest > most || len(duties) < len(starts)*98/100 {
+			if largest := largestOf(starts, 12*nodes); largest > most || len(duties) < len(starts) {
 				t.Errorf("%d nodes have %d spans of up to %d ranges, and %d gatherers", nodes, len(starts), largest, len(duties))
 			}
 		}
