@@ -111,7 +111,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 		m.gatherer.Open(parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 			if busy && !item.Begun {
 				tally["busy"]++
-				answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}, ByCourier: item.To != ""})
+				answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}})
 			} else if item.To == "" {
 				m.gatherer.Take(item, m.counted(&item.Request, *queueLimit, answer))
 			} else {

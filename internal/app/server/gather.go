@@ -93,7 +93,7 @@ func (c *parcelCall) Run(turn *admission.Turn) {
 	r.gatherer.Open(c.parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 		if busy && !item.Begun {
 			r.gate.Refuse(flow.Write)
-			answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded, Message: r.Advertise + " is busy"}, ByCourier: item.To != ""})
+			answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded, Message: r.Advertise + " is busy"}})
 		} else {
 			r.gather(item, answer)
 		}

@@ -125,7 +125,7 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 	lost := reply.Fault.Code == protocol.Moved || c.failed && call.failure != Busy
 	if at := slices.Index(crew.couriers, call.Addr); at >= 0 && lost {
 		crew.couriers = slices.Delete(crew.couriers, at, at+1)
-	} else if at >= 0 && (reply.ByCourier || reply.Fault.Code == protocol.Unavailable && sh.unreached) {
+	} else if at >= 0 && reply.Fault.Code == protocol.Unavailable && sh.unreached {
 		// A courier that reaches neither of two gatherers may be the one at fault.
 		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), call.Addr)
 	}
@@ -135,10 +135,6 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 		if sh.call, sh.repeats = nil, sh.repeats || reply.Fault.Code == protocol.OK; !sh.repeats {
 			sh.ticket = noTicket
 		}
-		return
-	}
-	if reply.ByCourier && !sh.diverted && !sh.hasTicket() && len(crew.couriers) > 1 { // one busy courier is no overload
-		sh.call, sh.diverted = nil, true
 		return
 	}
 	if reply.Fault.Code == protocol.Unavailable {

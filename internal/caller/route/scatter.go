@@ -67,8 +67,7 @@ type share struct {
 	// early means that the ticket is a spare.
 	early bool
 	// strained means that an answer by a courier has shown load, and unreached that one has ruled a gatherer out.
-	// diverted means that it has left a busy courier for the next.
-	strained, unreached, diverted bool
+	strained, unreached bool
 	// repeats means that the ticket has been offered, by a courier that has then failed.
 	// hungUp means that this was its gatherer too, and that only the connection may have failed.
 	repeats, hungUp bool

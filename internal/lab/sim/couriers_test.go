@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -77,10 +76,6 @@ var courierBugs = []plantedBug{
 	{
 		name: "give a new gatherer no time to connect", file: "caller/route/gatherer.go", old: "at.warmAt = now + warmUp",
 		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
-	},
-	{
-		name: "stay with a busy courier", file: "caller/route/consign.go", old: "if reply.ByCourier &&",
-		new: "if !BUG && reply.ByCourier &&", story: "TestABusyCourierIsPassedOver",
 	},
 	{
 		name: "refuse a carried wave at the door", file: "caller/route/entrance.go", old: "if c.forMany {",
@@ -309,24 +304,6 @@ func TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime(t *testing.T) {
 		flood(50, func(error) {})
 		flood(20, w.complain)
 		w.runFor(writeTimeout)
-	})
-}
-
-func TestABusyCourierIsPassedOver(t *testing.T) {
-	tellCarried(t, 3, func(w *world) {
-		var busy *machine
-		w.weather.intercept = func(to *machine, x *exchange) bool {
-			if x.method != protocol.MethodParcel || isTrip(x) || to != cmp.Or(busy, to) {
-				return false
-			}
-			busy, x.arrived = to, w.now
-			x.answer(&protocol.ParcelReply{Answers: []protocol.ParcelAnswer{{Reply: protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}, ByCourier: true}}}})
-			return true
-		}
-		c := w.newClient()
-		for range 3 {
-			w.complain(w.write(c, w.spread()))
-		}
 	})
 }
 

@@ -67,8 +67,6 @@ type GatherReply struct {
 	Horizon int64
 	// Strained means that the span's waves, or the courier's calls to its gatherer, are slow for load.
 	Strained bool
-	// ByCourier means that it is the courier that is Overloaded.
-	ByCourier bool
 	// Gone means that all is Doubted because the gatherer has stopped answering.
 	Gone bool
 }

@@ -213,8 +213,8 @@ func (z *GatherPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -240,7 +240,6 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Horizon)
 	o = msgp.AppendBool(o, z.Strained)
-	o = msgp.AppendBool(o, z.ByCourier)
 	o = msgp.AppendBool(o, z.Gone)
 	return
 }
@@ -253,8 +252,8 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -304,11 +303,6 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Strained")
 		return
 	}
-	z.ByCourier, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ByCourier")
-		return
-	}
 	z.Gone, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Gone")
@@ -324,7 +318,7 @@ func (z *GatherReply) Msgsize() (s int) {
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
