@@ -26,7 +26,7 @@ type Memory struct {
 	finder                    finder
 }
 
-// Begin returns the trail of a leader whose first entry has been applied.
+// Inherit returns the trail of a leader whose first entry has been applied.
 func (m *Memory) Inherit(first uint64, legacy *Legacy) *Trail {
 	return m.Begin(first, legacy.blurred).inherit(legacy)
 }
