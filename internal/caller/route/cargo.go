@@ -29,7 +29,7 @@ type cargo struct {
 	places []int32
 	// clashes are the ascending places at which the value of a member with a spare ticket has given way.
 	clashes []int32
-	// aside, unless nil, marks the points that wait for a registration while the rest of their range's go on. They are of so many delayed members.
+	// aside, unless nil, marks the points that are to come again while the rest of their range's go on. They are of so many delayed members.
 	aside   []bool
 	delayed int
 	fates   []protocol.Fate
@@ -92,9 +92,10 @@ func (c *cargo) findClashes(members []*member) {
 	slices.Sort(c.clashes)
 }
 
-func (c *cargo) hasClash(from, to int) bool {
-	at, _ := slices.BinarySearch(c.clashes, int32(from))
-	return at < len(c.clashes) && int(c.clashes[at]) < to
+func (c *cargo) hasClash(p *piece) bool {
+	from, _ := slices.BinarySearch(c.clashes, int32(p.from))
+	to, _ := slices.BinarySearch(c.clashes, int32(p.to))
+	return slices.ContainsFunc(c.clashes[from:to], func(i int32) bool { return c.owns(p, int(i)) })
 }
 
 func (c *cargo) unload() {
@@ -127,13 +128,21 @@ func (c *cargo) markUnsaved(p *piece, fate protocol.Fate) {
 	for i := p.from; i < p.to; i++ {
 		switch {
 		case !c.owns(p, i):
-		case (c.fates[i] == barred || c.fates[i] == protocol.Alone) && fate == protocol.Again:
-			c.fates[i] = protocol.Alone
+		case fate == protocol.Again:
+			c.markAgain(i)
 		default:
 			c.fates[i] = fate
 		}
 	}
 	c.news = true
+}
+
+func (c *cargo) markAgain(i int) {
+	if c.news = true; c.fates[i] == barred || c.fates[i] == protocol.Alone {
+		c.fates[i] = protocol.Alone
+	} else {
+		c.fates[i] = protocol.Again
+	}
 }
 
 // bar keeps points from being offered again.
@@ -151,7 +160,7 @@ func (c *cargo) bar(from, to int) {
 
 // returnAllBut has a piece's points come again, but for those of the series that are being registered.
 func (c *cargo) returnAllBut(p *piece) {
-	for i, named := range c.unregisteredIn(p) {
+	for i, named := range c.ofSeries(p, p.unregistered) {
 		if i += p.from; !named && c.owns(p, i) && c.fates[i] == pending {
 			c.fates[i], c.news = protocol.Again, true
 		}

@@ -105,9 +105,11 @@ func (w *Wave) Step(now time.Duration) {
 		r.beginRound()
 	}
 	r.collect(true)
-	w.setAsideNewcomers()
+	w.part()
 	if r.register(); r.failure == nil {
-		r.send()
+		if r.send(); w.part() {
+			r.send()
+		}
 	}
 	unsettled, unanswered := w.sweep()
 	w.hurryLastPieces()
@@ -217,7 +219,7 @@ func (w *Wave) maySend(p *piece, at place) bool {
 		return true
 	}
 	_, known := w.oldest.known[at.route.ID]
-	p.returning = !known && !p.asksFirst(&w.env, at) || w.hasClash(p.from, p.to)
+	p.returning = !known && !p.asksFirst(&w.env, at) || w.hasClash(p)
 	return !p.returning && (p.batch != nil || p.tickets == nil || w.encodeRest(p))
 }
 
@@ -255,7 +257,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	default:
 		return false
 	}
-	p.returning, p.turnedBack = true, true
+	p.returning, p.turnedBack, p.blamed = true, true, slices.Concat(result.Contended, result.Unregistered)
 	return true
 }
 

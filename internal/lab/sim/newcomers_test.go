@@ -14,8 +14,12 @@ import (
 
 var newcomerBugs = []plantedBug{
 	{
-		name: "send a whole wave round again for one new meter", file: "caller/route/newcomers.go", old: "if p.unregistered == nil ||",
-		new: "if BUG || p.unregistered == nil ||", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+		name: "send a whole wave round again for one new meter", file: "caller/route/parting.go", old: "if 2*w.delayed >",
+		new: "if BUG || 2*w.delayed >", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+	},
+	{
+		name: "send a whole wave round again for one contended key", file: "node/replica/overtaken.go", old: "if w.Tickets != nil {",
+		new: "if !BUG && w.Tickets != nil {", story: "TestOnlyTheSendersOfContendedKeysComeAgain",
 	},
 	{
 		name: "give a receipt for points that are set aside", file: "caller/route/wave.go", old: "next.Tickets = cmp.Or(p.tickets, next.Tickets)",
@@ -90,6 +94,33 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 		if again := w.counts["offers to come again"] - before; again != 1 {
 			w.failf("%d offers came again", again)
 		}
+		w.readOften()
+	})
+}
+
+// Two give one key two values, and a third's key is written while it waits.
+func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
+	tellShaped(t, rememberAll, func(w *world) {
+		w.beginCarrying(1)
+		others := func() (all [][]point) {
+			for range 8 {
+				all = append(all, w.spread()[2:])
+			}
+			return all
+		}
+		w.writeTogether(nil, others()...) // so that the courier has spare tickets for all
+		points, before := w.spread(), w.counts["offers to come again"]
+		w.scattered = 0
+		direct := w.newClient()
+		w.scattered = 1
+		w.after(protocol.MaxWavePace*3/2-w.now%protocol.MaxWavePace, func() { direct.write(points[1:2], w.complain) })
+		for _, err := range w.writeTogether(nil, append(others(), points[:1], points[:1], points[1:2])...) {
+			w.complain(err)
+		}
+		if again := w.counts["offers to come again"] - before; again != 3 {
+			w.failf("%d offers came again", again)
+		}
+		w.complain(w.write(direct, points[:2])) // reads are judged as if a key had one writer at a time
 		w.readOften()
 	})
 }

@@ -114,9 +114,13 @@ func (s *seat) bequeath(index uint64, command *rangestate.Command) {
 
 // turnBack asks the sender to show that it is still there.
 func (s *seat) turnBack(w *Write, commit uint64) {
+	var contended []uint32
+	if w.Tickets != nil {
+		contended = s.leader.trail.Contended(w.Batch, w.footprint, s.indexOf(w.Seen))
+	}
 	w.Done(protocol.WriteResult{
 		Fault: s.fault(protocol.Overtaken, "later writes may have reached its keys"),
-		Index: s.stampAt(commit), BeganBy: s.stampAt(s.lastMaybeCommitted()),
+		Index: s.stampAt(commit), BeganBy: s.stampAt(s.lastMaybeCommitted()), Contended: contended,
 	})
 }
 

@@ -107,6 +107,8 @@ type WriteResult struct {
 	Restores restoring.Marks
 	// BeganBy comes with Overtaken. No seat had committed a later entry.
 	BeganBy whereabouts.Stamp
+	// Contended may come with a wave's Overtaken. It has the positions of the series that later writes share.
+	Contended []uint32
 	// Receipts answer a Recall. A ticket's wave has saved its points, or never will. They lack any that the range has forgotten.
 	Receipts []receipts.Page
 }

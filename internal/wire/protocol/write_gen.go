@@ -374,8 +374,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -406,11 +406,15 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.BeganBy))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contended)))
+	for za0003 := range z.Contended {
+		o = msgp.AppendUint32(o, z.Contended[za0003])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0003 := range z.Receipts {
-		o, err = z.Receipts[za0003].MarshalMsg(o)
+	for za0004 := range z.Receipts {
+		o, err = z.Receipts[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0003)
+			err = msgp.WrapError(err, "Receipts", za0004)
 			return
 		}
 	}
@@ -425,8 +429,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -553,22 +557,44 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0008 uint32
 	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Receipts")
+		err = msgp.WrapError(err, "Contended")
 		return
 	}
 	if zb0008 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Receipts) >= int(zb0008) {
-		z.Receipts = (z.Receipts)[:zb0008]
+	if cap(z.Contended) >= int(zb0008) {
+		z.Contended = (z.Contended)[:zb0008]
 	} else {
-		z.Receipts = make([]receipts.Page, zb0008)
+		z.Contended = make([]uint32, zb0008)
 	}
-	for za0003 := range z.Receipts {
-		bts, err = z.Receipts[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Contended {
+		z.Contended[za0003], bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0003)
+			err = msgp.WrapError(err, "Contended", za0003)
+			return
+		}
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipts")
+		return
+	}
+	if zb0009 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Receipts) >= int(zb0009) {
+		z.Receipts = (z.Receipts)[:zb0009]
+	} else {
+		z.Receipts = make([]receipts.Page, zb0009)
+	}
+	for za0004 := range z.Receipts {
+		bts, err = z.Receipts[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0004)
 			return
 		}
 	}
@@ -584,9 +610,9 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0003 := range z.Receipts {
-		s += z.Receipts[za0003].Msgsize()
+	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Contended) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Receipts {
+		s += z.Receipts[za0004].Msgsize()
 	}
 	return
 }

@@ -11,6 +11,7 @@
 package ordering
 
 import (
+	"hash/maphash"
 	"slices"
 	"sort"
 	"time"
@@ -141,6 +142,29 @@ func (t *Trail) rivals(p *Piece, steps []*Step) (rivals []*Step, known bool) {
 		}
 	}
 	return rivals, true
+}
+
+// Contended returns the positions of the series for which a piece may have been turned back. It is only a hint.
+func (t *Trail) Contended(points batch.Batch, own *Footprint, seen uint64) (positions []uint32) {
+	find, shared, allowance := &t.memory.finder, map[uint64]bool{}, maxCompared
+	find.reset(own.series)
+	for _, s := range slices.Backward(t.steps) {
+		if allowance -= len(s.series) + stepOverhead; s.mark <= seen || allowance < 0 {
+			break
+		}
+		find.shares(s.series, func(mine, theirs int) bool {
+			if s.bringsMeters || own.times[mine].meets(s.times[theirs]) {
+				shared[own.series[mine]] = true
+			}
+			return false
+		})
+	}
+	for reader, at := points.Reader(), uint32(0); len(shared) > 0 && reader.Next(); at++ {
+		if shared[maphash.Bytes(seed, reader.Series())] {
+			positions = append(positions, at)
+		}
+	}
+	return positions
 }
 
 func (t *Trail) placeAmong(p *Piece, rivals []*Step) (Placed, Order) {
