@@ -145,16 +145,16 @@ func (t *Trail) rivals(p *Piece, steps []*Step) (rivals []*Step, known bool) {
 }
 
 // Contended returns the positions of the series for which a piece may have been turned back. It is only a hint.
-func (t *Trail) Contended(points batch.Batch, own *Footprint, seen uint64) (positions []uint32) {
+func (t *Trail) Contended(points batch.Batch, f *Footprint, seen uint64) (positions []uint32) {
 	find, shared, allowance := &t.memory.finder, map[uint64]bool{}, maxCompared
-	find.reset(own.series)
+	find.reset(f.series)
 	for _, s := range slices.Backward(t.steps) {
 		if allowance -= len(s.series) + stepOverhead; s.mark <= seen || allowance < 0 {
 			break
 		}
 		find.shares(s.series, func(mine, theirs int) bool {
-			if s.bringsMeters || own.times[mine].meets(s.times[theirs]) {
-				shared[own.series[mine]] = true
+			if s.bringsMeters || f.times[mine].meets(s.times[theirs]) {
+				shared[f.series[mine]] = true
 			}
 			return false
 		})
