@@ -34,7 +34,7 @@ var (
 	spare       = flag.Float64("spare", 0.3, "share of a core that replication and the host leave")
 	dial        = flag.Duration("dial", 200*time.Millisecond, "longest delay of a link that has been idle")
 	stall       = flag.Duration("stall", 5*time.Second, "the same, at the start")
-	ramp        = flag.Duration("ramp", 0, "for so long there is a tenth of the load")
+	ramp        = flag.Duration("ramp", 0, "time in which the load grows from a twentieth")
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
@@ -199,7 +199,7 @@ func collect(number int) {
 	write(points, now)
 	gap := time.Second / time.Duration(*rate)
 	if now < began+*ramp {
-		gap *= 10
+		gap = time.Duration(float64(gap) * math.Pow(20, float64(began+*ramp-now)/float64(*ramp)))
 	}
 	after(upTo(2*gap), func() { collect(number + 1) })
 }
