@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -361,4 +363,22 @@ func TestANewGathererHasTimeToConnect(t *testing.T) {
 		c.timeout = 2 * writeTimeout
 		w.complain(w.write(c, w.spread()))
 	})
+}
+
+// No ticket knows of the new range. Nearly every write of a large cluster has a point there, and a new gatherer's ranges are all such.
+func TestKnownBugASplitSendsItsWaveRoundAgain(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if _, err := play(1, nil, func(w *world) {
+		w.stage(rememberAll)
+		w.beginCarrying(1)
+		before := w.counts["offers to come again"]
+		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		if w.complain(w.write(w.newClient(), w.spread())); w.counts["offers to come again"] > before {
+			symptom = errors.New("a write of known meters was offered twice")
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, symptom)
 }
