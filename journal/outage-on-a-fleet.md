@@ -49,13 +49,13 @@ These are **modelled,** one run each, and each row adds to the last. The figures
 | Busy keepers gather for twice as long, which saves a fifth of the checks. | all | 82% | 69 |
 | Fills and scouts that wait for one keeper hold up no others. The model's queue was also made harsher. | all | 84% | 40 |
 
-The last row is for a cluster that is already full. On 100 such servers it took the first two seconds from 85% served to 97%. On 70 servers over 99% are on time from the first two rows on, and on 350 about 83%.
+The last row is for a cluster that is already full. On 100 such servers it took the first two seconds from 85% served to 97%. On 70 servers 96% are on time, and on 350 about 83%. On 35, four seeds of five have over 99.6%, and one 95.5.
 
 Pauses for scans matter where copies cannot help:
 
 | | without | with |
 |---|---|---|
-| Ten servers, 150 clients, and three times the plain queries that they can serve | 12% served, and pieces take over 5 s | 50% after 8 s, and 0.2 s |
+| Ten servers, 150 clients, and twice the plain queries that they can serve | 12% served, and pieces take over 5 s | 50% after 8 s, and 0.2 s |
 | The burst on 70 servers from 300 small clients | 40% served after 8 s, and falling | 72%, and stuck |
 | The same, once clients leave a silent node alone | | 99.7% after 14 s |
 
@@ -66,7 +66,7 @@ A node that is seconds behind is never heard to ask for a pause, since its calle
 | option | why not |
 |---|---|
 | Relays that merge many clients' waves | One that hears all clients, or calls all keepers, has over 4,000 messages a second. A grid of 48 would save about a third of the servers' messages, by calculation, and add a hop and a wait to a budget that has room for neither. It would also cut a small client's calls to a third. A [gateway](gateway.md) beside the readers is such a relay. |
-| Waves and checks at beats of the time of day | In the model, with perfect clocks, 83% on time became 87. [The patch](../experiments/burst/beats.patch) is kept. |
+| Waves and checks at beats of the time of day | In the model, with perfect clocks, 83% on time became 87. |
 | Waves 40 ms apart; a slow peer asked last for 0.5 s, and not 0.1 | No gain in the model |
 | More calls for an idle core, or fewer for a busy one | 77 and 79% on time |
 | [Skipping the directory](skipping-the-directory.md), whose ranges have most of the checks | It still costs service. |

@@ -7,8 +7,12 @@ const (
 	leastCalls, mostCalls = 50, 2500
 	// A gathering lasts as long as it takes to earn gatheredCalls, within its bounds.
 	gatheredCalls = 20
-	// LeastGathering and MostGathering are those bounds.
-	LeastGathering, MostGathering = 20 * time.Millisecond, 50 * time.Millisecond
+)
+
+// The bounds of a gathering.
+const (
+	LeastGathering = 20 * time.Millisecond
+	MostGathering  = 50 * time.Millisecond
 )
 
 // Crowd bounds what a node spends on clients who would each call it many times a second, however many they are. A small call costs

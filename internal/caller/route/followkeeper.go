@@ -71,7 +71,7 @@ func (f *Follower) callFor(p *follow.Part, at place, crowded bool) (shared *foll
 			case len(call.needs) == protocol.MaxFollowAsks || call.alone != alone:
 			case slices.Contains(call.ranges, at.route.ID): // a range's parts go together, and then share their read check
 				return call, false
-			case shared == nil && !alone && !(crowded && slices.ContainsFunc(keepers[:i], f.isOpen)):
+			case shared == nil && !alone && (!crowded || !slices.ContainsFunc(keepers[:i], f.isOpen)):
 				shared = call
 			}
 		}

@@ -58,8 +58,8 @@ type node struct {
 	distance time.Duration
 	// heardAt is when it last said anything, and wroteAt that it had saved a piece.
 	heardAt, wroteAt time.Duration
-	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting may have one made at askAt.
-	reachedAt, askAt time.Duration
+	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting last had one made at askedAt, after askGap.
+	reachedAt, askedAt, askGap time.Duration
 	// shunnedUntil is a while after a courier said that it could not gather.
 	shunnedUntil time.Duration
 	doubts       doubts
@@ -182,9 +182,13 @@ func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
 func (r *Router) probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if n := call.node; now >= n.askAt && r.health.probe(call.Addr) {
-		// A node that is slow to answer has many clients waiting, so each asks ever more seldom.
-		n.askAt = now + min(max(leastStillness/2, now-max(call.started, n.heardAt, n.reachedAt)), flow.MaxPause)
+	n := call.node
+	if max(n.heardAt, n.reachedAt) >= n.askedAt {
+		n.askGap = leastStillness / 4
+	}
+	// A node that is slow to answer has many clients waiting, so each asks ever more seldom.
+	if gap := min(2*n.askGap, flow.MaxPause); now >= n.askedAt+gap && r.health.probe(call.Addr) {
+		n.askedAt, n.askGap = now, gap
 	}
 }
 

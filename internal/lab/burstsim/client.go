@@ -48,7 +48,7 @@ func (c *client) query(request route.Request, reading time.Duration, done func(*
 	d, deadline := &driver{client: c}, c.now+timeout
 	q := c.router.Query(d, request)
 	d.op, d.stepped = q, func() {
-		for q.Next() { //nolint:revive // the points are made up
+		for q.Next() { // the points are made up
 		}
 		if c.now > deadline {
 			q.Close(errTimeout)
