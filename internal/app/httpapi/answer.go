@@ -47,7 +47,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 	if lease.covered, lease.overhead = firstMemory, p.overhead; p.class == flow.Bulk {
 		lease.covered = queryMemory // nothing else bounds how many of these read ahead at once
 	}
-	v := visit{class: p.class, memory: lease.covered + p.memory, shun: shunning(r, false)}
+	v := visit{class: p.class, memory: lease.covered + p.memory, request: r}
 	if p.query != nil {
 		v.part = a.lane(p.query)
 	}

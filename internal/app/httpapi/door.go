@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,8 +33,8 @@ type visit struct {
 	// deadline is zero for a query.
 	deadline time.Time
 	memory   int
-	// shun may be nil.
-	shun func(time.Duration) (can bool)
+	// request, if set, may get its sender shunned.
+	request *http.Request
 }
 
 // admit gives the lease a place and memory, or else answers the request before anything is spent on it.
@@ -52,12 +53,10 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 	door := a.doors[v.class]
 	l.pass.StandAside() // a long request has had a place for its parsing
 	l.class = v.class
-	enter := door.Enter
-	// The handshakes may be all of readers, so they cost a write nothing.
-	if v.class != flow.Write && transport.HandshakesPileUp(ctx) {
-		enter = door.EnterSoon // each request that waits costs its sender a connection, and this process a handshake
-	}
-	if l.pass, err = enter(ctx, flow.Lane{Sender: auth.NameIn(ctx), Part: v.part}, v.deadline); err == nil {
+	from := admission.Origin{Sender: auth.NameIn(ctx), Addr: transport.AddrOf(ctx), ByMeter: v.request != nil && transport.NamesMeters(v.request)}
+	// Each request that waits costs its sender a connection, and this process a handshake. Those may be all of readers, so they cost a write nothing.
+	hurried := v.class != flow.Write && transport.HandshakesPileUp(ctx)
+	if l.pass, err = door.Enter(ctx, admission.Visit{Lane: flow.Lane{Sender: from.Sender, Part: v.part}, From: from, Hurried: hurried}, v.deadline); err == nil {
 		if l.growSoon(v.memory) == nil {
 			return nil
 		}
@@ -65,9 +64,10 @@ func (a *API) enter(ctx context.Context, l *lease, v visit) (err error) {
 		err = errors.New("its memory for requests is in use")
 	}
 	// A refusal that is held back costs a sender who does not wait another connection, so the port's brake comes first.
-	if v.shun == nil || !errors.Is(err, admission.ErrNoTurn) || !v.shun(door.Respite()) {
+	if v.request == nil || !errors.Is(err, admission.ErrNoTurn) || !transport.Shun(v.request, v.class == flow.Write, a.hasEnough(from, v.class)) {
 		door.PaceRefusal(ctx, v.deadline)
 	}
+	transport.AwaitRefusalsTurn(ctx)
 	return fmt.Errorf("%w: %w; try again, or try another node", ErrBusy, err)
 }
 
@@ -108,8 +108,27 @@ func (a *API) inTurn(ctx context.Context, l *lease, work func(context.Context, *
 	work(admission.WithTurn(ctx, l.turn), l.turn)
 }
 
-func shunning(r *http.Request, writes bool) func(time.Duration) bool {
-	return func(length time.Duration) bool { return transport.Shun(r, writes, length) }
+// hasEnough returns a test of whether so many of an origin's requests wait that no place will stand empty.
+// A read's first bytes do not tell its class, so it counts those at the other doors too.
+func (a *API) hasEnough(from admission.Origin, refused flow.Class) func() bool {
+	doors := a.doors[flow.Small : max(flow.Scan, refused)+1]
+	if refused == flow.Write {
+		doors = a.doors[flow.Write : flow.Write+1]
+	}
+	count := func() (waiting int) {
+		for _, door := range doors {
+			waiting += door.Waiting(from)
+		}
+		return waiting
+	}
+	// The door has just had no room for more than these, so more are tried only by degrees.
+	taken, since := count(), time.Now()
+	// A full line is two seconds of work. An eighth of it bridges the sender's pauses, and is soon gone after the flood.
+	plenty := max(taken/8, flow.ShortLine*(1+runtime.GOMAXPROCS(0)))
+	return func() bool {
+		waiting := count()
+		return waiting >= plenty || waiting >= taken+int(time.Since(since)/flow.QueueTarget)
+	}
 }
 
 // collectorOf stands in for a write's ranges, which are not known before its body is parsed.

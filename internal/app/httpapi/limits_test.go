@@ -44,7 +44,7 @@ func flood(g *gateway, class flow.Class) {
 	}
 	for range 1000 {
 		senders.Go(func() {
-			if pass, err := g.doors[class].Enter(ctx, lane, time.Now().Add(time.Hour)); err == nil {
+			if pass, err := g.doors[class].Enter(ctx, admission.Visit{Lane: lane}, time.Now().Add(time.Hour)); err == nil {
 				defer pass.End()
 				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					pass.Renew()

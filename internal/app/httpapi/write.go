@@ -43,7 +43,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	came, ctx := time.Now(), whileWanted(r.Context())
 	deadline, err := a.deadlineOf(ctx)
 	if err == nil {
-		err = a.enter(ctx, lease, visit{class: flow.Write, part: collectorOf(r), deadline: deadline, memory: writeOverhead, shun: shunning(r, true)})
+		err = a.enter(ctx, lease, visit{class: flow.Write, part: collectorOf(r), deadline: deadline, memory: writeOverhead, request: r})
 	}
 	atDoor := time.Since(came)
 	if err == nil && atDoor > flow.Late {

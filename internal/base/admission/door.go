@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ type Door struct {
 	window   flow.Window
 	refusals flow.Pace
 	parked   int
+	// waiting counts those in line.
+	waiting map[Origin]int
 	// ticking means that a timer will advance the window.
 	ticking bool
 }
@@ -41,7 +44,7 @@ func NewDoor(class flow.Class) *Door {
 	if class == flow.Small || class == flow.Scan {
 		window.Least /= 2
 	}
-	return &Door{class: class, epoch: time.Now().Add(-time.Second), window: window}
+	return &Door{class: class, epoch: time.Now().Add(-time.Second), window: window, waiting: map[Origin]int{}}
 }
 
 func (d *Door) at(t time.Time) time.Duration { return t.Sub(d.epoch) }
@@ -50,6 +53,7 @@ func (d *Door) now() time.Duration           { return time.Since(d.epoch) }
 // Pass is one request's place. It implements flow.Pass, and is safe for concurrent use.
 type Pass struct {
 	door *Door
+	from Origin
 	// The door's lock guards the rest.
 	ticket flow.Ticket
 	// allowed is the time that the request had when it came.
@@ -59,19 +63,25 @@ type Pass struct {
 	aside                          bool
 }
 
+// Origin is a token's name, the address that uses it, and whether it asks for meters.
+type Origin struct {
+	Sender  string
+	Addr    netip.Addr
+	ByMeter bool
+}
+
+// Visit is a request at a door.
+type Visit struct {
+	flow.Lane
+	From Origin
+	// Hurried has it refused unless its line is short.
+	Hurried bool
+}
+
 // Enter waits for a place until the deadline, or until ctx ends. The caller must End the pass.
-func (d *Door) Enter(ctx context.Context, lane flow.Lane, deadline time.Time) (*Pass, error) {
-	return d.enter(ctx, flow.Ticket{Lane: lane}, deadline)
-}
-
-// EnterSoon is Enter for a request that is refused unless its line is short.
-func (d *Door) EnterSoon(ctx context.Context, lane flow.Lane, deadline time.Time) (*Pass, error) {
-	return d.enter(ctx, flow.Ticket{Lane: lane, Hurried: true}, deadline)
-}
-
-func (d *Door) enter(ctx context.Context, ticket flow.Ticket, deadline time.Time) (*Pass, error) {
-	p := &Pass{door: d}
-	if err := p.await(ctx, ticket, deadline); err != nil {
+func (d *Door) Enter(ctx context.Context, v Visit, deadline time.Time) (*Pass, error) {
+	p := &Pass{door: d, from: v.From}
+	if err := p.await(ctx, flow.Ticket{Lane: v.Lane, Hurried: v.Hurried}, deadline); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -94,7 +104,11 @@ func (p *Pass) await(ctx context.Context, ticket flow.Ticket, deadline time.Time
 		granted := make(chan struct{})
 		p.ticket.Wake = func() { close(granted) }
 		d.keepTicking()
+		d.waiting[p.from]++
 		d.park(ctx, p.allowed, granted)
+		if d.waiting[p.from]--; d.waiting[p.from] == 0 {
+			delete(d.waiting, p.from)
+		}
 		at = d.now()
 	}
 	if p.ticket.Began = at; p.ticket.Granted() {
@@ -136,12 +150,11 @@ func (d *Door) keepTicking() {
 	})
 }
 
-// Respite returns how long the requests that already wait will keep the places busy, so that more need not even be read.
-func (d *Door) Respite() time.Duration {
+// Waiting returns how many requests of one origin are in line.
+func (d *Door) Waiting(from Origin) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	places := max(d.window.Width(), 1)
-	return min(d.window.Usual()/2*time.Duration(min(d.window.Waiting(), places))/time.Duration(places), flow.Late)
+	return d.waiting[from]
 }
 
 // RefusalCost is the time that one takes to earn.

@@ -44,7 +44,7 @@ func (s *shop) offer(lane flow.Lane, gap, length time.Duration, serve func(*Pass
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(gap) {
 		s.requests.Go(func() {
 			deadline := time.Now().Add(patience)
-			pass, err := s.Enter(context.Background(), lane, deadline)
+			pass, err := s.Enter(context.Background(), Visit{Lane: lane}, deadline)
 			if err == nil {
 				serve(pass)
 				pass.End()

@@ -22,6 +22,10 @@ func (s *site) flood(ctx context.Context) error {
 	}
 	writeShare := map[string]float64{"reads": 0, "writes": 1, "both": 0.5}[s.Load]
 	reads, writes := s.stream("reads", u.read), s.stream("writes", u.write)
+	connections := s.stream("connections", nil)
+	if h, ok := u.writer.(*target.HTTP); ok {
+		h.OnConnect(func() { connections.note(outcome{ended: s.now()}, nil) })
+	}
 	shares := map[*stream]float64{reads: 1 - writeShare, writes: writeShare}
 	peak := s.capacity(ctx, func(ctx context.Context) error {
 		if rand.Float64() < writeShare {
@@ -84,6 +88,9 @@ func (s *site) flood(ctx context.Context) error {
 			offered, served, recovery = offered+f.offered, served+f.served, max(recovery, each.normalAfter(low, usual))
 			s.show("half again", each, low)
 		}
+		settled := span{(high.from + high.to) / 2, high.to}
+		s.say("  %s: its second half served %.0f%% of peak, with %.0f new connections a second; the whole had %.0f", name,
+			100*(reads.in(settled).served+writes.in(settled).served)/best, connections.in(settled).served, connections.in(high).served)
 		s.judge(name+": offered by the driver", fmt.Sprintf("%.1f times", offered/peak), "within a tenth", offered >= 0.9*times*peak)
 		s.judge(name+": served", fmt.Sprintf("%.0f%% of peak", 100*served/best), "at least 90%", served >= 0.9*best)
 		s.atMost(fmt.Sprintf("%s: p99 of %d refusals", name, len(refusals[i])), percentile(refusals[i], 99), 100*time.Millisecond)

@@ -168,6 +168,8 @@ type figures struct {
 
 // in must follow the end of all requests.
 func (s *stream) in(during span) (f figures) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	var all []time.Duration
 	var served int
 	for _, o := range s.outcomes {

@@ -1,15 +1,12 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"meterline/internal/base/flow"
 )
 
 // Listen opens a port for a Server.
@@ -50,7 +47,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 		})
 		l.server.holders.add(sock)
 		open.Add(1)
-		for open.Load() > limit && l.server.idle.closeOldest() {
+		for open.Load() > limit && l.server.idle.closeOldest(int(limit/8)) {
 			continue
 		}
 		if open.Load() > limit {
@@ -80,51 +77,4 @@ func (s *Server) makeRoomFor(newcomer *socket) {
 func (s *socket) evict() {
 	s.onClose()
 	go s.Close()
-}
-
-// idleSockets lists the connections that are waiting for an HTTP request, the longest idle first.
-type idleSockets struct {
-	mu      sync.Mutex
-	sockets list.List
-}
-
-// idleness is a socket's part in that.
-type idleness struct {
-	place *list.Element
-	since time.Duration
-}
-
-func (i *idleSockets) note(sock *socket, idle bool) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if sock.idle.place != nil {
-		i.sockets.Remove(sock.idle.place)
-	}
-	if sock.idle.place = nil; idle {
-		sock.idle = idleness{i.sockets.PushBack(sock), now()}
-	}
-}
-
-// putFirst makes an idle socket the next to be closed for room.
-func (i *idleSockets) putFirst(sock *socket) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if sock.idle.place != nil {
-		i.sockets.MoveToFront(sock.idle.place)
-		sock.idle.since = now() - flow.Silence
-	}
-}
-
-// closeOldest spares a connection that has hardly had time to speak.
-func (i *idleSockets) closeOldest() (closed bool) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	oldest := i.sockets.Front()
-	if oldest == nil || now()-oldest.Value.(*socket).idle.since < flow.Silence {
-		return false
-	}
-	sock := i.sockets.Remove(oldest).(*socket)
-	sock.idle.place = nil
-	sock.evict()
-	return true
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 )
 
 const (
@@ -66,6 +67,7 @@ type Server struct {
 	idle        idleSockets
 	holders     holders
 	older       olderClients
+	stiles      stiles
 	// writeMemory is the part of memory that writes hold.
 	memory, writeMemory atomic.Int64
 
@@ -82,7 +84,7 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxCallMemory = cmp.Or(config.MaxCallMemory, admission.MinBudget.Calls())
 	config.Gate, config.Logger = cmp.Or(config.Gate, admission.NewGate()), cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, handshakes: newHandshakes(config.Gate, config.MaxConnections/2), holders: holders{sockets: map[netip.Addr]*list.List{}}}
-	s.shunned.until = map[flooder]time.Duration{}
+	s.shunned.bans, s.shunned.shortest = map[flooder]*ban{}, flow.Late
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.calls, s.dropCalls = context.WithCancel(s.ctx)
 	var requests context.Context

@@ -2,15 +2,18 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,7 +23,7 @@ import (
 )
 
 // A refusal through net/http costs a tenth of a small read, so at ten times capacity the cores would do little else. A sender whose
-// requests are being refused is therefore shunned until its door has room again: its requests are answered by their first bytes,
+// requests are being refused is therefore shunned: while enough of them wait at the door, the rest are answered by their first bytes,
 // for little more than the system calls. The connection stays open, since a new one costs several refusals, and with TLS dozens.
 
 const (
@@ -28,17 +31,24 @@ const (
 	// then opens more connections, which is dearer. So each of those earns promptPerConnection answers at once, up to mostPrompt.
 	// While handshakes pile up, few new connections get this far, and all answers are prompt.
 	shunnedWait, promptPerConnection, mostPrompt = time.Second, 1000, 100_000
+	// Held refusals are heldGap apart on each core, unless that would keep one for over longestHold.
+	heldGap, longestHold = time.Millisecond, 3 * time.Second
 	// maxShunnedBody is the most that is read only to be dropped.
 	maxShunnedBody = 4 << 20
 	maxShunned     = 4096
 )
 
-// flooder is an address and a token, and whether it is their writes or their reads that are too many.
+// flooder is an address and a token, and the kind of their requests that are too many.
 type flooder struct {
-	addr   netip.Addr
-	token  uint64
-	writes bool
+	addr            netip.Addr
+	token           uint64
+	writes, byMeter bool
 }
+
+// NamesMeters tells the reads that are mostly small from the rest, so that a flood of one kind does not get the other refused.
+func NamesMeters(r *http.Request) bool { return namesMeters([]byte(r.RequestURI)) }
+
+func namesMeters(target []byte) bool { return bytes.Contains(target, []byte("meter=")) }
 
 // tokenOf hashes both places where a request can have its token.
 func tokenOf(r *http.Request) uint64 {
@@ -56,64 +66,98 @@ func hashToken(authorization, target []byte) uint64 {
 }
 
 type shunned struct {
-	mu    sync.Mutex
-	until map[flooder]time.Duration
-	// last is the latest of those.
-	last   time.Duration
+	// shortest is the least length of a ban.
+	shortest time.Duration
+	held     atomic.Int64
+
+	mu   sync.Mutex
+	bans map[flooder]*ban
+	// last is when the latest of those ends.
+	last   atomic.Int64
 	prompt int
 	// refusals counts those of both kinds. While they are few, nobody is shunned.
-	refusals flow.Pace
+	refusals refusalRate
+	// cost is admission.RefusalCost, which takes a lock of the runtime's.
+	cost time.Duration
 }
 
-// Shun has the server refuse requests like this one for a while, unread. A connection whose last request was let in is spared.
+// ban lasts for as long as its own refusals are many.
+type ban struct {
+	until    time.Duration
+	refusals refusalRate
+	enough   func() bool
+}
+
+type refusalRate struct{ flow.Pace }
+
+// tooMany notes a refusal.
+func (r *refusalRate) tooMany(at, cost time.Duration) bool {
+	r.Spend(at, cost, flow.MaxPause)
+	return r.Next() > at
+}
+
+// Shun has the server refuse requests like this one unread, whenever enough reports true. A connection whose last request was let in is spared.
 // It reports false if such a request cannot be told by its first bytes.
-func Shun(r *http.Request, writes bool, length time.Duration) (can bool) {
+func Shun(r *http.Request, writes bool, enough func() bool) (can bool) {
 	c, served := r.Context().Value(connKey{}).(*webConn)
 	begins := func(prefix string) bool { return strings.HasPrefix(r.Method+" "+r.RequestURI, prefix) }
 	if !served || r.ContentLength < 0 || r.ContentLength > maxShunnedBody || r.Header.Get("Expect") != "" || !writes && !slices.ContainsFunc(readStarts, begins) {
 		return false
 	}
 	c.spared = false
-	s, from := &c.server.shunned, flooder{c.sock.holding.addr, tokenOf(r), writes}
+	s, from := &c.server.shunned, flooder{c.sock.holding.addr, tokenOf(r), writes, NamesMeters(r)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.tooMany() {
+	at := now()
+	if s.cost = admission.RefusalCost(); !s.refusals.tooMany(at, s.cost) {
 		return true
 	}
-	if until, known := s.until[from]; known || len(s.until) < maxShunned {
-		s.until[from] = max(until, now()+length)
-		s.last = max(s.last, s.until[from])
-	} else {
-		maps.DeleteFunc(s.until, func(_ flooder, until time.Duration) bool { return until <= now() })
+	if len(s.bans) == maxShunned {
+		maps.DeleteFunc(s.bans, func(_ flooder, b *ban) bool { return b.until <= at })
+	}
+	if s.bans[from] == nil && len(s.bans) < maxShunned {
+		s.bans[from] = new(ban)
+	}
+	if b := s.bans[from]; b != nil {
+		b.enough = enough
+		s.extend(b, at+s.shortest)
 	}
 	return true
 }
 
-// tooMany notes a refusal.
-func (s *shunned) tooMany() bool {
-	at := now()
-	s.refusals.Spend(at, admission.RefusalCost(), flow.Late)
-	return s.refusals.Next() > at
+func (s *shunned) extend(b *ban, until time.Duration) {
+	b.until = max(b.until, until)
+	s.last.Store(max(s.last.Load(), int64(b.until)))
 }
 
-func (s *shunned) any() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return now() < s.last
-}
+func (s *shunned) any() bool { return int64(now()) < s.last.Load() }
 
 // has also reports whether the answer is to be prompt.
 func (s *shunned) has(from flooder, newConnection bool) (has, prompt bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now() >= s.until[from] {
+	at, b := now(), s.bans[from]
+	if b == nil || at >= b.until || !b.enough() {
 		return false, false
 	}
-	if s.tooMany(); newConnection {
+	if s.refusals.tooMany(at, s.cost); b.refusals.tooMany(at, s.cost) {
+		s.extend(b, b.refusals.Next()+s.shortest)
+	}
+	if newConnection {
 		s.prompt = min(s.prompt+promptPerConnection, mostPrompt)
 	}
 	prompt, s.prompt = s.prompt > 0, max(s.prompt-1, 0)
 	return true, prompt
+}
+
+// hold keeps a refusal back, and the longer the more are kept, so that thousands of connections cannot fill the cores either.
+func (s *shunned) hold(ctx context.Context) {
+	defer s.held.Add(-1)
+	crowd := time.Duration(s.held.Add(1)) * heldGap / time.Duration(runtime.GOMAXPROCS(0))
+	select {
+	case <-time.After(min(max(shunnedWait, crowd), longestHold)):
+	case <-ctx.Done():
+	}
 }
 
 // sheds reports whether start begins a request of a shunned sender, which it has then answered.
@@ -125,20 +169,18 @@ func (c *webConn) sheds(start []byte) (shed bool, err error) {
 	if !plain {
 		return false, nil
 	}
-	has, prompt := c.server.shunned.has(flooder{c.sock.holding.addr, g.token, g.writes}, !c.used)
+	has, prompt := c.server.shunned.has(flooder{c.sock.holding.addr, g.token, g.writes, g.byMeter}, !c.used)
 	if !has {
 		return false, nil
 	}
 	if c.server.idle.putFirst(c.sock); !prompt && !c.server.handshakes.crowded() {
-		select {
-		case <-time.After(shunnedWait):
-		case <-c.server.ctx.Done():
-		}
+		c.server.shunned.hold(c.server.ctx)
 	}
+	c.server.stiles.refused.Pass(unreadCost)
 	if refuser, ok := c.server.config.HTTP.(Refuser); ok {
 		refuser.CountUnread(g.writes)
 	}
-	if err = c.SetDeadline(time.Now().Add(httpIdleTimeout)); err == nil && g.unread > 0 {
+	if err = c.idleAnew(); err == nil && g.unread > 0 {
 		err = c.discard(g.unread)
 	}
 	if err == nil {
@@ -164,8 +206,8 @@ func (c *webConn) discard(bytes int) error {
 
 // glance is all that a refusal needs of a request.
 type glance struct {
-	writes bool
-	token  uint64
+	writes, byMeter bool
+	token           uint64
 	// unread is the bytes of its body that have yet to be read.
 	unread int
 	manner
@@ -179,19 +221,23 @@ var (
 	lineEnd     = []byte("\r\n")
 )
 
+func beginsWrite(start []byte) bool {
+	return slices.ContainsFunc(writeStarts, func(prefix string) bool { return bytes.HasPrefix(start, []byte(prefix)) })
+}
+
 // glanceAt reports false unless start has the whole head of a read or a write, and nothing of a later
 // request. It leaves to net/http all that is unusual, since the two must agree on where a request ends.
 func glanceAt(start []byte) (g glance, plain bool) {
 	line, rest, whole := bytes.Cut(start, lineEnd)
 	begins := func(prefix string) bool { return bytes.HasPrefix(line, []byte(prefix)) }
-	g.writes, g.closes = slices.ContainsFunc(writeStarts, begins), bytes.HasSuffix(line, []byte(" HTTP/1.0"))
+	g.writes, g.closes = beginsWrite(line), bytes.HasSuffix(line, []byte(" HTTP/1.0"))
 	if !g.writes && !slices.ContainsFunc(readStarts, begins) || !g.closes && !bytes.HasSuffix(line, []byte(" HTTP/1.1")) {
 		return g, false
 	}
 	target, authorization := line[:len(line)-len(" HTTP/1.1")], []byte(nil)
 	for sized, named := false, false; whole && bytes.IndexByte(line, '\n') < 0; {
 		if line, rest, whole = bytes.Cut(rest, lineEnd); whole && len(line) == 0 {
-			g.unread, g.token = g.unread-len(rest), hashToken(authorization, target)
+			g.unread, g.token, g.byMeter = g.unread-len(rest), hashToken(authorization, target), namesMeters(target)
 			return g, g.unread >= 0
 		}
 		name, value, isField := bytes.Cut(line, []byte(":"))

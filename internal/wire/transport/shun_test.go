@@ -10,7 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 )
 
 // webSender speaks HTTP on one connection.
@@ -48,11 +52,17 @@ type shunning struct {
 	handled, unread atomic.Int64
 }
 
+func always() bool { return true }
+
 func (s *shunning) CountUnread(bool) { s.unread.Add(1) }
 
 func (s *shunning) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	bans := &r.Context().Value(connKey{}).(*webConn).server.shunned
+	bans.mu.Lock()
+	bans.shortest = time.Hour
+	bans.mu.Unlock()
 	for i := 0; i < 100_000 && strings.HasPrefix(r.URL.RawQuery, "flood"); i++ {
-		Shun(r, r.Method == http.MethodPost, time.Hour)
+		Shun(r, r.Method == http.MethodPost, always)
 	}
 	s.handled.Add(1)
 }
@@ -91,6 +101,7 @@ func TestAShunnedSenderIsRefusedUnreadAndNobodyElse(t *testing.T) {
 		reader.want(ok, "POST /write", alice, "x")
 		writer.want(ok, "GET /v1/points", bob, "")
 		earlier.want(ok, "GET /v1/points", alice, "")
+		fresh().want(ok, "GET /v1/points?meter=1", alice, "")
 		fresh().want(ok, "GET /health", alice, "")
 		for _, s := range senders {
 			s.conn.Close()
@@ -121,7 +132,7 @@ func TestTheBodyOfAPipelinedRequestIsNotTakenForARequest(t *testing.T) {
 }
 
 func TestOnlyNewConnectionsEarnPromptRefusals(t *testing.T) {
-	s := shunned{until: map[flooder]time.Duration{{}: now() + time.Hour}}
+	s := shunned{bans: map[flooder]*ban{{}: {until: now() + time.Hour, enough: always}}}
 	prompt := 0
 	for i := range 5 * promptPerConnection {
 		if _, is := s.has(flooder{}, i == 10 || i == 20); is {
@@ -153,8 +164,32 @@ func FuzzAGlanceAgreesWithNetHTTP(f *testing.F) {
 		if err != nil {
 			return // it would have been refused too
 		}
-		if r.ContentLength != int64(in.Buffered()+g.unread) || r.Close && !g.closes || g.writes != (r.Method == http.MethodPost) || g.token != tokenOf(r) {
+		if r.ContentLength != int64(in.Buffered()+g.unread) || r.Close && !g.closes || g.writes != (r.Method == http.MethodPost) || g.token != tokenOf(r) || g.byMeter != NamesMeters(r) {
 			t.Errorf("%+v, where net/http has %+v and %d bytes of its body", g, r, in.Buffered())
+		}
+	})
+}
+
+func TestABanLastsWhileItsOwnRefusalsAreMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flooding, light, enough := flooder{token: 1}, flooder{token: 2}, true
+		s := shunned{shortest: flow.Late, cost: admission.RefusalGap, bans: map[flooder]*ban{}}
+		for _, from := range []flooder{flooding, light} {
+			s.bans[from] = &ban{until: now() + s.shortest, enough: func() bool { return enough }}
+			s.bans[from].refusals.Spend(now(), 0, -time.Hour) // a bubble's clock is before the zero value's
+		}
+		refuses := func(from flooder) bool { has, _ := s.has(from, false); return has }
+		for i := range 1000 {
+			if time.Sleep(time.Millisecond); !refuses(flooding) || i%50 == 0 && refuses(light) != (i < 100) {
+				t.Fatalf("after %d ms, the wrong sender is refused", i)
+			}
+		}
+		if enough = false; refuses(flooding) {
+			t.Error("a request is refused while its door has room")
+		}
+		enough = true
+		if time.Sleep(time.Second); refuses(flooding) {
+			t.Error("the ban outlasts the flood")
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ type webConn struct {
 	started func()
 	// between means that the next read begins a request, used that there has been one, and spared that it was not refused for load.
 	between, used, spared bool
+	// idledAt is when idleAnew last moved the deadlines, or zero while they are net/http's.
+	idledAt time.Duration
 }
 
 // secureWebConn is a webConn with TLS.
@@ -83,6 +86,14 @@ func socketOf(ctx context.Context) *socket {
 	return nil
 }
 
+// AddrOf takes a request's context, and returns the zero Addr unless the request came to a Server.
+func AddrOf(ctx context.Context) (from netip.Addr) {
+	if sock := socketOf(ctx); sock != nil {
+		from = sock.holding.addr
+	}
+	return from
+}
+
 // noteState is the http.Server's ConnState.
 func noteState(conn net.Conn, state http.ConnState) {
 	c := asWebConn(conn)
@@ -96,26 +107,48 @@ func (c *webConn) Read(p []byte) (int, error) {
 	}
 	c.between = false
 	c.started()
-	// Clients keep connections that they dialled and then did not need. Closing one early could meet its first request.
-	unused := !c.used
-	if unused {
-		_ = c.SetReadDeadline(time.Now().Add(httpIdleTimeout))
+	// Clients keep spare connections that they have never used, and a write fails if it meets the closing of one.
+	if !c.used {
+		_ = c.idleAnew() // the read fails too
 	}
-	for again := unused; ; again = true {
+	for {
 		n, err := c.Conn.Read(p)
 		if err != nil {
+			c.server.stiles.ended.Pass(closingCost)
 			return n, err
 		}
 		shed, err := c.sheds(p[:n])
+		if !shed {
+			if beginsWrite(p[:n]) {
+				c.server.idle.noteWriter(c.sock)
+			}
+			c.server.stiles.arrived.Pass(headersCost)
+			shed, err = c.sheds(p[:n]) // those before it may have taken the room
+		}
 		if c.used = true; err != nil {
 			return 0, err
 		} else if !shed {
-			if c.spared = true; again {
-				err = errors.Join(c.SetReadDeadline(time.Now().Add(handshakeTimeout)), c.SetWriteDeadline(time.Time{}))
-			}
-			return n, err
+			return n, c.handOver()
 		}
 	}
+}
+
+// handOver readies the connection for net/http to read a request.
+func (c *webConn) handOver() error {
+	if c.spared = true; c.idledAt == 0 {
+		return nil
+	}
+	c.idledAt = 0
+	return errors.Join(c.SetReadDeadline(time.Now().Add(handshakeTimeout)), c.SetWriteDeadline(time.Time{}))
+}
+
+// idleAnew gives the connection about the time of an idle one. Moving its timers for each refusal would add much to the cost.
+func (c *webConn) idleAnew() error {
+	if c.idledAt != 0 && now()-c.idledAt < handshakeTimeout {
+		return nil
+	}
+	c.idledAt = now()
+	return c.SetDeadline(time.Now().Add(httpIdleTimeout))
 }
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.

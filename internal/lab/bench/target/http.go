@@ -49,6 +49,17 @@ func (h *HTTP) LimitConnections(total int) {
 	h.client.Transport.(*http.Transport).MaxConnsPerHost = total / len(h.addrs)
 }
 
+// OnConnect has each new connection reported.
+func (h *HTTP) OnConnect(opened func()) {
+	h.client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if err == nil {
+			opened()
+		}
+		return conn, err
+	}
+}
+
 // Reconnect gives each request a new connection, from the given address.
 func (h *HTTP) Reconnect(from net.IP) {
 	t := h.client.Transport.(*http.Transport)
