@@ -17,6 +17,9 @@ func inbox(t *testing.T, security Security) (ServerConfig, <-chan []byte) {
 }
 
 // Senders that write for themselves must neither block nor reorder when the socket fills.
+// The socket must not stay full for peerSilence.
+//
+//stage:deadlines
 func TestPushKeepsOrderPastAFullSocket(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		const messages = 1000
@@ -29,13 +32,13 @@ func TestPushKeepsOrderPastAFullSocket(t *testing.T) {
 		mesh := NewMesh(security, nil)
 		defer mesh.Close()
 		mesh.Queue(n.addr, LaneBulk, []byte{0}).Do()
-		<-received
+		receive(t, received)
 		for i := range messages {
 			mesh.Queue(n.addr, LaneBulk, noise()[i:][:20_000]).Do()
 		}
 		close(release)
 		for i := range messages {
-			if !bytes.Equal(<-received, noise()[i:][:20_000]) {
+			if !bytes.Equal(receive(t, received), noise()[i:][:20_000]) {
 				t.Fatalf("message %d is not the one that was sent", i)
 			}
 		}

@@ -61,6 +61,10 @@ func (s *socket) behind() bool {
 func (s *socket) cause(err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// The kernel gives the reason once. If the reader had it, a write finds only a broken pipe.
+	if _, told := errors.AsType[syscall.Errno](err); told && errors.Is(s.failure, syscall.EPIPE) {
+		return err
+	}
 	return cmp.Or(s.failure, err)
 }
 
