@@ -45,7 +45,31 @@ Sixteen gateways, each on a reader's machine of eight cores, with TLS on both si
 At 10,000, 99.5% were served and 95% on time; nearly all of the rest were on one machine, whose driver was itself late. **The target, all served and 99% on time, is missed.**
 
 The reader's machine is the limit. It passes 2.6 GB/s through its loopback, and used 6.7 cores where the host throttles from about five. TLS and the socket are 45% of the gateway's 3.4 cores, and 55% of the reader's 2.7.
-Compressing would cost about what it saves. Plain HTTP on the gateway's loopback should save 1.5 cores. It is not built, since tokens would then cross a socket in the clear.
+Compressing would cost about what it saves.
 
 The benchmark's own reader had taken new memory for each batch, and reusing that halved its CPU for large answers.
 Skipping the map of an Arrow batch's names while they ascend gained nothing that could be measured.
+
+## Plain HTTP on loopback
+
+A `daily` answer has 140,000 points on average, or 2.2 MB. Decoding them, one copy and the socket should cost about 0.65 ms (calculated). The gateways above took 2.7.
+In a local profile, encrypting took 18%, four copies 15%, and the rest was flat. Two of those copies are for TLS. **The driver's checking is not the limit:** it took 2 to 3% of the driver, where decrypting took 21% and copies 15%.
+
+So a gateway that listens on loopback now takes `--plain-http`. It is off by default, as a reader then gives its token to whatever holds the port.
+Cells are ms of CPU a query, at 300 `daily` queries a second with 40,000 meters and five nodes with TLS. The three rounds ran in turn on a machine whose load changed, so compare within a column.
+
+| | the gateway | the driver |
+|---|---|---|
+| 95adf3b3 | 1.02, 2.97, 2.59 | 0.85, 2.61, 2.15 |
+| Now, with TLS | 1.28, 2.45, 3.20 | 1.04, 2.23, 2.56 |
+| With `--plain-http` | 1.11, 1.81, 2.17 | 0.76, 1.28, 1.55 |
+
+The flag saves the gateway 14 to 32%, and the driver 27 to 43%. The gateway's first two rows are the same work, so they show the noise. The driver also finds where a series ends by blocks now, which took that from 7% of its profile to under 4%.
+Without TLS, the gateway spends 27% in writing to the socket, 18% on Arrow's batches, 15% on decoding and 6% on waking threads.
+
+These gained nothing that could be measured:
+
+- Batches of 16,384 or 8,192 rows, to stay within a core's cache. Their CPU was the same or more in three rounds.
+- [Sending times that repeat a whole series as one LZ4 match](../experiments/columnar-libraries/repeated-series.patch). Few meters have both the same clock and no gap, so a feeder's hour fell only from 16.2 bytes a point to 15.9, and its five minutes from 17.3 to 14.7.
+
+Building columns in the batch itself would save one copy, or 3% of the profile, and was not built.

@@ -110,6 +110,14 @@ func TestAGatewayServesAllWithCredentialsThatAreNoPeers(t *testing.T) {
 	check(t, as("delete", "--meter", "1", "--yes").is(0))
 	check(t, meterline(t, "node", "--dir", t.TempDir(), "--listen", freeAddr(t), "--credentials", own).is(1, "a node needs the folder named"))
 
+	plain := *c.startGateway(visitor, "--credentials", own, "--plain-http")
+	unasked := *g
+	plain.scheme, unasked.scheme = "http", "http"
+	eventually(t, "a plain query", func() error { return plain.get("/v1/status", admin...).is(http.StatusOK) })
+	check(t, plain.get("/v1/status").is(http.StatusUnauthorized))
+	check(t, expect(unasked.get("/v1/status", admin...).code != http.StatusOK, "a gateway takes plain HTTP unasked"))
+	check(t, meterline(t, "gateway", "--listen", "0.0.0.0:0", "--credentials", own, "--plain-http").is(1, "in the clear"))
+
 	check(t, os.WriteFile(filepath.Join(own, "token"), []byte(secret(t, c.secrets, "read", "token")), 0o600))
 	reading := c.startGateway(visitor, "--credentials", own)
 	eventually(t, "a query", func() error { return reading.get("/v1/status", admin...).is(http.StatusOK) })

@@ -24,7 +24,8 @@ Beyond loopback it needs --credentials. SIGHUP reloads the tokens and certificat
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8419", "the `HOST:PORT` to listen on")
 	flags.StringVar(&config.Cluster, "cluster", "", "refuse any cluster but the one with this `id`")
 	flags.StringVar(&config.Credentials, "credentials", "", "the gateway `folder` made by 'meterline credentials'")
-	fromEnvironment(flags, "addr", "listen", "cluster", "credentials")
+	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "take HTTP without TLS too; only with a loopback --listen")
+	fromEnvironment(flags, "addr", "listen", "cluster", "credentials", "plain-http")
 	return serving(cmd, func(ctx context.Context, d daemon) error {
 		config.Logger, config.Memory, config.Reload = d.logger, d.memory, d.reload
 		return gateway.Run(ctx, config)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -30,6 +31,9 @@ type Config struct {
 	Cluster string
 	// Credentials is the gateway's folder. It checks its callers' tokens itself, and calls nodes with its own.
 	Credentials string
+	// PlainHTTP takes HTTP without TLS too, on loopback. That saves about a quarter of the CPU of large answers here, and more in the reader. It is off
+	// since a reader then gives its token to whatever holds the port. Use it where all of a machine's users are trusted; see journal/gateway.md.
+	PlainHTTP bool
 	// Reload says when to read Credentials again.
 	Reload  <-chan os.Signal
 	Memory  admission.Budget
@@ -44,6 +48,9 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger, config.Memory = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Memory, admission.DefaultBudget())
 	if err := auth.CheckListen(config.Listen, config.Credentials); err != nil {
 		return err
+	}
+	if config.PlainHTTP && !auth.OnLoopback(config.Listen) {
+		return fmt.Errorf("refusing --plain-http on %s, as tokens would cross the network in the clear: listen on 127.0.0.1", config.Listen)
 	}
 	security, guard, err := auth.ForGateway(config.Credentials)
 	if err != nil {
@@ -81,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
 	api.AddSQL()
-	served.Other = postgres(api, db, guard, security.ListenTLS, config.Memory).Serve
+	served.Other, served.AlsoPlain = postgres(api, db, guard, security.ListenTLS, config.Memory).Serve, config.PlainHTTP
 	port := transport.NewServer(served)
 	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)
 	failed := make(chan error, 1)

@@ -87,6 +87,7 @@ func storeFlags(f *pflag.FlagSet, c *Config) {
 	f.Func("split-bytes", "`size` at which a local cluster splits a range", nodeArg(splitFlag))
 	f.BoolVar(&c.HTTPOnly, "http-only", false, "use no Go client, so that --binary or --addr may be of another release")
 	f.StringSliceVar(&c.HTTPAddrs, "http-addr", nil, "send HTTP requests here, and not to the nodes")
+	f.BoolVar(&c.PlainHTTP, "plain-http", false, "send them without TLS, to a gateway on this machine that has that flag")
 	f.StringVar(&c.Gateway, "gateway", "", "start this `command`, send it the HTTP requests and count its CPU; {program}, {nodes} and {listen} are filled in")
 	f.IntSliceVar(&c.PIDs, "pid", nil, "count these processes' CPU with the nodes' (Linux)")
 }

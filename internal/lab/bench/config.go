@@ -59,6 +59,7 @@ type Config struct {
 	// Any Meterline cluster.
 	HTTPOnly  bool
 	HTTPAddrs []string
+	PlainHTTP bool
 	Gateway   string
 	PIDs      []int
 	// Peer is a VictoriaMetrics program or address.

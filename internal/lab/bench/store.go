@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -112,6 +113,11 @@ func (s *store) connect(c *Config, addrs []string) error {
 	} else if c.Gateway != "" {
 		if s.fronts, err = freeLoopbackAddrs(1); err != nil {
 			return err
+		}
+	}
+	if c.PlainHTTP {
+		if security.DialTLS = nil; slices.ContainsFunc(s.fronts, func(addr string) bool { return !auth.OnLoopback(addr) }) {
+			return errors.New("--plain-http is only for a loopback --http-addr")
 		}
 	}
 	s.http = target.NewHTTP(s.fronts, security.Token, auth.OrGateway(security).DialTLS)

@@ -139,6 +139,12 @@ func CheckListen(listen, credentials string) error {
 	return nil
 }
 
+// OnLoopback reports whether only this machine can reach a HOST:PORT.
+func OnLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr) // which is empty if addr is wrong
+	return isLoopback(host)
+}
+
 // isLoopback asks no resolver, whose answer someone else may control.
 func isLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)

@@ -61,6 +61,8 @@ func (l *divertingListener) sort(sock *socket) {
 	keep := context.AfterFunc(l.closed, func() { _ = sock.Close() })
 	first, err := sock.firstByte()
 	s.idle.note(sock, false)
+	const tlsHandshake = 22
+	sock.plain = s.config.AlsoPlain && first != tlsHandshake
 	switch {
 	case !keep() || err != nil:
 	case first == 0:

@@ -36,6 +36,8 @@ type ServerConfig struct {
 	HTTP     http.Handler
 	// Other takes the connections whose first byte is zero, as in PostgreSQL's protocol, and in neither HTTP nor TLS.
 	Other ConnHandler
+	// AlsoPlain, with Other, serves HTTP without TLS to those who do not begin a handshake.
+	AlsoPlain bool
 
 	// Gate gives TLS handshakes their turns.
 	Gate *admission.Gate

@@ -24,6 +24,8 @@ type socket struct {
 	idle    idleness
 	holding holding
 	turn    atomic.Pointer[handshake]
+	// plain spares it its server's TLS.
+	plain bool
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding

@@ -58,7 +58,7 @@ func (l *webListener) Accept() (net.Conn, error) {
 	}
 	l.starting.Add(1)
 	c := &webConn{Conn: conn, sock: socketUnder(conn), server: l.server, started: sync.OnceFunc(l.starting.Done)}
-	if l.tls == nil {
+	if l.tls == nil || c.sock.plain {
 		return c, nil
 	}
 	c.Conn = tls.Server(conn, l.tls)

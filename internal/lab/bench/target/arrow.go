@@ -1,8 +1,10 @@
 package target
 
 import (
+	"bytes"
 	"io"
 	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -66,6 +68,20 @@ type nameColumn struct {
 
 func (c *nameColumn) at(row int) string { return c.names.Value(int(c.indexes[row])) }
 
+// runLength counts the indexes that begin a list and are all the same. It compares blocks, each with itself moved by one.
+func runLength(indexes []int32) int {
+	n := 1
+	for _, block := range [...]int{256, 16} {
+		for n+block <= len(indexes) && bytes.Equal(arrow.GetBytes(indexes[n:n+block]), arrow.GetBytes(indexes[n-1:n-1+block])) {
+			n += block
+		}
+	}
+	for n < len(indexes) && indexes[n] == indexes[0] {
+		n++
+	}
+	return n
+}
+
 func addRecords(records arrow.RecordBatch, sink workload.Sink) error {
 	unexpected := func() error { return garbled("the Arrow schema is %v", records.Schema()) }
 	if records.NumCols() != 5 {
@@ -89,16 +105,20 @@ func addRecords(records arrow.RecordBatch, sink workload.Sink) error {
 		return unexpected()
 	}
 	times := arrow.GetData[int64](arrow.GetBytes(stamps.Values()))
-	feeders, meters, channels := names[0].indexes, names[1].indexes, names[2].indexes
-	for start, end := 0, 0; start < len(times); start = end {
-		for end < len(times) && feeders[end] == feeders[start] && meters[end] == meters[start] && channels[end] == channels[start] {
-			end++
+	var ends [len(names)]int
+	for start := 0; start < len(times); {
+		for i := range ends {
+			if ends[i] == start {
+				ends[i] += runLength(names[i].indexes[start:len(times)])
+			}
 		}
+		end := slices.Min(ends[:])
 		series, err := parseSeries(names[0].at(start), names[1].at(start), names[2].at(start))
 		if err != nil {
 			return err
 		}
 		sink.Add(series, times[start:end], values.Values()[start:end])
+		start = end
 	}
 	return nil
 }
