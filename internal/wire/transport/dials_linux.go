@@ -37,3 +37,12 @@ func ignoreDials(listener int, from []netip.Addr) error {
 	program = append(program, keep)
 	return unix.SetsockoptSockFprog(listener, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }
+
+// unaccepted returns how many connections wait for a listener.
+func unaccepted(listener int) int {
+	info, err := unix.GetsockoptTCPInfo(listener, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Unacked)
+}

@@ -52,3 +52,35 @@ func TestOnlyNewConnectionsOfAnIgnoredAddressWait(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddressThatFillsTheBacklogIsIgnoredUntilItDrains(t *testing.T) {
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	h, flooder, told := newHandshakes(nil, 0), netip.MustParseAddr("127.0.0.1"), make(chan []netip.Addr, 2)
+	h.guard(listener)
+	h.ignore = func(from []netip.Addr) { told <- from }
+	accept := func(count int) {
+		for range count {
+			conn, err := listener.Accept()
+			must(t, err)
+			must(t, conn.Close())
+			h.accepted(flooder)
+		}
+	}
+	for range longBacklog {
+		newWebSender(t, Security{}, listener.Addr().String())
+	}
+	if accept(backlogSample); len(told) > 0 {
+		t.Fatal("a short backlog had it ignored")
+	}
+	for range 2 * backlogSample {
+		newWebSender(t, Security{}, listener.Addr().String())
+	}
+	if accept(backlogSample); len(told) != 1 || (<-told)[0] != flooder {
+		t.Fatal("it is not ignored")
+	}
+	if accept(longBacklog); len(receive(t, told)) > 0 {
+		t.Error("it is still ignored")
+	}
+}

@@ -48,6 +48,7 @@ type handshakes struct {
 	// ignored is the addresses that are to dial no more until their lines are empty. ignore is told of each change.
 	ignored []netip.Addr
 	ignore  func([]netip.Addr)
+	backlog
 }
 
 type dialer struct {
@@ -65,7 +66,7 @@ type handshake struct {
 }
 
 func newHandshakes(gate *admission.Gate, room int) *handshakes {
-	return &handshakes{gate: gate, room: room, lines: map[dialer]*list.List{}, ignore: func([]netip.Addr) {}}
+	return &handshakes{gate: gate, room: room, lines: map[dialer]*list.List{}, ignore: func([]netip.Addr) {}, backlog: backlog{length: func() int { return 0 }}}
 }
 
 // HandshakesPileUp takes a request's context, and reports whether new connections have lately been a burden to its Server.
@@ -175,7 +176,7 @@ func (h *handshakes) next() (s *handshake) {
 func (h *handshakes) holdBack(addr netip.Addr) {
 	if len(h.ignored) < mostIgnored && !slices.Contains(h.ignored, addr) {
 		h.ignored = append(h.ignored, addr)
-		h.ignore(h.ignored)
+		h.tellKernel()
 	}
 }
 
@@ -183,7 +184,7 @@ func (h *handshakes) forget(from dialer) {
 	delete(h.lines, from)
 	if at := slices.Index(h.ignored, from.addr); at >= 0 && !from.peer {
 		h.ignored = slices.Delete(h.ignored, at, at+1)
-		h.ignore(h.ignored)
+		h.tellKernel()
 		h.debt.Spend(now(), mostDebt, mostDebt) // the dials that were held back are still to come
 	}
 }
@@ -195,6 +196,10 @@ func (h *handshakes) guard(listener net.Listener) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.ignore = func(from []netip.Addr) { _ = raw.Control(func(fd uintptr) { _ = ignoreDials(int(fd), from) }) }
+		h.length = func() (waiting int) {
+			_ = raw.Control(func(fd uintptr) { waiting = unaccepted(int(fd)) }) // a closed listener has none
+			return waiting
+		}
 	}
 }
 

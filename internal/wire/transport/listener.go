@@ -45,7 +45,9 @@ func (l countingListener) Accept() (net.Conn, error) {
 			open.Add(-1)
 			l.server.holders.remove(sock)
 		})
-		l.server.holders.add(sock)
+		if l.server.holders.add(sock); l.server.config.Security.ListenTLS != nil {
+			l.server.handshakes.accepted(sock.holding.addr)
+		}
 		open.Add(1)
 		for open.Load() > limit && l.server.idle.closeOldest(int(limit/8)) {
 			continue

@@ -24,3 +24,5 @@ func senderOn(fd int) Sender {
 }
 
 func ignoreDials(int, []netip.Addr) error { return errors.ErrUnsupported }
+
+func unaccepted(int) int { return 0 }
