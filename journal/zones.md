@@ -46,6 +46,8 @@ The price of the first is that a range has four live seats for up to two hours, 
 Mending quickly without waiting would have been simpler, but leaves some seconds after every outage in which the promise is false.
 
 The simulator then showed a last copy that waited 8 s for a move to a machine in the silent zone, which the tree was still offering. Such a range now makes a witness a keeper first.
+One seed in 80 still waited 10 s, since its move began just before the second keeper counted as lost. So a last copy now gives up any move to a silent machine after 2 s.
+We had also blamed small pieces for slow copies in that story. In fact a simulated copy draws its source by chance, and waits 5 s for a paused one.
 
 In the model, a zone and a machine were away for ten minutes, in turn, among 10 machines and among 30. Every range had five zones at the end of none of 20 such outages at 788cbf3a, and of all 120 now.
 The table has the seconds until every range used a zone again that had been given up. Each cell has two seeds.

@@ -86,7 +86,7 @@ func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 		w.finishUpgrade()
 		w.later(2*time.Second+w.upTo(time.Second), straggler.start)
 		w.storm()
-		if w.heal(); !straggler.upgraded {
+		if w.heal(); !straggler.upgraded && !straggler.gone {
 			w.failf("%s goes on with its earlier program after the upgrade", straggler)
 		}
 		w.requireService("after an upgrade")

@@ -14,6 +14,10 @@ var placementBugs = []plantedBug{
 		new: "(BUG || !b.holdsForZone(r, i, &goal))", story: "TestRepairDuringAZonesOutageLeavesFiveZones",
 	},
 	{
+		name: "let a last copy wait for a move to a dead machine", file: "node/replica/move.go", old: "case h.now-began > lastCopyPatience &&",
+		new: "case !BUG && h.now-began > lastCopyPatience &&", story: "TestALastCopyDoesNotWaitForAMoveToADeadMachine",
+	},
+	{
 		name: "take up a returning zone only by lottery", file: "node/balance/zones.go", old: "if large {",
 		new: "if large && !BUG {", story: "TestAZoneThatWasGivenUpIsSoonUsedAgain",
 	},
@@ -32,7 +36,6 @@ func fiveZones(w *world) {
 	calm(w)
 	s := &w.shape
 	s.machines, s.zones, s.policy.MinSplitBytes = 10, 5, pick[int64](w, 8000, 1<<30)
-	s.store.PieceBytes = 4096 // or a copy alone can take half of an outage
 	s.policy.RepairAfter, s.policy.RepairZoneAfter = pick(w, 3*time.Second, 10*time.Minute), 2*time.Hour
 }
 
@@ -77,22 +80,48 @@ func (w *world) loseAZoneAndAMachine() {
 func TestRepairDuringAZonesOutageLeavesFiveZones(t *testing.T) {
 	tellShaped(t, fiveZones, func(w *world) {
 		w.until("all ranges use five zones", w.usesFiveZones)
+		w.holdDice(true) // so that no move adds a copy before the outage, or makes up for the repair after it
+		w.runFor(time.Second)
 		r := w.settled(pointsRange)
 		away := append(w.zone(r.keepers[0].self.Zone), r.keepers[1])
 		for _, m := range away {
 			m.paused = true
+			for _, other := range w.machines { // A server asks live sources first, but a simulated copy asks any that is not cut off.
+				w.weather.cut[[2]*machine{m, other}] = true
+			}
 		}
 		w.underLoad(func() { w.runFor(25 * time.Second) })
 		if copies := slices.DeleteFunc(w.running(), func(m *machine) bool { return m.paused || !m.keeps(pointsRange) }); len(copies) < cluster.Copies {
 			w.failf("a range that was down to one copy has only those of %v", copies)
 		}
-		w.holdDice(true) // so that no later move makes up for the repair
+		clear(w.weather.cut)
 		for _, m := range away {
 			m.resume()
 		}
 		w.requireHealth()
 		w.holdDice(false)
 		w.loseAZoneAndAMachine()
+	})
+}
+
+// No other repair of a range can begin while it has a move under way.
+func TestALastCopyDoesNotWaitForAMoveToADeadMachine(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		dead := w.spare()
+		r := w.settled(pointsRange)
+		for _, m := range append(r.keepers, dead) {
+			m.stop(true)
+		}
+		w.runFor(3 * time.Second)
+		w.insist(pointsRange, "a move begins", func(t *target) bool { return t.Moving() || t.move(r.keepers[0], dead, true) })
+		copying := func(m *machine) bool {
+			held, _ := m.node.Seats.Held(pointsRange)
+			return held.Keeping
+		}
+		if !w.runUntil(7*time.Second, func() bool { return slices.ContainsFunc(r.witnesses, copying) }) {
+			w.failf("the last copy is not being copied")
+		}
 	})
 }
 

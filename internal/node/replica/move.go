@@ -210,6 +210,9 @@ func (s *seat) recordAddresses() {
 	}
 }
 
+// A move holds up every other repair of its range. So one that is down to its last copy waits only lastCopyPatience for a silent node.
+const lastCopyPatience = 2 * time.Second
+
 // continueMove takes the next step of a move, whichever leader began it. The last is to give a new keeper its order.
 func (s *seat) continueMove() {
 	h, d := s.host, &s.state.Descriptor
@@ -240,6 +243,8 @@ func (s *seat) continueMove() {
 		giveUp("the old seat cannot be spared")
 	case h.now-max(began, p.activeAt) > learnerPatience:
 		giveUp("the new seat is silent")
+	case h.now-began > lastCopyPatience && h.Peers.Silence(learner.Node.Name) > lastCopyPatience && s.wholeKeepers(0) == 1:
+		giveUp("the new seat is silent, and one copy is left")
 	case h.now-began > learnerPatience && (h.Peers.Stalled(learner.Node.Name) || !s.hasRoom(learner)):
 		giveUp("the new seat's disk is stalled or full")
 	case p.stuckChecks > int(learnerPatience/busyBeat):
