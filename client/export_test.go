@@ -42,3 +42,7 @@ func (c *Client) DeclareIDsUnspread(ctx context.Context, ids IDs) error {
 func (c *Client) AsIfSuspended(length time.Duration) { c.remote.AsIfSuspended(length) }
 
 func (c *Client) AsIfSlow(lost, age time.Duration) { c.remote.AsIfSlow(lost, age) }
+
+func (c *Client) ClocksHaveReached(ctx context.Context, at time.Time) bool {
+	return c.remote.ClocksHaveReached(ctx, at.UnixNano())
+}

@@ -217,3 +217,12 @@ func TestAnOutageThatEndsAfterTheClocksPresentLeavesAnEstimate(t *testing.T) {
 		f.Load(register, []int64{time.Now().Add(time.Hour).UnixNano()}, []float64{250})
 	}
 }
+
+func TestItTakesThreeNodesToWitnessATime(t *testing.T) {
+	for fast, want := range map[int]bool{2: false, 3: true} {
+		f, _ := withClocksFrom(t, 5-fast, 2*time.Hour, func(int) bool { return true })
+		if f.client(t, client.Config{Addrs: f.addrs}).ClocksHaveReached(t.Context(), time.Now().Add(time.Hour)) != want {
+			t.Errorf("%d fast clocks: want %v", fast, want)
+		}
+	}
+}

@@ -137,3 +137,15 @@ The very first move in a window can therefore still fail one long summary.
 
 Groups by meter now take back stretches as a fleet's totals do, with the same ledger. A stretch is read again with the new list of shared meters, which keeps its entries few. From the fourth round its keepers judge no meter, so that the rounds end.
 The first draft read keys again after the watch's last look, and so could count a reading that had just got its feeder twice. A planted bug guards that.
+
+### On processes
+
+Five nodes on four busy cores held 24 readings of each of 6,000 meters with no feeder. For 25 s one writer sent them again with a feeder, ten at a time with no pause, beside three readers. Every answer was checked.
+
+| answers | 95adf3b, one run | with the changes above, three runs | and with scans cut at a debt, two runs |
+|---|---|---|---|
+| `latest` of `all` | 45 of 55 refused | 2 of 151 refused | 153 right |
+| A summary of `all` | 41 of 44 refused | 1 of 80 refused | 83 right |
+| SQL's count for 40 meters | **7 of 12 wrong** | 10 right, in one run | 21 right |
+
+Two more runs of 95adf3b refused 187 of 189. Of the three refusals that were left, we read one. Its range had owed for some meter whenever it was asked, for 3 s. A scan now ends before the first meter that is owed for, so its sender waits for one debt at a time.

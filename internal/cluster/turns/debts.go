@@ -54,6 +54,19 @@ func (r *Record) Owes(selection keys.Selection) bool {
 	return slices.ContainsFunc(r.Debts, func(d Debt) bool { return d.Meets(selection) })
 }
 
+// Clear returns a selection's keys up to the first meter that a named feeder owes for. They may be none.
+func (r *Record) Clear(selection keys.Selection) keys.Span {
+	for _, d := range r.Debts {
+		for owed := range d.in(new(selection)) {
+			if meter := keys.First(PairOf(owed.Series)); !Unnamed(owed.Series) {
+				selection.Span.End = meter
+				break
+			}
+		}
+	}
+	return selection.Span
+}
+
 // DebtsOn returns the indexes of the debts that have a point in some spans.
 func (r *Record) DebtsOn(spans []keys.Span) (indexes []uint64) {
 	for _, d := range r.Debts {

@@ -21,6 +21,10 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 
 var turnBugs = []plantedBug{
 	{
+		name: "wait for a moment with no debt at all", file: "node/frames.go", old: "&& !span.Empty() {",
+		new: "&& !BUG && !span.Empty() {", story: "TestAScanGetsPastDebtsThatFollowEachOtherWithNoBreak",
+	},
+	{
 		name: "tell no query of a reading that was deleted elsewhere", file: "cluster/turns/debts.go", old: "if p.Outcomes[i].Rivalled {",
 		new: "if !BUG && p.Outcomes[i].Rivalled {", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
 	},

@@ -241,3 +241,29 @@ func (i interrupted) Drive(ctx context.Context) query.Driver {
 	i.before()
 	return i.analyst.Drive(ctx)
 }
+
+// Each meter's debt is left unpaid until the next one's has begun.
+func TestAScanGetsPastDebtsThatFollowEachOtherWithNoBreak(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		const first, last = 10, 17
+		for meter := first; meter <= last; meter++ {
+			j.mustWrite(j.point("", meter, 0))
+		}
+		unpaid, answered := keys.EmptyFeeder, false
+		w.holdsUpJobs = func(call *route.Call) bool {
+			return call.Method == protocol.MethodTicket && keys.Spans(routetest.Decode[protocol.EraseRequest](call.Request).Spans).Overlaps(unpaid)
+		}
+		for meter := last; meter >= first && !answered; meter-- {
+			j.write(w.newClient(), []point{j.point("20", meter, 0)}, func(error) {})
+			w.runFor(600 * time.Millisecond) // so that it has a payer of its own
+			if unpaid.End = keys.Meter("", j.point("", meter, 0).Meter).End; meter == last {
+				j.read(j.clients[0], route.Request{Spans: []keys.Span{keys.Feeders("20", "20")}}, func(err error) { w.complain(err); answered = true })
+			}
+		}
+		if !answered {
+			w.failf("a query has not got past any debt")
+		}
+		w.holdsUpJobs = nil
+		w.runFor(5 * time.Second)
+	})
+}
