@@ -452,3 +452,29 @@ A model that wrote none of these read every test that lost a line. The verdicts 
 | The simulator's courier | It refuses when its node is cut off, as the server does. That came with a fix, after a seed had failed, and the fix was not run without it. |
 | `TestMirroringSeeds` | Stricter: a value that the pull did not give must be that of the export before it or after it. |
 | The tests of handshakes in a crowd | They stand. One required a drop after 0.5 s, which failed writes. It makes the same checks when the line is full. |
+
+## Since 95adf3b3
+
+A model that wrote none of these read every test that lost a line. The verdicts come from reading.
+
+| test | verdict |
+|---|---|
+| `TestGatewaysReadABackupBack` | It went with that feature. `TestGatewaysLearnNoSecretFromCommands` keeps its checks of the backup. |
+| `TestBucketsUpToAnOpenEndAreCountedByTheNodesClocks` | It required a refusal that was a bug. `TestNoClockRefusesASummaryWithAnOpenEnd` requires every row, and still the refusal where `to` is given. |
+| The twin of totals | Stands. It only adds the rows that mark readings dated after the present. |
+| Two known bugs that must now pass; the tests on `racingSite` | Stricter. The latter run under both workloads. |
+| `TestALossTakesNoKeysFromARangeThatLivesOn` | Stands. Its set-up makes a fourth keeper where it used to hope for one. |
+| `TestUpgradingSeeds` | Stands. Two events that some seed had to meet by chance are required of every seed in two new storms, unless the storm destroys that machine. |
+| `TestDisksThatAreNearlyFullDoNotWaitForAZone` | Stands. It needs three whole keepers as soon. It also required that the silent zone lose its seat, which was the bug, and now forbids that. |
+| The simulator's gatherer | Stands. It refuses when its node is cut off, as the server's code does. |
+| The planted "keep a place while waiting for a dead range" | A new story catches it. The old one is unchanged, but passes even with that bug. |
+| `TestClientsOfOneKeeperSpaceTheirWavesByTheirNumber` | It went with its type. By its author's account, `TestACrowdCallsAsOftenHoweverLargeItIs` allows fewer calls from as many clients. |
+| The two weaker tests of couriers, above | Restored. |
+| `TestNoSpanIsFarLargerThanTheRest` | Stands, with the same sizes, seeds and limit. |
+| `TestPushKeepsOrderPastAFullSocket` | Stands. It can no longer hang. It runs among the tests with deadlines, and so no longer with `-race`. |
+| The tests of doors and shunning | They follow new arguments. |
+| `TestAFloodOverHTTPIsServedAtCapacity` | **Still weak.** Two stricter forms each failed once in 20 runs on busy cores, and were dropped. |
+| `TestOnlyTheSendersOfContendedKeysComeAgain`, which is new | **It does not judge which of two simultaneous values wins,** as it writes them again first. The fault runs do. |
+| `TestRepairDuringAZonesOutageLeavesFiveZones`, which is new | Its paused machines are cut off too, so it does not try a copy from a paused one. `five-zones` pauses a zone on processes. |
+
+That reviewer changed one itself: `TestEveryPlantedBugHasItsSite` is skipped without Python, except under `.ci/run`. Nobody else has read that, or its changes to the independent checks.

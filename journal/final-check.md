@@ -20,14 +20,18 @@ looked for those that no run on real processes had checked, and added runs for t
 | Summaries, totals, last readings, SQL and gathered writes keep those promises. | `gateway`, `couriers`, `plans`, `meterlab`: `wrong-summary`, `wrong-total` and the rules above |
 | Deletes hold, retention is not early, and a reading with no feeder is stored once. | `resurrected`, `outlived`, `expired-early`, `unreplaced`, `wrong-placing` |
 | A backup has every earlier point. | Up to six are restored in each run that makes them, and judged as queries; `changes` |
-| **A copy that is fed only by changes is whole.** | Four mirrors in every run of `promisecheck`; `changes` |
-| **None of the six promises depends on a clock.** | `two-clocks`, `clocks-ahead`, `all-clocks` |
-| **A lost zone costs nothing, and with five zones nor does one more machine.** | `three-zones`, `five-zones`; `zone-and-a-reboot` |
-| **All of it holds over TLS, and while credentials change.** | `tls`, `tls-gateway` |
-| The last release's folders and backups open whole. | `upgrade` |
+| A copy that is fed only by changes is whole. | Four mirrors in every run of `promisecheck`; `changes` |
+| None of the six promises depends on a clock. | `two-clocks`, `clocks-ahead`, `all-clocks` |
+| A lost zone costs nothing, and with five zones nor does one more machine. | `three-zones`, `five-zones`; `zone-and-a-reboot` |
+| All of it holds over TLS, and while credentials change. | `tls`, `tls-gateway` |
+| With unique ids a reading has one value, and an increase that is not estimated is what was used. | `ids`; `wrong-total` in `meterlab` |
+| Readings that slow clocks leave out of a total, or of last readings, are marked. | `all-clocks` |
+| Answers are as right while nodes space out their readers. | `throng` |
+| A flood of handshakes from one address fails no other's writes. | `handshakes` |
+| The last release's folders and backups open whole, and its manual's examples run. | `upgrade`, `examples` |
 | Rights, import, copied folders, accepted losses and `purge` | The 133 scripts of `finds`, which are not recorded runs |
 
-The rows in bold are new. Nothing here checks the brief's rates or its O(log N) hops, which [are measured apart](../docs/reference/scaling.md). Nor does it check Telegraf itself, S3 under faults, or real power loss.
+Nothing here checks the brief's rates or its O(log N) hops, which [are measured apart](../docs/reference/scaling.md). Nor does it check S3 under faults, or real power loss.
 
 ### Wrong clocks without setting one
 
@@ -35,7 +39,7 @@ Go reads the time without the C library, so a preloaded library cannot change it
 A flag in the product would miss every call that did not go through it. So the check builds the unchanged product over an edited copy of two of Go's own files.
 It requires that the nodes' HTTP replies bear the wrong date.
 
-## Runs before the last fixes
+## Runs before 95adf3b3
 
 These shared five cores with each other, and at times with the whole suite. Their verdicts on service mean little.
 
@@ -80,7 +84,7 @@ One correction leaves a gap: no expired correction goes to a gateway in a body w
 | A node with no seat never finished leaving (seed 6449690992). | [Mended](zones.md#a-leave-that-never-ended). |
 | Seed 6449690975 | Not explained. |
 
-## The last commit: 95adf3b3
+## The check of 95adf3b3
 
 One run of `final-check` with seed 800, on 30 cores, with the checks side by side. None was repeated. Only `finds`, `upgrade` and `meterlab` used a real disk; the others' folders and disk images were in memory.
 
@@ -104,3 +108,24 @@ One run of `final-check` with seed 800, on 30 cores, with the checks side by sid
 That zone was then lost and one more machine crashed, and the range stopped until the zone came back. No point was lost.
 
 **Seed 6522455514, with `--join`, gave two values for one reading under unique ids.** A query by meter overlapped the reading's delete under one feeder and a new write under another, and gave both. We read that from the trace, and did not inspect what was stored.
+
+## While that was mended
+
+Unless a row says that its cores were quiet, it shared them with the whole suite, on 32 cores with a load of 60 to 240.
+
+| commit | check | result |
+|---|---|---|
+| 95adf3b3 | The controls of `finds`; its script with Telegraf; `examples` | All 133 behaved. Telegraf lost nothing. All 57 examples that work with abbebab still do; six more need a prompt, a new folder or an empty cluster, and fail alike with both. |
+| 95adf3b3 | The two scripts that could not tell | Both pass, now that their triggers are certain. The one in `finds` took three tries at that, and still shows its bug at 5a2adf5. |
+| 95adf3b3, 966258be | `ids` | Clean, so it is too coarse for the race of seed 6522455514. **Its first run failed** by two mistakes of its own: a wrong path, and counting SQL's row for each feeder as a repeat. |
+| d46c6303 | The README's test command, on a fresh clone, at low priority, with nothing but Go on the `PATH` | **Failed.** One test needed Python, and six the system's own tools. **Ten failed on service or on timing,** while nodes stood still for seconds. **One hung,** waiting with no limit for a message that never came. |
+| 6b63188a | The README's demo, and the first seven of those tests, with Go and the system's tools | Passed, with Python's skipped. The whole command was not run so again. |
+| d46c6303 | The tests of `transport`, 64 times | **One failed:** a broken pipe was reported in place of its cause. Mended, as is the hang. |
+| 95adf3b3, 966258be | `handshakes` | **Failed.** A steady flood from one address filled the kernel's backlog, so no line in the node grew long. A collector elsewhere needed 4 to 7 s for a connection. |
+| b25f45da | `handshakes` | Passed, in 0.6 s at most. **Beside a flood from 100 addresses a connection still takes up to 7 s.** |
+| 966258be | `all-clocks`, with totals and open-ended last readings | Clean. |
+| 966258be | By hand: 256 totals and increases with all clocks 6 hours, 20 days and 3 years slow | No reading was left out unmarked. **But if none is dated after the slow present, holds still end there with no mark.** The nodes cannot tell that from a question about the future. |
+| 9bbe7a14 with 59f129aa, quiet | `five-zones`, `three-zones`, `two-clocks`, `clocks-ahead`, `shard-8`, `changes`, 3,000 seeds | Clean. |
+| The same, quiet at first | `meterlab check --erase`, seed 910 | **1,170 `no-service`,** and no wrong answer. One was the client's gate again. The others came in the last six minutes, when nodes were often held up. We cannot tell other work from the run's own there. |
+| e79e2bec | `couriers`, `throng`, 1,500 seeds with `--gather` or `--carry` | Clean. `throng` did not yet reach the pauses of following. At b25f45da it did, and was clean. |
+| e79e2bec | `gateway` | **1,112 `no-service` and 15 `slow-refusal`,** from the minute at which the suite started on its cores. No wrong answer. |

@@ -1,6 +1,6 @@
 # Calls that were owed service
 
-[The final check](final-check.md#the-last-commit-95adf3b3) left 29 failed calls in one fault run, and four simulator seeds. This entry explains each, and goes through the other known ways to be refused.
+[The final check](final-check.md#the-check-of-95adf3b3) left 29 failed calls in one fault run, and four simulator seeds. This entry explains each, and goes through the other known ways to be refused.
 
 ## The 29 calls
 

@@ -31,7 +31,7 @@ An hour's absence has been run only in the model, where nothing moved.
 
 ## Keeping five zones
 
-[A fault run](final-check.md#the-last-commit-95adf3b3) on ten machines left a range with two seats in one zone, and a later loss of that zone and a machine stopped it. We had read that as one bad choice for a paused machine's seat.
+[A fault run](final-check.md#the-check-of-95adf3b3) on ten machines left a range with two seats in one zone, and a later loss of that zone and a machine stopped it. We had read that as one bad choice for a paused machine's seat.
 The logs and the balancer's model showed five causes, and the seat in question was one of the paused zone's own.
 
 | cause | now |
