@@ -6,7 +6,7 @@ meterline=$1 meterlab=$2 dir=$(mktemp -d)
 shift 2
 trap 'rm -r "$dir"' EXIT
 flood() {
-	taskset -c "$2" "$meterlab" overload flood --binary "$meterline" --via http --nodes 5 --retries 0 "${@:3}" 2>&1 | awk -v name="$1" '
+	taskset -c "$2" "$meterlab" overload flood --binary "$meterline" --port $((20000 + 10 * ${2%-*})) --via http --nodes 5 --retries 0 "${@:3}" 2>&1 | awk -v name="$1" '
 		/closed loops get/ { line = name " " $(NF-2) "/s" }
 		/times .* p50/ { line = line " | " $1 "x p50=" int($9) }
 		/second half/ { line = line " late=" $7 " conn=" $NF "," $11 }
