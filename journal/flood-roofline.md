@@ -82,7 +82,7 @@ The driver closes idle connections beyond 256, and opens more at each pause. Wit
 
 ## Wrong guesses
 
-- **That accepting should wait behind refusals,** since each of those frees a connection. The storm went on, and a collector's new connections waited too long: 19 writes failed in three of 12 floods.
+- **That accepting should wait behind refusals,** since each of those frees a connection. The storm went on, and 19 writes failed in three of 12 floods, probably as their new connections waited too long.
 - **That batches of 3 ms, with 32 accepts, would fit the sender's spare connections.** There were fewer new ones at a gateway, but 60 writes failed in five of 12 floods.
 - **That `TestAFloodOverHTTPIsServedAtCapacity` could do with a fixed number of rounds.** With eight, it usually found 108 to 131%, but failed one run in 20 on busy cores, at 80%.
   With a longer warm-up, and four copies on four busy cores, it failed one in 20 at 89%. So it still adds rounds, up to 30, until their sum reaches 90%.

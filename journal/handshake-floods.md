@@ -74,4 +74,4 @@ With a smaller sample while it sheds, they wait 0.45 s. It still swings.
 - The target of 90% at ten times is missed, and mostly that of 2 s. At 25,000 requests a second, refusals took 62% of a gateway's core, two thirds of that in system calls.
 - A write that needs a new connection from the flood's own address often times out.
 - Leaders were also lost in three runs of drafts at nodes, one of them without TLS. No partner was taken for dead. We did not find the cause, nor that of the broken pipe.
-  That may be a spare connection, which the port closes if it has been silent for its first 5 s.
+  That may be a spare connection, which the port closes if it has been silent for its first 5 s. [Both were found later](flood-roofline.md).
