@@ -21,6 +21,9 @@ To show it, 18,000 open connections asked three of five nodes, which shared a bu
 
 `TestAPeersMessagePassesACrowdOfRequests` fails without the stiles.
 
+Another cause remains, where a flood has ranges split and move. `meterlab overload hot-range --via http --nodes 8` counted one or two lost leaders in three runs of 14, on one busy core.
+In the one that we traced, no peer was silent. A follower had word that its leader of 0.14 s did not lead, perhaps a late message from before the hand-over, and was itself elected in 0.05 s.
+
 ## Why a write met a broken pipe
 
 Clients repeat a read that meets the closing of its connection, but not a write. The port closed connections in three ways that could meet one. We did not tell which had failed each write.
