@@ -49,13 +49,13 @@ func (s *scatter) stepRecalls(maySend bool) {
 // A carried gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
 // So they send their points to its successor, whose wave recalls all their tickets at once. That is safe to do late or twice, and needs no ticket.
 
-// passesRecall reports whether a gatherer is to settle so many points of a share. A sender may do better for itself, if they are few and their gatherer lives.
+// passesRecall reports whether a gatherer is to settle so many points of a share. A sender may do better for itself, if they are few and their gatherer lives, but has not reached their ranges.
 func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherReply) bool {
-	if !sh.hasCourier() || len(sh.gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && points < manyPieces {
+	if !sh.hasCourier() || len(sh.gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && !reply.Reaches && points < manyPieces {
 		return false
 	}
 	// One that has given them up may not reach their ranges. But the next needs time to find those.
-	if onlyLost := slices.Equal(reply.Unsaved, doubtAll().Unsaved); reply.Gone || !onlyLost && s.now < s.deadline-flow.Memory {
+	if onlyLost := slices.Equal(reply.Unsaved, doubtAll().Unsaved); reply.Gone || !onlyLost && !reply.Reaches && s.now < s.deadline-flow.Memory {
 		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
 	}
 	return true

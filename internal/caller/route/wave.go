@@ -53,6 +53,8 @@ type Wave struct {
 	pieces              int
 	movedAt, leftAt     time.Duration
 	timed, behind, done bool
+	// unreached means that it has given up on a range that may have saved its piece.
+	unreached bool
 }
 
 // voucher is the WritePiece.Registered of any piece that has only points of an earlier one, whose keys span covers.
@@ -267,7 +269,7 @@ func (w *Wave) noteSaved(p *piece, _ *cluster.Route, result *protocol.WriteResul
 
 func (w *Wave) giveBack(p *piece, fate protocol.Fate) {
 	if p.maybeSaved() && w.roll == nil || w.rounds.kind == whereabouts.Recall {
-		fate = protocol.Doubted
+		fate, w.unreached = protocol.Doubted, w.unreached || !p.returning
 	} else if fate == protocol.Again && p.registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.spanOf(p.from, p.to), p.registered})
 	}
@@ -305,7 +307,7 @@ func (w *Wave) answer() {
 		w.gatherer.giveTickets(w, ready)
 	}
 	for _, m := range ready {
-		m.reply.Horizon = w.horizon
+		m.reply.Horizon, m.reply.Reaches = w.horizon, !w.unreached && w.oldest != nil
 		m.answer(&m.reply)
 	}
 	w.news, w.answerAt = false, w.now+w.answerGap()

@@ -84,6 +84,10 @@ var courierBugs = []plantedBug{
 		new: "if !BUG && c.forMany {", story: "TestNoDoorRefusesACarriedWave",
 	},
 	{
+		name: "have senders recall what their gatherer could", file: "caller/route/recall.go", old: "!reply.Reaches && points",
+		new: "(BUG || !reply.Reaches) && points", story: "TestAGathererThatReachesARangeRecallsForItsSenders",
+	},
+	{
 		name: "have each sender recall for itself", file: "caller/route/recall.go", old: "if !sh.hasCourier() ||",
 		new: "if BUG || !sh.hasCourier() ||", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
@@ -247,6 +251,25 @@ func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
 		}
 		if w.until("both end", func() bool { return ended == 2 }); recalls != 2 {
 			w.failf("the story is stuck before both are recalled together")
+		}
+		w.readOften()
+	})
+}
+
+// Its first attempt is never answered, and its second finds a new meter.
+func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
+	tellCarried(t, 1, func(w *world) {
+		broken := false
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if w.forbidSenders(x); broken || x.method != protocol.MethodWrite {
+				return false
+			}
+			broken = true
+			x.later(func() { x.broken(route.Broken) })
+			return true
+		}
+		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); w.counts["offers in doubt"] == 0 {
+			w.failf("the story is stuck before an offer is doubted")
 		}
 		w.readOften()
 	})

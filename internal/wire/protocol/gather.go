@@ -69,6 +69,8 @@ type GatherReply struct {
 	Strained bool
 	// Gone means that all is Doubted because the gatherer has stopped answering.
 	Gone bool
+	// Reaches means that the ranges of all Doubted points have answered the gatherer, which can therefore recall them.
+	Reaches bool
 }
 
 // Outcome names the worst that has become of an offer's points.

@@ -213,8 +213,8 @@ func (z *GatherPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -241,6 +241,7 @@ func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Horizon)
 	o = msgp.AppendBool(o, z.Strained)
 	o = msgp.AppendBool(o, z.Gone)
+	o = msgp.AppendBool(o, z.Reaches)
 	return
 }
 
@@ -252,8 +253,8 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -308,6 +309,11 @@ func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Gone")
 		return
 	}
+	z.Reaches, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reaches")
+		return
+	}
 	o = bts
 	return
 }
@@ -318,7 +324,7 @@ func (z *GatherReply) Msgsize() (s int) {
 	for za0001 := range z.Unsaved {
 		s += z.Unsaved[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
