@@ -97,6 +97,8 @@ type Call struct {
 
 	// forMany marks a carried wave's. To refuse it would fail nearly all of the cluster's writes.
 	forMany bool
+	// forEntries marks a parcel that waits only for the directory.
+	forEntries bool
 	// forRange is zero unless the call is for one.
 	forRange cluster.RangeID
 	env      *env

@@ -95,6 +95,9 @@ func (c *Call) window() *flow.Window {
 	case protocol.MethodWave:
 		return &c.node.tickets
 	case protocol.MethodGather, protocol.MethodParcel:
+		if c.forEntries { // a stuck directory must not use up the places of known meters
+			return &c.node.tickets
+		}
 		return &c.node.offers
 	case protocol.MethodFollow:
 		return &c.node.follows

@@ -3,6 +3,7 @@ package route
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -41,7 +42,8 @@ func (p *parcel) isFull() bool {
 }
 
 func (p *parcel) send(e *env, addr string) {
-	p.call = e.send(&Call{Addr: addr, Method: protocol.MethodParcel, Class: flow.Write}, &protocol.Parcel{Items: p.items})
+	forEntries := !slices.ContainsFunc(p.items, func(item protocol.ParcelItem) bool { return !directory.Covers(item.Request.Span) })
+	p.call = e.send(&Call{Addr: addr, Method: protocol.MethodParcel, Class: flow.Write, forEntries: forEntries}, &protocol.Parcel{Items: p.items})
 	for i := range p.items {
 		p.items[i].Request.Batch = nil
 	}
