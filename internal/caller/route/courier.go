@@ -78,7 +78,7 @@ func (g *Gatherer) Meet(addrs []string) {
 
 // carry returns the answer to an item, unless that is to come from its gatherer.
 func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
-	if g.hasRoad(item.To) && g.router.avoids(g.clock(), item.To) {
+	if g.hasRoad(item.To) && g.router.avoidsGatherer(g.clock(), item.To, paceOf(&item.Request)) {
 		return refuseToGather(protocol.Unavailable, "it has stopped answering its courier")
 	}
 	g.mu.Lock()

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -64,5 +65,24 @@ func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
 	}
 	if th.width < 15 || th.width > 25 {
 		t.Errorf("after ten writes a second, it lets %.1f in at once", th.width)
+	}
+}
+
+func TestLostRacesRuleOutNoGathererOfALargeCluster(t *testing.T) {
+	r := New(Config{Rand: rand.New(rand.NewPCG(1, 0))})
+	loseRaces := func() {
+		for range suspectStrikes {
+			r.health.node("a").strike(0, 1)
+		}
+	}
+	if loseRaces(); r.avoidsGatherer(0, "a", protocol.MaxWavePace) || !r.avoidsGatherer(0, "a", protocol.MaxWavePace/2) {
+		t.Error("lost races should count in a small cluster alone")
+	}
+	if r.Reached(0, "a", false); !r.avoidsGatherer(0, "a", protocol.MaxWavePace) {
+		t.Error("a gatherer is kept that has failed a call")
+	}
+	r.Reached(0, "a", true)
+	if loseRaces(); r.avoidsGatherer(0, "a", protocol.MaxWavePace) {
+		t.Error("an old failure still counts")
 	}
 }

@@ -60,6 +60,8 @@ type node struct {
 	heardAt, wroteAt time.Duration
 	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting last had one made at askedAt, after askGap.
 	reachedAt, askedAt, askGap time.Duration
+	// failed means that it is a suspect for a failed call, and not only for lost races.
+	failed bool
 	// shunnedUntil is a while after a courier said that it could not gather.
 	shunnedUntil time.Duration
 	doubts       doubts
@@ -94,7 +96,7 @@ func (h *health) probe(addr string) bool {
 func (n *node) suspect() bool { return n.strikes >= suspectStrikes }
 
 func (n *node) strike(now time.Duration, strikes int) {
-	if n.suspect() {
+	if n.failed = strikes >= suspectStrikes || n.failed && n.suspect(); n.suspect() {
 		return
 	}
 	if n.strikes += strikes; n.suspect() {
@@ -158,6 +160,16 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 func (r *Router) avoids(now time.Duration, addr string) bool {
 	_, suspect := r.pick(now, []string{addr})
 	return suspect
+}
+
+// avoidsGatherer asks more in a large cluster, where first calls often lose races, and the next gatherer would have to find and dial all of a span's ranges.
+func (r *Router) avoidsGatherer(now time.Duration, addr string, pace time.Duration) bool {
+	if !r.avoids(now, addr) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return pace < protocol.MaxWavePace || r.health.node(addr).failed
 }
 
 // aliveAt returns when a call's node last answered anything.

@@ -182,7 +182,7 @@ func (s *scatter) takeSpares() {
 }
 
 func (s *scatter) passSuspects(sh *share) {
-	for len(sh.gatherers) > 0 && (s.router.avoids(s.now, sh.gatherers[0]) || s.shuns(sh)) {
+	for len(sh.gatherers) > 0 && (s.router.avoidsGatherer(s.now, sh.gatherers[0], s.pace) || s.shuns(sh)) {
 		sh.gatherers = sh.gatherers[1:]
 	}
 }
