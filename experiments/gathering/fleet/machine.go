@@ -179,7 +179,7 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 				result.Fault.Code = protocol.Unregistered
 			}
 		}
-		if result.Fault.Code == protocol.OK && (now%protocol.MaxWavePace > protocol.MaxWavePace/2 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2 || listed[r.ID] > 0) {
+		if result.Fault.Code == protocol.OK && (now%protocol.MaxWavePace > protocol.MaxWavePace*3/8 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2) {
 			m.involve(r.Seats)
 		} else if result.Fault.Code == protocol.OK {
 			enteredAt[r.ID] = now

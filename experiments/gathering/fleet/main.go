@@ -24,7 +24,9 @@ import (
 )
 
 var (
-	servers     = flag.Int("servers", 350, "machines, each of which leads 12 ranges")
+	servers     = flag.Int("servers", 350, "machines")
+	pointRanges = flag.Int("points", 11, "ranges of points for each")
+	entryRanges = flag.Int("directory", 1, "ranges of the directory for each")
 	rate        = flag.Int("rate", 400, "batches a second")
 	batchPoints = flag.Int("batch", 500, "points in one, which cost as much as 5,000")
 	newShare    = flag.Float64("new", 0.5, "new meters in the mean batch")
@@ -112,15 +114,15 @@ func strike(among []*machine, count int) {
 	}
 }
 
-// cutRanges gives each feeder one, and the directory one for each machine.
+// cutRanges gives each feeder one.
 func cutRanges() {
 	starts := []keys.Key{keys.Everything.Start}
-	for i := range 11 * *servers {
+	for i := range *pointRanges * *servers {
 		feeders = append(feeders, strconv.Itoa(i+1))
 		starts = append(starts, keys.Feeders(feeders[i], feeders[i]).Start)
 	}
-	for i := 1; i < *servers; i++ {
-		starts = append(starts, keys.Directory(strconv.Itoa(i*50_000)).Start)
+	for i := 1; i < *entryRanges**servers; i++ {
+		starts = append(starts, keys.Directory(strconv.Itoa(i*50_000 / *entryRanges)).Start)
 	}
 	slices.SortFunc(starts, keys.Key.Compare)
 	for i, end := range append(starts[1:], keys.Everything.End) {

@@ -37,7 +37,7 @@ type rollCheck struct {
 func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.GatherRequest) *Wave {
 	w := at.enrolling
 	if w == nil || w.closed {
-		leaveAt := max(now+at.pace/8, at.leftAt+min(at.took, at.pace))
+		leaveAt := now + g.router.until(at.beat(), 0) // in a cold start most ranges are the directory's, and must share envelopes and syncs
 		w = g.newWave(at, boarding{departure: departure{leaveAt: leaveAt}, pace: at.pace, roll: &roll{ids: request.IDs}})
 		at.enrolling = w
 	}
