@@ -27,6 +27,9 @@ const leastCarriedSpan = 40
 // While all meters are new, the directory's few ranges take as many entries as all the others take points. So each counts for several.
 const directoryWeight = 6
 
+// A cluster is young while it has under grownRanges of points for each node.
+const grownRanges = 7
+
 // A cluster of courierNodes may have far more writers than it has spans. In a smaller one, couriers would add a wait and save few packets.
 // With under courierRanges they would be so few that each heard nearly every write.
 const courierNodes, courierRanges = 100, 500
@@ -54,8 +57,11 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	for !large && len(entries) > 1 && !keys.Space(keys.SpacePoints).Start.Less(entries[1].Route.Span.Start) {
 		entries = entries[1:] // only a large cluster gathers directory entries
 	}
-	duties := map[string]int{}
-	for _, cut := range cuts(stretchesOf(entries, large), least) {
+	all, duties := stretchesOf(entries, large), map[string]int{}
+	if large {
+		weigh(all, nodes, carried)
+	}
+	for _, cut := range cuts(all, least) {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.start, Gatherers: cut.gatherers(duties, entries)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
@@ -148,6 +154,24 @@ func stretchesOf(entries []TopEntry, landmarks bool) (all []stretch) {
 	return slices.CompactFunc(all, func(a, b stretch) bool { return a.start == b.start })
 }
 
+// weigh has ranges count for more where each is likely to take more. A young cluster has all its machines' points in a few, and with couriers more spans cost a write little.
+func weigh(all []stretch, nodes int, carried bool) {
+	first := 0
+	for ; first+1 < len(all) && keys.Space(keys.SpaceDirectory).Contains(all[first+1].start); first++ {
+		all[first].ranges *= directoryWeight
+	}
+	ranges, weight := 0.0, 1.0
+	for _, s := range all[first:] {
+		ranges += s.ranges
+	}
+	for carried && weight < 4 && weight*ranges < float64(grownRanges*nodes) {
+		weight *= 2
+	}
+	for i := first; i < len(all); i++ {
+		all[i].ranges *= weight
+	}
+}
+
 // cuts returns the first stretch of each span, such that none has under about `least` ranges, and none that has twice as many could be cut again.
 //
 // They are tried in an order that never changes, and each depends only on its neighbours. So a split seldom moves a span, whose new gatherer would have its ranges to find.
@@ -157,9 +181,6 @@ func cuts(all []stretch, least float64) []stretch {
 	}
 	before, order, ranks := make([]float64, len(all)+1), make([]int, len(all)), make([]Rank, len(all))
 	for i, s := range all {
-		if i+1 < len(all) && keys.Space(keys.SpaceDirectory).Contains(all[i+1].start) {
-			s.ranges *= directoryWeight
-		}
 		before[i+1], order[i], ranks[i] = before[i]+s.ranges, i, s.rank()
 	}
 	slices.SortFunc(order[1:], func(i, j int) int {

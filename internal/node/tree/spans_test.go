@@ -93,6 +93,14 @@ func TestSpansDoNotGrowWithTheCluster(t *testing.T) {
 	}
 }
 
+func TestAYoungClusterHasAsManyGatherersAsAGrownOne(t *testing.T) {
+	const nodes = 200
+	spans := func(ranges int) int { return len(PlanOf(topOf(rand.New(rand.NewPCG(1, 0)), ranges), nodes, ranges).Spans) }
+	if young, grown := spans(3*nodes), spans(12*nodes); young < grown*2/3 {
+		t.Errorf("it has %d spans, and later %d", young, grown)
+	}
+}
+
 func TestNoNodeHasTwoDutiesOrMorePartnersInALargerCluster(t *testing.T) {
 	for _, count := range []int{20, 57, 250} {
 		r, spans, duties := rand.New(rand.NewPCG(1, 0)), make([]protocol.GatherSpan, count), map[string]int{}
