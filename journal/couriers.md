@@ -1,5 +1,7 @@
 # Couriers
 
+This is the design as first built. [Level waves](level-waves.md) has since mended most of what it left.
+
 ## The problem
 
 [Gathering](gathered-writes.md) held on 70 one-core servers, and [collapsed on 350](separate-machines.md#the-collapse-on-350-servers). Every gatherer heard from every batch, and a slow one heard more:

@@ -40,7 +40,7 @@ These are 350 modelled servers with 400 batches a second, from a cold start. At 
 The calm p99 wanders between 1.3 and 1.6 s from one 5 s to the next. The doors' row looks harmless, but an earlier build with larger batches never drained its start without it.
 A busy courier refused the pieces of the twelve ranges that it leads, and nearly every batch needs one of those. In a real collapse, too, most refusals were couriers'.
 
-With a tenth of the meters unknown, **nothing is saved in 45 s without gathered entries.** With them the backlog is gone by then, though 3% of the batches were given up after 30 s.
+With a tenth of the meters unknown, **nothing is saved in 45 s without gathered entries.** With them the backlog is gone by then, though 1 to 3% of the batches were given up after 30 s.
 Doubling the beat while many meters are new drained a full cold start on 140 servers in 25 s; without it the backlog still grew at 35 s.
 
 | servers; batches a second | largest span | messages a second at the mean gatherer; the busiest | at couriers | p50; p99, s | failed |
@@ -51,6 +51,40 @@ Doubling the beat while many meters are new drained a full cold start on 140 ser
 | 3,000; 800, reached over 20 s | 128 | 350; 880 | 590; 1,020 | 1.2 to 1.5; 1.8 to 2.1 | none |
 
 Before, the busiest gatherer on 3,000 had 1,960 messages, and under half of the batches were saved.
+
+With other seeds and moments, and slightly later builds, 0, 0, 2 and 14 tries failed after the deaths, of 2,000 batches.
+
+On 700 servers, with 8% of the hosts bad, a cold start's backlog was gone by 20 s, and not 30, once lost races stopped ruling a gatherer out.
+Cold connections lose them, and each write that then strayed to the next node made that find and dial a whole span.
+
+## On separate machines
+
+Each run had 210 one-core servers, 12 million meters and 240 batches a second. The hosts were worse than [before](couriers.md#on-separate-machines): 6 to 22 servers lost over 15% of their time before any load.
+
+| build | calm | four servers killed | the outage |
+|---|---|---|---|
+| The old writes, as a control | **Collapsed** from the first 15 s | | |
+| Parted pieces, gathered entries, landmarks and couriers' tickets | **Collapsed** from 30 s | | |
+| Also legacies, gathered recalls and open doors, on the control's machines | All saved; p50 1.4 to 1.8 s, p99 2.6 to 2.8 | Six batches were sent again. | **Nearly all given up** |
+| Also contended keys, and [the new reads](outage-on-a-fleet.md) | All saved at the first try; p50 0.85 to 0.97 s, p99 1.4 to 1.7 | Four were sent again. | None given up; p99 3.8 s, then 2.0 |
+
+In the third, the recorder's contended corrections shared a range with real feeders, or so we infer from the times. That one span sent most writes round several times.
+
+## A cold start
+
+With that last build and no meter loaded, **no batch was saved in 130 s.** The outage's queries came too, but it had failed before them.
+Ranges split by load, and by the number of their gatherers over half soon were the directory's. Their waves left whenever they were ready, so their entries shared no envelopes or syncs, and most machines were saturated.
+Meanwhile all points went through 13 gatherers. No registration ended within a write's time, and each repeat began again.
+
+The model had one directory range for each machine, and eleven of points. With four and three, and 8% of the hosts bad, it fails in the same way.
+
+| as each change was added | batches saved a second, of 240, in the first 40 s |
+|---|---|
+| As run | 0 to 4 |
+| A busy directory's waves leave at the beat. | 14, rising to 91 |
+| With under seven ranges of points for each node, spans are cut up to four times smaller. | 20, rising to 535; the backlog was gone by 45 s. |
+
+With all 20 million meters unknown on 350 grown servers, it is gone by 55 s, and 6% of the batches are given up meanwhile. **Neither change has run on separate machines.**
 
 ## What failed
 
@@ -77,6 +111,6 @@ And a sender whose connection to its courier has only broken now repeats its off
 **The p99 is not under a second.** A write waits up to 0.5 s for its beat, and then for the slowest of all ranges. A shorter beat would cost every machine more entries.
 
 A full load that meets cold gatherers fails at first, since every first wave only learns its ranges. On 1,000 modelled servers the backlog was gone by 25 s. On 3,000 nothing was saved in the 10 s that we ran.
-With all 20 million meters unknown on 350, under a fifth of the batches were saved in the first minute, and nearly half by its end.
+A cold start on a few large servers, which have no couriers, was not measured.
 
 The Spin model has neither parted pieces nor the newer dates. The simulator's stories and seeds cover them.
