@@ -95,7 +95,9 @@ func TestSpansDoNotGrowWithTheCluster(t *testing.T) {
 
 func TestAYoungClusterHasAsManyGatherersAsAGrownOne(t *testing.T) {
 	const nodes = 200
-	spans := func(ranges int) int { return len(PlanOf(topOf(rand.New(rand.NewPCG(1, 0)), ranges), nodes, ranges).Spans) }
+	spans := func(ranges int) int {
+		return len(PlanOf(topOf(rand.New(rand.NewPCG(1, 0)), ranges), nodes, ranges).Spans)
+	}
 	if young, grown := spans(3*nodes), spans(12*nodes); young < grown*2/3 {
 		t.Errorf("it has %d spans, and later %d", young, grown)
 	}
