@@ -30,3 +30,10 @@ A keeper looks for later readings with a second scan, which reads nothing unless
 | A pull's connection closed after 1 ms. | No clock. The record has two overlapping requests to that node 5.003 s earlier. Go's client dials for the second, takes the first's connection when it comes free, and keeps the new one. The node closed a connection that had not spoken in 5 s. | It lasts two minutes, as any idle one does, and is still the first to go for room. |
 
 We infer the last from the timing. Its test shows the early close, and not the race.
+
+## Runs after the change
+
+At 966258be, on four cores that other work shared, `clocks-ahead` was clean. `two-clocks` gave no wrong answer and set every retention, but **39 calls failed** in or just after a rolling restart.
+Most waited for a debt that went unpaid for about 12 s. Nodes logged that they were held up, so we suspect the shared cores, and have not shown it. Both runs were clean on quieter cores, with other fixes beside these.
+
+That run never needed other nodes' clocks for the retention. A trial on eight nodes did: the command failed while all clocks were four hours slow, and succeeded once three were right.
