@@ -57,8 +57,17 @@ The table has the seconds until every range used a zone again that had been give
 | 788cbf3a | 28, 51 | 57, 60 | 96, 111 | 355, 361 |
 | Now | 9, 10 | 9, 10 | 12, 15 | 19, 20 |
 
-One run had 20 processes in five zones, with `--repair-after 10s` and a checked load, on four busy cores and folders in memory. A zone of 12.5 MB was killed for 40 s. No history was copied then, or in the 20 s after its return.
-Then a zone and another machine were killed together for 20 s, three times, each as soon as the last had healed. All 214 to 222 ranges kept five zones, none was seen to stop, and no call failed. All 15.75 million points were read back right.
+Three runs had 20 processes in five zones, with `--repair-after 10s` and a checked load, on four busy cores and folders in memory. The last two were at d67b76f5. A zone of about 12 MB was killed for 40 s.
+No history was copied then, or in the 20 s after its return. Then a zone and another machine were killed together for 20 s, three times, each as soon as the last had healed. Every range kept five zones, and all 15.75 million points were read back right.
+
+| run | failed calls | ranges that `status` called unavailable at once, of about 220 |
+|---|---|---|
+| 1 | none | none |
+| 2 | **Six reads,** in an outage during which starved nodes were held up 15 times | **1** |
+| 3, asking five times as often | none | **3,** each for under a second |
+
+Each alarm in the third run came just after a split, and said that recovery needed a silent node. The simulator gives the same words in 56 of 100 seeds, from the new half's leader before its first reports.
+We first blamed the new seats of repairs. Extending [the grace below](#a-leave-that-never-ended) to ranges with a silent seat cleared all 100 seeds, but has not been through the other stories, and is not in the code.
 
 ## A machine that returns after it was replaced
 

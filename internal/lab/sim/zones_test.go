@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 )
 
 var placementBugs = []plantedBug{
@@ -142,4 +145,32 @@ func TestAZoneThatWasGivenUpIsSoonUsedAgain(t *testing.T) {
 		w.underLoad(func() { w.runFor(12 * time.Second) })
 		w.loseAZoneAndAMachine()
 	})
+}
+
+// Soon after a move, a leader with no reports yet gets the benefit of the doubt only if no seat is silent. About every second seed passes that on to status.
+func TestASplitBesideASilentSeatRaisesNoFalseAlarm(t *testing.T) {
+	t.Parallel()
+	quickRepairs := func(w *world) {
+		calm(w)
+		w.shape.policy.RepairAfter, w.shape.store.PieceBytes, w.shape.slowFlush = 3*time.Second, 4096, 5*time.Millisecond
+	}
+	var alarm error
+	for seed := uint64(1); alarm == nil && seed <= 40; seed++ {
+		alarm = symptomOn(t, seed, quickRepairs, func(w *world) error {
+			w.spare()
+			r := w.settled(pointsRange)
+			r.keepers[0].stop(true)
+			r.witnesses[0].stop(true)
+			w.runFor(2 * time.Second)
+			w.insist(pointsRange, "a split begins", (*target).split)
+			alarmed := func(m *machine) bool {
+				return strings.Contains(strings.Join(m.node.Status().Status.Problems, "\n"), "recovery needs an answer")
+			}
+			if w.runUntil(2*time.Second, func() bool { return slices.ContainsFunc(w.running(), alarmed) }) {
+				return errors.New("status says that a range waits for a silent node")
+			}
+			return nil
+		})
+	}
+	knownbug.Shows(t, alarm)
 }
