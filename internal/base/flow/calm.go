@@ -11,6 +11,8 @@ type calm struct {
 	promptUntil, loadedUntil time.Duration
 	// easyWidth is that at which the window last had no line and no sign of load.
 	easyWidth float64
+	// wideningUntil is a while after it last gained a whole place, unless it has narrowed since.
+	wideningUntil time.Duration
 }
 
 // Sound notes the answer to one call, or its refusal, and whether load held it up.
@@ -34,6 +36,11 @@ func (w *Window) Sound(now time.Duration, loaded bool) {
 }
 
 func (c *calm) isCalm(now time.Duration) bool { return now < c.promptUntil }
+
+// isOpening reports whether the line will soon move faster than it has. Only a window that hears of calls can tell.
+func (c *calm) isOpening(now time.Duration) bool {
+	return c.isCalm(now) || c.loadedUntil != 0 && now < c.wideningUntil
+}
 
 // hasRoomBeside reports whether a full window lets a ticket pass those of other lanes, which may be waiting for a stuck range.
 // They may if calls are prompt, or if none is answered at all.

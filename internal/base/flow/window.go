@@ -123,8 +123,7 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		return true
 	}
 	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
-	// In a calm the window is still widening.
-	judged := s.behind > Few && !w.Silent(now) && !w.isCalm(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
+	judged := s.behind > Few && !w.Silent(now) && !w.isOpening(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
 	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
 		t.passedOver, s.grewAt = true, now
 		return false
@@ -216,7 +215,7 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 		return // a window that is hardly used proves nothing about a wider one
 	}
 	if delay < late/4 && now >= w.congestedUntil {
-		w.width++
+		w.width, w.wideningUntil = w.width+1, now+Memory
 	} else {
 		w.width += 2 / w.width
 	}
@@ -234,6 +233,7 @@ func (w *Window) heldUp(now, sentAt time.Duration, weight float64, congested boo
 }
 
 func (w *Window) narrow(now time.Duration) {
+	w.wideningUntil = 0
 	w.width, w.narrowedAt = min(w.width, max(min(w.width, float64(w.out.size))*3/4, float64(cmp.Or(w.Least, minWidth)))), now
 }
 

@@ -107,3 +107,30 @@ func TestAStuckRangeHoldsUpNoWriteToAnother(t *testing.T) {
 		}
 	}
 }
+
+// The gate is not calm, since an answer is still late now and then. But it is widening, so its line's pace so far says nothing.
+func TestNoWriteIsRefusedByThePaceOfAnOverloadThatIsOver(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{50 * ms, 100 * ms, 150 * ms, 200 * ms} {
+		w := warmWorld(t)
+		w.slowSaves(takes)
+		w.delay = func(string) time.Duration { return 800 * ms }
+		w.collect(2, 40, 20*time.Second, true)
+		lateAt := w.now
+		w.delay = func(string) time.Duration {
+			if w.now < lateAt {
+				return ms
+			}
+			lateAt = w.now + 700*ms
+			return 2 * flow.Late
+		}
+		w.collect(2, 150, 2*time.Second, true) // its callers catch up
+		var writes []*task
+		for range 10 {
+			writes = append(writes, w.collect(2, 1000, 20*ms, true)...)
+			w.sleep(500 * ms)
+		}
+		w.run()
+		wantSavedWithin(t, writes, 6*time.Second)
+	}
+}
