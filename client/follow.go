@@ -11,16 +11,21 @@ import (
 // DefaultFollowBytes is the default for Config.FollowBytes where the machine's memory is unknown.
 const DefaultFollowBytes = 256 << 20
 
-// usualFollowBytes is a sixteenth of the memory that the program may use. Copies take it only while they are in demand.
 func usualFollowBytes() int64 {
-	const share, most = 16, 4 << 30
-	memory, known := admission.MachineMemory()
-	if !known {
-		memory = share * DefaultFollowBytes
-	}
 	limit := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
 	metrics.Read(limit)
-	return min(memory/share, int64(limit[0].Value.Uint64()/share), most)
+	bytes := followBytesOf(int64(limit[0].Value.Uint64()))
+	if memory, known := admission.MachineMemory(); known {
+		return min(bytes, followBytesOf(memory))
+	}
+	return min(bytes, DefaultFollowBytes)
+}
+
+// followBytesOf gives copies a sixteenth of the memory, which they take only while they are in demand.
+// A small machine gives up to a sixth, since each feeder of an outage that does not fit costs the cluster far more.
+func followBytesOf(memory int64) int64 {
+	const largeOutage, most = 768 << 20, 4 << 30
+	return min(max(memory/16, min(memory/6, largeOutage)), most)
 }
 
 func (c *Client) follow(bytes int64) {
