@@ -17,6 +17,8 @@ const (
 	feederHeat, meterHeat = 800 * time.Millisecond, 300 * time.Millisecond
 	// An outage strikes adjacent feeders. So once strickenAt in a district of districtFeeders are followed, any query is enough for the others.
 	districtFeeders, strickenAt = 16, 4
+	// So it is in a region, since a wide outage leaves a small client too few queries for any one district.
+	regionFeeders, regionStrickenAt = 256, 20
 	// shunFor is how long a feeder is left alone when its copy is too large.
 	shunFor = 10 * time.Second
 	// Heat is kept in pages of slots, which are made when needed. Two feeders that share a slot cool each other.
@@ -59,7 +61,7 @@ type demand struct {
 	credit int64
 	// debt alone needs no lock.
 	debt atomic.Int64
-	// followed counts the feeders of each district that have a copy, or are getting one.
+	// followed counts the feeders of each district and region that have a copy, or are getting one.
 	followed map[string]int
 	pages    [heatPages]*[pageSlots]heat
 }
@@ -95,7 +97,7 @@ func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, foll
 			warmth += hot
 		}
 	}
-	if h.worth.add(now, value); len(d.followed) > 0 && d.followed[districtOf(feeder)] >= strickenAt {
+	if h.worth.add(now, value); d.isStricken(feeder) {
 		warmth += hot
 	}
 	if h.coldAt <= now {
@@ -108,19 +110,24 @@ func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, foll
 	return h
 }
 
-// districtOf names a feeder's neighbours in key order. Only numbers have any.
-func districtOf(feeder string) string {
+func (d *demand) isStricken(feeder string) bool {
+	return len(d.followed) > 0 && (d.followed[areaOf(feeder, districtFeeders)] >= strickenAt || d.followed[areaOf(feeder, regionFeeders)] >= regionStrickenAt)
+}
+
+// areaOf names so many neighbours of a feeder, in key order. Only numbers have any.
+func areaOf(feeder string, feeders int) string {
 	var room [16]byte
 	id := keys.AppendID(room[:0], feeder)
-	id[len(id)-1] /= districtFeeders
-	return string(id)
+	id[len(id)-1] = byte(int(id[len(id)-1]) / feeders)
+	return string(append(id, byte(feeders)))
 }
 
 // follow counts a feeder in, or out.
 func (d *demand) follow(feeder string, by int) {
-	district := districtOf(feeder)
-	if d.followed[district] += by; d.followed[district] == 0 {
-		delete(d.followed, district)
+	for _, area := range [...]string{areaOf(feeder, districtFeeders), areaOf(feeder, regionFeeders)} {
+		if d.followed[area] += by; d.followed[area] == 0 {
+			delete(d.followed, area)
+		}
 	}
 }
 
