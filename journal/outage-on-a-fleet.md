@@ -61,15 +61,56 @@ Pauses for scans matter where copies cannot help:
 
 A node that is seconds behind is never heard to ask for a pause, since its callers have given up by then. That is why the last row was needed.
 
+## On 210 servers
+
+Each row is **one run** with 89 one-core drivers, which the benchmark calls void, since they fell behind. The middle two had the same machines. No checked answer was wrong.
+
+| reads | writes | served, in each 10 s | on time | batches given up in the burst |
+|---|---|---|---|---|
+| The first three changes | A first repair, which had collapsed before the burst | 38%, 49%, 58%, 63% | 8%, 6%, 5%, 4% | 76% |
+| Old | [Mended](couriers.md) | 89%, 83%, 78%, 79% | 10%, 4%, 1%, 1% | 55% |
+| All the changes | Old, and collapsed before the burst | 89%, then 99.9% | 11%, 31%, 27%, 24% | 38% |
+| **All the changes** | **Mended** | 90%, 99.5%, 99.98%, 99.8% | 14%, 52%, 56%, 49% | **None,** and 61 of 9,700 were sent again |
+
+The first run made things worse. Each client's four fills waited for the same few full nodes, which still refused 17,000 scans a second. So it made under four copies a second, and the queries in line behind its scouts failed. The model had not shown that.
+
+**The collapse is gone, but the target of 99% on time is missed by far,** and the model's 83% was too kind. After ten seconds the median wait was 0.1 s, and the p99 0.6 to 0.9 s.
+A median server was then 52% busy, and answered 300 follows a second in 28 ms each. Nineteen servers, of which eleven were gatherers or couriers, asked for pauses of over 0.3 s. The median driver was 57% busy, and the slowest were at their limit.
+In the first seconds nearly every driver was at its limit, fetching some 20 copies a second.
+
+## On large machines
+
+`experiments/burst/run.sh`, as in [the whole burst](burst.md#one-drivers-share-with-the-whole-outage), on an idle 32-core machine. Three runs each, in turn:
+
+| | on time in the first 5 s | their p99, ms | p99 in the next 5 s | CPU-seconds of the whole run |
+|---|---|---|---|---|
+| Before | 94%, 95%, 79% | 192, 196, 339 | 13 to 17 | 518, 514, 594 |
+| After | 92%, 84%, 91% | **595, 761, 564** | 12 to 13 | 494, 494, 525 |
+
+Where the plain way has room, the line behind the scouts makes the first second's slowest queries three times as slow. We gave that up for the fleet.
+
+## Towards 700 servers
+
+A small client then has the same queries for 533 feeders, which need about 490 MB. It allowed them 256 MiB, so a small machine's default is now a sixth of its memory.
+It also had too few queries for any one district to count as stricken. Counting by regions too, a modelled client of idle servers had 412 copies after 4 s, where it had 162.
+
 ## What was not built
 
 | option | why not |
 |---|---|
 | Relays that merge many clients' waves | One that hears all clients, or calls all keepers, has over 4,000 messages a second. A grid of 48 would save about a third of the servers' messages, by calculation, and add a hop and a wait to a budget that has room for neither. It would also cut a small client's calls to a third. A [gateway](gateway.md) beside the readers is such a relay. |
-| Waves and checks at beats of the time of day | In the model, with perfect clocks, 83% on time became 87. |
+| Waves and checks at beats of the time of day | In the model, with perfect clocks, 83% on time became 87. [The patch](../experiments/burst/beats.patch) is kept. |
 | Waves 40 ms apart; a slow peer asked last for 0.5 s, and not 0.1 | No gain in the model |
+| Leaving alone a keeper whose pause is three times the shortest | No gain for writes, and 79% on time |
 | More calls for an idle core, or fewer for a busy one | 77 and 79% on time |
 | [Skipping the directory](skipping-the-directory.md), whose ranges have most of the checks | It still costs service. |
+
+## What is left
+
+- A gateway's queries have passed its door, and so are never held back as scouts.
+- A pause is at most a second, so a full node still hears from each client that often.
+- A throng is counted by its addresses. Clients behind one address count once.
+- A machine that is busy with other work asks for pauses too.
 
 ## Wrong guesses
 
