@@ -61,6 +61,8 @@ type Shelf struct {
 	woken     []*Waiter
 	settledAt time.Duration
 
+	jam jam
+
 	answers, detourAt atomic.Int64
 	// unfilled counts the orders that have not ended.
 	unfilled atomic.Int64

@@ -63,3 +63,33 @@ func (s *strain) gauge(now time.Duration) {
 		s.until, s.share = now+strainLasts, min(float64(wait-calmAt)/float64(strainScale), mostShed)
 	}
 }
+
+// mostWaiting is under half a second of a large client's queries.
+const mostWaiting = 4096
+
+// jam bounds the queries that wait for copies. Each costs CPU while it waits, and lengthens every wave. With tens of thousands,
+// waves and fills get no core, so that no query is let go, and strain has no wait to go by.
+type jam struct {
+	// since is when there came to be over mostWaiting, or zero. It needs no lock.
+	since atomic.Int64
+	// until is a while after the last refusal. Before that, no grace is given.
+	until atomic.Int64
+}
+
+func (j *jam) count(now time.Duration, waiting int) {
+	if waiting <= mostWaiting {
+		j.since.Store(0)
+	} else {
+		j.since.CompareAndSwap(0, int64(max(now, 1)))
+	}
+}
+
+// refuses lets a single rush pass.
+func (j *jam) refuses(now time.Duration) bool {
+	since := time.Duration(j.since.Load())
+	if since == 0 || now < since+strainedAt && now >= time.Duration(j.until.Load()) {
+		return false
+	}
+	j.until.Store(int64(now + strainLasts))
+	return true
+}

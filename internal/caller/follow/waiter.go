@@ -75,6 +75,9 @@ func (s *Shelf) Detour(now time.Duration) bool {
 
 // Join reports whether a query that has just begun is to wait for a copy.
 func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
+	if w.refused = s.jam.refuses(now); w.refused {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.Meter != "" {
@@ -89,6 +92,9 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 
 // Rejoin is Join for a query that has been turned away before, and so adds no heat.
 func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
+	if w.refused = s.jam.refuses(now); w.refused {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.Meter != "" {
@@ -122,6 +128,7 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if s.crowd.join() {
 		s.wake()
 	}
+	s.jam.count(now, s.crowd.waiting)
 	return true
 }
 
@@ -173,6 +180,7 @@ func (s *Shelf) end(w *Waiter, c *Copy) bool {
 	}
 	w.decided.Store(true)
 	s.crowd.leave()
+	s.jam.count(s.settledAt, s.crowd.waiting)
 	return true
 }
 

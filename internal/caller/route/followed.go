@@ -93,7 +93,7 @@ const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
 // gate returns what lets a query go the plain way, and how long it may wait there.
 func (f *followed) gate(r *Router) (*flow.Window, time.Duration) {
 	if f != nil && f.scout {
-		return &r.scoutGate, r.patience + r.grace
+		return &r.scoutGate, r.patience + min(r.grace, flow.Memory)
 	}
 	return &r.queryGate, r.patience
 }
