@@ -61,8 +61,6 @@ type Shelf struct {
 	woken     []*Waiter
 	settledAt time.Duration
 
-	jam jam
-
 	answers, detourAt atomic.Int64
 	// unfilled counts the orders that have not ended.
 	unfilled atomic.Int64
@@ -77,6 +75,7 @@ type Shelf struct {
 	round        Round
 	crowd        crowd
 	strain       strain
+	jam          jam
 	stats        Stats
 }
 

@@ -110,3 +110,27 @@ func TestAFullShelfKeepsTheBusiestFeeders(t *testing.T) {
 		t.Errorf("an idle shelf keeps %+v", d.Stats())
 	}
 }
+
+func TestTheQueriesThatWaitForCopiesAreBounded(t *testing.T) {
+	d := &desk{Shelf: NewShelf(1<<30, true, func() {}), now: time.Second}
+	join := func(feeder int) bool {
+		return d.Join(d.now, &Waiter{Feeder: strconv.Itoa(feeder), Wake: func() {}})
+	}
+	// No wave or fill gets a core for five seconds.
+	const rate = 12_500
+	waiting := 0
+	for i := range 5 * rate {
+		if d.now += time.Second / rate; join(i % 500) {
+			waiting++
+		}
+	}
+	if waiting < rate/2 || waiting > rate*6/10 {
+		t.Errorf("%d queries wait", waiting)
+	}
+	if !join(500) {
+		t.Error("a query was refused whose feeder had no line")
+	}
+	if d.serve(t); !join(1) {
+		t.Error("a query was refused after the lines had gone")
+	}
+}

@@ -70,26 +70,19 @@ const mostWaiting = 4096
 // jam bounds the queries that wait for copies. Each costs CPU while it waits, and lengthens every wave. With tens of thousands,
 // waves and fills get no core, so that no query is let go, and strain has no wait to go by.
 type jam struct {
-	// since is when there came to be over mostWaiting, or zero. It needs no lock.
-	since atomic.Int64
-	// until is a while after the last refusal. Before that, no grace is given.
-	until atomic.Int64
+	// until is a while after the last refusal.
+	until time.Duration
 }
 
-func (j *jam) count(now time.Duration, waiting int) {
-	if waiting <= mostWaiting {
-		j.since.Store(0)
-	} else {
-		j.since.CompareAndSwap(0, int64(max(now, 1)))
+// refuses lets a single rush pass, and so the queries of any feeder whose own line is moving.
+func (j *jam) refuses(now time.Duration, waiting int, f *feeder) bool {
+	limit := strainedAt
+	if now < j.until {
+		limit = flow.Late
 	}
-}
-
-// refuses lets a single rush pass.
-func (j *jam) refuses(now time.Duration) bool {
-	since := time.Duration(j.since.Load())
-	if since == 0 || now < since+strainedAt && now >= time.Duration(j.until.Load()) {
+	if waiting <= mostWaiting || len(f.waiters) == 0 || now < f.waiters[0].joinedAt+limit {
 		return false
 	}
-	j.until.Store(int64(now + strainLasts))
+	j.until = now + strainLasts
 	return true
 }

@@ -31,8 +31,8 @@ type Waiter struct {
 	decided atomic.Bool
 	left    atomic.Bool
 	// decidedAt is set before decided.
-	decidedAt time.Duration
-	refused   bool
+	joinedAt, decidedAt time.Duration
+	refused             bool
 }
 
 // Refused reports whether Join or Rejoin turned it away for want of CPU. The plain way would take more.
@@ -75,9 +75,6 @@ func (s *Shelf) Detour(now time.Duration) bool {
 
 // Join reports whether a query that has just begun is to wait for a copy.
 func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
-	if w.refused = s.jam.refuses(now); w.refused {
-		return false
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.Meter != "" {
@@ -92,9 +89,6 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 
 // Rejoin is Join for a query that has been turned away before, and so adds no heat.
 func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
-	if w.refused = s.jam.refuses(now); w.refused {
-		return false
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.Meter != "" {
@@ -107,9 +101,10 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
 		return false
 	}
-	if w.refused = s.strain.refuses(now); w.refused {
+	if w.refused = s.jam.refuses(now, s.crowd.waiting, f) || s.strain.refuses(now); w.refused {
 		return false
 	}
+	w.joinedAt = now
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
 	if !f.serves(w.From) {
 		f.fill.awaited++
@@ -128,7 +123,6 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if s.crowd.join() {
 		s.wake()
 	}
-	s.jam.count(now, s.crowd.waiting)
 	return true
 }
 
@@ -180,7 +174,6 @@ func (s *Shelf) end(w *Waiter, c *Copy) bool {
 	}
 	w.decided.Store(true)
 	s.crowd.leave()
-	s.jam.count(s.settledAt, s.crowd.waiting)
 	return true
 }
 
