@@ -13,10 +13,10 @@ and the recorder itself then started a third fewer calls. So the cores were satu
 |---|---|
 | 4 | Writes refused at the gate, 2 to 3 s after an overload |
 | 11 | Writes refused at the gate, within 4 s of a setting of the retention |
-| 11 | Totals over nearly all feeders, which take a dozen round trips, and ran out of their 6 s |
+| 11 | Totals over nearly all feeders, which take many round trips, and ran out of their 6 s |
 | 3 | Wide writes over HTTP, which ran out of their 3.5 s |
 
-The last two rows are starvation. The first two are a bug. A trace of the gate in such a run showed it two or three places wide, while the writes that it let in had waited in no line at all.
+We take the last two rows for starvation, and have not mended them. The first two are a bug. A trace of the gate in such a run showed it two or three places wide, while the writes that it let in had waited in no line at all.
 
 | fault | mended by | modelled, before | after |
 |---|---|---|---|
@@ -35,6 +35,29 @@ The calm may be due to the narrowing itself. So each such return is to half the 
 
 The throttle is untouched, and [its model](couriers.md#the-model) drains as before. Over three seeds, 2,139 to 3,069 batches were unsaved at 20 s with the old gate, and 2,508 to 3,004 with the new.
 
+### On processes
+
+**No full run has been clean since.** None lost a point or gave a wrong answer.
+
+| run | outcome |
+|---|---|
+| Seed 910, on four cores, with all of the fixes above | **1,170 `no-service`.** One came in the first five minutes, while the machine was quiet. The rest came after ten minutes, when other work may have shared the cores; the nodes logged 130 times that they were held up. We could not tell that from the run's own saturation. |
+| Seed 9102, with two overloads and full disks | **858 `no-service`.** By the kernel's counts it mostly had under one of its four cores, with 10 to 28 threads waiting. |
+| Seed 9101 | Stopped after seven minutes, as it had about one core. |
+
+That one call was refused at once, 2 s after an overload, though its line was gone a second later. A model does the same if an answer is still late now and then, so that the gate is not calm.
+So no write is now refused early while the gate is widening. In the model, up to 20 of 200 failed before, and none does now. No fault run has followed that change.
+
+**The gate may cost some throughput on starved nodes.** These are writes a second from `meterlab overload flood --load writes --scattered --nodes 5 --phase 8s`, whose nodes share one core. Old and new builds took turns.
+
+| | before | after |
+|---|---|---|
+| Closed loops in the first 6 s, three runs alone | 779 to 950 | 681 to 1,033 |
+| The same, six runs beside other load | 573 to 1,033 | **381 to 604** |
+| Served when twice each run's own rate was offered, in those six | 309 to 765 | 522 to 668 |
+
+In 18 more runs on crowded cores, one build had the gate's changes switched on and off. Each way ranged from under 200 to over 1,000, with no clear difference. So the drop is neither confirmed nor explained.
+
 ## The seeds
 
 | seed, and its commit | cause | fix |
@@ -42,7 +65,7 @@ The throttle is untouched, and [its model](couriers.md#the-model) drains as befo
 | 6442451059, bd57745e | A move changed the route, so the read forgot whom it had asked. It remembered only the last keeper to refuse, and went back to the first, whose order suited it best. | A keeper that was slow to refuse is asked last, whatever the route. |
 | 80015050, 95adf3b3 | Two keepers were 800 entries behind, and gained only 140 a second. Each append held one entry, the network reordered them, and Raft dropped all after each gap until its refusal had been synced. | A seat keeps the appends that are ahead. TCP does not reorder, so this matters to the simulator far more than to real nodes. |
 | 6449690975, 788cbf3a | A gatherer knew that it was cut off, and still gave tickets. A real node refuses; the simulator's copy of that code did not. | The copy now does. |
-| 6449690992, 788cbf3a | A node that never had a seat may leave after 20 s in which no range is down. Each split made one seem down for a moment. Among thousands of machines, some range always is. | Only the last 2 s must be free of that. |
+| 6449690992, 788cbf3a | A node that never had a seat may leave after 20 s in which no range is down. Each new leader made one seem down for a moment. Among thousands of machines, some range always is. | Only the last 2 s must be free of that. |
 
 Each passes at its own commit with the fix alone. For 80015050 we switched the fix on only after the two machines were lost, so that the run was the same until then.
 
@@ -51,7 +74,7 @@ Under steady writes, asking again only gave the read a later entry to wait for. 
 
 ## Slow syncs
 
-A range filled its next entry until the last had committed. With syncs of 0.25 s that cost each call over a sync, even one that was only to be turned back. The wide writes' pace also took slow commits for load, and grew to 0.45 s.
+A range filled its next entry until the last had committed. With syncs of 0.25 s that cost each write about a sync, and even a call that was only to be turned back had that wait. The wide writes' pace also took slow commits for load, and could grow to 0.45 s.
 From 80 ms a sync, a machine with cores to spare now proposes up to eight entries in each, and leaves two syncs out of the commit times that set its pace.
 
 These are single runs of `meterlab check --nodes 6 --writes 40 --reads 80 --split-bytes 64KiB --faults pause-keeper`, on four shared cores, in which every sync of a file slept for 0.25 s. All have the gate's fixes. The waits are the Go client's medians.
