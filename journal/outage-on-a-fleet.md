@@ -89,10 +89,26 @@ In the first seconds nearly every driver was at its limit, fetching some 20 copi
 
 Where the plain way has room, the line behind the scouts makes the first second's slowest queries three times as slow. We gave that up for the fleet.
 
+## A client at its CPU limit
+
+On 16 servers and 16 drivers of eight cores, two drivers collapsed at the burst's start and stayed so. Commit 95adf3b did the same on one, so the bug was old.
+Nothing bounded the queries that waited for copies, and one driver's fills fell from 273 in 10 s to none. Shedding never began, since it went by queries that had been let go. In the old code's profile, 70% of such a driver went in moving goroutines' stacks.
+
+Now, while over 4,096 wait, a feeder whose line stands takes no more. These are one run each, on the same machines, and two servers were killed for the fourth 10 s:
+
+| | served, in each 10 s | on time | writes failed |
+|---|---|---|---|
+| 95adf3b | 56%, 89%, 97%, 96%, 93% | 2%, 61%, 92%, 70%, 67% | 9,206 |
+| b25f45da | 65%, 86%, 89%, 91%, 91% | 8%, 73%, 89%, 80%, 74% | 5,192 |
+| With the bound | 78%, 99%, 99%, 99%, 98% | 27%, 86%, 86%, **62%, 63%** | none |
+
+We do not know why fewer were on time after the kill. One driver was late throughout, and all three runs are far worse than 96ca10a's on other machines.
+
 ## Towards 700 servers
 
 A small client then has the same queries for 533 feeders, which need about 490 MB. It allowed them 256 MiB, so a small machine's default is now a sixth of its memory.
 It also had too few queries for any one district to count as stricken. Counting by regions too, a modelled client of idle servers had 412 copies after 4 s, where it had 162.
+With 299 such clients, the model then served 95% after 12 s, and 21% on time, and a piece's p99 was 1.4 s. It was already saturating some servers in the calm, just after its start. No real run had that size.
 
 ## What was not built
 
@@ -108,6 +124,7 @@ It also had too few queries for any one district to count as stricken. Counting 
 ## What is left
 
 - A gateway's queries have passed its door, and so are never held back as scouts.
+- Every waiting query also waits on one channel of its client's. Locks in the runtime took a twentieth of a collapsing driver, and that may be why.
 - A pause is at most a second, so a full node still hears from each client that often.
 - A throng is counted by its addresses. Clients behind one address count once.
 - A machine that is busy with other work asks for pauses too.
