@@ -1,8 +1,8 @@
 # The final figures
 
 **The problem.** The manual mixed runs of many commits, crowded cores and an untuned peer. So one commit, fb7c8ea8, was measured by [one script](../experiments/figures/run.sh).
-[Performance](../docs/reference/performance.md) has the results and the method. This entry sets them against each target. A target counts as met only if every run meets it.
-Bug fixes landed afterwards, some in the paths of writes and reads, and only [the calm job](#after-the-last-fixes) was timed again.
+This entry sets its results against each target. A target counts as met only if every run meets it.
+[Performance](../docs/reference/performance.md) has the method, and the results of [a later commit](#measured-again) where there are any.
 
 ## The runs
 
@@ -85,3 +85,28 @@ abbebab was not run beside the peer again, but [in turn with the final code](#af
 | The same for readings each minute, one run | half | In the manual's order: 0.62, 0.85, 0.91, 1.94, 1.45, 1.05, 0.28 | in one of seven |
 | A prepared statement against JSON | level | 0.84, 0.92, 0.91 | yes |
 | Small queries' p99 beside a fleet-wide one | twice | 0.9 to 2.6 | in 15 cases of 18 |
+
+## Measured again
+
+| commit | jobs | seeds | notes |
+|---|---|---|---|
+| a05b9e4e | `calm` and `outage`, in turn with abbebab | 9441 to 9443 | The cores waited 1 to 19 s for the host in each. Only abbebab's second `outage` was void. |
+| a05b9e4e | `queries`, `writes`, `import` and `headline`, with `--peer` | 9431 to 9433 | One at a time on four cores, at a load average of 36 to 91, with folders in memory. |
+| 6b63188a | `slow-disk` with `--duration 24s`, `whole-district`, `many-ranges`, and `pause` beside `write-wait` | 9421 to 9423 | See below. |
+
+**The main job has become dearer.** At fb7c8ea8, `calm` took 5.0 to 5.8 cores and `outage` 6.9 to 7.4, a fifth and an eighth less than abbebab. They now take 6 to 31% more than abbebab.
+In return a write's median fell from 26 to 36 ms to abbebab's 17. [Level waves](level-waves.md) made that trade.
+
+Against the peer, by seed: `import` took 0.94, 1.29 and 0.89 times as long. District lines with no feeder cost 1.2, 2.3 and 2.4 times those with one in batches of 1,000, and 1.6, 2.6 and 2.3 in batches of 10,000. Scattered ones cost 1.2 to 1.8 times.
+The increase's ratio looks worse than before only because [these runs were at dusk](beside-the-peer.md#an-increase-at-dusk), where the earlier code took 3.5 to 4.6.
+
+### On a host that withheld its cores
+
+In each run of about two minutes, the 32 cores waited 500 to 1,600 s for the host. No older commit ran there, so these neither show a regression nor rule one out.
+
+- `whole-district` collapsed three times of three. Its driver was 0.6 to 8.7 s late, 94, 41 and 74% of the queries failed, and so did writes in two runs. The servers used only 3 to 6 cores.
+  A smaller one on four starved cores failed 88% of its queries with d46c6303, and 85% with the new code beside it.
+- `many-ranges` failed scattered writes in four phases of six, up to two thirds of them, and district ones in one. The scattered p99 was 0.3 to 9.7 s. Its first run took so long that the next two jobs were cut off.
+- `write-wait` had medians of 5.8 to 11 ms.
+- The slowest query beside a paused node took 93 and **145** ms, against 49 and 60 just before the pause. The target is 100.
+- `slow-disk` has its own control, and met its target in every period, the first included. The sound cluster's p99 for queries was 28 to 270 ms, so a small effect could hide there. Two runs of three were void.
