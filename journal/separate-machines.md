@@ -38,6 +38,10 @@ The outage failed there too. The counters of those runs then showed two causes, 
 10. Once keepers space their callers and do not refuse them, is the outage served with its writes? Is what remains the servers' cost or the drivers'?
 11. Once a new meter delays only its own batch, what is the calm write p99, and does a batch fail when servers are killed?
 
+With both changes even the calm writes collapsed, on hosts that withheld more of the cores than before. So each is run alone, on the same machines, as the other's control.
+
+12. Which of the two, if either, is at fault, and what does each gain by itself?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
