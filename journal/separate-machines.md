@@ -42,6 +42,10 @@ With both changes even the calm writes collapsed, on hosts that withheld more of
 
 12. Which of the two, if either, is at fault, and what does each gain by itself?
 
+Neither was: the old writes collapsed on those hosts too. Each change held its own half, and the other half failed. **300 once more:**
+
+13. With both, do the writes survive the outage? And does a cold start, with every meter new, drain by itself?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
