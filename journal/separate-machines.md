@@ -46,6 +46,14 @@ Neither was: the old writes collapsed on those hosts too. Each change held its o
 
 13. With both, do the writes survive the outage? And does a cold start, with every meter new, drain by itself?
 
+They survive. **16 servers and 16 drivers again,** since reads, gatherers and doors have all changed, and nothing smaller offers the whole load.
+
+14. Questions 1 to 4. Did spacing callers cost a few large machines anything?
+
+**1,000 one-core machines,** now that 300 hold. Only that size puts the whole utility on small machines, with 800 batches a second and 299 clients.
+
+15. Question 6, and are 20,000 `daily` queries a second on time there while 2% of the machines fail?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
