@@ -54,6 +54,11 @@ They survive. **16 servers and 16 drivers again,** since reads, gatherers and do
 
 15. Question 6, and are 20,000 `daily` queries a second on time there while 2% of the machines fail?
 
+Again no more than 500 were to be had, so that stays unanswered. **350 servers and 16 large drivers** is the size at which even calm writes last failed.
+
+16. Does it hold now, at the cost for each machine that 210 had? Is the outage on time once the drivers have room?
+17. The cold start saved nothing on 210, and is mended in the model. Does it drain?
+
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
