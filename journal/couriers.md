@@ -80,7 +80,7 @@ That share fell by three quarters in two minutes, by when most repeats were gett
 We take the cause to be new meters, though no counter shows it. Each wave registers its own, with a call for nearly every one, since the directory is not in the order of the spans. It gives them up after a second, and their senders then have no time left.
 With 20 new meters in a batch the model saves only half, and waiting longer for the directory does not help. It does not reproduce the lasting share that went alone. Directory entries probably need gathering too.
 
-With every meter loaded, [350 servers saved all calm batches](../docs/reference/scaling.md#on-210-and-350-servers), though a tenth needed repeats. That supports the guess. The outage's writes failed there too, so the model above was too kind.
+With every meter loaded, [350 servers saved all calm batches](separate-machines.md#earlier-figures), though a tenth needed repeats. That supports the guess. The outage's writes failed there too, so the model above was too kind.
 
 Small clusters are unchanged. On 16 local nodes, in three turns on crowded cores, a point cost 11.3 to 13.0 µs, and 12.0 to 13.7 before.
 On one 32-core machine, 104 nodes with about 180 ranges gained nothing from couriers, and their p50 went from 0.35 s to 0.65 or more. So couriers also need 500 ranges.

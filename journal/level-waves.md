@@ -72,7 +72,7 @@ In the third, the recorder's contended corrections shared a range with real feed
 
 ## A cold start
 
-With that last build and no meter loaded, **no batch was saved in 130 s.** The outage's queries came too, but it had failed before them.
+With that last build and no meter loaded, **no batch was saved in 130 s.**
 Ranges split by load, and by the number of their gatherers over half soon were the directory's. Their waves left whenever they were ready, so their entries shared no envelopes or syncs, and most machines were saturated.
 Meanwhile all points went through 13 gatherers. No registration ended within a write's time, and each repeat began again.
 
@@ -84,7 +84,7 @@ The model had one directory range for each machine, and eleven of points. With f
 | A busy directory's waves leave at the beat. | 14, rising to 91 |
 | With under seven ranges of points for each node, spans are cut up to four times smaller. | 20, rising to 535; the backlog was gone by 45 s. |
 
-With all 20 million meters unknown on 350 grown servers, it is gone by 55 s, and 6% of the batches are given up meanwhile. **Neither change has run on separate machines.**
+With all 20 million meters unknown on 350 grown servers, it is gone by 55 s, and 6% of the batches are given up meanwhile. **On 350 real servers it [still failed](separate-machines.md#what-the-last-runs-settled),** so the model is too kind.
 
 ## What failed
 

@@ -77,12 +77,24 @@ Each run had a fresh store, TLS, five zones and default settings. The commands a
 | | | The burst | 90% served, and 77 to 87% on time from the tenth second. Twelve drivers were over 99.9% on time, and **two never caught up**. 47 writes failed once two servers were killed. |
 | | | Scattered lines | **A bad first 35 s,** in which 55 batches were given up. Then all were saved, at a p99 of 580 ms on 20 to 23 cores; one more was given up when two servers were killed. |
 | ff5a83a | 100 | A tenth, scattered | **Did not hold.** Write p99 was 1.6 s alone and 3.3 s beside queries. In the burst a third of the batches were given up, and 10 to 16% of queries were on time. Eight drivers' reports and the record were lost. |
-| 96ca10a | 32 | The burst, scattered lines, and Arrow | In the manual. Two deliberate repeats of saved batches met the killed servers, and count as errors in the report. |
-| 9621947 | 100 | A tenth, scattered | In the manual. Its hosts took half as much from it as from the run before, so not all of the gain is ours. |
+| 96ca10a | 32 | The burst, scattered lines, and Arrow | [Below](#earlier-figures). Two deliberate repeats of saved batches met the killed servers, and count as errors in the report. |
+| 9621947 | 100 | A tenth, scattered | [Below](#earlier-figures). Its hosts took half as much from it as from the run before, so not all of the gain is ours. |
 | e451b95 | 500 | Half, scattered | **Collapsed,** from the first measured second. See below. |
-| 9075130c | 300 | 12 million meters, scattered | In the manual. We gave the machines back without running the old code, so the couriers' own gain is shown only on 350 and in the model. |
+| 9075130c | 300 | 12 million meters, scattered | [Below](#earlier-figures). We gave the machines back without running the old code, so the couriers' own gain is shown only on 350 and in the model. |
 | efc5c0df | 361 | Half, scattered | **Void:** we allowed 170 s for loading. Four of ten drivers were late, and a fifth gave up after a request had failed for too long. With its tenth of the meters mostly unknown, **about 1% of half the load's batches were saved.** See below. |
-| 3697ae3a | 361 | The same | In the manual. Loading took 235 s. |
+| 3697ae3a | 361 | The same | [Below](#earlier-figures). Loading took 235 s. |
+| Drafts of both | 300 | 12 million meters, scattered | **Calm writes collapsed,** and 53 owed calls failed. [Level waves](level-waves.md#on-separate-machines) and [the outage](outage-on-a-fleet.md#on-210-servers) have this run and the next three. |
+| New reads alone | 300 | The same | **The old writes collapsed,** and 122 owed calls failed. The outage was served. |
+| New writes alone | The same 300 | The same | Calm writes held. **The outage collapsed,** and took them with it. |
+| Just before 6b63188a | 300 | The same | In the manual |
+| | | A cold start | **Nothing was saved in 130 s,** and 1,211 owed calls failed. |
+| b25f45da | 32 | The burst | **Two drivers collapsed,** and 5,192 writes failed. See [a client at its limit](outage-on-a-fleet.md#a-client-at-its-cpu-limit). |
+| | | Scattered lines, and Arrow | In the manual. At 14,000 a second, gateways with TLS were 30 to 78% on time, and those without it 57 to 99%. |
+| 95adf3b3 | The same 32 | The burst, as a control | **One driver collapsed,** and 9,206 writes failed. |
+| b25f45da with bounded waiters | The same 32 | The burst | In the manual |
+| cf2432f8 without baac444f | 367 | Half, scattered | **Void,** and stopped at once: our script began late, so two drivers found no cluster. |
+| | | The same | In the manual |
+| | | A cold start | **92% of the batches were given up,** and 538 owed calls failed. The model had drained in 55 s. |
 
 ## The collapse on 350 servers
 
@@ -119,3 +131,54 @@ We expected the network to set every limit. The collapses that we traced were in
 | Scattered lines on 70 servers | Packets: waves at twice the rate that was meant, each with its own commit notices | [Packets between nodes](peer-packets.md) |
 
 Three earlier runs were spoiled by our own script: a driver that failed early went on to the next run, and so did the recorder. Every machine now waits for a run's end.
+
+## What the last runs settled
+
+**A machine's cost is level from 210 servers to 350,** and writes now outlast an outage on both. With drivers that have room, nine in ten of its queries are on time, at a lower p99 than the bare network's for plain answers.
+
+We first blamed new code twice, and a control on the same machines cleared it both times. Hosts differ enough from one cluster to the next to turn a build that held into one that collapses.
+95adf3b3 was no better on the last 32 machines, but we did not run 96ca10a there. So a loss between those two is not ruled out.
+
+Two things are unexplained. On 350 servers, 240 calm queries for a meter's 90 days failed, of 39,771. Their errors name keepers that gave no answer, or had lost their seats. There were only 400 such meters, so a few machines may have been full.
+And the cold start still failed, though fewer machines were saturated than on 210. It began to save batches near its end. A repeat registers its meters again, which is the next thing to mend.
+
+## Earlier figures
+
+Sixteen servers and sixteen drivers, at 96ca10a:
+
+| load | served | on time | p99, ms | server cores | writes failed |
+|---|---|---|---|---|---|
+| 20,000 `daily` queries a second, through the Go client | all | over 99.9% | 46 to 51 | 24 to 26 | none |
+| The bare network with answers of those sizes, at the median driver | all | | 29 | | |
+| 200,000 in an outage: its first 10 s | **98.3%** | **65%** | 1,333 | 37 | none |
+| Its next 20 s | 99.96%, then all | **97.7 to 98.3%** | 127 to 146 | 30 to 32 | none |
+| Then with two servers killed | all | 99.2% | 92 | | none |
+| 10,000 `daily` as Arrow, through a gateway on each driver | 99.5% | 95% | 737 | 22, and 34 in gateways | none |
+| 20,000 likewise | **94 to 95%** | **44 to 52%** | 2,570 to 3,367 | 22, and 54 in gateways | **74** of 81,000 |
+| Scattered lines in batches of 5,000, beside 100 queries | all saved | | 179 to **386** | 14 to 16 | none |
+| Then with two servers killed | all saved | | 780 | | none for good |
+
+Seventy one-core servers and 29 drivers, with 4 million meters in scattered batches, at 9621947. No write failed, the recorder found no promise broken, and the bare network's p99 for 2,000 queries was 27 ms.
+
+| queries a second | served | on time | their p99, ms | write p99, ms | a node's share of its core; with the tunnel |
+|---|---|---|---|---|---|
+| 100 | all | 99.95% | 65 | 675 | 11%; 25% |
+| 2,000 `daily` | all | 99.98% | 71 | 682 | 14%; 32% |
+| The same, with two servers killed for 10 s | all | 99.93% | 71 | **1,442** | 14%; 33% |
+| 20,000 in an outage | 99.97% | **83%** | 742 | **1,326** | 17%; 40% |
+| Its next 20 s | all | **96%** | 149 | **1,134** | 16%; 40% |
+
+210 servers at 9075130c, and 350 with ten large drivers at 3697ae3a. Each row is 20 s. On 350, 70 of the recorder's owed calls failed.
+
+| servers | queries a second | served | on time | their p99, ms | batches sent again | given up | p99 of the others, ms |
+|---|---|---|---|---|---|---|---|
+| 210 | 300 | all | 99.7% | 86 | none | none | **1,651** |
+| | 6,000 `daily` | all | 99.7% | 75 | none | none | **1,499** |
+| | The same, with four servers killed for 10 s | all | 99.2% | 98 | 1% | **0.9%** | **2,351** |
+| | 60,000 in an outage | **82%** | **4%** | 3,613 | nearly all | **90%** | |
+| | Its next 20 s | **90%** | **3%** | 3,379 | all | 2% | |
+| 350 | 500 | all | 99.6% | 93 | **7%** | none | **3,090** |
+| | 10,000 `daily` | **99.5%** | **96.7%** | 1,098 | **9%** | none | **3,301** |
+| | The same, with seven servers killed for 10 s | **99.9%** | **97.2%** | 303 | **22%** | **19%** | **3,111** |
+| | 100,000 in an outage | **74%** | **5%** | 4,108 | 98% | **92%** | |
+| | Its next 20 s | **85%** | **6%** | 1,279 | 99% | **32%** | |
