@@ -91,6 +91,7 @@ abbebab was not run beside the peer again, but [in turn with the final code](#af
 | commit | jobs | seeds | notes |
 |---|---|---|---|
 | a05b9e4e | `calm` and `outage`, in turn with abbebab | 9441 to 9443 | The cores waited 1 to 19 s for the host in each. Only abbebab's second `outage` was void. |
+| a05b9e4e | `calm`, in turn with c53c559 | 9451 to 9453 | None was void. On this quieter host ours took 7.0 to 7.5 cores. Its `outage` was not run again. |
 | a05b9e4e | `queries`, `writes`, `import` and `headline`, with `--peer` | 9431 to 9433 | One at a time on four cores, at a load average of 36 to 91, with folders in memory. |
 | 6b63188a | `slow-disk` with `--duration 24s`, `whole-district`, `many-ranges`, and `pause` beside `write-wait` | 9421 to 9423 | See below. |
 
