@@ -82,7 +82,7 @@ One correction leaves a gap: no expired correction goes to a gateway in a body w
 | A split and a full retry table left a write's outcome unknown (seed 7130083). | Mended. |
 | A total goes by the median clock, so it ends early, with no mark, if most of those that answer are slow. So do last readings, if three are. | The manual defines them so. |
 | A node with no seat never finished leaving (seed 6449690992). | [Mended](zones.md#a-leave-that-never-ended). |
-| Seed 6449690975 | Not explained. |
+| Seed 6449690975 | [The simulator's mistake](owed-service.md). |
 
 ## The check of 95adf3b3
 
@@ -129,3 +129,25 @@ Unless a row says that its cores were quiet, it shared them with the whole suite
 | The same, quiet at first | `meterlab check --erase`, seed 910 | **1,170 `no-service`,** and no wrong answer. One was the client's gate again. The others came in the last six minutes, when nodes were often held up. We cannot tell other work from the run's own there. |
 | e79e2bec | `couriers`, `throng`, 1,500 seeds with `--gather` or `--carry` | Clean. `throng` did not yet reach the pauses of following. At b25f45da it did, and was clean. |
 | e79e2bec | `gateway` | **1,112 `no-service` and 15 `slow-refusal`,** from the minute at which the suite started on its cores. No wrong answer. |
+
+## The last commit: cf2432f8
+
+One run of `final-check` with seed 950, on 32 cores, with every folder and disk image in memory. Nothing was repeated. **No reading was lost and no answer was wrong, but the run is neither clean nor complete.**
+For its last eight minutes the whole suite ran on the same cores at a higher priority, with a load of up to 300. The checks that met that are called starved here.
+
+| check | result |
+|---|---|
+| `finds` | All 133 behaved, with Telegraf. |
+| `upgrade`, `examples`, `changes`, `ids`, `plans`, `handshakes`, `slow-disk` | Passed. |
+| `gateway`, `throng`, `tls`, `tls-gateway`, `five-zones`, `two-clocks`, `clocks-ahead`, `all-clocks` | Clean. |
+| `shard-1` to `shard-6`, and `shard-11` | Clean. |
+| `couriers` | **One `no-service`:** a gathered write timed out, which had begun 5.3 s into a bridged partition. |
+| `meterlab check --erase`, on four cores of its own | **123 `no-service`,** of 334,485 owed calls. All but two came in the last four minutes, and 79 within ten seconds while three nodes were down. |
+| `shard-7`, `-8`, `-9`, `-10` and `-12`, starved | **21, 1,994, 2,219, 2,334 and 1,388 `no-service`,** and 935 `slow-refusal` in all. |
+| `three-zones`, starved | **2,172 `no-service` and 272 `slow-refusal`.** No call failed in the three faults before the suite began. |
+| `churn`, starved | **64,395 calls failed, and `status` did not become healthy.** It said that no seat of one range answered, with 59 of 60 nodes up. Yet all 91 million points were then read back. That is not explained. |
+| `resize`, starved | **Thousands of calls failed.** It had not reached its last read when this was written. |
+| `zone-and-a-reboot` | **Not finished.** |
+| The simulator | **Only 8,000 of the 20,000 seeds finished.** None failed. |
+
+So service is not shown at this commit for 29 of the 71 faults, three zones, or three of the scale scripts. Starving is the likely cause, since those recorded runs' nodes logged no hold-up before the suite began. Only a run on quiet cores could show it.
