@@ -145,9 +145,9 @@ For its last eight minutes the whole suite ran on the same cores at a higher pri
 | `meterlab check --erase`, on four cores of its own | **123 `no-service`,** of 334,485 owed calls. All but two came in the last four minutes, and 79 within ten seconds while three nodes were down. |
 | `shard-7`, `-8`, `-9`, `-10` and `-12`, starved | **21, 1,994, 2,219, 2,334 and 1,388 `no-service`,** and 935 `slow-refusal` in all. |
 | `three-zones`, starved | **2,172 `no-service` and 272 `slow-refusal`.** No call failed in the three faults before the suite began. |
-| `churn`, starved | **64,395 calls failed, and `status` did not become healthy.** It said that no seat of one range answered, with 59 of 60 nodes up. Yet all 91 million points were then read back. That is not explained. |
-| `resize`, starved | **Thousands of calls failed.** It had not reached its last read when this was written. |
+| `churn`, starved | **64,395 calls failed, and `status` did not become healthy.** It said that no seat of some ranges answered, while their nodes were still being held up. All 91 million points were then read back. |
+| `resize`, starved | **31,437 calls and a leave failed.** All 28 million points were read back. |
 | `zone-and-a-reboot` | **Not finished.** |
-| The simulator | **Only 8,000 of the 20,000 seeds finished.** None failed. |
+| The simulator | **Only 8,500 of the 20,000 seeds finished.** None failed. |
 
 So service is not shown at this commit for 29 of the 71 faults, three zones, or three of the scale scripts. Starving is the likely cause, since those recorded runs' nodes logged no hold-up before the suite began. Only a run on quiet cores could show it.
