@@ -139,8 +139,13 @@ Three earlier runs were spoiled by our own script: a driver that failed early we
 We first blamed new code twice, and a control on the same machines cleared it both times. Hosts differ enough from one cluster to the next to turn a build that held into one that collapses.
 95adf3b3 was no better on the last 32 machines, but we did not run 96ca10a there. So a loss between those two is not ruled out.
 
-Two things are unexplained. On 350 servers, 240 calm queries for a meter's 90 days failed, of 39,771. Their errors name keepers that gave no answer, or had lost their seats. There were only 400 such meters, so a few machines may have been full.
-And the cold start still failed, though fewer machines were saturated than on 210. It began to save batches near its end. A repeat registers its meters again, which is the next thing to mend.
+On 350 servers, 240 calm queries for a meter's 90 days failed, of 39,771. Most errors that were kept name one meter, whose range's seats were moving and whose keepers gave no answer. We infer that it was the most popular of the 400, and filled its few one-core keepers.
+
+The cold start still failed, though the machines were less busy than on 210. It began to save batches near its end. A repeat registers its meters again, which is the next thing to mend.
+
+**The calm load on 16 servers misses both aims:** its p99 is 2.5 times the bare network's, against 1.5, and it takes 28 to 30 cores, against 16. Four servers' profiles have no single peak.
+Reading scans from the store takes 23%, of which 8 points are the heads' newest readings. System calls take 19%, the node's loop 16%, Go's scheduler 10%, and the log's syncs 5%; these overlap.
+[The calm wait](calm-wait.md) and [the costs beside the peer](beside-the-peer.md) have what was tried.
 
 ## Earlier figures
 
