@@ -139,7 +139,7 @@ Three earlier runs were spoiled by our own script: a driver that failed early we
 We first blamed new code twice, and a control on the same machines cleared it both times. Hosts differ enough from one cluster to the next to turn a build that held into one that collapses.
 95adf3b3 was no better on the last 32 machines, but we did not run 96ca10a there. So a loss between those two is not ruled out.
 
-On 350 servers, 240 calm queries for a meter's 90 days failed, of 39,771. Most errors that were kept name one meter, whose range's seats were moving and whose keepers gave no answer. We infer that it was the most popular of the 400, and filled its few one-core keepers.
+On 350 servers, 240 calm queries for a meter's 90 days failed, of 39,771. All 32 errors that were kept name one meter, whose range's seats were moving and whose keepers gave no answer. We infer that it was the most popular of the 400, and filled its few one-core keepers.
 
 The cold start still failed, though the machines were less busy than on 210. It began to save batches near its end. A repeat registers its meters again, which is the next thing to mend.
 

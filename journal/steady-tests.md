@@ -77,6 +77,13 @@ Each stage ended with one process on an idle machine, and the three fault runs w
 
 The whole took 573 s.
 
+## Ten passes in a row
+
+`.ci/run` passed ten times in a row: six at d46c6303, and one each at 9bbe7a14, b25f45da, 8ea03208 and 928d0417. Each took 642 to 844 s.
+Other work filled the same cores during all of them, at a lower priority, and kept its files in memory.
+
+That is no proof for a starved machine. Run below such work, with nodes frozen for up to 7 s, eight process tests failed. And `TestAFloodOverHTTPIsServedAtCapacity` still adds rounds until it passes.
+
 ## Three paths, tried by hand
 
 These were on real processes.
