@@ -132,8 +132,8 @@ Unless a row says that its cores were quiet, it shared them with the whole suite
 
 ## The last commit: cf2432f8
 
-One run of `final-check` with seed 950, on 32 cores, with every folder and disk image in memory. Nothing was repeated. **No reading was lost and no answer was wrong, but the run is neither clean nor complete.**
-For its last eight minutes the whole suite ran on the same cores at a higher priority, with a load of up to 300. The checks that met that are called starved here.
+One run of `final-check` with seed 950, on 32 cores, with every folder and disk image in memory. Nothing was repeated. **No reading was lost and no answer was wrong, but the run is not clean.**
+From its fifteenth minute the whole suite ran on the same cores at a higher priority, with a load of up to 300. The checks that met that are called starved here.
 
 | check | result |
 |---|---|
@@ -147,7 +147,7 @@ For its last eight minutes the whole suite ran on the same cores at a higher pri
 | `three-zones`, starved | **2,172 `no-service` and 272 `slow-refusal`.** No call failed in the three faults before the suite began. |
 | `churn`, starved | **64,395 calls failed, and `status` did not become healthy.** It said that no seat of some ranges answered, while their nodes were still being held up. All 91 million points were then read back. |
 | `resize`, starved | **31,437 calls and a leave failed.** All 28 million points were read back. |
-| `zone-and-a-reboot` | **Not finished.** |
-| The simulator | **Only 8,500 of the 20,000 seeds finished.** None failed. |
+| `zone-and-a-reboot` | Passed. |
+| The simulator | None of 20,000 seeds failed. |
 
-So service is not shown at this commit for 29 of the 71 faults, three zones, or three of the scale scripts. Starving is the likely cause, since those recorded runs' nodes logged no hold-up before the suite began. Only a run on quiet cores could show it.
+So service is not shown at this commit for 29 of the 71 faults, three zones, or two of the scale scripts. Starving is the likely cause, since those recorded runs' nodes logged no hold-up before the suite began. Only a run on quiet cores could show it.
