@@ -66,13 +66,14 @@ func Load(ctx context.Context, c *client.Client, dir string) (*District, error) 
 	return d, d.catchUp(ctx)
 }
 
-// declare says what the channels are. Some of the homes have solar panels, so the register runs both ways.
+// declare says what the channels are, for the demo's meters alone. Some of the homes have solar panels, so the register runs both ways.
 func (d *District) declare(ctx context.Context) (err error) {
 	for _, channel := range []client.Channel{
 		{Name: meters.Power.String(), Kind: client.KindLoad},
 		{Name: meters.Voltage.String(), Kind: client.KindLoad},
 		{Name: meters.Energy.String(), Kind: client.KindNet, MaxRate: 25},
 	} {
+		channel.FirstMeter, channel.LastMeter = strconv.Itoa(firstMeter), strconv.Itoa(firstMeter+meterCount-1)
 		if channel.Interval = 10 * time.Second; err == nil {
 			err = d.client.DeclareChannel(ctx, channel)
 		}
