@@ -214,3 +214,18 @@ func TestACursorThatCannotServeIsRefusedAndKept(t *testing.T) {
 	c.pull(m, file, "--all")
 	m.mustEqual(t, c.export("--all"))
 }
+
+func TestADeleteOfTheEmptyChannelLeavesAMirrorItsOthers(t *testing.T) {
+	c := startCluster(t, setup{})
+	dir, m := t.TempDir(), mirror{}
+	const rows = "feeder,meter,channel,time,value\n1,1,,2026-01-01T00:00:00Z,1\n1,1,kw,2026-01-01T00:00:00Z,2\n2,2,,2026-01-01T00:00:00Z,3\n2,2,kw,2026-01-01T00:00:00Z,4\n"
+	check(t, os.WriteFile(dir+"/rows.csv", []byte(rows), 0o600))
+	check(t, c.command("import", dir+"/rows.csv").is(0))
+	c.pull(m, dir+"/cursor", "--all")
+	for _, selection := range []string{"--meter=1", "--feeder=2..9"} {
+		check(t, c.command("delete", selection, "--channel", `""`, "--yes").is(0))
+		c.pull(m, dir+"/cursor", "--all")
+		m.mustEqual(t, c.export("--all"))
+	}
+	check(t, expect(len(m) == 2, "the mirror has %v", m))
+}

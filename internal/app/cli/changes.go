@@ -3,12 +3,8 @@ package cli
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,23 +55,20 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	} else if o.stdout == nil && samePath(o.output, o.cursorFile) {
 		return usagef("--output and --cursor name the same file")
 	}
-	cursor, err := readCursor(o.cursorFile)
+	unlock, err := lockCursor(o.cursorFile)
 	if err != nil {
 		return err
 	}
-	// A wrong path should show before a long answer.
-	onlyATrial := errors.New("only a trial")
-	if err := writeWhole(o.cursorFile, func(io.Writer) error { return onlyATrial }); !errors.Is(err, onlyATrial) {
+	defer unlock()
+	cursor, err := readCursor(o.cursorFile)
+	if err != nil {
 		return err
 	}
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
 	changes := c.Changes(ctx, query, cursor)
 	defer changes.Close()
-	err = o.write(func(out io.Writer) error {
-		_, err := export.CopyChanges(out, o.format, changes, false)
-		return cmp.Or(err, syncIfFile(o.stdout))
-	})
+	err = o.write(func(out io.Writer) error { return o.answer(out, changes, cursor == "") })
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete, so the cursor is as it was")
@@ -84,14 +77,17 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	case err != nil:
 		return err
 	}
-	return writeWhole(o.cursorFile, func(out io.Writer) error {
-		_, err := fmt.Fprintln(out, changes.Cursor())
-		return err
-	})
+	return saveCursor(o.cursorFile, changes.Cursor())
 }
 
-func unusableCursor(path string, cause error) error {
-	return fmt.Errorf("%s: %w\nTo begin again, empty your copy of the points and remove that file", path, cause)
+// answer writes the changes. A first pull then leaves a cursor, before its output gets a name and can be applied.
+// If it died with none, the next would be a first pull too, and lack the deletions in between.
+func (o *changesOptions) answer(out io.Writer, changes *client.Changes, first bool) error {
+	_, err := export.CopyChanges(out, o.format, changes, false)
+	if err = cmp.Or(err, syncIfFile(o.stdout)); err != nil || !first {
+		return err
+	}
+	return saveUnread(o.cursorFile, changes.Cursor())
 }
 
 func samePath(a, b string) bool {
@@ -102,19 +98,4 @@ func samePath(a, b string) bool {
 		return path
 	}
 	return resolve(a) == resolve(b)
-}
-
-// readCursor refuses an empty file, since all the points would then pass for the changes, which they are not if any was deleted.
-func readCursor(path string) (string, error) {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	} else if err == nil && (!info.Mode().IsRegular() || info.Size() > params.MaxCursorBytes) {
-		return "", usagef("--cursor: %s is not a cursor's file", path)
-	}
-	text, err := os.ReadFile(path)
-	cursor := strings.TrimSpace(string(text))
-	if err == nil && cursor == "" {
-		err = unusableCursor(path, errors.New("the file is empty"))
-	}
-	return cursor, err
 }

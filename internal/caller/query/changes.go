@@ -108,7 +108,13 @@ func (p *Pull) inquire() {
 }
 
 func (p *Pull) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report) error) error {
-	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: hear}}).Drain()
+	heard := func(mark changes.Mark, report *changes.Report) error {
+		if channels := p.within.Channels; len(channels) == 0 || slices.Contains(channels, "") {
+			report.Record.BlurEmptyChannel()
+		}
+		return hear(mark, report)
+	}
+	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: heard}}).Drain()
 }
 
 // nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only

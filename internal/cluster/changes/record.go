@@ -174,7 +174,7 @@ func (r *Record) blurRemovals(n int) {
 			all.Index, all.Blurred = max(all.Index, old[count].Index), true
 		}
 		if s := &all.Selection; count > 1 && s.From < s.To {
-			r.Written = append(r.Written, Box{s.Span.Start.Series, s.Span.End.Series, s.From, s.To - 1, all.Index})
+			r.Written = append(r.Written, all.box())
 		}
 		blurred, old = append(blurred, all), old[count:]
 	}
@@ -182,6 +182,26 @@ func (r *Record) blurRemovals(n int) {
 	r.Removed = slices.Delete(r.Removed, len(blurred), n)
 	r.Written = squeeze(r.Written, r.Removed[len(r.Removed)-1].Index, r.Limit)
 	r.Bytes = sizeOf(r.Written)
+}
+
+// BlurEmptyChannel makes each removal that lists the empty channel one of all channels, and counts their points as written again.
+// It is for a reader's Part. CSV, and many programs that read other formats, cannot tell that name from none.
+func (r *Record) BlurEmptyChannel() {
+	for i := range r.Removed {
+		removal := &r.Removed[i]
+		if s := &removal.Selection; slices.Contains(s.Channels, "") && s.From < s.To {
+			s.Channels, removal.Blurred = nil, true
+			r.Written = append(r.Written, removal.box())
+		}
+	}
+	slices.SortStableFunc(r.Written, func(a, b Box) int { return cmp.Compare(a.Index, b.Index) })
+	r.Bytes = sizeOf(r.Written)
+}
+
+// box covers all that the removal does.
+func (r *Removal) box() Box {
+	s := &r.Selection
+	return Box{s.Span.Start.Series, s.Span.End.Series, s.From, s.To - 1, r.Index}
 }
 
 // feederOf returns the start of the keys of the one feeder that a span lies in, or nothing.
