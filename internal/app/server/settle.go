@@ -40,11 +40,11 @@ const idsEvery = 10 * time.Second
 func (r *runner) followIDs(ctx context.Context) error {
 	lagged := false
 	return r.every(ctx, idsEvery, func() error {
-		held, err := ask(ctx, r, r.node.Seats.FirstRule)
+		held, err := ask(ctx, r, r.node.Seats.RulesToCheck)
 		if err != nil || held == nil {
 			return nil
 		}
-		lags, err := r.gateway.RuleLags(ctx, *held)
+		lags, err := r.gateway.RuleLags(ctx, held)
 		if lags && lagged {
 			err = r.gateway.SpreadIDs(ctx)
 		}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
@@ -15,10 +16,12 @@ func (c *Client) Settle(ctx context.Context, job *turns.Job) (*turns.Change, err
 	return settle.Do(c.remote.Operations(ctx), job)
 }
 
-// RuleLags is for nodes, and no part of the public interface. It takes the rule of the directory's first range, and reports whether SpreadIDs is due.
-func (c *Client) RuleLags(ctx context.Context, held turns.Rule) (bool, error) {
+// RuleLags is for nodes, and no part of the public interface. It takes the rules of some ranges, and reports whether SpreadIDs is due.
+func (c *Client) RuleLags(ctx context.Context, rules []turns.Rule) (bool, error) {
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
-	return err == nil && (facts.IDs != held.IDs || held.Version != 0 && !held.Everywhere), err
+	return err == nil && slices.ContainsFunc(rules, func(held turns.Rule) bool {
+		return facts.IDs != held.IDs || held.Version != 0 && !held.Everywhere
+	}), err
 }
 
 // SpreadIDs is for nodes too. It has every range go by what is declared of the ids. If a loss has put that in doubt, they go on as they were.

@@ -490,10 +490,11 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 			}
 		}
 		f.noteLoss(head, call.route)
-		l.env.idRule.hear(head.IDs)
 		l.env.ahead = l.env.ahead || head.Ahead
-		if l.word.hear(head); l.env.view == protocol.AsStored {
-			l.env.standing.Add(Standing{head.IDs, head.Oldest, head.Debts, true})
+		if l.word.hear(head); ruled.Overlaps(f.selection.Span) {
+			if l.env.idRule.hear(head.IDs); l.env.view == protocol.AsStored {
+				l.env.standing.Add(Standing{head.IDs, head.Oldest, head.Debts, true})
+			}
 		}
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -8,17 +9,24 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// idRule is what is declared of ids. A total brings it along. Any other query goes by its first frame, and so waits for no setting.
+// ruled are the keys whose ranges' rule of ids counts. The others hold neither a reading nor a directory entry.
+var ruled = keys.Spans{keys.Space(keys.SpaceDirectory), keys.EmptyFeeder.Hull(keys.NamedFeeders)}
+
+// errIDsChanged ends a digest that has merged part of a meter's feeders, and must keep the rest apart.
+var errIDsChanged = fmt.Errorf("%w: the ids were being declared during the query; ask again", ErrUnavailable)
+
+// idRule is what is declared of ids. A total brings it along. Any other query goes by its frames, and so waits for no setting.
+// Those differ while a declaration spreads. The rule that joins least then counts, since another might drop a meter's reading as a copy.
 type idRule struct {
-	ids   declared.IDs
-	known bool
+	ids            declared.IDs
+	heard, brought bool
 	// apart is Request.Apart.
 	apart bool
 }
 
 func (r *idRule) hear(ids declared.IDs) {
-	if !r.known {
-		r.ids, r.known = ids, true
+	if !r.brought && (!r.heard || ids.JoinsLess(r.ids)) {
+		r.ids, r.heard = ids, true
 	}
 }
 

@@ -276,6 +276,10 @@ func (m *meterRead) next(out *Columns) progress {
 		return m.nextOfLasts(out)
 	case state == finished:
 	case q.digest != nil && !q.idRule.joins():
+		if m.last.Meter != "" {
+			q.fail(errIDsChanged)
+			return waiting
+		}
 		merge(m.cursors[:1], everyPoint, false, out) // each feeder has rows of its own
 	default:
 		merge(m.cursors, m.copyRule(), m.changed, out)

@@ -68,7 +68,7 @@ func (q *Query) prepareDigest(request *Request) {
 		q.record = new(Part)
 	}
 	if q.digest.Kind == digest.Totals {
-		q.idRule.hear(q.digest.IDs)
+		q.idRule = idRule{ids: q.digest.IDs, brought: true}
 		q.selection.From, q.selection.To = q.digest.Margins()
 		if q.far = request.Far; q.far.All {
 			q.selection.From, q.selection.To = q.digest.Horizon()
@@ -138,7 +138,7 @@ func (q *Query) Spec() *digest.Spec {
 	return &spec
 }
 
-// HasUniqueIDs goes by the first frame.
+// HasUniqueIDs goes by the frames so far.
 func (q *Query) HasUniqueIDs() bool { return q.idRule.ids == declared.IDsUnique }
 
 // FollowsMeters reports whether a digest's series goes on from one feeder to the next.

@@ -36,7 +36,7 @@ func (m *meterRead) admitFrom(feeder string) func(*frame) bool {
 		return nil // the query has a watch, or merges nothing
 	}
 	return func(f *frame) bool {
-		if at := (feederIn{feeder, f.in}); f.moved > m.known[at] && m.query.idRule.shares() {
+		if at := (feederIn{feeder, f.in}); f.moved > m.known[at] {
 			if m.known == nil {
 				m.known = map[feederIn]whereabouts.Stamp{}
 			}

@@ -50,7 +50,7 @@ func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.G
 
 // joinsMore returns the rule under which more feeders are joined.
 func joinsMore(a, b declared.IDs) declared.IDs {
-	if a == declared.IDsPerFeeder || b == declared.IDsUnique {
+	if a.JoinsLess(b) {
 		return b
 	}
 	return a

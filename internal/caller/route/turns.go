@@ -29,7 +29,7 @@ func (s *Standing) Add(other Standing) {
 		*s = other
 	case other.heard:
 		s.Oldest = max(s.Oldest, other.Oldest)
-		if s.IDs == declared.IDsUnique || other.IDs == declared.IDsPerFeeder {
+		if other.IDs.JoinsLess(s.IDs) {
 			s.IDs = other.IDs
 		}
 		s.debts = slices.DeleteFunc(slices.Clone(s.debts), func(index uint64) bool { return !slices.Contains(other.debts, index) })

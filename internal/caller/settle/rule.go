@@ -10,14 +10,14 @@ import (
 // pairsPerYield bounds the memory that it takes to go through the directory.
 const pairsPerYield = 1 << 14
 
-var directory = keys.Space(keys.SpaceDirectory)
+var directory, pointSpace = keys.Space(keys.SpaceDirectory), keys.Space(keys.SpacePoints)
 
 // Spread has every range go by a rule. It is safe to repeat.
 // The directory's first range hears of its start and of its end, so that its leader can finish one that was given up.
 func Spread(c Cluster, rule turns.Rule) error {
 	first := []keys.Span{spanOf(directory.Start)}
-	// The empty feeder's ranges may then survey, which needs the others to know.
-	for _, spans := range [][]keys.Span{first, {directory, keys.NamedFeeders}, {keys.EmptyFeeder}} {
+	// The empty feeder's ranges may then survey, which needs the others to know. A range before them has no point, but may pass its rule on after a loss.
+	for _, spans := range [][]keys.Span{first, {directory, keys.NamedFeeders}, {{Start: pointSpace.Start, End: keys.EmptyFeeder.End}}} {
 		if err := tell(c, protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Spans: spans, Rule: &rule}); err != nil {
 			return err
 		}

@@ -108,12 +108,19 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 	s.touch()
 }
 
-// FirstRule returns that of the directory's first range, if it is led here.
-func (h *Host) FirstRule() *turns.Rule {
+// RulesToCheck returns those of the ranges that are led here, and would show that some range lags behind what is declared.
+// Version 4 did not tell the first range of points, and an accepted loss may have taken any range back.
+func (h *Host) RulesToCheck() (held []turns.Rule) {
 	for _, s := range h.ordered {
-		if s.leader != nil && s.state.Descriptor.Span.Contains(keys.Space(keys.SpaceDirectory).Start) {
-			return &s.state.Turns.Rule
+		if s.leader == nil {
+			continue
+		}
+		span := s.state.Descriptor.Span
+		if last := span.Contains(keys.Space(keys.SpaceDirectory).Start); last || span.Contains(firstPoint) || !s.state.Lost.Empty() {
+			rule := s.state.Turns.Rule
+			rule.Everywhere = rule.Everywhere || !last // only the last to hear of it can tell
+			held = append(held, rule)
 		}
 	}
-	return nil
+	return held
 }

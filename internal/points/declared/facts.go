@@ -29,6 +29,11 @@ func (ids IDs) String() string {
 	return idsWords[ids]
 }
 
+// JoinsLess reports whether ids keep some of an id's feeders apart that other joins.
+func (ids IDs) JoinsLess(other IDs) bool {
+	return ids != other && (ids == IDsPerFeeder || other == IDsUnique)
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (ids IDs) MarshalText() ([]byte, error) { return []byte(ids.String()), nil }
 

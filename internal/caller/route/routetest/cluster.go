@@ -25,8 +25,9 @@ type Cluster struct {
 	BlockPoints, FrameBytes int
 	// Relays means that the seats reach their leaders, even those that clients do not.
 	Relays bool
-	// IDs is the rule that frames give.
-	IDs declared.IDs
+	// IDs is the rule that frames give, unless IDsAt is set. That takes a frame's first key.
+	IDs   declared.IDs
+	IDsAt func(keys.Key) declared.IDs
 	// Orders are those of the keepers that are seated from now on.
 	Orders [cluster.Voters]cluster.Order
 

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/points/batch"
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -245,15 +246,22 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved, IDs: c.IDs, Ahead: ahead}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved, IDs: c.idsAt(start), Ahead: ahead}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved, IDs: c.IDs, Ahead: ahead}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved, IDs: c.idsAt(start), Ahead: ahead}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}
 	return append(frames, append(Encode(&last), body...))
+}
+
+func (c *Cluster) idsAt(key keys.Key) declared.IDs {
+	if c.IDsAt == nil {
+		return c.IDs
+	}
+	return c.IDsAt(key)
 }
