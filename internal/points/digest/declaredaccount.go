@@ -31,6 +31,9 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 	if d.MaxRate == 0 {
 		d.doubtLeaps(&own, sizes)
 	}
+	if d.Top > 0 {
+		d.estimateOtherWays(&own, sizes)
+	}
 	if !slices.ContainsFunc(own.verdicts, func(v verdict) bool { return v.doubtful }) {
 		return own
 	}
@@ -87,6 +90,7 @@ func (d *declaration) nextBreak(t int64) (next int64) {
 }
 
 // sizes returns a register that moves as far at each step, but only ever up. A step that the next one undoes shows no pace.
+// Nor do those near a wild fall or rollover, or the leaps among false readings would pass for each other's pace.
 func (a *account) sizes() *levels {
 	values := make([]float64, len(a.Times))
 	values[0] = math.SmallestNonzeroFloat64
@@ -99,7 +103,31 @@ func (a *account) sizes() *levels {
 			l.suspect[k-1], l.suspect[k] = true, true
 		}
 	}
+	l.findRises()
+	for k := range l.count() - 1 {
+		if i := l.last(k); a.Values[i+1] > a.Values[i] && a.verdicts[i].kind != rolledOver {
+			continue
+		}
+		if from, to := l.change(k); to.value-from.value > heavyPace*l.atLeastUsual(pace{}, k, between(from.time, to.time)).expected(from, to) {
+			l.suspectNear(k)
+		}
+	}
 	return l
+}
+
+// estimateOtherWays marks the steps that leave time for a longer way round the top. With no greatest rate, a silence is judged by the pace.
+func (d *declaration) estimateOtherWays(a *account, sizes *levels) {
+	for i := range a.verdicts {
+		v, from, to := &a.verdicts[i], readingAt(a.Points, i), readingAt(a.Points, i+1)
+		most, longer := d.mostBetween(from, to), d.Top+v.growth
+		if d.MaxRate == 0 && d.silenceAfter(a.Times, i) {
+			most = plainPace * sizes.pace(sizes.of(i), 0).expected(from, to)
+		}
+		if d.isNet() {
+			longer = d.Top - math.Abs(v.growth)
+		}
+		v.estimated = v.estimated || most > 0 && longer <= most
+	}
 }
 
 // doubtLeaps stands in for a greatest rate. A step that would be too steep for an undeclared register is no surer for a declaration of another fact.
@@ -121,7 +149,12 @@ func (d *declaration) doubtLeaps(a *account, sizes *levels) {
 // meaningAt judges a growth in the step after reading i, by its size alone.
 func (a *account) meaningAt(sizes *levels, i int, growth float64) meaning {
 	pace := sizes.pace(sizes.of(i), plainPace)
-	return pace.meaningOfRise(math.Abs(growth), math.Abs(a.Values[i]), pace.expected(readingAt(a.Points, i), readingAt(a.Points, i+1)))
+	register := math.Abs(a.Values[i])
+	if pace.alone {
+		// A fall is as steep as the rise that would undo it.
+		register = min(register, math.Abs(a.Values[i]+growth))
+	}
+	return pace.meaningOfRise(math.Abs(growth), register, pace.expected(readingAt(a.Points, i), readingAt(a.Points, i+1)))
 }
 
 // estimateBesideDoubts marks the change on each side of a doubtful step, and the standstill between them.

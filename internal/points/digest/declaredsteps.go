@@ -5,15 +5,13 @@ import (
 	"time"
 )
 
-// unreadShare says how much of a bucket may lie between a counter's last reading and its reset, before that makes the figure an estimate.
+// unreadShare says how much of a bucket may lie between a counter's last readings and their resets, before that makes the figure an estimate.
 const unreadShare = 100
 
 // leg is a step, or the part of one that lies between its exchanges and resets.
 type leg struct {
 	from, to int64
 	verdict
-	// unread says that it ends at a reset with no reading, so what it counted is lost.
-	unread bool
 }
 
 // legs gives the parts of a step, in time order. One that the declaration does not explain is unknownGrowth.
@@ -40,7 +38,7 @@ func (d *declaration) legsOfOneMeter(from, to reading, take func(leg)) {
 			reset = end
 		}
 		if reset > from.time {
-			take(leg{from.time, reset, verdict{doubtful: next < reset}, true})
+			take(leg{from.time, reset, verdict{doubtful: next < reset, unread: true}})
 			from = reading{reset, 0}
 		}
 	}
@@ -55,13 +53,18 @@ func (r *Rule) subtract(from, to reading) verdict {
 	if r.Top > 0 && math.Abs(growth) > r.Top/2 {
 		growth -= math.Copysign(r.Top, growth)
 	}
-	switch most := r.MaxRate * max(between(from.time, to.time), shortestStep) / float64(time.Hour); {
-	case !finite(growth), growth < 0 && !r.isNet(), r.MaxRate > 0 && math.Abs(growth) > most*(1+1e-9):
+	switch {
+	case !finite(growth), growth < 0 && !r.isNet(), r.MaxRate > 0 && math.Abs(growth) > r.mostBetween(from, to):
 		return unknownGrowth
 	case r.Top > 0 && (math.Abs(growth) == r.Top/2 || !r.canRead(from.value) || !r.canRead(to.value)):
 		return unknownGrowth
 	}
 	return verdict{growth: growth}
+}
+
+// mostBetween is how far the greatest rate lets a register move.
+func (r *Rule) mostBetween(from, to reading) float64 {
+	return r.MaxRate * max(between(from.time, to.time), shortestStep) / float64(time.Hour) * (1 + 1e-9)
 }
 
 func (r *Rule) canRead(value float64) bool { return r.Top == 0 || 0 <= value && value <= r.Top }
@@ -85,10 +88,6 @@ func (d *declaration) spread(s *shares, from, to reading, v verdict, silent bool
 	}
 	d.legs(from, to, func(l leg) {
 		l.doubtful, l.estimated = l.doubtful || v.doubtful, v.estimated
-		if w := &s.spec.Window; l.unread && l.from < w.To && l.to > w.From {
-			b := s.bucketOf(max(l.from, w.From))
-			l.estimated = l.estimated || between(l.from, l.to)*unreadShare > between(b.from, b.to)
-		}
 		s.spread(l.from, l.to, l.verdict, silent)
 	})
 }

@@ -51,6 +51,8 @@ type verdict struct {
 	paused bool
 	// unordered says that the register may have had any value meanwhile.
 	unordered bool
+	// unread says that it ends at a reset with no reading, so what was counted is lost.
+	unread bool
 }
 
 var unknownGrowth = verdict{kind: usedMeter, doubtful: true}

@@ -54,12 +54,16 @@ func levelsOf(p run.Points) *levels {
 		l.everFell = true
 		// Zeros that it comes straight back from say nothing against the rises near them.
 		if l.value(k+1) != 0 || k+2 == l.count() || l.value(k+2) < l.value(k) {
-			for near := max(k-reach, 0); near <= k+reach; near++ {
-				l.suspect[near] = true
-			}
+			l.suspectNear(k)
 		}
 	}
 	return l
+}
+
+func (l *levels) suspectNear(k int) {
+	for near := max(k-reach, 0); near <= k+reach; near++ {
+		l.suspect[near] = true
+	}
 }
 
 func (l *levels) count() int          { return len(l.starts) - 1 }

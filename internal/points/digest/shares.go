@@ -20,6 +20,8 @@ type Share struct {
 	Length float64
 	// guessed is the nanoseconds of Covered whose growth is only a share of a long step's.
 	guessed float64
+	// unread is the nanoseconds between a counter's last readings and their resets.
+	unread float64
 	// Reported says that the series has a reading in the bucket, or one that holds to its end.
 	Reported bool
 	// Doubtful says that a step of the register in the bucket could mean another growth, or that a load could be of several meters.
@@ -124,6 +126,10 @@ func (s *shares) spread(time, next int64, v verdict, silent bool) {
 		share.Estimated = share.Estimated || v.estimated || v.growth != 0 && inside < length && (silent && !v.paused || b.isShortBeside(length))
 		if v.growth != 0 && b.guesses(inside, length, silent) {
 			share.guessed += inside
+		}
+		if v.unread {
+			share.unread += length
+			share.Estimated = share.Estimated || share.unread*unreadShare > between(b.from, b.to)
 		}
 		t = b.end
 	}
