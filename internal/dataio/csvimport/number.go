@@ -20,6 +20,8 @@ type numberParser struct {
 	given bool
 	// pointIsMark reads 1.234 as a fraction while the mark is unknown, since the comma parts the cells or we wrote the file.
 	pointIsMark bool
+	// assumed means that the mark rests on that alone, so a comma could be the mark as well.
+	assumed bool
 	// keepsNaN is for the long form, where a missing reading needs no filler.
 	keepsNaN bool
 }
@@ -89,6 +91,9 @@ func (p *numberParser) parse(cell string) (value float64, present bool, err erro
 	if isMissing(cell) {
 		return 0, false, nil
 	}
+	if p.assumed && strings.Contains(cell, ",") && isNumber(cell) && provenMark(cell) == 0 {
+		return 0, false, fractionOrThousands(cell)
+	}
 	if value, err = parseLong(cell, mark); err != nil && !p.given && provenMark(cell) != 0 && provenMark(cell) != mark {
 		err = ambiguity{fmt.Errorf("%w; pass --decimal . or --decimal , to say which is right", err)}
 	}
@@ -106,10 +111,14 @@ func (p *numberParser) learnMark(cell string) (byte, error) {
 		return '.', nil
 	}
 	if p.pointIsMark && !strings.Contains(cell, ",") {
-		p.mark = '.'
+		p.mark, p.assumed = '.', true
 		return p.mark, nil
 	}
-	return 0, ambiguity{fmt.Errorf("%q could be a fraction or thousands; pass --decimal . or --decimal ,", cell)}
+	return 0, fractionOrThousands(cell)
+}
+
+func fractionOrThousands(cell string) error {
+	return ambiguity{fmt.Errorf("%q could be a fraction or thousands; pass --decimal . or --decimal ,", cell)}
 }
 
 func parseLong(cell string, mark byte) (float64, error) {

@@ -152,6 +152,10 @@ func chooseSeparator(f *file, o *Options) (t table, rows []row) {
 				score++
 			}
 		}
+		// One that only cuts the date off a time that cannot be read would hide that cause.
+		if best > 0 && !slices.ContainsFunc(sample, func(r row) bool { return slices.ContainsFunc(r.cells, isNumber) }) {
+			continue
+		}
 		// A few titles or totals that split better must not outvote the order above.
 		if score > best+best/2 || score > best && !holdReadings(rows) && holdReadings(sample) {
 			t.separator, rows, best = separator, sample, score

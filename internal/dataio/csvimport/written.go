@@ -22,12 +22,16 @@ type written struct {
 	zoned   bool
 	// halfDay means that the time of day says AM or PM.
 	halfDay bool
+	// weekday counts only if the text names one.
+	weekday    time.Weekday
+	hasWeekday bool
 }
 
 // scanWritten reads dates such as 2024-01-31, 31.01.2024, 1/31/24, 31 Jan 2024,
-// Jan 31, 2024 and 20240131, each with an optional time of day and zone.
+// Jan 31, 2024 and 20240131, each with an optional weekday, time of day and zone.
 func scanWritten(text string) (w written, ok bool) {
 	s := scanner{text: text}
+	w.weekday, w.hasWeekday = s.weekdayName()
 	if !s.date(&w) {
 		return w, false
 	}
@@ -99,6 +103,9 @@ func (w written) stamp(text string, order TimeFormat) (stamp, error) {
 	date := time.Date(int(year), time.Month(month), int(day), 0, 0, 0, 0, time.UTC)
 	if month < 1 || month > 12 || day < 1 || day > 28 && date.Day() != int(day) {
 		return stamp{}, fmt.Errorf("%.40q is not a date in the order %s", text, order)
+	}
+	if w.hasWeekday && w.weekday != date.Weekday() {
+		return stamp{}, fmt.Errorf("%.40q says %s, but %s is a %s", text, w.weekday, date.Format(time.DateOnly), date.Weekday())
 	}
 	if w.compact && year < 1900 {
 		return stamp{}, fmt.Errorf("%.40q would be in the year %d; write the year in four digits", text, year)
@@ -189,6 +196,16 @@ func (s *scanner) monthName() (int64, bool) {
 	return 0, false
 }
 
+func (s *scanner) weekdayName() (time.Weekday, bool) {
+	for day := time.Sunday; day <= time.Saturday && s.peek()-'0' > 9; day++ {
+		if s.word(day.String()) || s.word(day.String()[:3]) {
+			s.skip(" ,.")
+			return day, true
+		}
+	}
+	return 0, false
+}
+
 func (s *scanner) date(w *written) bool {
 	var digits [3]int
 	named := none
@@ -259,7 +276,7 @@ func (s *scanner) clock(w *written) bool {
 	if !s.done() && s.peek() != 'Z' {
 		s.skip(" ")
 		s.word("\u202f")
-		if pm := s.word("pm"); pm || s.word("am") {
+		if pm := s.word("pm") || s.word("p.m."); pm || s.word("am") || s.word("a.m.") {
 			if hour > 12 {
 				return false
 			}

@@ -1,0 +1,30 @@
+package csvimport
+
+import "testing"
+
+func TestWeekdaysAndDottedHalfDays(t *testing.T) {
+	var cases []fileCase
+	for _, date := range []string{"Tuesday, January 13, 2026 1:00 PM", "Tue, 13 Jan 2026 13:00:00 GMT", "tue. 2026-01-13 13:00", "2026-01-13 1:00 p.m.", "2026-01-13 01:00:00 P.M. UTC"} {
+		cases = append(cases, fileCase{"time;kw\n" + date + ";7\n", Options{}, "/1/kw 2026-01-13T13:00:00 7"})
+	}
+	checkFiles(t, append(cases,
+		fileCase{"time,kw\n2026-01-13 12:30 a.m.,7\n", Options{}, "/1/kw 2026-01-13T00:30:00 7"},
+		fileCase{"time,kw\nTue 2026-01-13 24:00,7\n", Options{}, "/1/kw 2026-01-14T00:00:00 7"},
+		fileCase{"time,kw\nMon 2026-01-13 13:00,7\n", Options{}, "!is a Tuesday"},
+	))
+}
+
+func TestATimeThatCannotBeReadIsNamed(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{"time;kw\n2026-01-13 13.00;7\n", Options{}, `!"2026-01-13 13.00"`},
+		{"time;kw\n2026-01-13 13:00 Uhr;7\n", Options{}, `!"2026-01-13 13:00 Uhr"`},
+		{"time,kw\n13.01.2026 13:00 Uhr,7\n", Options{}, `!"13.01.2026 13:00 Uhr"`},
+	})
+}
+
+func TestAnAssumedDecimalPointMakesNoCommaThousands(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{"time,kw\n2026-01-01,\"1.250\"\n2026-01-02,\"2,750\"\n", Options{}, "!--decimal"},
+		{"time,kw\n2026-01-01,\"1.25\"\n2026-01-02,\"2,750\"\n", Options{}, "/1/kw 2026-01-01T00:00:00 1.25; /1/kw 2026-01-02T00:00:00 2750"},
+	})
+}
