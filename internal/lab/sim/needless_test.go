@@ -84,6 +84,10 @@ func TestFoldersOfEveryReleaseNeedNoCopy(t *testing.T) {
 			t.Fatalf("there are no archives in %s", kind)
 		}
 		for _, path := range paths {
+			firstPort := 2001
+			if filepath.Base(path) == "a8378ce3.zip" {
+				firstPort = 20001
+			}
 			t.Run(kind+"/"+filepath.Base(path), func(t *testing.T) {
 				t.Parallel()
 				playSeed(t, 1, func(w *world) {
@@ -94,7 +98,7 @@ func TestFoldersOfEveryReleaseNeedNoCopy(t *testing.T) {
 					w.shape.zones, w.shape.policy.RepairAfter, w.shape.tuning.MaxLogBytes = 0, time.Hour, 1<<30
 					for i := range nodes {
 						m := w.addMachine()
-						m.self = cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint(host, ":", 2001+i)}
+						m.self = cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint(host, ":", firstPort+i)}
 						w.byAddr[m.self.Addr] = m
 						w.complain(m.unzip(archive))
 					}
