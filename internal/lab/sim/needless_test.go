@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 )
@@ -101,6 +102,9 @@ func TestFoldersOfEveryReleaseNeedNoCopy(t *testing.T) {
 						m.self = cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint(host, ":", firstPort+i)}
 						w.byAddr[m.self.Addr] = m
 						w.complain(m.unzip(archive))
+						if stamps, _ := fs.Glob(archive, m.self.Name+"/log/stamp-*"); len(stamps) > 0 {
+							w.complain(node.Moved(m.disk, false))
+						}
 					}
 					w.weather.intercept = func(m *machine, x *exchange) bool {
 						if x.method == protocol.MethodCopy {
