@@ -18,7 +18,7 @@ import (
 )
 
 // ErrBusy marks a request that was turned away for lack of room, and may be sent again.
-var ErrBusy = errors.New("this node is busy")
+var ErrBusy = admission.ErrBusy
 
 var errBusy = fmt.Errorf("%w; try again, or try another node", ErrBusy)
 

@@ -74,9 +74,14 @@ func unavailable(w http.ResponseWriter, err error) {
 func failRead(w http.ResponseWriter, err error) {
 	if errors.Is(err, client.ErrStaleCursor) {
 		refuse(w, http.StatusGone, err.Error())
-	} else if statement, ok := errors.AsType[*sqlerr.Error](err); ok && !statement.Passing() || errors.Is(err, client.ErrInvalid) {
+	} else if statement, ok := errors.AsType[*sqlerr.Error](err); ok && !worthRepeating(statement) || errors.Is(err, client.ErrInvalid) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	} else {
 		unavailable(w, err)
 	}
+}
+
+// worthRepeating is false for a statement that its own statement_timeout has ended. Any other cancelling has a cause outside it.
+func worthRepeating(e *sqlerr.Error) bool {
+	return e.Passing() && (e.Code != sqlerr.Canceled || e.Unwrap() != nil)
 }

@@ -31,6 +31,8 @@ type pool struct {
 	small atomic.Int64
 	// waiting counts the requests that lack room.
 	waiting atomic.Int64
+	// deniedAt is when a request last found no room.
+	deniedAt atomic.Pointer[time.Time]
 }
 
 // short reports whether the pool is half used.
@@ -68,6 +70,7 @@ func (l *lease) grow(bytes int) error {
 	if more > 0 && total > limit && total > l.bytes+more && !inOwnQuarter {
 		l.pool.bytes.Add(-more)
 		l.pool.small.Add(l.small - small)
+		l.pool.deniedAt.Store(new(time.Now()))
 		return errBusy
 	}
 	l.bytes, l.small = l.bytes+more, small
@@ -79,9 +82,17 @@ const maxWaiting, roomWait, roomPoll = 16, 2 * time.Second, 5 * time.Millisecond
 
 // growSoon is grow for a request that has little to lose by waiting.
 func (l *lease) growSoon(bytes int) error {
+	if bytes <= smallMemory {
+		return l.grow(bytes)
+	}
+	return l.Charge(bytes)
+}
+
+// Charge implements admission.Account.
+func (l *lease) Charge(bytes int) error {
 	err := l.grow(bytes)
-	if err == nil || bytes <= smallMemory {
-		return err
+	if err == nil {
+		return nil
 	}
 	defer l.pool.waiting.Add(-1)
 	if l.pool.waiting.Add(1) > maxWaiting {
@@ -107,9 +118,6 @@ func (l *lease) cover(bytes int) error {
 	return err
 }
 
-// Charge implements admission.Account.
-func (l *lease) Charge(bytes int) error { return l.grow(bytes) }
-
 // Received implements admission.Account. Past queryMemory it takes all at once, or totals could each hold a part and wait for the rest.
 func (l *lease) Received(bytes int) error {
 	if l.received += bytes; replyGrowth*l.received < queryMemory {
@@ -122,6 +130,13 @@ func (l *lease) Received(bytes int) error {
 func (l *lease) InTheWay() bool {
 	p := l.pool
 	return l.bytes > smallMemory && (p.waiting.Load() > 0 || p.bytes.Load()+queryMemory > p.limit-p.limit/4)
+}
+
+// Wanted implements admission.Account. Small leases matter only when there are enough to fill a quarter of the pool.
+func (l *lease) Wanted() bool {
+	p := l.pool
+	denied := p.deniedAt.Load()
+	return denied != nil && time.Since(*denied) < time.Second && (l.bytes > smallMemory || p.requests.Load()*smallMemory > p.limit/4)
 }
 
 // release may be repeated.

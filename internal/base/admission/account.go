@@ -1,6 +1,12 @@
 package admission
 
-import "context"
+import (
+	"context"
+	"errors"
+)
+
+// ErrBusy marks work that was turned away for lack of room, and may be tried again.
+var ErrBusy = errors.New("this node is busy")
 
 // Account is one request's share of a budget of memory, which it keeps until it ends. Only the goroutine of its turn may use it.
 type Account interface {
@@ -10,6 +16,8 @@ type Account interface {
 	Received(bytes int) error
 	// InTheWay reports whether it holds much, and others lack room.
 	InTheWay() bool
+	// Wanted reports whether another request has just been denied memory that this one should give up if it is idle.
+	Wanted() bool
 }
 
 type accountKey struct{}

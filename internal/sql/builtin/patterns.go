@@ -2,34 +2,82 @@ package builtin
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
 
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
 
-const maxPatternBytes, maxPatternsKept = 1024, 32
+const (
+	maxPatternBytes, maxPatternsKept = 1024, 32
+	// A pattern has up to maxPatternSize instructions, each of which takes about instructionBytes to compile and run.
+	maxPatternSize, instructionBytes = 20_000, 256
+)
 
 func (l library) addPatterns() {
 	l.binary("like_escape", value.Text, value.Text, value.Text, withBackslashes)
 	for name, translate := range map[string]func(string) string{"~~": fromLike, "~": fromPOSIX} {
 		for _, operator := range []string{name, name + "*", "!" + name, "!" + name + "*"} {
 			l.add(operator, types{value.Text, value.Text}, value.Bool, func(env *value.Env, v []value.Value) value.Value {
-				key := [2]string{operator, v[1].Text}
-				if env.Patterns[key] == nil {
-					if env.Patterns == nil || len(env.Patterns) >= maxPatternsKept {
-						env.Patterns = map[[2]string]*regexp.Regexp{}
-					}
-					env.Patterns[key] = compile(v[1].Text, translate, strings.HasSuffix(operator, "*"))
-				}
-				return value.OfBool(env.Patterns[key].MatchString(v[0].Text) != (operator[0] == '!'))
+				pattern := compiled(env, operator, v[1].Text, translate)
+				return value.OfBool(matches(env.Budget, pattern, v[0].Text) != (operator[0] == '!'))
 			})
 		}
 	}
 }
 
-func compile(pattern string, translate func(string) string, anyCase bool) *regexp.Regexp {
+func compiled(env *value.Env, operator, text string, translate func(string) string) value.Pattern {
+	key := [2]string{operator, text}
+	if kept, ok := env.Patterns[key]; ok {
+		return kept
+	}
+	if env.Patterns == nil || len(env.Patterns) >= maxPatternsKept {
+		for _, dropped := range env.Patterns {
+			env.Budget.Hold(-instructionBytes * dropped.Size)
+		}
+		env.Patterns = map[[2]string]value.Pattern{}
+	}
+	pattern := compile(text, translate, strings.HasSuffix(operator, "*"))
+	env.Budget.Step(instructionBytes * pattern.Size)
+	env.Budget.Hold(instructionBytes * pattern.Size)
+	env.Patterns[key] = pattern
+	return pattern
+}
+
+// matches may take a step for each instruction at each letter, so a long match is fed its text by the budget.
+func matches(b *budget.Budget, pattern value.Pattern, text string) bool {
+	const brief = 64 << 10
+	if work := pattern.Size * len(text); work <= brief {
+		b.Step(work)
+		return pattern.MatchString(text)
+	}
+	return pattern.MatchReader(pacedText{strings.NewReader(text), b, pattern.Size})
+}
+
+type pacedText struct {
+	text   *strings.Reader
+	budget *budget.Budget
+	cost   int
+}
+
+func (p pacedText) ReadRune() (letter rune, size int, err error) {
+	p.budget.Step(p.cost)
+	return p.text.ReadRune()
+}
+
+// sizeOf counts what is repeated each time.
+func sizeOf(tree *syntax.Regexp) int {
+	size := 1 + len(tree.Rune)
+	for _, part := range tree.Sub {
+		size += sizeOf(part) * max(1, tree.Min, tree.Max)
+	}
+	return size
+}
+
+func compile(pattern string, translate func(string) string, anyCase bool) value.Pattern {
 	flags := "(?s)"
 	switch {
 	case len(pattern) > maxPatternBytes:
@@ -39,11 +87,19 @@ func compile(pattern string, translate func(string) string, anyCase bool) *regex
 	case anyCase:
 		flags = "(?si)"
 	}
-	compiled, err := regexp.Compile(flags + translate(pattern))
+	var made value.Pattern
+	translated := flags + translate(pattern)
+	tree, err := syntax.Parse(translated, syntax.Perl)
+	if err == nil {
+		if made.Size = sizeOf(tree); made.Size > maxPatternSize {
+			panic(sqlerr.New(sqlerr.PastLimit, "a pattern's repetitions come to more than the limit of %d steps", maxPatternSize))
+		}
+		made.Regexp, err = regexp.Compile(translated)
+	}
 	if err != nil {
 		panic(sqlerr.Unsupported("the regular expression %q", pattern))
 	}
-	return compiled
+	return made
 }
 
 // withBackslashes rewrites a pattern of LIKE that has another ESCAPE, or none.

@@ -37,9 +37,9 @@ func (l library) addStrings() {
 			}, v.Text))
 		})
 	}
-	for name, trim := range map[string]func(string, string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
-		l.unary(name, text, text, func(v value.Value) value.Value { return value.OfText(trim(v.Text, " ")) })
-		l.binary(name, text, text, text, func(v, cut value.Value) value.Value { return value.OfText(trim(v.Text, cut.Text)) })
+	for name, trim := range map[string]func(string, func(rune) bool) string{"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc} {
+		l.unary(name, text, text, func(v value.Value) value.Value { return value.OfText(trim(v.Text, among(" "))) })
+		l.binary(name, text, text, text, func(v, cut value.Value) value.Value { return value.OfText(trim(v.Text, among(cut.Text))) })
 	}
 	l.binary("starts_with", text, text, value.Bool, func(v, prefix value.Value) value.Value { return value.OfBool(strings.HasPrefix(v.Text, prefix.Text)) })
 	l.binary("strpos position", text, text, integer, func(v, part value.Value) value.Value {
@@ -73,6 +73,19 @@ func (l library) addStrings() {
 	}
 	l.refuse("substring", types{text, text}, text)
 	l.unary("quote_ident", text, text, func(v value.Value) value.Value { return value.OfText(syntax.Quote(v.Text)) })
+}
+
+// among returns a test for some letters whose time does not grow with their number.
+func among(letters string) func(rune) bool {
+	const few = 64
+	if len(letters) <= few {
+		return func(letter rune) bool { return strings.ContainsRune(letters, letter) }
+	}
+	set := map[rune]bool{}
+	for _, letter := range letters {
+		set[letter] = true
+	}
+	return func(letter rune) bool { return set[letter] }
 }
 
 // kept is how many letters left and right keep. A negative number says how many they drop.

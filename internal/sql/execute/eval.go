@@ -46,14 +46,14 @@ func (r *Run) eval(e *expr, in row) value.Value {
 }
 
 func (r *Run) evalAll(out row, list []*expr, in row) row {
-	base := r.push(list, in)
+	base, _ := r.push(list, in)
 	out, r.stack = append(out, r.stack[base:]...), r.stack[:base]
 	return out
 }
 
-// push computes some expressions onto the stack, and returns where they begin.
-func (r *Run) push(list []*expr, in row) (base int) {
-	base, bytes := len(r.stack), 0
+// push computes some expressions onto the stack, and returns where they begin and the size of their texts and arrays.
+func (r *Run) push(list []*expr, in row) (base, bytes int) {
+	base = len(r.stack)
 	for _, e := range list {
 		v := r.eval(e, in)
 		if bytes += len(v.Text) + value.Bytes(v.Elements()...); bytes > MaxRowBytes {
@@ -61,16 +61,22 @@ func (r *Run) push(list []*expr, in row) (base int) {
 		}
 		r.stack = append(r.stack, v)
 	}
-	return base
+	r.Env.Budget.Step(bytes + 8*len(list))
+	return base, bytes
 }
 
 func (r *Run) call(e *expr, in row) value.Value {
-	r.tick()
-	base, result := r.push(e.Args, in), value.Null
+	base, bytes := r.push(e.Args, in)
+	result := value.Null
 	if args := r.stack[base:]; e.Func.TakesNull || !hasNull(args) {
 		result = e.Func.Eval(r.Env, args)
 	}
+	clear(r.stack[base:])
 	r.stack = r.stack[:base]
+	made := len(result.Text) + value.Bytes(result.Elements()...)
+	if r.Env.Budget.Step(made); made > 0 && made < bytes { // it may be a part, which would keep the whole in memory uncounted
+		return result.Clone()
+	}
 	return result
 }
 
@@ -110,7 +116,7 @@ func (r *Run) quantified(e *expr, in row) value.Value {
 		return value.Null
 	}
 	return decide(isAny, len(elements), func(i int) value.Value {
-		if r.tick(); left.Null || elements[i].Null {
+		if r.Env.Budget.Step(len(left.Text)); left.Null || elements[i].Null {
 			return value.Null
 		}
 		pair := append(r.stack, left, elements[i])
@@ -133,6 +139,7 @@ func (r *Run) isMember(v value.Value, array *expr) bool {
 		r.members[array] = set
 	}
 	r.key = t.AppendKey(r.key[:0], v)
+	r.Env.Budget.Step(len(r.key))
 	return set[string(r.key)]
 }
 

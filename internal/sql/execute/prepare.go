@@ -38,7 +38,7 @@ func (r *Run) fold(e *expr) *expr {
 	if e == nil || e.Kind == algebra.Constant || e.Kind == algebra.Column {
 		return e
 	}
-	switch e.Kind {
+	switch r.tick(); e.Kind {
 	case algebra.And, algebra.Or:
 		return r.foldLogic(e)
 	case algebra.Case:

@@ -3,6 +3,7 @@ package execute
 import (
 	"errors"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -18,7 +19,7 @@ func (r *Run) remote(p *plan.Plan) rows {
 	return func(yield func(row) bool) {
 		if p.Source.Figures() > 1 && !r.totalled {
 			r.totalled = true
-			r.charge(totalBytes)
+			r.Env.Budget.Charge(totalBytes)
 		}
 		answer := r.Engine(r.Context, p)
 		defer func() {
@@ -38,7 +39,7 @@ func (r *Run) remote(p *plan.Plan) rows {
 					}
 				}
 				if r.received++; r.received == fewRows {
-					r.charge(readAheadBytes)
+					r.Env.Budget.Charge(readAheadBytes)
 				}
 				if r.tick(); !yield(out) {
 					return
@@ -62,8 +63,10 @@ func (r *Run) feedersOf(meters []string) (feeders []string) {
 func (r *Run) checkWhole(answer Answer) {
 	if err := answer.Err(); errors.Is(err, route.ErrInvalid) {
 		panic(sqlerr.From(sqlerr.PastLimit, err))
+	} else if errors.Is(err, admission.ErrBusy) {
+		panic(sqlerr.From(sqlerr.Busy, err))
 	} else if err != nil {
-		r.pause()
+		r.Env.Budget.Check()
 		panic(sqlerr.From(sqlerr.Unavailable, err))
 	}
 }

@@ -5,19 +5,14 @@ import (
 	"context"
 	"iter"
 
-	"meterline/internal/base/admission"
 	"meterline/internal/caller/query"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
-	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
 
-// The limits of what a statement holds in order to sort, group and join.
-const (
-	MaxBytes  = 256 << 20
-	MaxGroups = 1_000_000
-)
+// MaxGroups bounds those that a statement holds.
+const MaxGroups = 1_000_000
 
 // Answer is a *query.Answer.
 type Answer interface {
@@ -38,7 +33,7 @@ type (
 	rows = iter.Seq[row]
 )
 
-// Run is one execution of a statement.
+// Run is one execution of a statement. Its Env is its own, with the budget of its Context.
 type Run struct {
 	Context    context.Context
 	Engine     Engine
@@ -49,11 +44,11 @@ type Run struct {
 	// outer has the current row of each query around the one that is running.
 	outer []row
 	// members has long constant arrays as sets.
-	members                              map[*expr]map[string]bool
-	key                                  []byte
-	held, charged, ticks, made, received int
-	totalled                             bool
-	read                                 query.Explanation
+	members        map[*expr]map[string]bool
+	key            []byte
+	made, received int
+	totalled       bool
+	read           query.Explanation
 }
 
 // Rows runs a query. It lends each row until it is asked for the next.
@@ -68,11 +63,11 @@ func (r *Run) rows(q *algebra.Query) rows {
 		case algebra.Project:
 			in = r.project(in, step)
 		case algebra.Group:
-			in = r.group(in, step)
+			in = r.paced(r.group(in, step))
 		case algebra.Number:
-			in = r.number(in, step.Window)
+			in = r.paced(r.number(in, step.Window))
 		case algebra.Sort:
-			in = r.sort(in, step, q.Steps[i+1:])
+			in = r.paced(r.sort(in, step, q.Steps[i+1:]))
 		case algebra.Unique:
 			in = unique(in, algebra.Sort(step))
 		case algebra.Limit:
@@ -82,19 +77,8 @@ func (r *Run) rows(q *algebra.Query) rows {
 	return in
 }
 
-// tick is for each loop to call. Now and then it lets other work have the core, and ends a statement that is cancelled.
-func (r *Run) tick() {
-	if r.ticks++; r.ticks%4096 == 0 {
-		r.pause()
-	}
-}
-
-func (r *Run) pause() {
-	admission.TurnOf(r.Context).Yield()
-	if err := context.Cause(r.Context); err != nil {
-		panic(sqlerr.From(sqlerr.Canceled, err))
-	}
-}
+// tick is for each loop to call whose steps cost about the same.
+func (r *Run) tick() { r.Env.Budget.Step(0) }
 
 // account is the memory that one step holds.
 type account struct {
@@ -103,22 +87,8 @@ type account struct {
 }
 
 func (a *account) add(bytes int) {
-	const unit = 128 << 10
-	r := a.run
 	a.bytes += bytes
-	if r.held += bytes; r.held > MaxBytes {
-		panic(sqlerr.New(sqlerr.PastLimit, "the statement needs more than the limit of %d MiB to sort or group; narrow it, or see with EXPLAIN what the keepers cannot do for it", MaxBytes>>20))
-	}
-	if more := r.held - r.charged; more > unit {
-		r.charge(more)
-		r.charged = r.held
-	}
-}
-
-func (r *Run) charge(bytes int) {
-	if err := admission.Charge(r.Context, bytes); err != nil {
-		panic(sqlerr.From(sqlerr.Busy, err))
-	}
+	a.run.Env.Budget.Hold(bytes)
 }
 
 const sliceBytes = 32
@@ -129,4 +99,12 @@ func (a *account) keep(lent row) row {
 	return append(make(row, 0, len(lent)), lent...)
 }
 
-func (a *account) close() { a.run.held -= a.bytes }
+// paced counts each row that a step gives from memory as work.
+func (r *Run) paced(in rows) rows {
+	return each(in, func(lent row) row {
+		r.Env.Budget.Step(value.Bytes(lent...))
+		return lent
+	})
+}
+
+func (a *account) close() { a.add(-a.bytes) }

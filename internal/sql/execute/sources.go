@@ -18,11 +18,11 @@ func (r *Run) source(source algebra.Source) rows {
 	case algebra.Remote:
 		return r.remote(source.Plan)
 	case algebra.Table:
-		return slices.Values(source)
+		return r.paced(slices.Values(source))
 	case algebra.Values:
 		return each(slices.Values(source), func(list []*expr) row { return r.evalAll(nil, list, nil) })
 	case algebra.Unnest:
-		return slices.Chunk(r.eval(source.Array, nil).Elements(), 1)
+		return r.paced(slices.Chunk(r.eval(source.Array, nil).Elements(), 1))
 	case algebra.Series:
 		return r.series(source)
 	case algebra.Join:

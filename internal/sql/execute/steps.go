@@ -58,8 +58,9 @@ func (r *Run) limit(in rows, l algebra.Limit) rows {
 func (r *Run) sorter(keys algebra.Sort) func([]row) {
 	order := keys.Order()
 	return func(list []row) {
+		meanBytes := r.Env.Budget.Held() / max(len(list), 1)
 		slices.SortFunc(list, func(a, b row) int {
-			r.tick()
+			r.Env.Budget.Step(meanBytes)
 			return order(a, b)
 		})
 	}

@@ -102,8 +102,8 @@ func (p *partition) aggregate(from, to int) value.Value {
 		p.sum, p.sumFrom, p.sumTo = p.window.Func.Start(), from, from
 	}
 	for ; p.sumTo < to; p.sumTo++ {
-		p.run.tick()
-		if args := p.rows[p.sumTo][:len(p.window.Func.Args)]; !hasNull(args) {
+		args := p.rows[p.sumTo][:len(p.window.Func.Args)]
+		if p.run.Env.Budget.Step(value.Bytes(args...)); !hasNull(args) {
 			p.sum.Add(args)
 		}
 	}

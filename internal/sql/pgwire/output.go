@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"meterline/internal/base/admission"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/session"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
@@ -23,7 +23,9 @@ type output struct {
 	socket net.Conn
 	data   []byte
 	broken error
-	env    *value.Env
+	// sending, unless nil, gives the outcome of a write that its statement did not wait for.
+	sending chan error
+	env     *value.Env
 
 	// The rest describes the rows of the present statement.
 	columns []value.Column
@@ -43,11 +45,45 @@ func (o *output) send(message pgproto3.BackendMessage) {
 }
 
 func (o *output) flush() {
-	if o.broken == nil && len(o.data) > 0 {
-		_ = o.socket.SetWriteDeadline(time.Now().Add(readerPatience)) // on a closed socket the write fails too
-		_, o.broken = o.socket.Write(o.data)
+	if o.sending != nil {
+		o.broken, o.sending = <-o.sending, nil
 	}
-	if o.data = o.data[:0]; cap(o.data) > 2*flushBytes {
+	if o.broken == nil && len(o.data) > 0 {
+		o.broken = o.write(o.data)
+	}
+	o.reuse(o.data)
+}
+
+// flushRows lets the statement end while its client does not read. The write goes on, so that no message is cut.
+func (o *output) flushRows(b *budget.Budget) {
+	if o.broken == nil {
+		data, sending := o.data, make(chan error, 1)
+		o.data, o.sending = nil, sending
+		go func() {
+			defer close(sending)
+			sending <- o.write(data)
+		}()
+		o.broken = budget.Await(b, sending)
+		o.sending = nil
+		o.reuse(data)
+	}
+	if o.broken != nil {
+		panic(sqlerr.From(sqlerr.Shutdown, o.broken))
+	}
+}
+
+// write closes the socket if it fails, since nothing may follow half a message.
+func (o *output) write(data []byte) error {
+	_ = o.socket.SetWriteDeadline(time.Now().Add(readerPatience)) // on a closed socket the write fails too
+	_, err := o.socket.Write(data)
+	if err != nil {
+		_ = o.socket.Close()
+	}
+	return err
+}
+
+func (o *output) reuse(sent []byte) {
+	if o.data = sent[:0]; cap(sent) > 2*flushBytes {
 		o.data = nil
 	}
 }
@@ -72,7 +108,7 @@ func (o *output) describe(columns []value.Column, inBinary []bool) {
 }
 
 // Row encodes in place, since the library's messages would have each field copied twice.
-func (o *output) Row(row algebra.Row, turn *admission.Turn) {
+func (o *output) Row(row algebra.Row, b *budget.Budget) {
 	start, data := len(o.data), append(o.data, 'D', 0, 0, 0, 0)
 	if o.copying != nil {
 		data[start] = 'd'
@@ -85,9 +121,7 @@ func (o *output) Row(row algebra.Row, turn *admission.Turn) {
 	}
 	binary.BigEndian.PutUint32(data[start+1:], uint32(len(data)-start-1))
 	if o.data = data; len(data) >= flushBytes {
-		if turn.Aside(o.flush); o.broken != nil {
-			panic(sqlerr.From(sqlerr.Shutdown, o.broken))
-		}
+		o.flushRows(b)
 	}
 }
 

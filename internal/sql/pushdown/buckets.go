@@ -127,7 +127,7 @@ func (p *pusher) calendar(word string, zone *time.Location, withOffset bool) (g 
 	if !inWindow {
 		from, to = keys.MinTime/1000, keys.MaxTime/1000
 	}
-	changes, tidy := clockChanges(zone, from-value.Day, to, width+unit.Months*value.Day)
+	changes, tidy := clockChanges(zone, from-width-value.Day, to, width+unit.Months*value.Day)
 	switch {
 	case !tidy || !inWindow && changes: // a plan knows a zone's rules only within its window
 		return finest, false

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/dataio/export"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/execute"
 	"meterline/internal/sql/session"
@@ -92,7 +93,7 @@ type writer struct {
 	rows    int64
 }
 
-func (w *writer) Row(row algebra.Row, _ *admission.Turn) {
+func (w *writer) Row(row algebra.Row, _ *budget.Budget) {
 	for i, c := range w.columns {
 		v, kind := row[i], kindOf(c.Type)
 		cell := export.Cell{Null: v.Null, Int: v.Int, Float: v.Float(), Text: v.Text}

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/base/admission"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/analyze"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
@@ -30,6 +30,8 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 		defer cancel()
 	}
 	switch n := p.node; n.Kind {
+	case "":
+		return Empty
 	case "SelectStmt", "ExplainStmt", "VariableShowStmt":
 		if count := s.fetch(ctx, p, limit, out.Row); !p.finished {
 			return Suspended
@@ -46,6 +48,20 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 		}
 		p.Prepared, p.arguments = named, s.evaluate(ctx, n.List("params"), named.Parameters...)
 		return s.Execute(ctx, p, limit, out)
+	}
+	if p.finished && p.Columns != nil {
+		return "FETCH 0"
+	} else if p.finished {
+		panic(sqlerr.New(sqlerr.WrongState, "the portal has been run, and cannot be run again"))
+	}
+	tag = s.command(ctx, p, limit, out)
+	p.finished = true
+	return tag
+}
+
+// command runs a statement that cannot be taken in parts.
+func (s *Session) command(ctx context.Context, p *Portal, limit int64, out Output) (tag string) {
+	switch n := p.node; n.Kind {
 	case "CopyStmt":
 		out.BeginCopy(p.query.Columns, copyFormat(n))
 		count := s.fetch(ctx, p, 0, out.Row)
@@ -62,15 +78,13 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 	case "PrepareStmt":
 		s.Keep(n.Text("name"), s.Prepare(p.text, n.Get("query"), algebra.Map(n.List("argtypes"), analyze.Type)))
 		return "PREPARE"
-	case "":
-		return Empty
 	}
 	return s.drop(p.node)
 }
 
 // evaluate computes some expressions that stand by themselves.
 func (s *Session) evaluate(ctx context.Context, list []syntax.Node, types ...value.Type) (values algebra.Row) {
-	s.fetch(ctx, &Portal{Prepared: &Prepared{query: analyze.Arguments(list, types, &s.Env)}}, 0, func(row algebra.Row, _ *admission.Turn) { values = slices.Clone(row) })
+	s.fetch(ctx, &Portal{Prepared: &Prepared{query: analyze.Arguments(list, types, &s.Env)}}, 0, func(row algebra.Row, _ *budget.Budget) { values = slices.Clone(row) })
 	return values
 }
 
@@ -95,7 +109,7 @@ func (s *Session) fetchStatement(ctx context.Context, n syntax.Node, limit int64
 	case n.Text("direction") != "FETCH_FORWARD" || count <= 0 || cursor.node.Kind != "SelectStmt":
 		panic(sqlerr.Unsupported("moving a cursor other than forward through a SELECT"))
 	case n.Has("ismove"):
-		return fmt.Sprint("MOVE ", s.fetch(ctx, cursor, count%math.MaxInt32, func(algebra.Row, *admission.Turn) {}))
+		return fmt.Sprint("MOVE ", s.fetch(ctx, cursor, count%math.MaxInt32, func(algebra.Row, *budget.Budget) {}))
 	case limit > 0 && limit < count:
 		panic(sqlerr.Unsupported("taking a FETCH in parts"))
 	}
@@ -120,7 +134,7 @@ func (s *Session) drop(n syntax.Node) (tag string) {
 		s.restore(changes{s.initial, s.initial})
 	}
 	if tag != "DEALLOCATE" {
-		s.closePortals(true)
+		s.closePortals(0)
 	}
 	if tag != "CLOSE CURSOR" {
 		s.forgetAll()

@@ -1,13 +1,6 @@
 package session
 
 import (
-	"context"
-	"iter"
-	"slices"
-
-	"meterline/internal/base/admission"
-	"meterline/internal/sql/algebra"
-	"meterline/internal/sql/execute"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
@@ -20,15 +13,15 @@ type Portal struct {
 
 	arguments []value.Value
 	reserved  int
-	// held says that it outlives its transaction.
+	// depth is how many of the transaction's marks came before it. It is zero once a commit has let it stay.
+	depth int
+	// held says that it outlives its transaction, if that commits.
 	held, finished bool
 	failure        *sqlerr.Error
-	// sink takes the rows of the present fetch, and reports whether it wants more.
-	sink func(algebra.Row, *admission.Turn) bool
-	// While a query is under way, resume runs it until a fetch has enough, and stop ends it.
-	resume func() (struct{}, bool)
-	stop   func()
-	cancel context.CancelCauseFunc
+	// env is what it computes with, from its first fetch or its transaction's end. Only printing follows the session after that.
+	env *value.Env
+	// cursor is set while its query is under way between fetches.
+	cursor *cursor
 }
 
 // Bind makes a portal. The empty name may be given again. decode gives each parameter, and is nil if the client has none.
@@ -53,7 +46,7 @@ func (s *Session) Bind(name string, p *Prepared, decode func(i int, t value.Type
 		bytes += len(name) + p.bytes
 	}
 	s.reserve(bytes)
-	s.portals[name] = &Portal{Prepared: p, arguments: arguments, reserved: bytes}
+	s.portals[name] = &Portal{Prepared: p, arguments: arguments, reserved: bytes, depth: len(s.marks)}
 	if cursor := s.portals[p.node.Text("portalname")]; p.node.Kind == "FetchStmt" && cursor != nil {
 		s.portals[name].Prepared, s.portals[name].Binary = s.Prepare(p.text, p.node, nil), cursor.Binary // the cursor may be a new one
 	}
@@ -73,81 +66,26 @@ func (s *Session) ClosePortal(name string) {
 	p := s.portals[name]
 	if p == nil {
 		return
-	} else if p.stop != nil {
-		p.stop()
-		p.cancel(nil)
+	} else if p.cursor != nil {
+		p.cursor.stop()
 	}
 	s.reserve(-p.reserved)
 	delete(s.portals, name)
 }
 
-func (s *Session) closePortals(evenHeld bool) {
+// closePortals ends those of at least some depth.
+func (s *Session) closePortals(depth int) {
 	for name, p := range s.portals {
-		if evenHeld || !p.held {
+		if p.depth >= depth {
 			s.ClosePortal(name)
 		}
 	}
 }
 
-// fetch passes on a portal's next rows: at most limit, unless that is zero.
-func (s *Session) fetch(ctx context.Context, p *Portal, limit int64, take func(algebra.Row, *admission.Turn)) (count int64) {
-	p.sink = func(row algebra.Row, turn *admission.Turn) bool {
-		take(row, turn)
-		count++
-		return count != limit
+// fixEnv gives a portal the session's present zone, time and settings, unless it has its own.
+func (s *Session) fixEnv(p *Portal) {
+	if p.env == nil {
+		p.env = new(s.Env)
+		p.env.Setting = s.current.show
 	}
-	switch {
-	case p.finished:
-	case p.resume == nil && limit == 0:
-		s.produce(ctx, p, nil)
-	case p.resume == nil:
-		var lasting context.Context
-		lasting, p.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-		p.resume, p.stop = iter.Pull(func(suspend func(struct{}) bool) { s.produce(lasting, p, suspend) })
-		fallthrough
-	default:
-		defer context.AfterFunc(ctx, func() { p.cancel(context.Cause(ctx)) })()
-		p.resume()
-	}
-	if p.failure != nil { // for good, so that a later fetch does not take it for the end
-		panic(p.failure)
-	}
-	return count
-}
-
-// produce runs a portal's query to its end. It gives up its core while it waits for the next fetch.
-func (s *Session) produce(ctx context.Context, p *Portal, suspend func(struct{}) bool) {
-	work := func(ctx context.Context) error {
-		p.failure = sqlerr.Try(func() {
-			turn := admission.TurnOf(ctx)
-			for row := range s.rows(ctx, p) {
-				wanted := p.sink(row, turn)
-				if !wanted {
-					turn.Aside(func() { wanted = suspend(struct{}{}) })
-				}
-				if !wanted {
-					return
-				}
-			}
-		})
-		return nil
-	}
-	if s.config.Admit == nil {
-		_ = work(ctx) // its failure is the portal's
-	} else if err := s.config.Admit(ctx, p.text, work); err != nil {
-		p.failure = sqlerr.From(sqlerr.Busy, err)
-	}
-	p.finished, p.resume = true, nil
-}
-
-func (s *Session) rows(ctx context.Context, p *Portal) iter.Seq[algebra.Row] {
-	run := &execute.Run{Context: ctx, Engine: s.config.Engine, Env: &s.Env, Parameters: p.arguments}
-	if p.node.Kind != "ExplainStmt" {
-		return run.Rows(p.query)
-	}
-	given := options(p.node, "analyze", "verbose", "costs", "timing", "summary", "buffers", "format")
-	if format := given["format"]; format != "" && format != "text" {
-		panic(sqlerr.Unsupported("EXPLAIN in the format %s", format))
-	}
-	return slices.Chunk(algebra.Map(run.Explain(p.query, isOn(given["analyze"])), value.OfText), 1)
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"strconv"
 
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/analyze"
@@ -120,10 +121,14 @@ func options(n syntax.Node, allowed ...string) map[string]string {
 			panic(sqlerr.Unsupported("the option %s of %s", name, n.Words()))
 		case arg.Kind == "String":
 			all[name] = arg.Text("sval")
-		case arg.Kind == "" || arg.Has("boolval") || arg.Has("ival"):
-			all[name] = "true"
+		case arg.Kind == "Integer":
+			all[name] = strconv.Itoa(arg.Int("ival"))
+		case arg.Kind == "Float":
+			all[name] = arg.Text("fval")
+		case arg.Kind == "" || arg.Kind == "Boolean":
+			all[name] = strconv.FormatBool(arg.Kind == "" || arg.Has("boolval"))
 		default:
-			all[name] = "false"
+			panic(sqlerr.Unsupported("such a value for the option %s of %s", name, n.Words()))
 		}
 	}
 	return all

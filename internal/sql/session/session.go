@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"meterline/internal/base/admission"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/execute"
 	"meterline/internal/sql/sqlerr"
@@ -25,17 +25,40 @@ const (
 // Config describes a session.
 type Config struct {
 	Engine execute.Engine
-	// Admit, if set, runs each query's work unless there is no room for it.
-	Admit func(ctx context.Context, statement string, work func(context.Context) error) error
+	// Admit, if set, lets in each query.
+	Admit Door
 	// Room, if set, is the bytes that all sessions together may keep between statements.
 	Room *semaphore.Weighted
 	User string
 }
 
+// Door runs some work on a statement, unless there is no room for it.
+type Door func(ctx context.Context, statement string, work func(context.Context) error) error
+
+// run gives the work its own env, with the budget that the door allows. A nil door leaves it that of ctx.
+func (d Door) run(ctx context.Context, statement string, env value.Env, work func(context.Context, *value.Env)) (failure *sqlerr.Error) {
+	inside := func(ctx context.Context) error {
+		env.Budget = budget.New(ctx)
+		failure = sqlerr.Try(func() {
+			env.Budget.Check()
+			work(ctx, &env)
+		})
+		return nil
+	}
+	if d == nil {
+		_ = inside(ctx) // its failure is kept
+	} else if err := d(ctx, statement, inside); err != nil && ctx.Err() != nil {
+		return sqlerr.From(sqlerr.Canceled, context.Cause(ctx))
+	} else if err != nil {
+		return sqlerr.From(sqlerr.Busy, err)
+	}
+	return failure
+}
+
 // Output takes what a statement returns. Rows are only lent.
 type Output interface {
-	// Row sets the turn aside if it has to wait.
-	Row(algebra.Row, *admission.Turn)
+	// Row waits, if it has to, with budget.Await.
+	Row(algebra.Row, *budget.Budget)
 	// BeginCopy and EndCopy come around the rows of a COPY.
 	BeginCopy([]value.Column, CopyFormat)
 	EndCopy()
@@ -68,7 +91,7 @@ func New(config Config, given map[string]string) *Session {
 
 // Close ends the queries of its cursors, and gives back its memory.
 func (s *Session) Close() {
-	s.closePortals(true)
+	s.closePortals(0)
 	s.forgetAll()
 }
 
@@ -84,14 +107,4 @@ func (s *Session) reserve(bytes int) {
 		panic(sqlerr.New(sqlerr.Busy, "the gateway's memory for prepared statements and parameters is in use"))
 	}
 	s.keptBytes += bytes
-}
-
-// Reading reports whether a cursor has a query under way.
-func (s *Session) Reading() bool {
-	for _, p := range s.portals {
-		if p.resume != nil {
-			return true
-		}
-	}
-	return false
 }

@@ -89,9 +89,11 @@ func (all settings) with(name, text string) settings {
 }
 
 // Setting returns one as SHOW does.
-func (s *Session) Setting(name string) (text string, ok bool) {
+func (s *Session) Setting(name string) (text string, ok bool) { return s.current.show(name) }
+
+func (all settings) show(name string) (text string, ok bool) {
 	if found := lookUp(name); found != nil {
-		return s.current.get(found), true
+		return all.get(found), true
 	}
 	return "", false
 }

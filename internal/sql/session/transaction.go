@@ -61,12 +61,18 @@ func (s *Session) Sync() {
 }
 
 func (s *Session) end(commit bool) {
+	for _, p := range s.portals {
+		if commit && p.held {
+			p.depth = 0
+			s.fixEnv(p)
+		}
+	}
 	if !commit && len(s.marks) > 0 {
 		s.changes = s.marks[0].changes
 	}
 	s.restore(changes{s.lasting, s.lasting})
 	s.marks, s.explicit, s.failed = s.marks[:0], false, false
-	s.closePortals(false)
+	s.closePortals(1)
 }
 
 func (s *Session) transact(n syntax.Node) (tag string) {
@@ -76,7 +82,9 @@ func (s *Session) transact(n syntax.Node) (tag string) {
 		s.explicit = true
 		return strings.Replace(verb, "START", "START TRANSACTION", 1)
 	case "COMMIT", "ROLLBACK":
-		if s.failed {
+		if n.Has("chain") && !s.explicit {
+			panic(sqlerr.New(sqlerr.NoTransaction, "%s AND CHAIN can only be used in transaction blocks", verb))
+		} else if s.failed {
 			verb = "ROLLBACK"
 		}
 		s.end(verb == "COMMIT")
@@ -97,10 +105,14 @@ func (s *Session) transact(n syntax.Node) (tag string) {
 	for i, m := range slices.Backward(s.marks) {
 		if m.name == name && verb == "RELEASE" {
 			s.marks = s.marks[:i]
+			for _, p := range s.portals {
+				p.depth = min(p.depth, i)
+			}
 			return verb
 		} else if m.name == name {
 			s.marks, s.failed = s.marks[:i+1], false
 			s.restore(m.changes)
+			s.closePortals(i + 1)
 			return "ROLLBACK"
 		}
 	}

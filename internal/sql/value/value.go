@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 	"unsafe"
+
+	"meterline/internal/sql/budget"
 )
 
 // Value is a value of any type. It does not know which.
@@ -33,8 +35,16 @@ type Env struct {
 	ExtraFloatDigits int
 	Objects          Objects
 	Setting          func(name string) (string, bool)
+	// The rest is set only in the copy that one statement works with.
+	Budget *budget.Budget
 	// Patterns has those lately compiled, by operator and text.
-	Patterns map[[2]string]*regexp.Regexp
+	Patterns map[[2]string]Pattern
+}
+
+// Pattern is a regular expression, and about how many instructions it has.
+type Pattern struct {
+	*regexp.Regexp
+	Size int
 }
 
 // Objects names what is in the catalogue. The type says what kind of object is meant, such as RegClass.
@@ -73,6 +83,18 @@ func (v Value) True() bool { return v.Int != 0 }
 func (v Value) Elements() []Value {
 	elements, _ := v.more.([]Value)
 	return elements
+}
+
+// Clone returns a value that shares no text with v.
+func (v Value) Clone() Value {
+	if elements := slices.Clone(v.Elements()); elements != nil {
+		for i := range elements {
+			elements[i] = elements[i].Clone()
+		}
+		v.more = elements
+	}
+	v.Text = strings.Clone(v.Text)
+	return v
 }
 
 // Bytes estimates the memory that some values take.
