@@ -221,8 +221,8 @@ func (g *Integrator) addHolds(limit int) {
 				return
 			}
 		}
-		if reach <= i && i+1 == len(times) && times[i] < w.Now {
-			// A live meter's last reading surely holds for the rest of the window.
+		if reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-reach]) <= longestInterval {
+			// A live meter's last reading surely holds for the rest of the window. A slow one's hold may be only assumed.
 			if h := holdAtMost(times, i, rule.steadyBand(times[i-reach:]).longest()); h.end >= min(w.To, w.Now) {
 				g.add(times[i], values[i], h)
 				return

@@ -1,0 +1,11 @@
+# A short window took the mark off a slow meter's last hold
+
+**Found by.** A model testing clients.
+
+**How it showed.** A meter reported every second day. The day of its last reading had `estimated` 0 when asked for alone, and 1 in a longer window.
+
+**Cause.** The shortcut for a live meter's last reading makes a hold that is never estimated. It allowed gaps of two days, though a hold is only assumed where they are over one.
+
+**Fix.** The shortcut serves only where all the near gaps lie within a day.
+
+**Test.** `TestASlowMetersLastHoldIsEstimatedInEveryWindow`.
