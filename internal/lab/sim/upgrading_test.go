@@ -54,12 +54,11 @@ func TestUpgradingSeeds(t *testing.T) {
 func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
-		w.beforeUpgrade = true
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
 		w.rollForward(w.machines)
-		w.requireStatus(earlierVersion, len(w.machines))
+		w.requireStatus(format.Latest, len(w.machines))
 		for i, fault := range w.shape.faults {
 			w.shape.faults[i] = func(w *world) { w.orderFinish(); fault(w) }
 		}
@@ -78,7 +77,6 @@ func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
-		w.beforeUpgrade = true
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
@@ -94,11 +92,6 @@ func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 		w.requireService("after an upgrade")
 		w.loseTwo()
 	})
-}
-
-func calmBeforeUpgrade(w *world) {
-	calm(w)
-	w.beforeUpgrade = true
 }
 
 func (w *world) restartAs(m *machine, upgraded bool) {
@@ -133,7 +126,7 @@ func (w *world) requireDismissal(m *machine) {
 
 // Left running, they would take the others for dead, and take an operator's order to forget them.
 func TestEarlierProgramsThatWerePausedStopOnceTheyWake(t *testing.T) {
-	tellShaped(t, calmBeforeUpgrade, func(w *world) {
+	script(t, func(w *world) {
 		w.holdDice(true)
 		w.rollForward(w.machines[2:])
 		for _, m := range w.machines[:2] {
@@ -152,10 +145,10 @@ func TestEarlierProgramsThatWerePausedStopOnceTheyWake(t *testing.T) {
 }
 
 func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
-	tellShaped(t, calmBeforeUpgrade, func(w *world) {
+	script(t, func(w *world) {
 		straggler := w.machines[0]
 		w.rollForward(w.machines[1:])
-		w.requireStatus(earlierVersion, cluster.Voters-1)
+		w.requireStatus(format.Latest, cluster.Voters-1)
 		w.runUntil(3*time.Second, func() bool { w.orderFinish(); return false })
 		if w.finishOrdered {
 			w.failf("the upgrade went on beside an earlier program")
@@ -181,7 +174,7 @@ func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
 }
 
 func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
-	tellShaped(t, calmBeforeUpgrade, func(w *world) {
+	script(t, func(w *world) {
 		restored := w.machines[0]
 		image := restored.disk.Clone()
 		w.rollForward(w.machines)
@@ -211,11 +204,11 @@ func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
 }
 
 func TestAClusterIsFoundedAtTheLatestVersionThatAllSpeak(t *testing.T) {
-	for earlier, want := range []format.Version{nextVersion, earlierVersion} {
+	for earlier, want := range []format.Version{nextVersion, format.Latest} {
 		t.Run(fmt.Sprint(earlier, " earlier"), func(t *testing.T) {
 			t.Parallel()
 			playSeeds(t, func(w *world) {
-				calmBeforeUpgrade(w)
+				calm(w)
 				for i := range cluster.Voters {
 					w.addMachine().upgraded = i < cluster.Voters-earlier
 				}

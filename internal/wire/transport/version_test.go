@@ -17,10 +17,7 @@ func TestOlderAndNewerClientsAreServedWhileTheySpeakTheClustersVersion(t *testin
 	member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
 	member.Set("ours", lineOf(1))
 	upgraded := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}})
-	behind := NewMember(func(error) {})
-	behind.Set("ours", lineOf(1))
-	behind.RaiseVersion(format.Latest)
-	outdated := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: behind}}).addr
+	outdated, _ := startMember(t, "ours", 1)
 	older := newPool(t, Security{})
 	same := newPool(t, Security{Member: speaking(NewMember(nil), format.Latest, nextVersion)})
 	newer := newPool(t, Security{Member: speaking(NewMember(nil), nextVersion, nextVersion+1)})
