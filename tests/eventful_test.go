@@ -88,6 +88,8 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			c.keepersByOrder()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			c.mustHaveCopiedOnlyForBalance()
+			c.finishUpgrade()
+			c.verifyEventful(path)
 
 			backups := filepath.Join(c.dir, "backups")
 			whole, partial := newCluster(t, setup{}).found(), newCluster(t, setup{}).found()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/storage/wal"
@@ -174,7 +175,14 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 }
 
 // A cluster keeps the rule that it was founded with: any name, the first name, or the first where none counts as one.
-var refusedSources = map[string][]string{"5a2adf5.zip": {"another"}, "abbebab.zip": {"one", "one&org=any", "another"}}
+var refusedSources = map[string][]string{"5a2adf5.zip": {"another"}, "abbebab.zip": {"one", "one&org=any", "another"}, "a8378ce3.zip": {"one", "one&org=any", "another"}}
+
+func (c *cluster) finishUpgrade() {
+	c.t.Helper()
+	check(c.t, c.command("upgrade", "finish").is(0))
+	c.awaitHealthy()
+	check(c.t, c.command("status", "--json").is(0, fmt.Sprintf(`"version": %d`, format.Latest)))
+}
 
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
@@ -201,6 +209,10 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			c.add() // on the folder of a node that had left
 			c.awaitHealthy()
 			c.verifyArchivedPoints()
+
+			c.finishUpgrade()
+			c.verifyArchivedPoints()
+			c.verifyArchivedSummaries()
 		})
 	}
 }

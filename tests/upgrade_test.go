@@ -83,7 +83,7 @@ func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 // unconvert marks a node's folder as an earlier release's.
 func (n *node) unconvert() {
 	folder{n.t, n.dir}.edit("identity.json", func(b []byte) []byte {
-		return bytes.Replace(b, []byte(`"format": 4`), []byte(`"format": 2`), 1)
+		return bytes.Replace(b, []byte(`"format": 5`), []byte(`"format": 2`), 1)
 	})
 }
 

@@ -12,7 +12,7 @@ const (
 	// Earliest is the first that this program can run at.
 	Earliest Version = 4
 	// Latest is the last.
-	Latest Version = 4
+	Latest Version = 5
 )
 
 // Span is the versions from Earliest through Latest.
@@ -51,3 +51,9 @@ func Require(s Speaker, needed Version) error {
 	}
 	return nil
 }
+
+// V5 stands for version 5, in a Field's type and as a Speaker.
+type V5 struct{}
+
+// Version implements Speaker.
+func (V5) Version() Version { return 5 }

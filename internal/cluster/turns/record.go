@@ -11,13 +11,14 @@ package turns
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey
+//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:4194304
@@ -40,6 +41,15 @@ type Record struct {
 	Deleted whereabouts.Stamp
 	// Forgetful means that an accepted loss may have taken rows, and that no survey has been ordered since.
 	Forgetful bool
+	// Room bounds the rows. It is set by the entry that begins version 5. Until then rows are merged and read as version 4 did it.
+	Room format.Field[format.V5, Room]
+}
+
+// Room is the bytes that rows may take. They are part of every snapshot of the range.
+type Room struct {
+	Rows int
+	// Those that await a payment, and the latest yields, may take so much more.
+	Unpaid, Yields int
 }
 
 // Rule is one version of what is declared of the ids.
@@ -52,6 +62,7 @@ type Rule struct {
 
 // Row is about the pairs of a feeder and a meter whose keys lie from Start up to End.
 // It begins as one pair's. Each field errs on the safe side, so rows can be merged when there are too many.
+// A merged row also covers pairs that never had one. So it may add to a pair's duties, but never spares it any.
 type Row struct {
 	Start, End string
 	// Yielded means that another feeder may have the turn. Turn is the latest entry that took or yielded it.

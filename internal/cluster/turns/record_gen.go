@@ -3,6 +3,7 @@
 package turns
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -641,53 +642,18 @@ func (z *Payment) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Rule.Version)
-	o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
-	o = msgp.AppendBool(o, z.Rule.Everywhere)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
-	for za0001 := range z.Rows {
-		o, err = z.Rows[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Debts)))
-	for za0002 := range z.Debts {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Debts[za0002].Index)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Debts[za0002].Series)))
-		for za0003 := range z.Debts[za0002].Series {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendString(o, z.Debts[za0002].Series[za0003].Series)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Debts[za0002].Series[za0003].Times)))
-			for za0004 := range z.Debts[za0002].Series[za0003].Times {
-				o = msgp.AppendInt64(o, z.Debts[za0002].Series[za0003].Times[za0004])
-			}
-		}
-	}
-	o, err = z.Unsurveyed.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Unsurveyed")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Resurveyed))
-	o = msgp.AppendBool(o, z.Upgraded)
-	o = msgp.AppendUint64(o, uint64(z.Deleted))
-	o = msgp.AppendBool(o, z.Forgetful)
+	o = msgp.AppendInt(o, z.Rows)
+	o = msgp.AppendInt(o, z.Unpaid)
+	o = msgp.AppendInt(o, z.Yields)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Room) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -695,231 +661,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rule")
-			return
-		}
-		for zb0002 > 0 {
-			z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rule", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "IDs")
-					return
-				}
-				z.Rule.IDs = declared.IDs(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rule", "Everywhere")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Rows, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rows")
 			return
 		}
-		if zb0004 > z89264a71limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Rows) >= int(zb0004) {
-			z.Rows = (z.Rows)[:zb0004]
-		} else {
-			z.Rows = make([]Row, zb0004)
-		}
-		for za0001 := range z.Rows {
-			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rows", za0001)
-				return
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Unpaid, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Debts")
+			err = msgp.WrapError(err, "Unpaid")
 			return
-		}
-		if zb0005 > z89264a71limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Debts) >= int(zb0005) {
-			z.Debts = (z.Debts)[:zb0005]
-		} else {
-			z.Debts = make([]Debt, zb0005)
-		}
-		for za0002 := range z.Debts {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Debts", za0002)
-				return
-			}
-			for zb0006 > 0 {
-				z.Debts[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Debts", za0002, "Index")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Debts", za0002, "Series")
-					return
-				}
-				if zb0007 > z89264a71limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Debts[za0002].Series) >= int(zb0007) {
-					z.Debts[za0002].Series = (z.Debts[za0002].Series)[:zb0007]
-				} else {
-					z.Debts[za0002].Series = make([]Owed, zb0007)
-				}
-				for za0003 := range z.Debts[za0002].Series {
-					var zb0008 uint32
-					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Debts", za0002, "Series", za0003)
-						return
-					}
-					for zb0008 > 0 {
-						z.Debts[za0002].Series[za0003].Series, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Series")
-							return
-						}
-						if zb0008--; zb0008 == 0 {
-							break
-						}
-						var zb0009 uint32
-						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Times")
-							return
-						}
-						if zb0009 > z89264a71limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.Debts[za0002].Series[za0003].Times) >= int(zb0009) {
-							z.Debts[za0002].Series[za0003].Times = (z.Debts[za0002].Series[za0003].Times)[:zb0009]
-						} else {
-							z.Debts[za0002].Series[za0003].Times = make([]int64, zb0009)
-						}
-						for za0004 := range z.Debts[za0002].Series[za0003].Times {
-							z.Debts[za0002].Series[za0003].Times[za0004], bts, err = msgp.ReadInt64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Times", za0004)
-								return
-							}
-						}
-						if zb0008--; zb0008 == 0 {
-							break
-						}
-						for ; zb0008 > 0; zb0008-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Unsurveyed.UnmarshalMsg(bts)
+		z.Yields, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unsurveyed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0010 uint64
-			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Resurveyed")
-				return
-			}
-			z.Resurveyed = whereabouts.Stamp(zb0010)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Upgraded")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Deleted")
-				return
-			}
-			z.Deleted = whereabouts.Stamp(zb0011)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Forgetful, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forgetful")
+			err = msgp.WrapError(err, "Yields")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -938,19 +698,8 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Record) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Rows {
-		s += z.Rows[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Debts {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0003 := range z.Debts[za0002].Series {
-			s += 1 + msgp.StringPrefixSize + len(z.Debts[za0002].Series[za0003].Series) + msgp.ArrayHeaderSize + (len(z.Debts[za0002].Series[za0003].Times) * (msgp.Int64Size))
-		}
-	}
-	s += z.Unsurveyed.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+func (z Room) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 
@@ -1208,3 +957,340 @@ func (z *Survey) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Until.Msgsize() + z.Doubted.Msgsize() + msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Rule.Version)
+	o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
+	o = msgp.AppendBool(o, z.Rule.Everywhere)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0001 := range z.Rows {
+		o, err = z.Rows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Debts)))
+	for za0002 := range z.Debts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Debts[za0002].Index)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Debts[za0002].Series)))
+		for za0003 := range z.Debts[za0002].Series {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.Debts[za0002].Series[za0003].Series)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Debts[za0002].Series[za0003].Times)))
+			for za0004 := range z.Debts[za0002].Series[za0003].Times {
+				o = msgp.AppendInt64(o, z.Debts[za0002].Series[za0003].Times[za0004])
+			}
+		}
+	}
+	o, err = z.Unsurveyed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsurveyed")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Resurveyed))
+	o = msgp.AppendBool(o, z.Upgraded)
+	o = msgp.AppendUint64(o, uint64(z.Deleted))
+	o = msgp.AppendBool(o, z.Forgetful)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
+		for zb0002 > 0 {
+			z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rule", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule", "IDs")
+					return
+				}
+				z.Rule.IDs = declared.IDs(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rule", "Everywhere")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0004 > z89264a71limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rows) >= int(zb0004) {
+			z.Rows = (z.Rows)[:zb0004]
+		} else {
+			z.Rows = make([]Row, zb0004)
+		}
+		for za0001 := range z.Rows {
+			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Debts")
+			return
+		}
+		if zb0005 > z89264a71limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Debts) >= int(zb0005) {
+			z.Debts = (z.Debts)[:zb0005]
+		} else {
+			z.Debts = make([]Debt, zb0005)
+		}
+		for za0002 := range z.Debts {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Debts", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				z.Debts[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Debts", za0002, "Index")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Debts", za0002, "Series")
+					return
+				}
+				if zb0007 > z89264a71limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Debts[za0002].Series) >= int(zb0007) {
+					z.Debts[za0002].Series = (z.Debts[za0002].Series)[:zb0007]
+				} else {
+					z.Debts[za0002].Series = make([]Owed, zb0007)
+				}
+				for za0003 := range z.Debts[za0002].Series {
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Debts", za0002, "Series", za0003)
+						return
+					}
+					for zb0008 > 0 {
+						z.Debts[za0002].Series[za0003].Series, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Series")
+							return
+						}
+						if zb0008--; zb0008 == 0 {
+							break
+						}
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Times")
+							return
+						}
+						if zb0009 > z89264a71limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Debts[za0002].Series[za0003].Times) >= int(zb0009) {
+							z.Debts[za0002].Series[za0003].Times = (z.Debts[za0002].Series[za0003].Times)[:zb0009]
+						} else {
+							z.Debts[za0002].Series[za0003].Times = make([]int64, zb0009)
+						}
+						for za0004 := range z.Debts[za0002].Series[za0003].Times {
+							z.Debts[za0002].Series[za0003].Times[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Times", za0004)
+								return
+							}
+						}
+						if zb0008--; zb0008 == 0 {
+							break
+						}
+						for ; zb0008 > 0; zb0008-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Unsurveyed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsurveyed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resurveyed")
+				return
+			}
+			z.Resurveyed = whereabouts.Stamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upgraded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+			z.Deleted = whereabouts.Stamp(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Forgetful, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgetful")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainRecord) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Rows {
+		s += z.Rows[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Debts {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0003 := range z.Debts[za0002].Series {
+			s += 1 + msgp.StringPrefixSize + len(z.Debts[za0002].Series[za0003].Series) + msgp.ArrayHeaderSize + (len(z.Debts[za0002].Series[za0003].Times) * (msgp.Int64Size))
+		}
+	}
+	s += z.Unsurveyed.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+type plainRecord Record
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Room.IsZero() {
+		return (*plainRecord)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Record
+	z.Room = unset.Room
+	if !format.IsExtended(b) {
+		return (*plainRecord)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Record) Msgsize() int { return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room)) }

@@ -8,12 +8,13 @@ import (
 	"meterline/internal/points/keys"
 )
 
-const (
-	// maxRowBytes bounds a record's rows, which are part of every snapshot of the range. Those that await a payment may take more for that moment.
-	maxRowBytes, maxUnpaidRowBytes = 512 << 10, 4 << 20
-	// A row takes rowBytes beside its keys.
-	rowBytes = 40
-)
+// merged reports whether the row covers more than one pair.
+func (row *Row) merged() bool { return row.End != keys.Under(row.Start).End.Series }
+
+// with returns a row from the start of one to the end of another, with the duties of both.
+func (row *Row) with(b Row) Row {
+	return Row{row.Start, b.End, row.Yielded || b.Yielded, max(row.Turn, b.Turn), max(row.From, b.From), max(row.Moved, b.Moved), max(row.MovedBefore, b.MovedBefore)}
+}
 
 func (r *Record) rowsIn(span keys.Span) []Row {
 	rows := r.Rows[sort.Search(len(r.Rows), func(i int) bool { return span.Start.Series < r.Rows[i].End }):]
@@ -35,6 +36,9 @@ func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
 				row.End = pair
 				rows = append(rows, row)
 			}
+			if old[0].merged() && !r.ofVersion4() {
+				row = row.with(r.newRow(pair))
+			}
 			if old[0].Start = end; end == old[0].End {
 				old = old[1:]
 			}
@@ -44,7 +48,7 @@ func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
 		rows = append(rows, row)
 	}
 	next := r.edit()
-	next.Rows = fitted(append(rows, old...), maxRowBytes)
+	next.Rows = r.room().fit(append(rows, old...))
 	return next
 }
 
@@ -54,50 +58,6 @@ func (r *Record) newRow(pair string) Row {
 		return Row{From: keys.MinTime, Moved: r.Deleted, MovedBefore: keys.MaxTime}
 	}
 	return Row{From: keys.MinTime, MovedBefore: keys.MinTime}
-}
-
-// fitted merges neighbours until the rows fit. A merged row also covers the keys between its meters, where no write ever takes the turn
-// and no payment lowers From. So rows that are settled go first, then those that have yielded, and those that await a payment last.
-func fitted(rows []Row, room int) []Row {
-	if bytesOf(rows) <= room {
-		return rows
-	}
-	unpaid := func(row *Row) bool { return !row.Yielded && row.From == keys.MaxTime }
-	room += min(bytesOf(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !unpaid(&row) })), maxUnpaidRowBytes)
-	for _, alike := range []func(a, b *Row) bool{
-		func(a, b *Row) bool {
-			return a.From != keys.MaxTime && b.From != keys.MaxTime && !a.Yielded && !b.Yielded
-		},
-		func(a, b *Row) bool { return a.Yielded && b.Yielded },
-		func(a, b *Row) bool { return !unpaid(a) && !unpaid(b) },
-		func(_, _ *Row) bool { return true },
-	} {
-		for before := 0; before != len(rows) && bytesOf(rows) > room; {
-			before, rows = len(rows), mergePairs(rows, alike)
-		}
-	}
-	return rows
-}
-
-func mergePairs(rows []Row, alike func(a, b *Row) bool) []Row {
-	merged := rows[:0]
-	for i := 0; i < len(rows); i++ {
-		a := rows[i]
-		if i+1 < len(rows) && alike(&a, &rows[i+1]) {
-			i++
-			b := rows[i]
-			a = Row{a.Start, b.End, a.Yielded || b.Yielded, max(a.Turn, b.Turn), max(a.From, b.From), max(a.Moved, b.Moved), max(a.MovedBefore, b.MovedBefore)}
-		}
-		merged = append(merged, a)
-	}
-	return merged
-}
-
-func bytesOf(rows []Row) (bytes int) {
-	for i := range rows {
-		bytes += rowBytes + len(rows[i].Start) + len(rows[i].End)
-	}
-	return bytes
 }
 
 func (r *Record) turning(at whereabouts.Stamp, pairs []string, yielded bool) *Record {

@@ -34,7 +34,7 @@ func TestMoreMetersThanTheRowsHoldComeToOweNothing(t *testing.T) {
 			}
 			r = r.paying(at, payment)
 		}
-		if bytes := bytesOf(r.Rows); bytes > maxRowBytes {
+		if bytes := bytesOf(r.Rows); bytes > r.room().Rows {
 			t.Errorf("feeder %q: the rows take %d bytes", feeder, bytes)
 		}
 		for first := 0; first < meters; first += perWrite {

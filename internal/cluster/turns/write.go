@@ -95,8 +95,17 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 	taken = append(taken, joined...)
 	slices.Sort(taken)
 	// The empty feeder keeps a turn that it has, or writers with no feeder would turn each other back.
-	taken = slices.DeleteFunc(taken, func(pair string) bool { return Unnamed(pair) && r.hasTurn(pair) })
-	next := r.turning(at, taken, false)
+	var unproven []string
+	taken = slices.DeleteFunc(slices.Compact(taken), func(pair string) bool {
+		row := r.rowOf(pair)
+		keeps := Unnamed(pair) && row != nil && !row.Yielded
+		if keeps && row.merged() && !r.ofVersion4() {
+			unproven = append(unproven, pair)
+		}
+		return keeps
+	})
+	// But a merged row's From may be that of the pair's neighbours alone, so a payer must find its own.
+	next := r.withRows(unproven, func(_ int, row *Row) { row.From = keys.MaxTime }).turning(at, taken, false)
 
 	debt := Debt{Index: at.Index()}
 	next.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
@@ -105,7 +114,8 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 		to, _ := slices.BinarySearch(times, row.From)
 		// Points with no feeder have been looked up. One of them is owed when they take the turn, only so that a payer finds From.
 		if Unnamed(reader.Series()) {
-			if to = min(to, from+1); row.Turn != at {
+			_, isUnproven := slices.BinarySearch(unproven, string(PairOf(reader.Series())))
+			if to = min(to, from+1); row.Turn != at && !isUnproven {
 				return
 			}
 		}
@@ -120,15 +130,21 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 	return next
 }
 
-func (r *Record) hasTurn(pair string) bool {
-	rows := r.rowsIn(keys.Under(pair))
-	return len(rows) > 0 && !rows[0].Yielded
+// rowOf returns the row that covers a pair, or nil.
+func (r *Record) rowOf(pair string) *Row {
+	if rows := r.rowsIn(keys.Under(pair)); len(rows) > 0 {
+		return &rows[0]
+	}
+	return nil
 }
 
 // Joining returns the record after a restore has found joined feeders for some ascending pairs.
 // A row that is there already keeps its stamp, or its writes would turn each other back.
 func (r *Record) Joining(pairs []string) *Record {
-	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair string) bool { return len(r.rowsIn(keys.Under(pair))) > 0 })
+	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair string) bool {
+		row := r.rowOf(pair)
+		return row != nil && (row.Yielded || r.ofVersion4())
+	})
 	return r.withRows(pairs, func(_ int, row *Row) { row.Yielded = true })
 }
 

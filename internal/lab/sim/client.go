@@ -65,7 +65,7 @@ func (w *world) newClient() *client {
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
+	router := route.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 

@@ -42,7 +42,7 @@ type machine struct {
 	mistaken bool
 	gone     bool
 	leaving  bool
-	// upgraded means that its program speaks nextVersion.
+	// upgraded matters in a world that begins before an upgrade.
 	upgraded bool
 	// hasHeld is the ranges that it has been seen to have a seat in.
 	hasHeld map[cluster.RangeID]bool

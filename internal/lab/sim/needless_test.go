@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 )
@@ -84,6 +85,10 @@ func TestFoldersOfEveryReleaseNeedNoCopy(t *testing.T) {
 			t.Fatalf("there are no archives in %s", kind)
 		}
 		for _, path := range paths {
+			firstPort := 2001
+			if filepath.Base(path) == "a8378ce3.zip" {
+				firstPort = 20001
+			}
 			t.Run(kind+"/"+filepath.Base(path), func(t *testing.T) {
 				t.Parallel()
 				playSeed(t, 1, func(w *world) {
@@ -94,9 +99,12 @@ func TestFoldersOfEveryReleaseNeedNoCopy(t *testing.T) {
 					w.shape.zones, w.shape.policy.RepairAfter, w.shape.tuning.MaxLogBytes = 0, time.Hour, 1<<30
 					for i := range nodes {
 						m := w.addMachine()
-						m.self = cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint(host, ":", 2001+i)}
+						m.self = cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint(host, ":", firstPort+i)}
 						w.byAddr[m.self.Addr] = m
 						w.complain(m.unzip(archive))
+						if stamps, _ := fs.Glob(archive, m.self.Name+"/log/stamp-*"); len(stamps) > 0 {
+							w.complain(node.Moved(m.disk, false))
+						}
 					}
 					w.weather.intercept = func(m *machine, x *exchange) bool {
 						if x.method == protocol.MethodCopy {

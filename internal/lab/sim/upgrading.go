@@ -11,12 +11,21 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// nextVersion is a made-up one, which adds nothing. A machine that is upgraded passes for a program that speaks it.
-const nextVersion = format.Latest + 1
+// Before an upgrade, a machine passes for the earlier program by speaking no more than earlierVersion.
+const earlierVersion, nextVersion = format.Latest - 1, format.Latest
+
+// Version is the cluster's, for clients.
+func (w *world) Version() format.Version {
+	for _, m := range w.running() {
+		w.version = max(w.version, m.node.Version())
+	}
+	return max(w.version, format.Earliest)
+}
 
 // RunUpgrading is Run with an operator who swaps machines' programs back and forth in one storm, and finishes the upgrade in the next.
 func RunUpgrading(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
+		w.beforeUpgrade = true
 		w.scaleIndexLife()
 		w.found()
 		faults := w.shape.faults
@@ -36,9 +45,11 @@ func RunUpgrading(seed uint64, trace io.Writer) (Counts, error) {
 	})
 }
 
+var earlierProgram = format.Span{Earliest: earlierVersion, Latest: earlierVersion}
+
 func (m *machine) spoken() format.Span {
-	if m.upgraded {
-		return format.Span{Earliest: format.Latest, Latest: nextVersion}
+	if m.w.beforeUpgrade && !m.upgraded {
+		return earlierProgram
 	}
 	return format.Spoken()
 }
@@ -154,7 +165,7 @@ func (m *machine) openEarlier() (err error) {
 	w := m.w
 	opened, err := node.Open(node.Config{
 		Self: m.self, Disk: m.disk.Clone(), Rand: w.fork(), Heartbeat: node.DefaultHeartbeat, Tuning: w.shape.tuning, Policy: w.shape.policy,
-		Log: w.shape.log, Store: w.shape.store, Logger: w.logger("a copy of " + m.self.Name), WallClock: m.wallClock,
+		Log: w.shape.log, Store: w.shape.store, Logger: w.logger("a copy of " + m.self.Name), WallClock: m.wallClock, Spoken: earlierProgram,
 	}, time.Second)
 	if err != nil {
 		return err

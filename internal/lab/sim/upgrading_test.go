@@ -54,11 +54,12 @@ func TestUpgradingSeeds(t *testing.T) {
 func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
+		w.beforeUpgrade = true
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
 		w.rollForward(w.machines)
-		w.requireStatus(format.Latest, len(w.machines))
+		w.requireStatus(earlierVersion, len(w.machines))
 		for i, fault := range w.shape.faults {
 			w.shape.faults[i] = func(w *world) { w.orderFinish(); fault(w) }
 		}
@@ -77,6 +78,7 @@ func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
+		w.beforeUpgrade = true
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
@@ -92,6 +94,11 @@ func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 		w.requireService("after an upgrade")
 		w.loseTwo()
 	})
+}
+
+func calmBeforeUpgrade(w *world) {
+	calm(w)
+	w.beforeUpgrade = true
 }
 
 func (w *world) restartAs(m *machine, upgraded bool) {
@@ -126,7 +133,7 @@ func (w *world) requireDismissal(m *machine) {
 
 // Left running, they would take the others for dead, and take an operator's order to forget them.
 func TestEarlierProgramsThatWerePausedStopOnceTheyWake(t *testing.T) {
-	script(t, func(w *world) {
+	tellShaped(t, calmBeforeUpgrade, func(w *world) {
 		w.holdDice(true)
 		w.rollForward(w.machines[2:])
 		for _, m := range w.machines[:2] {
@@ -145,10 +152,10 @@ func TestEarlierProgramsThatWerePausedStopOnceTheyWake(t *testing.T) {
 }
 
 func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
-	script(t, func(w *world) {
+	tellShaped(t, calmBeforeUpgrade, func(w *world) {
 		straggler := w.machines[0]
 		w.rollForward(w.machines[1:])
-		w.requireStatus(format.Latest, cluster.Voters-1)
+		w.requireStatus(earlierVersion, cluster.Voters-1)
 		w.runUntil(3*time.Second, func() bool { w.orderFinish(); return false })
 		if w.finishOrdered {
 			w.failf("the upgrade went on beside an earlier program")
@@ -174,7 +181,7 @@ func TestAnEarlierProgramHoldsUpAnUpgradeOnlyWhileItRuns(t *testing.T) {
 }
 
 func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
-	script(t, func(w *world) {
+	tellShaped(t, calmBeforeUpgrade, func(w *world) {
 		restored := w.machines[0]
 		image := restored.disk.Clone()
 		w.rollForward(w.machines)
@@ -204,11 +211,11 @@ func TestAnOldDiskAndANewNodeTakeTheClustersVersion(t *testing.T) {
 }
 
 func TestAClusterIsFoundedAtTheLatestVersionThatAllSpeak(t *testing.T) {
-	for earlier, want := range []format.Version{nextVersion, format.Latest} {
+	for earlier, want := range []format.Version{nextVersion, earlierVersion} {
 		t.Run(fmt.Sprint(earlier, " earlier"), func(t *testing.T) {
 			t.Parallel()
 			playSeeds(t, func(w *world) {
-				calm(w)
+				calmBeforeUpgrade(w)
 				for i := range cluster.Voters {
 					w.addMachine().upgraded = i < cluster.Voters-earlier
 				}

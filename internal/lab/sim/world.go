@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 )
@@ -94,6 +95,9 @@ type world struct {
 	wavePace time.Duration
 	// heals counts the times that all faults were ended.
 	heals int
+	// beforeUpgrade gives machines the earlier program until they are upgraded. It is set before the cluster is founded.
+	beforeUpgrade bool
+	version       format.Version
 	// finishOrdered means that the cluster may have gone on to nextVersion.
 	finishOrdered bool
 	// lossAccepted lifts the checks that need three copies.

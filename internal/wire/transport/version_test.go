@@ -17,7 +17,10 @@ func TestOlderAndNewerClientsAreServedWhileTheySpeakTheClustersVersion(t *testin
 	member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
 	member.Set("ours", lineOf(1))
 	upgraded := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}})
-	outdated, _ := startMember(t, "ours", 1)
+	behind := NewMember(func(error) {})
+	behind.Set("ours", lineOf(1))
+	behind.RaiseVersion(format.Latest)
+	outdated := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: behind}}).addr
 	older := newPool(t, Security{})
 	same := newPool(t, Security{Member: speaking(NewMember(nil), format.Latest, nextVersion)})
 	newer := newPool(t, Security{Member: speaking(NewMember(nil), nextVersion, nextVersion+1)})

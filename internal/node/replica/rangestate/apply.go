@@ -150,7 +150,7 @@ func (s *State) change(c *Change) {
 	}
 	switch c.Action {
 	case SetVersion:
-		s.Raised = max(s.Raised, format.Version(c.Number))
+		s.raise(format.Version(c.Number))
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:
@@ -208,6 +208,13 @@ func (s *State) change(c *Change) {
 			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
 		}
 	}
+}
+
+func (s *State) raise(to format.Version) {
+	if to >= 5 {
+		s.Turns = s.Turns.AtVersion5(s.Stamp())
+	}
+	s.Raised = max(s.Raised, to)
 }
 
 func (s *State) acceptLoss(c *Change) {

@@ -16,7 +16,7 @@ func (s *State) refound(c *Change) *State {
 	}
 	made := Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
 	// The entry may be an earlier release's, whose range the other seats have stored as unsurveyed.
-	made.Turns = (&turns.Record{Rule: s.Turns.Rule}).Resurveying(0, c.Span)
+	made.Turns = (&turns.Record{Rule: s.Turns.Rule, Room: s.Turns.Room}).Resurveying(0, c.Span)
 	return made
 }
 
