@@ -20,3 +20,9 @@ No test was changed. The four commits were reverted, so the hidden correction st
 | A feeder's hour | 6.76, 6.97, 8.10 | 6.66, 7.32, 11.5 |
 
 The host held up both third runs, the later one more. With 20 writes a run, this rules out only a large cost.
+
+## The causes
+
+None lay in version 5, which only moved the simulator's draws.
+Two of the failures came from [a bug that one seed had hidden](bugs/hung-calls-use-up-a-writes-time.md).
+The third was chance: 12 of 120 seeds catch "scan beside a debt", and none of the first 24 did. The suite now runs 72 of those seeds. All 120 pass without the planted bug.

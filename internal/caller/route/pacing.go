@@ -65,7 +65,8 @@ func (e *env) enter(call *Call) bool {
 	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
 		r.budget.Earn()
 	}
-	if call.Method != protocol.MethodParcel {
+	// Silence narrows the gate of writes. Those that are in must go on, or calls that hang would use up their time in this line.
+	if call.Method != protocol.MethodParcel && !call.ofWrite {
 		call.window().NarrowIfSilent(e.now)
 	}
 	wait := call.turnIn(e.now)

@@ -18,25 +18,37 @@ var admissionBugs = []plantedBug{
 	},
 	{
 		name: "keep a place while waiting for a dead range", file: "base/flow/window.go", old: "t != nil && (now-t.since > Memory",
-		new: "!BUG && t != nil && (now-t.since > Memory", story: "TestWritesThatAlsoMeetAStuckRangeFailNoOthers",
+		new: "!BUG && t != nil && (now-t.since > Memory", story: "TestPatientWritesThatMeetAStuckRangeFailNoOthers",
 	},
 }
 
 // The silent range has the same machines as the sound one, so they go on answering.
-func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) { writeBesideAStuckRange(t) }
+func TestWritesThatWaitForOneRangeFailNoneOfAnother(t *testing.T) {
+	writeBesideAStuckRange(t, writeTimeout)
+}
 
 // These begin in the sound range, and so share its lane.
-func TestWritesThatAlsoMeetAStuckRangeFailNoOthers(t *testing.T) { writeBesideAStuckRange(t, "1") }
+func TestWritesThatAlsoMeetAStuckRangeFailNoOthers(t *testing.T) {
+	writeBesideAStuckRange(t, writeTimeout, "1")
+}
 
-func writeBesideAStuckRange(t *testing.T, alsoMet ...string) {
+// These outlast the others, so only the loss of their places makes room.
+func TestPatientWritesThatMeetAStuckRangeFailNoOthers(t *testing.T) {
+	writeBesideAStuckRange(t, 10*writeTimeout, "1")
+}
+
+func writeBesideAStuckRange(t *testing.T, stuckFor time.Duration, alsoMet ...string) {
 	t.Parallel()
-	playSeed(t, 1, func(w *world) {
+	playSeeds(t, func(w *world) {
 		w.shape.machines = 5
 		w.stage(func(*world) {})
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
 		router := w.newClient().router
 		write := func(feeder string, at int, detains func(*route.Call) bool, then func(error)) {
 			c := &client{w: w, number: -1, router: router, detains: detains}
+			if detains != nil {
+				c.timeout = stuckFor
+			}
 			var points []point
 			for _, on := range slices.Compact(append([]string{feeder}, alsoMet...)) {
 				points = append(points, point{keys.Series{Feeder: on, Meter: "on" + on, Channel: "gate"}, int64(w.now) + int64(at)})
@@ -54,6 +66,6 @@ func writeBesideAStuckRange(t *testing.T, alsoMet ...string) {
 			}
 			w.runFor(10 * time.Millisecond)
 		}
-		w.runFor(writeTimeout + time.Second)
+		w.runFor(stuckFor + time.Second)
 	})
 }

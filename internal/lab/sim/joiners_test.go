@@ -5,7 +5,8 @@ import (
 	"testing"
 )
 
-var joiningSeeds = &seedSet{RunJoining, 24}
+// One seed in ten catches a scan beside a debt, so fewer would miss it by chance.
+var joiningSeeds = &seedSet{RunJoining, 72}
 
 func TestSeedsWithJoinedFeeders(t *testing.T) {
 	t.Parallel()
