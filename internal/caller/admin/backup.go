@@ -217,6 +217,7 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 		return nil, err
 	}
 	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag}
+	_ = m.Compared.Set(c.remote.Router(), true) // without it, a restore compares the readings
 	if m.Settings, err = c.settings(ctx); err != nil {
 		return nil, err
 	}

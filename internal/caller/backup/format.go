@@ -83,6 +83,10 @@ type Manifest struct {
 	Settings  map[string]string `json:"settings,omitempty"`
 	// Parts tile the keys of points, in order.
 	Parts []Part `json:"parts"`
+	// Compared says that the cluster hid no correction on the empty feeder, outside the keys that are Lost.
+	Compared format.Field[format.V5, bool] `json:"compared,omitzero"`
+	// beforeTurns says that it has format 1, whose releases hid none either.
+	beforeTurns bool
 }
 
 // Part is the points of a span.
@@ -211,6 +215,9 @@ func decode[D document](data []byte, into D) error {
 	}
 	if err := json.Unmarshal(body, into); err != nil {
 		return err
+	}
+	if m, ok := any(into).(*Manifest); ok {
+		m.beforeTurns = stored == 1
 	}
 	return into.check()
 }

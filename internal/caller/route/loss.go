@@ -15,9 +15,10 @@ type MarkedError struct{ error }
 
 func (e MarkedError) Unwrap() error { return e.error }
 
-// noteLoss marks the frame if any key that it answers for is among the lost, or has yet to be restored.
+// noteLoss marks the frame if any key that it answers for is lost or disputed, or has yet to be restored.
 func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
-	if head.Lost == nil && head.Unfilled == nil {
+	disputed, isDisputed := head.Disputed.Get()
+	if head.Lost == nil && head.Unfilled == nil && !isDisputed {
 		return
 	}
 	gap := Gap{Lost: true, loss: lossID{route.ID, head.Epoch}}
@@ -32,6 +33,13 @@ func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
 	if !gap.Span.Empty() {
 		gap.Reason = "range " + route.ID.String() + " may lack acknowledged points, since a loss was accepted or a restore is incomplete; " +
 			"ask for a partial answer, finish the restore, or send the data again and run `meterline loss resent`"
+	}
+	if disputed = f.selected(disputed); !disputed.Empty() {
+		gap.Span, gap.timed = gap.Span.Hull(disputed), false
+		gap.Reason = cmp.Or(gap.Reason, "range "+route.ID.String()+" has readings with one value under a feeder and another under none; "+
+			"ask for a partial answer, or write the right values of those that `meterline status` names")
+	}
+	if !gap.Span.Empty() {
 		f.lost = new(gap)
 	}
 }

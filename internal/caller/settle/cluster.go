@@ -29,12 +29,12 @@ type Cluster interface {
 	Erase(begin func(r *route.Router, net route.Network, patience time.Duration) *route.Erase) *route.Erase
 }
 
-// Do does a job, and returns the change that ends it.
+// Do does a job, and returns the change that ends it, if it needs one.
 func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
 	if change = new(turns.Change); len(job.Debts) > 0 {
 		change.Paid, err = pay(c, job)
-	} else {
-		change.Surveyed, err = survey(c, job)
+	} else if change.Surveyed, err = survey(c, job); change.Surveyed == nil {
+		return nil, err
 	}
 	return change, err
 }

@@ -1,10 +1,11 @@
 package settle
 
 import (
+	"cmp"
 	"errors"
-	"math"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
@@ -14,7 +15,7 @@ import (
 )
 
 // Earlier releases kept a reading's copy on the empty feeder when it was sent again with a feeder, and a backup may hold both.
-// A survey drops such copies, and has the meter's feeders take turns from then on.
+// A survey drops such copies, and has the meter's feeders take turns from then on. It spares those that are disputed, unless their values are equal.
 
 // One job surveys metersPerSurvey, and holds about pointsPerLook at a time.
 const metersPerSurvey, pointsPerLook = 4096, 1 << 16
@@ -23,7 +24,9 @@ var errRuleDiffers = errors.New("some ranges have yet to be told what is declare
 
 func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 	done := &turns.Survey{Began: job.Began, Until: job.Unsurveyed.End}
-	if job.Unsurveyed.Empty() {
+	if job.Unsurveyed.Empty() && !job.Upgraded {
+		return review(c, job)
+	} else if job.Unsurveyed.Empty() {
 		done.Everywhere = true
 		return done, AwaitSurvey(c)
 	}
@@ -39,8 +42,19 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 			pairs = append(pairs, keys.Meter(feeder, meter))
 		}
 	}
-	if err = yield(c, pairs); err == nil {
-		err = l.eachLook(part.shared.Within(job.Unsurveyed), func(readings []Reading, _ []float64) error { return l.dropReplaced(readings, feeders) })
+	if err = yield(c, pairs); err != nil {
+		return nil, err
+	}
+	var spared turns.Disputes
+	err = l.eachLook(part.shared.Within(job.Unsurveyed), func(points []stored) error {
+		disputed, err := l.dropUndisputed(job, points, feeders)
+		spared = spared.With(disputed)
+		return err
+	})
+	if job.Wary {
+		done.Doubted = keys.Spans(spared.Spans).Hull()
+	} else if len(job.Disputed) > 0 {
+		setReview(done, keys.Span{Start: job.Unsurveyed.Start, End: part.until}, spared)
 	}
 	for _, meter := range meters {
 		isLost := func(feeder string) bool { return l.Lost.Overlaps(keys.Meter(feeder, meter)) }
@@ -75,6 +89,17 @@ func (l *LookUp) firstPart(span keys.Span) (part emptyPart, err error) {
 	if part.until = span.End; len(part.meters) == metersPerSurvey {
 		part.until = keys.Meter("", part.meters[len(part.meters)-1]).End
 	}
+	// A meter that has only an exchange is in no listing, but its next write need not register either.
+	request := allTimes(keys.Span{Start: span.Start, End: part.until})
+	request.Digest = &digest.Spec{Kind: digest.ExchangePoints}
+	if _, err := l.read(request, func(q *route.Query) bool {
+		part.meters = append(part.meters, q.Digested().Meter)
+		return true
+	}); err != nil {
+		return part, err
+	}
+	slices.SortFunc(part.meters, keys.CompareIDs)
+	part.meters = slices.Compact(part.meters)
 	l.Lost = nil // those keys are marked already
 	feeders, err := l.FeedersOfMeters(part.meters)
 	part.feeders = Named(feeders)
@@ -86,27 +111,59 @@ func (l *LookUp) firstPart(span keys.Span) (part emptyPart, err error) {
 	return part, err
 }
 
-// eachLook visits the points in ascending spans of the empty feeder, some at a time.
-func (l *LookUp) eachLook(spans keys.Spans, visit func([]Reading, []float64) error) error {
+// stored is a reading as one feeder has it.
+type stored struct {
+	Reading
+	feeder string
+	value  float64
+}
+
+func (s stored) span() keys.Span { return spanOf(s.on(s.feeder)) }
+
+// eachLook visits the points in ascending spans, some at a time.
+func (l *LookUp) eachLook(spans keys.Spans, visit func([]stored) error) error {
 	for len(spans) > 0 {
-		var readings []Reading
-		var values []float64
+		var points []stored
 		if _, err := l.read(allTimes(spans...), func(q *route.Query) bool {
 			run := q.Columns()
-			for _, at := range run.Times {
-				readings = append(readings, Reading{run.Meter, run.Channel, at})
+			for i, at := range run.Times {
+				points = append(points, stored{Reading{run.Meter, run.Channel, at}, run.Feeder, run.Values[i]})
 			}
-			values = append(values, run.Values...)
-			return len(readings) < pointsPerLook
-		}); err != nil || len(readings) == 0 {
+			return len(points) < pointsPerLook
+		}); err != nil || len(points) == 0 {
 			return err
 		}
-		spans = spans.Within(keys.Span{Start: readings[len(readings)-1].on("").Next(), End: keys.EmptyFeeder.End})
-		if err := visit(readings, values); err != nil {
+		spans = spans.Within(keys.Span{Start: points[len(points)-1].span().End, End: keys.Everything.End})
+		if err := visit(points); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropUndisputed takes points of the empty feeder, and returns the keys of the copies that it spares.
+func (l *LookUp) dropUndisputed(job *turns.Job, points []stored, feeders map[string][]string) (spared keys.Spans, err error) {
+	doubtful := slices.DeleteFunc(slices.Clone(points), func(p stored) bool { return !job.Wary && len(job.Disputed.Near(p.span())) == 0 })
+	var rivals keys.Spans
+	differs := map[Reading]bool{}
+	err = l.eachClash(doubtful, feeders, func(own, rival stored) {
+		spared, rivals, differs[own.Reading] = append(spared, own.span()), append(rivals, rival.span()), true
+	})
+	if err == nil && len(rivals) > 0 && !job.Wary {
+		err = Dispute(l.Cluster, format.V5{}, turns.Disputes{}.With(rivals).Spans...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return spared, l.dropReplaced(slices.DeleteFunc(readingsOf(points), func(r Reading) bool { return differs[r] }), feeders)
+}
+
+func readingsOf(points []stored) []Reading {
+	readings := make([]Reading, len(points))
+	for i, p := range points {
+		readings[i] = p.Reading
+	}
+	return readings
 }
 
 func (l *LookUp) dropReplaced(readings []Reading, feeders map[string][]string) error {
@@ -129,16 +186,8 @@ func FirstClash(c Cluster) (clash *Reading, err error) {
 	for rest := keys.EmptyFeeder; !rest.Empty() && clash == nil; {
 		part, err := l.firstPart(rest)
 		if err == nil {
-			err = l.eachLook(part.shared, func(readings []Reading, values []float64) error {
-				unnamed := make(map[Reading]uint64, len(readings))
-				for i, r := range readings {
-					unnamed[r] = math.Float64bits(values[i])
-				}
-				return l.Find(readings, part.feeders, func(_ string, r Reading, value float64) {
-					if clash == nil && math.Float64bits(value) != unnamed[r] {
-						clash = &r
-					}
-				})
+			err = l.eachLook(part.shared, func(points []stored) error {
+				return l.eachClash(points, part.feeders, func(own, _ stored) { clash = cmp.Or(clash, &own.Reading) })
 			})
 		}
 		if rest.Start = part.until; err != nil {

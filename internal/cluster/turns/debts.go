@@ -114,6 +114,11 @@ type Job struct {
 	// Owed is the range's own part of those.
 	Owed       []Owed
 	Unsurveyed keys.Span
+	// Upgraded and Disputed are the record's.
+	Upgraded bool
+	Disputed keys.Spans
+	// Wary means that any reading may be disputed, and that the range's version cannot record which.
+	Wary bool
 }
 
 // Owed returns the part of some debts that lies in a span.

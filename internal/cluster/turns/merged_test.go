@@ -39,7 +39,7 @@ func (f *fleet) next() whereabouts.Stamp {
 	return f.at
 }
 
-func (f *fleet) raise() { f.Record = f.AtVersion5(f.next()) }
+func (f *fleet) raise() { f.Record = f.AtVersion5(f.next(), keys.Everything) }
 
 // take saves a registered poll and pays for it, where the pairs' other feeders have no reading from ended on.
 func (f *fleet) take(ended int64, pairs ...string) {

@@ -16,7 +16,8 @@ func (r *Record) ofVersion4() bool { return r.Room.IsZero() }
 //
 // Merged rows yield wherever version 4 may have let them give a turn that was never taken:
 // on the empty feeder, and with unique ids on any to which a restore has written.
-func (r *Record) AtVersion5(at whereabouts.Stamp) *Record {
+// The empty feeder is disputed until a survey has compared its readings, unless it cannot have hidden a correction.
+func (r *Record) AtVersion5(at whereabouts.Stamp, span keys.Span) *Record {
 	if !r.ofVersion4() {
 		return r
 	}
@@ -32,5 +33,14 @@ func (r *Record) AtVersion5(at whereabouts.Stamp) *Record {
 			rows[i].Yielded, rows[i].Turn = true, at
 		}
 	}
+	if !r.inFirstSurvey() && (len(r.rowsIn(keys.EmptyFeeder)) > 0 || r.Rule.Version != 0 || r.Resurveyed != 0 || r.Forgetful) {
+		return next.disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
+	}
 	return next
 }
+
+// inFirstSurvey reports whether the range has been under survey since it began to take turns. All its writes have then been looked up.
+func (r *Record) inFirstSurvey() bool { return r.Resurveyed == 0 && !r.Unsurveyed.Empty() }
+
+// Wary is as in a Job.
+func (r *Record) Wary() bool { return r.ofVersion4() && !r.inFirstSurvey() }

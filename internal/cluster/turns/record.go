@@ -18,7 +18,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room
+//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room Disputes Review
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:4194304
@@ -31,7 +31,7 @@ type Record struct {
 	// Debts are in the order of the log.
 	Debts []Debt
 	// Unsurveyed is the part of the empty feeder that may hold replaced copies for which no range owes. It cannot be read.
-	// Resurveyed is the latest entry that added to it.
+	// Resurveyed is the latest entry that added to it, or to Disputes.
 	Unsurveyed keys.Span
 	Resurveyed whereabouts.Stamp
 	// Upgraded means that the range is an earlier release's, and has yet to see the whole empty feeder surveyed.
@@ -43,6 +43,8 @@ type Record struct {
 	Forgetful bool
 	// Room bounds the rows. It is set by the entry that begins version 5. Until then rows are merged and read as version 4 did it.
 	Room format.Field[format.V5, Room]
+	// Disputes is read through Disputed.
+	Disputes format.Field[format.V5, Disputes]
 }
 
 // Room is the bytes that rows may take. They are part of every snapshot of the range.
@@ -98,6 +100,8 @@ type Change struct {
 	Resurvey bool
 	Paid     *Payment
 	Surveyed *Survey
+	// Dispute adds to the disputed keys, and has those of the empty feeder surveyed.
+	Dispute format.Field[format.V5, Disputes]
 }
 
 // Payment ends the debts of some entries.
@@ -120,10 +124,20 @@ type Outcome struct {
 type Survey struct {
 	Began whereabouts.Stamp
 	Until keys.Key
-	// Doubted covers the meters whose replacements may be among what an accepted loss took.
+	// Doubted covers the meters whose replacements may be among what an accepted loss took. At version 4 it covers disputes too.
 	Doubted keys.Span
 	// Everywhere says that no range has any keys left to survey.
 	Everywhere bool
+	Review     format.Field[format.V5, Review]
+}
+
+// Disputes are ascending spans, in which a reading may have one value on the empty feeder and another on a named one. Either may be the newer.
+type Disputes struct{ Spans []keys.Span }
+
+// Review says which of the disputed keys in a span still have two values.
+type Review struct {
+	Span  keys.Span
+	Still Disputes
 }
 
 // OfEarlierRelease returns the record of a range that was stored without one.
@@ -152,6 +166,9 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 	switch {
 	case c.Rule != nil:
 		return r.following(at, span, *c.Rule)
+	case !c.Dispute.IsZero():
+		disputes, _ := c.Dispute.Get()
+		return r.disputing(at, keys.Spans(disputes.Spans).Within(span))
 	case c.Resurvey:
 		next := r.Resurveying(at, span).edit()
 		next.Forgetful = false
@@ -171,6 +188,7 @@ func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Rec
 	next := r.edit()
 	if next.Rule = rule; rule.IDs == declared.IDsPerFeeder {
 		next.Rows, next.Unsurveyed = nil, keys.Span{}
+		next.setDisputed(nil)
 	} else if r.Rule.IDs == declared.IDsPerFeeder {
 		return next.Resurveying(at, span)
 	}
@@ -195,6 +213,10 @@ func (r *Record) surveying(s *Survey) *Record {
 	next := r.edit()
 	if next.Upgraded = r.Upgraded && !s.Everywhere; s.Began >= r.Resurveyed {
 		next.Unsurveyed = r.Unsurveyed.Intersect(keys.Span{Start: s.Until, End: keys.Everything.End})
+		if review, isSet := s.Review.Get(); isSet {
+			still, _ := r.Disputed().Divide(review.Still.Spans)
+			next.setDisputed(slices.Concat(r.Disputed().Without(review.Span), still))
+		}
 	}
 	return next
 }
@@ -203,5 +225,6 @@ func (r *Record) surveying(s *Survey) *Record {
 func (r *Record) Half(span keys.Span) *Record {
 	half := r.edit()
 	half.Rows, half.Unsurveyed = slices.Clone(r.rowsIn(span)), r.Unsurveyed.Intersect(span)
+	half.setDisputed(r.Disputed().Within(span))
 	return half
 }

@@ -17,224 +17,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Yield)))
-	for za0001 := range z.Yield {
-		o, err = z.Yield[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Yield", za0001)
-			return
-		}
-	}
-	if z.Rule == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, z.Rule.Version)
-		o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
-		o = msgp.AppendBool(o, z.Rule.Everywhere)
-	}
-	o = msgp.AppendBool(o, z.Resurvey)
-	if z.Paid == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Paid.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Paid")
-			return
-		}
-	}
-	if z.Surveyed == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Surveyed.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Surveyed")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Yield")
-			return
-		}
-		if zb0002 > z89264a71limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Yield) >= int(zb0002) {
-			z.Yield = (z.Yield)[:zb0002]
-		} else {
-			z.Yield = make([]keys.Span, zb0002)
-		}
-		for za0001 := range z.Yield {
-			bts, err = z.Yield[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Yield", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Rule = nil
-		} else {
-			if z.Rule == nil {
-				z.Rule = new(Rule)
-			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rule")
-				return
-			}
-			for zb0003 > 0 {
-				z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint8
-					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Rule", "IDs")
-						return
-					}
-					z.Rule.IDs = declared.IDs(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "Everywhere")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Resurvey, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Resurvey")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Paid = nil
-		} else {
-			if z.Paid == nil {
-				z.Paid = new(Payment)
-			}
-			bts, err = z.Paid.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Paid")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Surveyed = nil
-		} else {
-			if z.Surveyed == nil {
-				z.Surveyed = new(Survey)
-			}
-			bts, err = z.Surveyed.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Surveyed")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Change) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Yield {
-		s += z.Yield[za0001].Msgsize()
-	}
-	if z.Rule == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
-	}
-	s += msgp.BoolSize
-	if z.Paid == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Paid.Msgsize()
-	}
-	if z.Surveyed == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Surveyed.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Debt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -355,6 +137,77 @@ func (z *Debt) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Series {
 		s += 1 + msgp.StringPrefixSize + len(z.Series[za0001].Series) + msgp.ArrayHeaderSize + (len(z.Series[za0001].Times) * (msgp.Int64Size))
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Disputes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		o, err = z.Spans[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Disputes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans")
+			return
+		}
+		if zb0002 > z89264a71limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Spans) >= int(zb0002) {
+			z.Spans = (z.Spans)[:zb0002]
+		} else {
+			z.Spans = make([]keys.Span, zb0002)
+		}
+		for za0001 := range z.Spans {
+			bts, err = z.Spans[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Disputes) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Spans {
+		s += z.Spans[za0001].Msgsize()
 	}
 	return
 }
@@ -642,6 +495,110 @@ func (z *Payment) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Review) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Still.Spans)))
+	for za0001 := range z.Still.Spans {
+		o, err = z.Still.Spans[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Still", "Spans", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Review) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Still")
+			return
+		}
+		for zb0002 > 0 {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Still", "Spans")
+				return
+			}
+			if zb0003 > z89264a71limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Still.Spans) >= int(zb0003) {
+				z.Still.Spans = (z.Still.Spans)[:zb0003]
+			} else {
+				z.Still.Spans = make([]keys.Span, zb0003)
+			}
+			for za0001 := range z.Still.Spans {
+				bts, err = z.Still.Spans[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Still", "Spans", za0001)
+					return
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Review) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Still.Spans {
+		s += z.Still.Spans[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Room) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -876,27 +833,51 @@ func (z Rule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, uint64(z.Began))
-	o, err = z.Until.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Until")
-		return
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Yield)))
+	for za0001 := range z.Yield {
+		o, err = z.Yield[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Yield", za0001)
+			return
+		}
 	}
-	o, err = z.Doubted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Doubted")
-		return
+	if z.Rule == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, z.Rule.Version)
+		o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
+		o = msgp.AppendBool(o, z.Rule.Everywhere)
 	}
-	o = msgp.AppendBool(o, z.Everywhere)
+	o = msgp.AppendBool(o, z.Resurvey)
+	if z.Paid == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Paid.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Paid")
+			return
+		}
+	}
+	if z.Surveyed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Surveyed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Surveyed")
+			return
+		}
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -904,38 +885,130 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Yield")
+			return
+		}
+		if zb0002 > z89264a71limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Yield) >= int(zb0002) {
+			z.Yield = (z.Yield)[:zb0002]
+		} else {
+			z.Yield = make([]keys.Span, zb0002)
+		}
+		for za0001 := range z.Yield {
+			bts, err = z.Yield[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Began")
+				err = msgp.WrapError(err, "Yield", za0001)
 				return
 			}
-			z.Began = whereabouts.Stamp(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Until.UnmarshalMsg(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rule = nil
+		} else {
+			if z.Rule == nil {
+				z.Rule = new(Rule)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rule")
+				return
+			}
+			for zb0003 > 0 {
+				z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule", "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0004 uint8
+					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rule", "IDs")
+						return
+					}
+					z.Rule.IDs = declared.IDs(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule", "Everywhere")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resurvey, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Until")
+			err = msgp.WrapError(err, "Resurvey")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Doubted.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Doubted")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Paid = nil
+		} else {
+			if z.Paid == nil {
+				z.Paid = new(Payment)
+			}
+			bts, err = z.Paid.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paid")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Everywhere")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Surveyed = nil
+		} else {
+			if z.Surveyed == nil {
+				z.Surveyed = new(Survey)
+			}
+			bts, err = z.Surveyed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Surveyed")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -953,8 +1026,27 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Until.Msgsize() + z.Doubted.Msgsize() + msgp.BoolSize
+func (z *plainChange) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Yield {
+		s += z.Yield[za0001].Msgsize()
+	}
+	if z.Rule == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
+	}
+	s += msgp.BoolSize
+	if z.Paid == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Paid.Msgsize()
+	}
+	if z.Surveyed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Surveyed.Msgsize()
+	}
 	return
 }
 
@@ -1272,25 +1364,161 @@ func (z *plainRecord) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *plainSurvey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Began))
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	o, err = z.Doubted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
+	o = msgp.AppendBool(o, z.Everywhere)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainSurvey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
+			z.Began = whereabouts.Stamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Until.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Doubted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Everywhere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainSurvey) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Until.Msgsize() + z.Doubted.Msgsize() + msgp.BoolSize
+	return
+}
+
+type plainChange Change
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Dispute.IsZero() {
+		return (*plainChange)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Change
+	z.Dispute = unset.Dispute
+	if !format.IsExtended(b) {
+		return (*plainChange)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() int {
+	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Dispute))
+}
+
 type plainRecord Record
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Room.IsZero() {
+	if z.Room.IsZero() && z.Disputes.IsZero() {
 		return (*plainRecord)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room))
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Record
 	z.Room = unset.Room
+	z.Disputes = unset.Disputes
 	if !format.IsExtended(b) {
 		return (*plainRecord)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room))
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Record) Msgsize() int { return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room)) }
+func (z *Record) Msgsize() int {
+	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
+}
+
+type plainSurvey Survey
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Survey) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Review.IsZero() {
+		return (*plainSurvey)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainSurvey)(z), format.SlotOf(&z.Review))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Survey) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Survey
+	z.Review = unset.Review
+	if !format.IsExtended(b) {
+		return (*plainSurvey)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainSurvey)(z), format.SlotOf(&z.Review))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Survey) Msgsize() int {
+	return format.SizeExtended((*plainSurvey)(z), format.SlotOf(&z.Review))
+}

@@ -42,7 +42,7 @@ func (room Room) fit(rows []Row) []Row {
 		func(_, _ *Row) bool { return true },
 	} {
 		for before := 0; before != len(rows) && bytesOf(rows) > limit; {
-			before, rows = len(rows), mergePairs(rows, func(a, b *Row) bool { return alike(a, b) && !spared(a) && !spared(b) })
+			before, rows = len(rows), mergePairs(rows, Row.with, func(a, b *Row) bool { return alike(a, b) && !spared(a) && !spared(b) })
 		}
 	}
 	return rows
@@ -68,13 +68,13 @@ func (room Room) latestYields(rows []Row) (spared func(*Row) bool, bytes int) {
 	return func(row *Row) bool { return row.Yielded && row.Turn >= since }, bytes
 }
 
-func mergePairs(rows []Row, alike func(a, b *Row) bool) []Row {
-	merged := rows[:0]
-	for i := 0; i < len(rows); i++ {
-		a := rows[i]
-		if i+1 < len(rows) && alike(&a, &rows[i+1]) {
+func mergePairs[T any](all []T, merge func(a, b T) T, alike func(a, b *T) bool) []T {
+	merged := all[:0]
+	for i := 0; i < len(all); i++ {
+		a := all[i]
+		if i+1 < len(all) && alike(&a, &all[i+1]) {
 			i++
-			a = a.with(rows[i])
+			a = merge(a, all[i])
 		}
 		merged = append(merged, a)
 	}

@@ -12,7 +12,7 @@ import (
 func (row *Row) merged() bool { return row.End != keys.Under(row.Start).End.Series }
 
 // with returns a row from the start of one to the end of another, with the duties of both.
-func (row *Row) with(b Row) Row {
+func (row Row) with(b Row) Row {
 	return Row{row.Start, b.End, row.Yielded || b.Yielded, max(row.Turn, b.Turn), max(row.From, b.From), max(row.Moved, b.Moved), max(row.MovedBefore, b.MovedBefore)}
 }
 

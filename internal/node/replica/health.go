@@ -87,7 +87,7 @@ func (s *seat) stats() cluster.RangeStats {
 			problem += "; no answer from " + nodeNames(silent)
 		}
 	case s.leader != nil:
-		problem = s.addReports(&stats, silent)
+		problem = cmp.Or(s.addReports(&stats, silent), disputeProblem(s.state.Turns))
 	}
 	if stats.UnderReplicated = stats.UnderReplicated || stats.Unavailable || len(silent) > 0; problem != "" {
 		stats.Problem = fmt.Sprintf("range %s %s: %s", s.rangeID, s.known().Span, problem)

@@ -16,6 +16,8 @@ const (
 	jobPause, jobLife = 100 * time.Millisecond, time.Minute
 	// A survey mostly fails for want of another range's, which every upgraded range then asks for.
 	surveyPause = time.Second
+	// Disputes may stand for days, so a look at them is followed by a rest so many times as long.
+	reviewRest = 10
 	// maxRetries bounds the payments of a range that are tried again at once.
 	maxRetries = 4
 )
@@ -26,6 +28,8 @@ type jobs struct {
 	payments map[uint64]payment
 	// Before these times no new debt, and no survey, is.
 	payAt, surveyAt time.Duration
+	// Disputes are not looked at again before reviewAt, which depends on how long the last look took.
+	surveyBegan, reviewAt time.Duration
 	// trouble ends a message with why the last one failed.
 	trouble string
 }
@@ -49,13 +53,14 @@ func (s *seat) startJobs() {
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
 		job.Owed = record.Owed(debts, job.Span)
+		job.Upgraded, job.Disputed, job.Wary = record.Upgraded, record.Disputed(), record.Wary()
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
 		s.host.jobs = append(s.host.jobs, job)
 	}
-	if (record.Upgraded || !record.Unsurveyed.Empty()) && now >= j.surveyAt {
-		j.surveyAt = never
+	if (record.Upgraded || !record.Unsurveyed.Empty() || len(record.Disputed()) > 0 && now >= j.reviewAt) && now >= j.surveyAt {
+		j.surveyAt, j.surveyBegan = never, now
 		start()
 	}
 	if len(record.Debts)+len(j.payments) == 0 {
@@ -96,13 +101,16 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 	j, pause := &s.leader.turning.jobs, surveyPause
 	if j.trouble = ""; err != nil {
 		j.trouble, pause = ": "+err.Error(), jobPause
-	} else {
+	} else if change != nil {
 		s.proposeTurns(change)
 	}
 	for _, index := range job.Debts {
 		j.payments[index] = payment{nextAt: now + pause}
 	}
 	if len(job.Debts) == 0 {
+		if j.surveyAt == never { // or the job is from an earlier lead
+			j.reviewAt = now + surveyPause + min(reviewRest*(now-j.surveyBegan), jobLife)
+		}
 		j.surveyAt = now + surveyPause
 	}
 	s.touch()

@@ -96,6 +96,11 @@ func (s *seat) advanceTurns() {
 		change := &turns.Change{Rule: request.Rule, Resurvey: request.Resurvey}
 		if request.Yield != nil {
 			change.Yield = request.Spans
+		} else if !request.Dispute.IsZero() {
+			if err := change.Dispute.Set(s.state, turns.Disputes{Spans: request.Spans}); err != nil {
+				call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, err.Error())})
+				return true
+			}
 		}
 		if call.proposal = s.proposeTurns(change); call.proposal != 0 {
 			t.proposed = append(t.proposed, call)

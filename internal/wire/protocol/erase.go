@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
@@ -56,7 +57,12 @@ type EraseRequest struct {
 	// One of these is set for MethodJoin. See turns.Change.
 	Rule     *turns.Rule
 	Resurvey bool
+	// Dispute goes with Resurvey, and has Spans count as turns.Disputes.
+	Dispute format.Field[format.V5, Flag]
 }
+
+// Flag is the value of a format.Field that need only be set.
+type Flag bool
 
 // Claimant is a write that wants its meters' turns, and has been sent for them so many times.
 type Claimant struct {

@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
@@ -124,367 +125,30 @@ func (z *Custody) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Flag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
-	// string "Note"
-	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
-	o = msgp.AppendString(o, z.Note)
-	// string "Range"
-	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	// string "Relay"
-	o = append(o, 0xa5, 0x52, 0x65, 0x6c, 0x61, 0x79)
-	o = msgp.AppendBool(o, z.Relay)
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendUint64(o, uint64(z.Since))
-	// string "Ticket"
-	o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Ticket))
-	// string "Hold"
-	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
-	o = msgp.AppendDuration(o, z.Hold)
-	// string "Drop"
-	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
-	o = msgp.AppendBool(o, z.Drop)
-	// string "Spans"
-	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0001 := range z.Spans {
-		o, err = z.Spans[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001)
-			return
-		}
-	}
-	// string "From"
-	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendInt64(o, z.From)
-	// string "To"
-	o = append(o, 0xa2, 0x54, 0x6f)
-	o = msgp.AppendInt64(o, z.To)
-	// string "Channels"
-	o = append(o, 0xa8, 0x43, 0x68, 0x61, 0x6e, 0x6e, 0x65, 0x6c, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Channels)))
-	for za0002 := range z.Channels {
-		o = msgp.AppendString(o, z.Channels[za0002])
-	}
-	// string "Retention"
-	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
-	if z.Retention == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Retention.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Retention")
-			return
-		}
-	}
-	// string "Mark"
-	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
-	if z.Mark == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Mark.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Mark")
-			return
-		}
-	}
-	// string "Yield"
-	o = append(o, 0xa5, 0x59, 0x69, 0x65, 0x6c, 0x64)
-	if z.Yield == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Yield.Tries)
-		o = msgp.AppendUint64(o, z.Yield.Writer)
-	}
-	// string "Rule"
-	o = append(o, 0xa4, 0x52, 0x75, 0x6c, 0x65)
-	if z.Rule == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Rule.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rule")
-			return
-		}
-	}
-	// string "Resurvey"
-	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x75, 0x72, 0x76, 0x65, 0x79)
-	o = msgp.AppendBool(o, z.Resurvey)
+	o = msgp.AppendBool(o, bool(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+func (z *Flag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 bool
+		zb0001, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Note":
-			z.Note, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Note")
-				return
-			}
-		case "Range":
-			bts, err = z.Range.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Range")
-				return
-			}
-		case "Relay":
-			z.Relay, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Relay")
-				return
-			}
-		case "Since":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Since")
-					return
-				}
-				z.Since = whereabouts.Stamp(zb0002)
-			}
-		case "Ticket":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ticket")
-					return
-				}
-				z.Ticket = Ticket(zb0003)
-			}
-		case "Hold":
-			z.Hold, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Hold")
-				return
-			}
-		case "Drop":
-			z.Drop, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Drop")
-				return
-			}
-		case "Spans":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Spans")
-				return
-			}
-			if zb0004 > z8d4f3c36limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Spans) >= int(zb0004) {
-				z.Spans = (z.Spans)[:zb0004]
-			} else {
-				z.Spans = make([]keys.Span, zb0004)
-			}
-			for za0001 := range z.Spans {
-				bts, err = z.Spans[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0001)
-					return
-				}
-			}
-		case "From":
-			z.From, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-		case "To":
-			z.To, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-		case "Channels":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Channels")
-				return
-			}
-			if zb0005 > z8d4f3c36limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Channels) >= int(zb0005) {
-				z.Channels = (z.Channels)[:zb0005]
-			} else {
-				z.Channels = make([]string, zb0005)
-			}
-			for za0002 := range z.Channels {
-				z.Channels[za0002], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Channels", za0002)
-					return
-				}
-			}
-		case "Retention":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Retention = nil
-			} else {
-				if z.Retention == nil {
-					z.Retention = new(Retention)
-				}
-				bts, err = z.Retention.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Retention")
-					return
-				}
-			}
-		case "Mark":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Mark = nil
-			} else {
-				if z.Mark == nil {
-					z.Mark = new(restoring.Order)
-				}
-				bts, err = z.Mark.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Mark")
-					return
-				}
-			}
-		case "Yield":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Yield = nil
-			} else {
-				if z.Yield == nil {
-					z.Yield = new(Claimant)
-				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Yield")
-					return
-				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-					return
-				}
-				z.Yield.Tries, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Yield", "Tries")
-					return
-				}
-				z.Yield.Writer, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Yield", "Writer")
-					return
-				}
-			}
-		case "Rule":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Rule = nil
-			} else {
-				if z.Rule == nil {
-					z.Rule = new(turns.Rule)
-				}
-				bts, err = z.Rule.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule")
-					return
-				}
-			}
-		case "Resurvey":
-			z.Resurvey, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Resurvey")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		(*z) = Flag(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *EraseRequest) Msgsize() (s int) {
-	s = 3 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 5 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Spans {
-		s += z.Spans[za0001].Msgsize()
-	}
-	s += 5 + msgp.Int64Size + 3 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Channels {
-		s += msgp.StringPrefixSize + len(z.Channels[za0002])
-	}
-	s += 10
-	if z.Retention == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Retention.Msgsize()
-	}
-	s += 5
-	if z.Mark == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Mark.Msgsize()
-	}
-	s += 6
-	if z.Yield == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size
-	}
-	s += 5
-	if z.Rule == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Rule.Msgsize()
-	}
-	s += 9 + msgp.BoolSize
+func (z Flag) Msgsize() (s int) {
+	s = msgp.BoolSize
 	return
 }
 
@@ -827,4 +491,394 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z Ticket) Msgsize() (s int) {
 	s = msgp.Uint64Size
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainEraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 16
+	// string "Note"
+	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = msgp.AppendString(o, z.Note)
+	// string "Range"
+	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Relay"
+	o = append(o, 0xa5, 0x52, 0x65, 0x6c, 0x61, 0x79)
+	o = msgp.AppendBool(o, z.Relay)
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	// string "Ticket"
+	o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Ticket))
+	// string "Hold"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendDuration(o, z.Hold)
+	// string "Drop"
+	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+	o = msgp.AppendBool(o, z.Drop)
+	// string "Spans"
+	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		o, err = z.Spans[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendInt64(o, z.From)
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendInt64(o, z.To)
+	// string "Channels"
+	o = append(o, 0xa8, 0x43, 0x68, 0x61, 0x6e, 0x6e, 0x65, 0x6c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Channels)))
+	for za0002 := range z.Channels {
+		o = msgp.AppendString(o, z.Channels[za0002])
+	}
+	// string "Retention"
+	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	if z.Retention == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+	}
+	// string "Mark"
+	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+	}
+	// string "Yield"
+	o = append(o, 0xa5, 0x59, 0x69, 0x65, 0x6c, 0x64)
+	if z.Yield == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Yield.Tries)
+		o = msgp.AppendUint64(o, z.Yield.Writer)
+	}
+	// string "Rule"
+	o = append(o, 0xa4, 0x52, 0x75, 0x6c, 0x65)
+	if z.Rule == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rule.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
+	}
+	// string "Resurvey"
+	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x75, 0x72, 0x76, 0x65, 0x79)
+	o = msgp.AppendBool(o, z.Resurvey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainEraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Note":
+			z.Note, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Note")
+				return
+			}
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Relay":
+			z.Relay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relay")
+				return
+			}
+		case "Since":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Since")
+					return
+				}
+				z.Since = whereabouts.Stamp(zb0002)
+			}
+		case "Ticket":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ticket")
+					return
+				}
+				z.Ticket = Ticket(zb0003)
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		case "Drop":
+			z.Drop, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drop")
+				return
+			}
+		case "Spans":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans")
+				return
+			}
+			if zb0004 > z8d4f3c36limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Spans) >= int(zb0004) {
+				z.Spans = (z.Spans)[:zb0004]
+			} else {
+				z.Spans = make([]keys.Span, zb0004)
+			}
+			for za0001 := range z.Spans {
+				bts, err = z.Spans[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0001)
+					return
+				}
+			}
+		case "From":
+			z.From, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "To":
+			z.To, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "Channels":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Channels")
+				return
+			}
+			if zb0005 > z8d4f3c36limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Channels) >= int(zb0005) {
+				z.Channels = (z.Channels)[:zb0005]
+			} else {
+				z.Channels = make([]string, zb0005)
+			}
+			for za0002 := range z.Channels {
+				z.Channels[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Channels", za0002)
+					return
+				}
+			}
+		case "Retention":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Retention = nil
+			} else {
+				if z.Retention == nil {
+					z.Retention = new(Retention)
+				}
+				bts, err = z.Retention.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention")
+					return
+				}
+			}
+		case "Mark":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Mark = nil
+			} else {
+				if z.Mark == nil {
+					z.Mark = new(restoring.Order)
+				}
+				bts, err = z.Mark.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Mark")
+					return
+				}
+			}
+		case "Yield":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Yield = nil
+			} else {
+				if z.Yield == nil {
+					z.Yield = new(Claimant)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield")
+					return
+				}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+					return
+				}
+				z.Yield.Tries, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield", "Tries")
+					return
+				}
+				z.Yield.Writer, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield", "Writer")
+					return
+				}
+			}
+		case "Rule":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Rule = nil
+			} else {
+				if z.Rule == nil {
+					z.Rule = new(turns.Rule)
+				}
+				bts, err = z.Rule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule")
+					return
+				}
+			}
+		case "Resurvey":
+			z.Resurvey, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resurvey")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainEraseRequest) Msgsize() (s int) {
+	s = 3 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 5 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Spans {
+		s += z.Spans[za0001].Msgsize()
+	}
+	s += 5 + msgp.Int64Size + 3 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Channels {
+		s += msgp.StringPrefixSize + len(z.Channels[za0002])
+	}
+	s += 10
+	if z.Retention == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Retention.Msgsize()
+	}
+	s += 5
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
+	}
+	s += 6
+	if z.Yield == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size
+	}
+	s += 5
+	if z.Rule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rule.Msgsize()
+	}
+	s += 9 + msgp.BoolSize
+	return
+}
+
+type plainEraseRequest EraseRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Dispute.IsZero() {
+		return (*plainEraseRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset EraseRequest
+	z.Dispute = unset.Dispute
+	if !format.IsExtended(b) {
+		return (*plainEraseRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EraseRequest) Msgsize() int {
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -124,4 +125,6 @@ type ScanFrame struct {
 	Part *Hole
 	// Ahead answers ScanRequest.AheadOf, for all of the range's keys that were asked for.
 	Ahead bool
+	// Disputed is set if Covered has keys of turns.Disputes.
+	Disputed format.Field[format.V5, keys.Span]
 }

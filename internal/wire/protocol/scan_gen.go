@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -168,7 +169,174 @@ func (z *Hole) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.Selection.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	if z.Digest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Digest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Whereabouts)
+	o = msgp.AppendBool(o, z.Popular)
+	o = msgp.AppendUint8(o, uint8(z.View))
+	o = msgp.AppendBool(o, z.Elsewhere)
+	o = msgp.AppendBool(o, z.Unchecked)
+	o = msgp.AppendUint64(o, z.ChangesSince)
+	o = msgp.AppendInt64(o, z.AheadOf)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
+	}
+	bts, err = z.Range.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	bts, err = z.Selection.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Digest = nil
+	} else {
+		if z.Digest == nil {
+			z.Digest = new(digest.Spec)
+		}
+		bts, err = z.Digest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+	}
+	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Whereabouts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Whereabouts")
+		return
+	}
+	z.Popular, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Popular")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "View")
+			return
+		}
+		z.View = View(zb0002)
+	}
+	z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unchecked")
+		return
+	}
+	z.ChangesSince, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ChangesSince")
+		return
+	}
+	z.AheadOf, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AheadOf")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ScanRequest) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
+	if z.Digest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Digest.Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z View) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = View(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z View) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 16
 	o = append(o, 0xdc, 0x0, 0x10)
@@ -242,7 +410,7 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -424,7 +592,7 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ScanFrame) Msgsize() (s int) {
+func (z *plainScanFrame) Msgsize() (s int) {
 	s = 3 + z.Covered.Msgsize() + msgp.BoolSize + z.Fault.Msgsize()
 	if z.Route == nil {
 		s += msgp.NilSize
@@ -455,169 +623,27 @@ func (z *ScanFrame) Msgsize() (s int) {
 	return
 }
 
+type plainScanFrame ScanFrame
+
 // MarshalMsg implements msgp.Marshaler
-func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
+func (z *ScanFrame) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Disputed.IsZero() {
+		return (*plainScanFrame)(z).MarshalMsg(b)
 	}
-	o = msgp.AppendUint64(o, z.Generation)
-	o, err = z.Selection.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Selection")
-		return
-	}
-	if z.Digest == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Digest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-	}
-	o = msgp.AppendUint32(o, z.Bytes)
-	o = msgp.AppendBool(o, z.Whereabouts)
-	o = msgp.AppendBool(o, z.Popular)
-	o = msgp.AppendUint8(o, uint8(z.View))
-	o = msgp.AppendBool(o, z.Elsewhere)
-	o = msgp.AppendBool(o, z.Unchecked)
-	o = msgp.AppendUint64(o, z.ChangesSince)
-	o = msgp.AppendInt64(o, z.AheadOf)
-	return
+	return format.AppendExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+func (z *ScanFrame) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset ScanFrame
+	z.Disputed = unset.Disputed
+	if !format.IsExtended(b) {
+		return (*plainScanFrame)(z).UnmarshalMsg(b)
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
-		return
-	}
-	bts, err = z.Range.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generation")
-		return
-	}
-	bts, err = z.Selection.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Selection")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Digest = nil
-	} else {
-		if z.Digest == nil {
-			z.Digest = new(digest.Spec)
-		}
-		bts, err = z.Digest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-	}
-	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Whereabouts, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Whereabouts")
-		return
-	}
-	z.Popular, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Popular")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "View")
-			return
-		}
-		z.View = View(zb0002)
-	}
-	z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Elsewhere")
-		return
-	}
-	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unchecked")
-		return
-	}
-	z.ChangesSince, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ChangesSince")
-		return
-	}
-	z.AheadOf, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AheadOf")
-		return
-	}
-	o = bts
-	return
+	return format.ReadExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
-	if z.Digest == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Digest.Msgsize()
-	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z View) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = View(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z View) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
+func (z *ScanFrame) Msgsize() int {
+	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed))
 }

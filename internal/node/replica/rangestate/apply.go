@@ -212,7 +212,7 @@ func (s *State) change(c *Change) {
 
 func (s *State) raise(to format.Version) {
 	if to >= 5 {
-		s.Turns = s.Turns.AtVersion5(s.Stamp())
+		s.Turns = s.Turns.AtVersion5(s.Stamp(), s.Descriptor.Span)
 	}
 	s.Raised = max(s.Raised, to)
 }

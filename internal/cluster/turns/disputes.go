@@ -1,0 +1,67 @@
+package turns
+
+import (
+	"slices"
+
+	"meterline/internal/base/format"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// Version 4 could leave a correction on the empty feeder beside an older named value, and could leave the two the other way round.
+// Nothing stored tells which is newer. So both ranges list such a reading, no survey drops it, and answers that have it are marked.
+
+// maxDisputeBytes bounds what disputes add to a snapshot or an entry.
+const maxDisputeBytes = 512 << 10
+
+// Disputed returns the spans of the range's Disputes.
+func (r *Record) Disputed() keys.Spans {
+	disputes, _ := r.Disputes.Get()
+	return disputes.Spans
+}
+
+// DisputedIn covers the disputed keys that a selection may have.
+func (r *Record) DisputedIn(selection keys.Selection) (hull keys.Span) {
+	for _, span := range r.Disputed().Near(selection.Span) {
+		part := selection
+		if part.Span = part.Span.Intersect(span); !part.Empty() {
+			hull = hull.Hull(part.Span)
+		}
+	}
+	return hull
+}
+
+func (r *Record) setDisputed(spans keys.Spans) {
+	if r.Disputes = (format.Field[format.V5, Disputes]{}); len(spans) > 0 {
+		_ = r.Disputes.Set(format.V5{}, Disputes{}.With(spans)) // only that version's entries bring any
+	}
+}
+
+func (r *Record) disputing(at whereabouts.Stamp, spans keys.Spans) *Record {
+	if len(spans) == 0 || r.Rule.IDs == declared.IDsPerFeeder {
+		return r
+	}
+	next := r.Resurveying(at, spans.Hull()).edit()
+	next.Resurveyed = at
+	next.setDisputed(slices.Concat(r.Disputed(), spans))
+	return next
+}
+
+// With returns disputes that cover more spans too. If they are too many it joins neighbours, first those of one series.
+func (d Disputes) With(more keys.Spans) Disputes {
+	spans := slices.Concat(d.Spans, more).Disjoint()
+	tooMany := func() bool {
+		bytes := 0
+		for _, span := range spans {
+			bytes += rowBytes + len(span.Start.Series) + len(span.End.Series)
+		}
+		return bytes > maxDisputeBytes
+	}
+	for _, anySeries := range []bool{false, true} {
+		for before := 0; before != len(spans) && tooMany(); {
+			before, spans = len(spans), mergePairs(spans, keys.Span.Hull, func(a, b *keys.Span) bool { return anySeries || a.Start.Series == b.End.Series })
+		}
+	}
+	return Disputes{spans}
+}
