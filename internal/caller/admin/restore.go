@@ -11,10 +11,12 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -341,7 +343,22 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if err == nil && r.options.Overwrite {
 		err = r.correctHidden(ctx)
 	}
+	if err == nil {
+		err = r.spareCorrections(ctx)
+	}
 	return report, err
+}
+
+// spareCorrections keeps the survey that follows from taking the backup's hidden corrections for replaced copies.
+func (r *restore) spareCorrections(ctx context.Context) error {
+	if !r.restores("") || !r.manifest.MayHideCorrections() {
+		return nil
+	}
+	err := settle.Dispute(r.client.remote.Operations(ctx), r.client.remote.Router(), keys.EmptyFeeder)
+	if _, early := errors.AsType[format.NotYetError](err); early {
+		return nil // every survey then spares them
+	}
+	return err
 }
 
 // finish is for when every point has been written. It takes from the report those that are not stored.

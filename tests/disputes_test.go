@@ -1,0 +1,52 @@
+package tests
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+)
+
+// hiddenCorrections has the folders and a backup of release a8378ce3. Its 12,000 meters were on feeder 7, and went on with none.
+// Meters 100007 and 100107 have 7@0=1 7@60=2 @120=3, and the correction @60=9, which that release acknowledged and hid. Feeder 9 has one other point.
+const hiddenCorrections = "testdata/hidden-corrections-a8378ce3.zip"
+
+func (c *cluster) wantHiddenCorrections() {
+	c.t.Helper()
+	for _, meter := range []string{"100007", "100107"} {
+		eventually(c.t, "a marked correction", func() error {
+			return c.command("query", "--feeder", `""`, "--meter", meter, "--partial", "--format", "csv").is(3, ",9\n")
+		})
+	}
+}
+
+func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
+	upgraded := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	backups := filepath.Join(upgraded.dir, "backups")
+	upgraded.awaitHealthy()
+	upgraded.finishUpgrade()
+	restored := newCluster(t, setup{}).found()
+	check(t, restored.command("restore", backups).is(0))
+	for _, c := range []*cluster{upgraded, restored} {
+		c.awaitProblem(`meter "100107"`)
+		c.wantHiddenCorrections()
+		check(t, c.command("restore", backups, "--feeder", "9", "--overwrite").is(0))
+		c.wantHiddenCorrections()
+		check(t, c.command("query", "--meter", "100007").is(1, "another under none"))
+		check(t, c.command("query", "--feeder", "7").is(1, "another under none"))
+		check(t, c.command("query", "--meter", "100008").is(0))
+
+		check(t, c.nodes[0].post(copyLines("100007", "@60=9")).is(http.StatusNoContent))
+		check(t, c.nodes[0].post(copyLines("100107", "7@60=2")).is(http.StatusNoContent))
+		eventually(t, "the end of the marks", func() error { return c.command("query", "--feeder", `"",7`).is(0) })
+		c.wantCopies("100007", "@120=3 7@0=1 7@60=9")
+		c.wantCopies("100107", "@120=3 7@0=1 7@60=2")
+		c.awaitHealthy()
+	}
+}
+
+func TestASurveyBeforeTheUpgradeIsFinishedSparesHiddenCorrections(t *testing.T) {
+	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	c.awaitHealthy()
+	check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--feeder", "9", "--overwrite").is(0))
+	c.wantHiddenCorrections()
+}
