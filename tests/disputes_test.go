@@ -7,7 +7,7 @@ import (
 )
 
 // hiddenCorrections has the folders and a backup of release a8378ce3. Its 12,000 meters were on feeder 7, and went on with none.
-// Meters 100007 and 100107 have 7@0=1 7@60=2 @120=3, and the correction @60=9, which that release acknowledged and hid. Feeder 9 has one other point.
+// Meters 100007 and 100107 have 7@0=1 7@60=2 @120=3, and the correction @60=9, which that release acknowledged and hid. Feeder 9 has the meters 1 and 999999, so its restore has all surveyed.
 const hiddenCorrections = "testdata/hidden-corrections-a8378ce3.zip"
 
 func (c *cluster) wantHiddenCorrections() {
@@ -49,4 +49,17 @@ func TestASurveyBeforeTheUpgradeIsFinishedSparesHiddenCorrections(t *testing.T) 
 	c.awaitHealthy()
 	check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--feeder", "9", "--overwrite").is(0))
 	c.wantHiddenCorrections()
+}
+
+func TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.send("m", "@0=1 @60=2")
+	check(t, c.command("declare", "exchange", "--meter", "m", "--channel", "p.kw", "--time", "2026-01-01T00:00:30Z", "--final", "1", "--initial", "2").is(0))
+	c.send("m", "5@0=1 5@60=2")
+	for _, ids := range []string{"per-feeder", "undeclared"} {
+		check(t, c.command("declare", "ids", ids).is(0))
+	}
+	c.send("m", "@0=9")
+	eventually(t, "the survey", func() error { return c.command("query", "--feeder", `""`).is(0) })
+	c.wantCopies("m", "5@0=9 5@60=2")
 }

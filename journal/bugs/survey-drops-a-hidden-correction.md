@@ -10,4 +10,7 @@
 
 **Cost.** The empty feeder cannot be read during that survey, and a named feeder is unmarked until it has passed. Backups need `--partial` while a dispute stands. A reading that got a feeder and a new value during an old backup is disputed too.
 
-**Tests.** `tests/disputes_test.go`, on folders that a8378ce3 damaged.
+**Tests.** `tests/disputes_test.go`, on folders that a8378ce3 damaged. In [a trial](../../experiments/hidden-corrections) with that program, its own survey deleted two corrections of two.
+A cluster that rolled forward, back and forward again kept five of five, through a survey before `finish` and two after it.
+
+**Left.** A leader that still runs a8378ce3 surveys as it always did.

@@ -8,4 +8,4 @@
 
 **Fix.** The survey reads exchanges too.
 
-**Test.** The project has none yet.
+**Test.** `TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder`.
