@@ -23,7 +23,7 @@ func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
 	upgraded := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
 	backups := filepath.Join(upgraded.dir, "backups")
 	upgraded.awaitHealthy()
-	upgraded.finishUpgrade()
+	check(t, upgraded.command("upgrade", "finish").is(0))
 	restored := newCluster(t, setup{}).found()
 	check(t, restored.command("restore", backups).is(0))
 	for _, c := range []*cluster{upgraded, restored} {
