@@ -12,6 +12,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/dataio/export"
+	"meterline/internal/dataio/params"
 )
 
 func asideCommand() *cobra.Command {
@@ -73,7 +74,8 @@ func asideExportCommand() *cobra.Command {
 		Use:   "export NAME",
 		Short: "Write its points as CSV, which 'meterline import' reads",
 		Long: `Write its points as CSV, which 'meterline import' reads. Parts that are damaged are left out.
-The points may since have been corrected or deleted, and importing them would undo that.`,
+The points may since have been corrected or deleted, and importing them would undo that.
+Any declared exchanges are listed on standard error.`,
 		Args: cobra.ExactArgs(1),
 	}
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file`, which appears only once it is whole")
@@ -85,8 +87,12 @@ The points may since have been corrected or deleted, and importing them would un
 		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
 		write := func(out io.Writer) error {
-			_, err := export.Copy(midRow(out), export.CSV, c.ReadAside(ctx, found[0]), false)
-			return err
+			rows := c.ReadAside(ctx, found[0])
+			if _, err := export.Copy(midRow(out), export.CSV, rows, false); err != nil || len(rows.Exchanges()) == 0 {
+				return err
+			}
+			cmd.PrintErrln("It also has these exchanges, which 'meterline declare exchange --file' reads:")
+			return params.WriteExchanges(cmd.ErrOrStderr(), rows.Exchanges())
 		}
 		if *output == "" {
 			return write(cmd.OutOrStdout())

@@ -10,6 +10,8 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/points/chunk"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -78,11 +80,12 @@ func (c *Client) askAside(ctx context.Context, aside *Aside, request protocol.As
 
 // AsideRows streams the points of an Aside, sorted by feeder, meter, channel and time. It is used as [Rows] is.
 type AsideRows struct {
-	fetch   func(from keys.Key) (protocol.AsideReply, error)
-	reply   protocol.AsideReply
-	records chunk.Reader
-	columns route.Columns
-	err     error
+	fetch     func(from keys.Key) (protocol.AsideReply, error)
+	reply     protocol.AsideReply
+	records   chunk.Reader
+	columns   route.Columns
+	exchanges []digest.Exchange
+	err       error
 }
 
 // ReadAside reads one of [Client.Asides], leaving out any part that is damaged.
@@ -98,6 +101,24 @@ func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
 
 // Next moves to the next batch of points.
 func (r *AsideRows) Next() bool {
+	for r.nextBlock() {
+		c := &r.columns
+		if !keys.IsExchangeChannel(c.Channel) {
+			return true
+		}
+		for i, at := range c.Times {
+			row := digest.Row{Start: at}
+			row.First = c.Values[i]
+			r.exchanges = digest.AppendExchanges(r.exchanges, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, []digest.Row{row})
+		}
+	}
+	return false
+}
+
+// Exchanges returns those that were declared among the points so far.
+func (r *AsideRows) Exchanges() []declared.Exchange { return asDeclared(r.exchanges) }
+
+func (r *AsideRows) nextBlock() bool {
 	for r.err == nil && !r.records.Next() {
 		if r.err = r.records.Err(); r.err != nil || r.reply.Last {
 			return false

@@ -3,20 +3,21 @@ package admin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
 
-// DeclareExchanges stores exchanges beside their meters' readings, and needs the admin right. Each replaces any at the same time.
+// DeclareExchanges stores exchanges beside their meters' readings, and needs the admin right. Each replaces any at the same time, also on joined feeders.
 // One with no Feeder goes to the only feeder that its meter has readings on, or to all of them if ids are unique.
 //
 // If any is invalid, none is stored. Otherwise it fails as WriteBatch does, and is as safe to repeat.
@@ -30,10 +31,7 @@ func (c *Client) WithdrawExchanges(ctx context.Context, exchanges []declared.Exc
 }
 
 func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchange, withdraw bool) error {
-	placed, err := c.placeExchanges(ctx, exchanges)
-	if err == nil && withdraw && len(placed) > 0 {
-		placed, err = c.withdrawals(ctx, placed)
-	}
+	placed, err := c.exchangesToStore(ctx, exchanges, withdraw)
 	if err != nil {
 		return unfinished{route.ErrRefused, "no exchange was changed", err}
 	}
@@ -44,52 +42,84 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	return c.remote.Write(ctx, &points)
 }
 
-// withdrawals returns what to store in place of some exchanges, on those of their feeders that have them.
-func (c *Client) withdrawals(ctx context.Context, placed []declared.Exchange) (ended []declared.Exchange, err error) {
-	type place struct {
-		series string
-		time   int64
-	}
-	placeOf := func(feeder string, e declared.Exchange) place {
-		return place{keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), e.Time.UnixNano()}
-	}
-	request, hulls := route.Request{From: keys.MaxTime, To: keys.MinTime}, map[string]keys.Span{}
-	for _, e := range placed {
-		hulls[e.Feeder] = hulls[e.Feeder].Hull(keys.Meter(e.Feeder, e.Meter))
-		request.From, request.To = min(request.From, e.Time.UnixNano()), max(request.To, e.Time.UnixNano()+1)
-	}
-	request.Spans = slices.Collect(maps.Values(hulls))
-	stored, err := query.Exchanges(ctx, c.remote, request)
-	if err != nil {
-		return nil, err
-	}
-	isStored, isAnywhere := map[place]bool{}, map[place]bool{}
-	for _, e := range stored {
-		isStored[place{e.Series, e.Time}] = true
-	}
-	for _, e := range placed {
-		if isStored[placeOf(e.Feeder, e)] {
-			ended, isAnywhere[placeOf("", e)] = append(ended, e.Withdrawn()), true
-		}
-	}
-	for _, e := range placed {
-		if !isAnywhere[placeOf("", e)] {
-			return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", e.Meter, e.Channel, keys.TimeText(e.Time.UnixNano())))
-		}
-	}
-	return ended, nil
-}
-
-// placeExchanges checks them, and gives a feeder to those that have none.
-func (c *Client) placeExchanges(ctx context.Context, exchanges []declared.Exchange) (placed []declared.Exchange, err error) {
+// exchangesToStore checks them, and returns each for its own feeders and for the joined ones that have a copy. A withdrawal goes only where one is stored.
+func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (all []declared.Exchange, err error) {
 	if len(exchanges) > query.MaxExchanges {
 		return nil, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
 	}
-	var unplaced []string
 	for i, e := range exchanges {
 		if err := e.Check(); err != nil {
 			return nil, route.Invalid(fmt.Errorf("exchange %d: %w", i+1, err))
 		}
+	}
+	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
+	if err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(exchanges, query.MetersPerLook) {
+		placed, err := c.placeExchanges(ctx, some, facts)
+		if err != nil {
+			return nil, err
+		}
+		holders, err := c.holdersOf(ctx, placed, facts.IDs)
+		if err != nil {
+			return nil, err
+		}
+		for i, e := range placed {
+			switch {
+			case !withdraw && !slices.Contains(holders[i], e.Feeder):
+				all = append(all, e)
+			case withdraw && len(holders[i]) == 0:
+				return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", e.Meter, e.Channel, keys.TimeText(e.Time.UnixNano())))
+			case withdraw:
+				e = e.Withdrawn()
+			}
+			for _, e.Feeder = range holders[i] {
+				all = append(all, e)
+			}
+		}
+	}
+	return all, nil
+}
+
+// holdersOf returns, for each exchange, those of its own and joined feeders that store one of its channel and time.
+func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs) (holders [][]string, err error) {
+	var entries map[string][]string
+	if ids != declared.IDsPerFeeder {
+		meters := make([]string, len(placed))
+		for i, e := range placed {
+			meters[i] = e.Meter
+		}
+		if entries, err = c.remote.LookUp(ctx).FeedersOfMeters(meters); err != nil {
+			return nil, err
+		}
+	}
+	var sought []keys.Series
+	from, to := int64(keys.MaxTime), int64(keys.MinTime)
+	for _, e := range placed {
+		on := append(slices.DeleteFunc(slices.Clone(entries[e.Meter]), func(other string) bool { return !turns.Joined(ids, e.Feeder, other) }), e.Feeder)
+		for _, feeder := range on {
+			sought = append(sought, keys.Series{Feeder: feeder, Meter: e.Meter})
+		}
+		holders, from, to = append(holders, on), min(from, e.Time.UnixNano()), max(to, e.Time.UnixNano()+1)
+	}
+	stored, err := query.ExchangesOfMeters(ctx, c.remote, sought, from, to)
+	isStored := map[keys.Key]bool{}
+	for _, e := range stored {
+		isStored[keys.Key{Series: e.Series, Time: e.Time}] = true
+	}
+	for i, e := range placed {
+		holders[i] = slices.DeleteFunc(holders[i], func(feeder string) bool {
+			return !isStored[keys.Key{Series: keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), Time: e.Time.UnixNano()}]
+		})
+	}
+	return holders, err
+}
+
+// placeExchanges gives a feeder to those that have none.
+func (c *Client) placeExchanges(ctx context.Context, exchanges []declared.Exchange, facts declared.Facts) (placed []declared.Exchange, err error) {
+	var unplaced []string
+	for _, e := range exchanges {
 		if e.Feeder == "" {
 			unplaced = append(unplaced, e.Meter)
 		}
@@ -101,13 +131,10 @@ func (c *Client) placeExchanges(ctx context.Context, exchanges []declared.Exchan
 	if err != nil {
 		return nil, err
 	}
-	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
-	if err != nil {
-		return nil, err
-	}
 	for _, e := range exchanges {
 		on := []string{e.Feeder}
-		if e.Feeder == "" {
+		// With ids per feeder, the meter on the empty one is a meter of its own.
+		if e.Feeder == "" && (facts.IDs != declared.IDsPerFeeder || !slices.Contains(feeders[e.Meter], "")) {
 			on = feeders[e.Meter]
 		}
 		switch named := slices.DeleteFunc(slices.Clone(on), func(feeder string) bool { return feeder == "" }); {
@@ -155,6 +182,11 @@ func (c *Client) Exchanges(ctx context.Context, of plan.Select) ([]declared.Exch
 	if err != nil {
 		return nil, err
 	}
+	return asDeclared(stored), nil
+}
+
+// asDeclared leaves out those that are withdrawn.
+func asDeclared(stored []digest.Exchange) []declared.Exchange {
 	list := []declared.Exchange{}
 	for _, e := range stored {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
@@ -162,5 +194,5 @@ func (c *Client) Exchanges(ctx context.Context, of plan.Select) ([]declared.Exch
 			list = append(list, each)
 		}
 	}
-	return list, nil
+	return list
 }

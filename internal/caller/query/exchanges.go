@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
@@ -12,17 +13,56 @@ import (
 // MaxExchanges bounds those that one call declares or lists. An increase that meets more marks all its figures as estimated.
 const MaxExchanges = 1_000_000
 
+var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
+
 // Exchanges returns those that are stored for a request's series and times.
 func Exchanges(ctx context.Context, host Host, of route.Request) (stored []digest.Exchange, err error) {
-	rows := Read(ctx, host, route.Request{
-		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
-		Digest: &digest.Spec{Kind: digest.ExchangePoints},
-	})
+	rows := Read(ctx, host, exchangesOf(of))
 	defer rows.Close()
-	for rows.Next() {
-		if stored = digest.AppendExchanges(stored, rows.Digested().Series, rows.Digested().Rows); len(stored) > MaxExchanges {
-			return nil, fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
-		}
+	if stored = appendExchanges(nil, rows, digest.SeriesSet{All: true}); len(stored) > MaxExchanges {
+		return nil, errManyExchanges
 	}
 	return stored, rows.Err()
+}
+
+// ExchangesOfMeters is Exchanges for some meters, each on one feeder.
+func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) (stored []digest.Exchange, err error) {
+	among := setOfMeters(meters)
+	rows := Read(ctx, host, exchangesOf(route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}))
+	defer rows.Close()
+	if stored = appendExchanges(nil, rows, among); len(stored) > MaxExchanges {
+		return nil, errManyExchanges
+	}
+	return stored, rows.Err()
+}
+
+// exchangesOf needs no watch, since an exchange stays where it was declared when its meter's readings move.
+func exchangesOf(of route.Request) route.Request {
+	return route.Request{
+		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
+		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true,
+	}
+}
+
+// appendExchanges stops once the list is too long.
+func appendExchanges(list []digest.Exchange, rows *Reader, among digest.SeriesSet) []digest.Exchange {
+	for len(list) <= MaxExchanges && rows.Next() {
+		if d := rows.Digested(); among.Has(keyOfMeter(d.Series)) {
+			list = digest.AppendExchanges(list, d.Series, d.Rows)
+		}
+	}
+	return list
+}
+
+func keyOfMeter(series keys.Series) string {
+	return keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key()
+}
+
+func setOfMeters(meters []keys.Series) (set digest.SeriesSet) {
+	for _, meter := range meters {
+		set.Keys = append(set.Keys, keyOfMeter(meter))
+	}
+	slices.Sort(set.Keys)
+	set.Keys = slices.Compact(set.Keys)
+	return set
 }

@@ -31,6 +31,8 @@ type outageSearch struct {
 	// aheadOf, unless zero, is where the present has ended those.
 	aheadOf int64
 	bytes   map[*digest.SeriesSet]int
+	// directoryDown spares a partial answer a second wait for it.
+	directoryDown bool
 }
 
 // openSeries says whether a series' first and last readings within the margins lie inside the window.
@@ -94,22 +96,26 @@ func (s *outageSearch) scout() error {
 	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
+	exchanges := exchangeSearch{outageSearch: s}
+	if exchanges.looksOutside() {
+		ends.Group, ends.Meters = digest.EachMeter, nil
+	}
 	from, to := spec.Margins()
 	rows := s.run.read(route.Request{
 		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
 	})
 	defer rows.Close()
 	var batch []openSeries
-	var exchanges []digest.Exchange
 	for more := rows.Next(); more; {
 		series, times := rows.Digested().Series, stretch{}
 		for ; more && rows.Digested().Series == series; more = rows.Next() {
 			for _, at := range rows.Digested().Edges {
 				times = times.hull(stretch{at, at + 1})
 			}
-			if len(exchanges) <= MaxExchanges {
-				exchanges = digest.AppendExchanges(exchanges, series, rows.Digested().Rows)
-			}
+			exchanges.take(rows.Digested())
+		}
+		if err := exchanges.meet(series); err != nil {
+			return err
 		}
 		names.add(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
@@ -123,11 +129,13 @@ func (s *outageSearch) scout() error {
 			batch = batch[:0]
 		}
 	}
-	spec.Unsure = spec.Unsure || len(exchanges) > MaxExchanges
-	if spec.Exchanges.Set(exchanges); names.isWhole() {
+	if names.isWhole() {
 		r.Known = &route.Known{Meters: names.keys}
 	}
-	if err := s.endRead(rows); err != nil || !rows.Ahead() {
+	if err := s.endRead(rows); err != nil {
+		return err
+	}
+	if err := exchanges.finish(); err != nil || !rows.Ahead() {
 		return err
 	}
 	return s.listAhead()
@@ -253,7 +261,7 @@ func (s *outageSearch) addIfRoom(set *digest.SeriesSet, series keys.Series) (add
 
 // lanesOf returns each series' id on the feeders that bear on it, its own among them. It has none if the directory cannot tell.
 func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err error) {
-	var meters []string
+	var meters []keys.Series
 	// One feeder has no other to merge with. A partial answer still goes by what the directory has lost.
 	r := s.increase
 	several := merges(r) && (len(r.Meters) > 0 || r.ManyFeeders || r.Partial)
@@ -262,16 +270,11 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 	}
 	for _, open := range batch {
 		if wanders(open) {
-			meters = append(meters, open.Meter)
+			meters = append(meters, open.Series)
 		}
 	}
-	var feeders map[string][]string
-	if len(meters) > 0 {
-		feeders, err = s.feedersOfMeters(meters)
-	}
-	if s.increase.Partial && errors.Is(err, route.ErrUnavailable) {
-		s.lost, s.increase.Doubted = keys.Spans{directory}, route.AddGap(s.increase.Doubted, route.Gap{Span: directory, Reason: err.Error()}, true)
-	} else if err != nil {
+	feeders, err := s.directoryOf(meters)
+	if err != nil {
 		return nil, err
 	}
 	lanes = make([][]keys.Series, len(batch))
@@ -287,6 +290,23 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 		}
 	}
 	return lanes, nil
+}
+
+// directoryOf returns the feeders of some series' meters. A partial answer goes without them if it must, and names the gap.
+func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, error) {
+	if len(series) == 0 || s.directoryDown {
+		return map[string][]string{}, nil
+	}
+	meters := make([]string, len(series))
+	for i := range series {
+		meters[i] = series[i].Meter
+	}
+	feeders, err := s.feedersOfMeters(meters)
+	if s.directoryDown = s.increase.Partial && errors.Is(err, route.ErrUnavailable); s.directoryDown {
+		s.lost, s.increase.Doubted = keys.Spans{directory}, route.AddGap(s.increase.Doubted, route.Gap{Span: directory, Reason: err.Error()}, true)
+		return feeders, nil
+	}
+	return feeders, err
 }
 
 // nearest seeks a finite reading of each series in one stretch after another. Those in lackFirst are known to have none in the first.

@@ -33,6 +33,9 @@ type ExchangeReader struct {
 // One reads and checks an exchange.
 func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
 	e = client.Exchange{Feeder: text.Feeder, Meter: text.Meter, Channel: text.Channel}
+	if e.Feeder == `""` { // as a selection names the empty one
+		e.Feeder = ""
+	}
 	if e.Time, err = absolute(text.Time, r.Zone); err != nil {
 		return e, fmt.Errorf("time: %w", err)
 	}

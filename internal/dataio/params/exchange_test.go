@@ -44,3 +44,10 @@ func TestABadFileOfExchangesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExchangeNamesTheEmptyFeederAsASelectionDoes(t *testing.T) {
+	e, err := ExchangeReader{Zone: time.UTC, Withdraw: true}.One(Exchange{Feeder: `""`, Meter: "1", Channel: "kwh", Time: "2026-01-01"})
+	if err != nil || e.Feeder != "" {
+		t.Errorf("its feeder is %q: %v", e.Feeder, err)
+	}
+}

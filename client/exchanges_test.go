@@ -1,0 +1,103 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/points/keys"
+)
+
+// swap puts in a meter that reads 3 more, which only its declaration tells from use.
+var swap = client.Exchange{Meter: "1", Channel: "kwh", Time: fleetStart.Add(36*time.Hour + 30*time.Minute), Final: 1036.5, Initial: 1039.5}
+
+// fileSwapped stores some hours of a register that counts 1 in each.
+func (f randomFleet) fileSwapped(feeder string, from, to int) {
+	for hour := from; hour < to; hour++ {
+		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{float64(1000 + hour + hour/37*3)})
+	}
+}
+
+func (f randomFleet) declareSwap(feeder string, final float64) {
+	e := swap
+	e.Feeder, e.Final = feeder, final
+	must(f.t, f.client.DeclareExchanges(f.t.Context(), []client.Exchange{e}))
+}
+
+// swapHours has the ways to ask for the hours from the swap on, for a meter that is on one feeder then.
+func swapHours(feeder string) (all [5]client.SummaryQuery) {
+	for i := range all {
+		all[i] = client.SummaryQuery{Query: client.Query{From: fleetStart.Add(36 * time.Hour), To: fleetStart.Add(48 * time.Hour)}, Every: 12 * time.Hour, Increase: true, Total: i > 1}
+	}
+	all[0].Meters, all[2].All = []string{"1"}, true
+	all[1].Feeders = []client.FeederSpan{{First: feeder, Last: feeder}}
+	all[3].Feeders, all[4].Feeders = all[1].Feeders, []client.FeederSpan{{First: feeder, Last: feeder}, {First: "8", Last: "9"}}
+	return all
+}
+
+func (f randomFleet) expectSwapHours(feeder string, want float64) {
+	for _, q := range swapHours(feeder) {
+		f.expectMeasured(q, []string{"1"}, func(string, time.Time, time.Time) float64 { return want })
+	}
+}
+
+func TestAnExchangeHoldsWhereverItsReadingsAreFiled(t *testing.T) {
+	t.Parallel()
+	for seed, c := range []struct {
+		ids                 client.IDs
+		declaredOn, filedOn string
+		movedAt             int
+	}{
+		{client.IDsUndeclared, "", "3", 0}, {client.IDsUndeclared, "3", "", 0},
+		{client.IDsUnique, "", "3", 0}, {client.IDsUnique, "4", "3", 0}, {client.IDsUnique, "2", "3", 37},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			f := newRandomFleet(t, uint64(seed))
+			must(t, f.client.DeclareIDs(t.Context(), c.ids))
+			f.fileSwapped(c.declaredOn, 0, max(c.movedAt, 1))
+			f.declareSwap("", swap.Final)
+			f.fileSwapped(c.filedOn, max(c.movedAt, 1), 72)
+			f.expectSwapHours(c.filedOn, 12)
+
+			f.declareSwap(c.filedOn, swap.Final+0.25)
+			f.expectSwapHours(c.filedOn, 12.25)
+
+			ended := swap
+			ended.Feeder = c.filedOn
+			must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{ended}))
+			f.expectSwapHours(c.filedOn, 15)
+		})
+	}
+}
+
+func TestCopiesOfAnExchangeThatDifferMarkItsStep(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("3", 0, 72)
+	for feeder, final := range map[string]float64{"": swap.Final, "3": swap.Final + 0.25} {
+		at := swap.Time.UnixNano()
+		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{final, swap.Initial})
+	}
+	for _, q := range swapHours("3") {
+		rows := f.client.Summarize(t.Context(), q)
+		if !rows.Next() || rows.Run().Summaries[0].Estimated != 1 {
+			t.Errorf("%+v is not estimated: %v", q, rows.Err())
+		}
+		rows.Close()
+	}
+	f.declareSwap("3", swap.Final)
+	f.expectSwapHours("3", 12)
+}
+
+func TestWithIDsPerFeederAnExchangeWithNoFeederSparesANamesake(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	must(t, f.client.DeclareIDs(t.Context(), client.IDsPerFeeder))
+	f.fileSwapped("", 0, 72)
+	f.fileSwapped("3", 0, 72)
+	f.declareSwap("", swap.Final)
+	for feeder, want := range map[string]float64{"": 12, "3": 15} {
+		f.expectMeasured(swapHours(feeder)[1], []string{"1"}, func(string, time.Time, time.Time) float64 { return want })
+	}
+}

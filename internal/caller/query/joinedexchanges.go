@@ -1,0 +1,156 @@
+package query
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// exchangeSearch finds the exchanges of an increase. Each holds on all the joined feeders of its meter, wherever it is stored.
+type exchangeSearch struct {
+	*outageSearch
+	stored []digest.Exchange
+	// unsought are meters whose feeders outside the increase have yet to be read.
+	unsought []keys.Series
+}
+
+// looksOutside reports whether the increase leaves out feeders that may be joined to its own.
+func (s *exchangeSearch) looksOutside() bool {
+	return s.increase.Digest.Absences && !readsAll(s.increase)
+}
+
+func (s *exchangeSearch) take(d *route.Digested) {
+	if len(s.stored) <= MaxExchanges {
+		s.stored = digest.AppendExchanges(s.stored, d.Series, d.Rows)
+	}
+}
+
+// meet takes a series that has points in the margins.
+func (s *exchangeSearch) meet(series keys.Series) error {
+	if s.looksOutside() {
+		s.unsought = append(s.unsought, series)
+	}
+	if len(s.unsought) < MetersPerLook {
+		return nil
+	}
+	return s.seekOutside()
+}
+
+func (s *exchangeSearch) seekOutside() error {
+	meters := s.unsought
+	s.unsought = nil
+	feeders, err := s.directoryOf(meters)
+	var outside []keys.Series
+	for _, meter := range meters {
+		for _, feeder := range feeders[meter.Meter] {
+			if turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder) && !takesIn(s.increase, feeder) {
+				outside = append(outside, keys.Series{Feeder: feeder, Meter: meter.Meter})
+			}
+		}
+	}
+	if err != nil || len(outside) == 0 {
+		return err
+	}
+	among := setOfMeters(outside)
+	request := route.Request{Spans: route.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
+	request.From, request.To = s.increase.Digest.Margins()
+	rows := s.run.read(exchangesOf(request))
+	s.stored = appendExchanges(s.stored, rows, among)
+	return s.endRead(rows)
+}
+
+// finish gives the increase its exchanges.
+func (s *exchangeSearch) finish() error {
+	spec := s.increase.Digest
+	err := s.seekOutside()
+	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {
+		err = s.spread()
+	}
+	spec.Exchanges.Set(s.stored)
+	return err
+}
+
+// spread puts each exchange on all the feeders where it holds.
+func (s *exchangeSearch) spread() error {
+	spec := s.increase.Digest
+	copies := map[settle.Reading][]storedExchange{}
+	var events []settle.Reading
+	for _, e := range s.stored {
+		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+		event := settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: e.Time}
+		if copies[event] == nil {
+			events = append(events, event)
+		}
+		copies[event] = append(copies[event], storedExchange{name.Feeder, e})
+	}
+	var all []digest.Exchange
+	for some := range slices.Chunk(events, MetersPerLook) {
+		names := make([]keys.Series, len(some))
+		for i, event := range some {
+			names[i] = keys.Series{Meter: event.Meter, Channel: event.Channel}
+		}
+		feeders, err := s.directoryOf(names)
+		if errors.Is(err, route.ErrUnavailable) && !spec.Absences {
+			spec.Unsure = true // a total of all needs the directory for nothing else
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for i, name := range names {
+			spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
+			on := slices.Clone(feeders[name.Meter])
+			for _, c := range copies[some[i]] {
+				on = append(on, c.feeder)
+			}
+			slices.Sort(on)
+			for _, name.Feeder = range slices.Compact(on) {
+				if e, holds := exchangeOn(name.Feeder, spec.IDs, copies[some[i]]); holds {
+					e.Series = name.Key()
+					all = append(all, e)
+				}
+			}
+		}
+		if len(all) > 2*MaxExchanges {
+			spec.Unsure = true
+			return nil
+		}
+	}
+	s.stored = all
+	return nil
+}
+
+type storedExchange struct {
+	feeder string
+	digest.Exchange
+}
+
+// exchangeOn returns what the stored copies of one exchange declare on a feeder.
+func exchangeOn(feeder string, ids declared.IDs, copies []storedExchange) (e digest.Exchange, holds bool) {
+	bears := func(c storedExchange) bool { return c.feeder == feeder || turns.Joined(ids, c.feeder, feeder) }
+	own := slices.DeleteFunc(slices.Clone(copies), func(c storedExchange) bool { return !bears(c) })
+	// The empty feeder's copy of another feeder's exchange says nothing of a namesake here.
+	if len(own) == 1 && own[0].feeder != feeder && len(copies) > 1 {
+		return e, false
+	}
+	live := slices.IndexFunc(own, storedExchange.live)
+	if live < 0 {
+		return e, false
+	}
+	e = own[live].Exchange
+	for i, c := range own {
+		if i != live && (c.Final != e.Final || c.Initial != e.Initial) {
+			e.Final = math.NaN() // nothing tells which copy is the newer, and this marks the step
+			break
+		}
+	}
+	return e, true
+}
+
+func (c storedExchange) live() bool { return !c.Withdrawn() }
