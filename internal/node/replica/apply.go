@@ -11,10 +11,25 @@ import (
 
 // checkpoint is the range's state at an entry where the keepers flush.
 type checkpoint struct {
-	at       cluster.Position
+	at     cluster.Position
+	erased rangestate.Erased
+}
+
+// base is a checkpoint that the log can be trimmed to.
+type base struct {
+	checkpoint
 	span     keys.Span
-	erased   rangestate.Erased
 	snapshot []byte
+}
+
+// maxBases bounds a seat's snapshots, since each drop is a checkpoint, and the floor may stand still for hours.
+// They are the first few, which the floor will pass next, and the latest.
+const maxBases = 4
+
+func (s *seat) noteCheckpoint(at cluster.Position) {
+	c := checkpoint{at, s.state.Erased}
+	s.checkpoints = append(s.checkpoints, c)
+	s.bases = append(s.bases[:min(len(s.bases), maxBases-1)], base{c, s.state.Descriptor.Span, s.state.Snapshot()})
 }
 
 // restore sets the state to the snapshot at the log's base.
@@ -27,7 +42,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.host.RaiseVersion(state.Version())
-	s.state, s.checkpoints = state, nil
+	s.state, s.checkpoints, s.bases = state, nil, nil
 	s.legacy.Blur(state.Applied.Index)
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
@@ -86,7 +101,7 @@ func (s *seat) apply(e wal.Entry) {
 	s.usage.noteWrites(&command)
 	s.noteApplied(at.Index, &command)
 	if s.state.Checkpoint == at.Index {
-		s.checkpoints = append(s.checkpoints, checkpoint{at: at, span: s.state.Descriptor.Span, erased: s.state.Erased, snapshot: s.state.Snapshot()})
+		s.noteCheckpoint(at)
 		s.usage.sinceCheckpoint, s.usage.checkpointedAt = 0, s.host.now
 	}
 	if effect.Changed && voters != nil && s.raft != nil {

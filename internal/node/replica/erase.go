@@ -111,16 +111,9 @@ func (s *seat) abandonErase(e *erasing) {
 	}
 }
 
-// deletionsBy returns what a change that has just taken effect removes from the store.
-func (s *seat) deletionsBy(change *rangestate.Change) (deletions []store.Deletion) {
-	switch change.Action {
-	case rangestate.Retain:
-		return expiry(&s.state.Erased)
-	case rangestate.Delete, rangestate.Drop:
-		for _, selection := range change.Selections {
-			deletions = append(deletions, store.Deletion{Selection: selection})
-		}
-	default:
+func deletionsBy(change *rangestate.Change) (deletions []store.Deletion) {
+	for _, selection := range change.Selections {
+		deletions = append(deletions, store.Deletion{Selection: selection})
 	}
 	return deletions
 }

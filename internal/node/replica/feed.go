@@ -42,7 +42,9 @@ type feedNote struct {
 	verdicts   []rangestate.Verdict // nil if all writes were saved
 	checkpoint bool
 	right      *cluster.Descriptor
-	deletions  []store.Deletion
+	// deletes says that the entry's selections are removed, and expiry what a retention removes.
+	deletes bool
+	expiry  []store.Deletion
 	// narrowed is the range's span after a fork that may have ended it sooner.
 	narrowed *keys.Span
 	// writtenOff, at a salvage, has a hole for each fork whose written-off entries it is to take in too.
@@ -58,7 +60,10 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 		s.strayAt = index
 	}
 	if effect.Changed {
-		note.deletions = s.deletionsBy(command.Change)
+		action := command.Change.Action
+		if note.deletes = action == rangestate.Delete || action == rangestate.Drop; action == rangestate.Retain {
+			note.expiry = expiry(&s.state.Erased)
+		}
 		if command.Change.Epoch != 0 {
 			note.narrowed = new(s.state.Descriptor.Span)
 		}
@@ -114,7 +119,7 @@ const whileRoom, regardless feeding = true, false
 // feedEntries reports whether it fed any.
 func (s *seat) feedEntries(entries []wal.Entry, how feeding) (fed bool) {
 	for _, e := range entries {
-		if how == whileRoom && s.host.headsOverflow() && holdsPoints(e) {
+		if how == whileRoom && (fed && s.host.turn.deletes >= deletesPerTurn || s.host.headsOverflow() && holdsPoints(e)) {
 			break
 		}
 		s.feedEntry(e)
@@ -204,8 +209,12 @@ func (s *seat) feedEntry(e wal.Entry) {
 	switch {
 	case note.right != nil:
 		s.store.Split(e.Index, note.right.Span.Start, note.right.ID)
-	case note.deletions != nil:
-		s.store.Delete(e.Index, note.deletions...)
+	case note.deletes:
+		command, _ := decodeEntry(e)
+		s.store.Delete(e.Index, deletionsBy(command.Change)...)
+		s.host.turn.deletes++
+	case note.expiry != nil:
+		s.store.Delete(e.Index, note.expiry...)
 	case note.checkpoint:
 		s.store.SetEpoch(s.state.Forks.EpochAt(e.Index))
 		if note.writtenOff != nil && s.isSalvager() {

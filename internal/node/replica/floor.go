@@ -181,9 +181,9 @@ var firstPoint = keys.Space(keys.SpacePoints).Start
 // maxIdleEntries bounds the log of a range that takes no points.
 const maxIdleEntries = 1000
 
-// trim drops the log up to the latest checkpoint that the floor has passed.
+// trim drops the log up to the latest of its bases that the floor has passed.
 func (s *seat) trim() {
-	if len(s.checkpoints) == 0 || s.checkpoints[0].at.Index > s.state.Floor {
+	if len(s.bases) == 0 || s.bases[0].at.Index > s.state.Floor {
 		return
 	}
 	limit := s.state.Floor
@@ -194,16 +194,17 @@ func (s *seat) trim() {
 		// A keeper that lags the other three keeps what it would need after a crash.
 		limit = min(limit, s.store.Status().Flushed)
 	}
-	passed, _ := slices.BinarySearchFunc(s.checkpoints, limit+1, func(c checkpoint, index uint64) int { return cmp.Compare(c.at.Index, index) })
+	passed, _ := slices.BinarySearchFunc(s.bases, limit+1, func(c base, index uint64) int { return cmp.Compare(c.at.Index, index) })
 	if passed == 0 {
 		return
 	}
-	base, was := s.checkpoints[passed-1], s.log.Base()
+	base, was := s.bases[passed-1], s.log.Base()
 	s.log.Trim(base.at, base.snapshot)
 	letsGo := s.baseSpan != base.span || s.strayAt > was.Index
 	s.baseSpan, s.baseErased = base.span, base.erased
 	s.noteDropped(was.Index, letsGo)
-	s.checkpoints = slices.Delete(s.checkpoints, 0, passed)
+	s.bases = slices.Delete(s.bases, 0, passed)
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(c checkpoint) bool { return c.at.Index <= base.at.Index })
 	kept, _ := s.noteAt(base.at.Index + 1)
 	s.notes = slices.Delete(s.notes, 0, kept)
 	s.host.Index.Changed(s.rangeID)

@@ -31,8 +31,9 @@ type seat struct {
 
 	// state is nil until an empty seat has fetched a snapshot.
 	state *rangestate.State
-	// checkpoints are the states above the log's base that it may be trimmed to.
+	// checkpoints are all those above the log's base, and bases some of them.
 	checkpoints []checkpoint
+	bases       []base
 	legacy      ordering.Legacy
 	// turns and oldest are those of the state, for scans on other goroutines. They are set before the store is fed.
 	turns     atomic.Pointer[turns.Record]

@@ -13,9 +13,13 @@ import (
 type turn struct {
 	// fed counts the bytes of log that have gone into the stores. The turn is over at endsAt.
 	fed, endsAt int
+	// deletes counts this turn's. Each costs far more than its bytes, so deletesPerTurn end it too.
+	deletes int
 	// unfinished seats go on in the next turn.
 	unfinished []*seat
 }
+
+const deletesPerTurn = 8
 
 // Room returns how many bytes of entries the next turn of the loop should take in.
 func (h *Host) Room() int {
@@ -33,13 +37,13 @@ func (h *Host) beginTurn() {
 	for _, s := range t.unfinished {
 		s.touch()
 	}
-	t.endsAt, t.unfinished = t.fed+h.Tuning.MessageBytes, nil
+	t.endsAt, t.deletes, t.unfinished = t.fed+h.Tuning.MessageBytes, 0, nil
 }
 
 // advance feeds or applies some of what is committed, if the turn has room, and reports whether it did.
 func (s *seat) advance() bool {
 	t := &s.host.turn
-	if t.fed >= t.endsAt && s.isKeeper() && (len(s.committed) > 0 || s.behindOnFeed()) {
+	if (t.fed >= t.endsAt || t.deletes >= deletesPerTurn) && s.isKeeper() && (len(s.committed) > 0 || s.behindOnFeed()) {
 		t.unfinished = append(t.unfinished, s)
 		return false
 	}

@@ -23,9 +23,13 @@ const lazyShare = 4
 // Delete checkpoints at index, and applies deletions, whose Index it sets to that. Scans that begin
 // later see none of their points. They are durable once Status.Flushed has reached index.
 func (s *Store) Delete(index uint64, deletions ...Deletion) {
+	deletions = slices.Clone(deletions)
+	for i := range deletions {
+		deletions[i].Index = index
+	}
+	removals := removalsOf(deletions)
 	s.restructure(index, func(v *view) *view {
-		for _, d := range deletions {
-			d.Index = index
+		for _, d := range removals {
 			s.addDeletion(v, d)
 		}
 		v.barrier = v.checkpoint
@@ -34,21 +38,21 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 }
 
 // addDeletion needs a view whose head is new.
-func (s *Store) addDeletion(v *view, d Deletion) {
-	v.lastDeletion = max(v.lastDeletion, d.Index)
-	if d.Selection.From >= d.Selection.To {
-		v.retired = max(v.retired, d.Index)
+func (s *Store) addDeletion(v *view, d *removal) {
+	v.lastDeletion = max(v.lastDeletion, d.index)
+	if len(d.parts) == 0 {
+		v.retired = max(v.retired, d.index)
 		return
 	}
-	if !d.Lazy {
-		s.engine.files.taintReplaced(d.Selection.Span, v.files())
+	if !d.lazy {
+		s.engine.files.taintReplaced(d.bounds.Span, v.files())
 	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty
-	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *Deletion) bool {
-		sel := &old.Selection
-		return old.Index <= d.Index && (old.Lazy || !d.Lazy) && d.covers(sel.Span, window{sel.From, sel.To - 1})
+	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *removal) bool {
+		sel := &old.bounds
+		return old.index <= d.index && (old.lazy || !d.lazy) && d.covers(sel.Span, window{sel.From, sel.To - 1})
 	})
-	v.deletions = append(v.deletions, &d)
+	v.deletions = append(v.deletions, d)
 }
 
 // taintReplaced marks the files that a store no longer uses, but that a slow scan may keep on the disk.
@@ -62,19 +66,17 @@ func (s *fileSet) taintReplaced(deleted keys.Span, used []*file) {
 	}
 }
 
-func (d *Deletion) covers(span keys.Span, times window) bool {
-	sel := &d.Selection
-	return len(sel.Channels) == 0 && sel.Span.Covers(span) && sel.From <= times.first && times.last < sel.To
-}
-
-func (d *Deletion) hides(l *layer) bool { return d.Index > l.asOf && l.meets(&d.Selection) }
-
 // hidden returns the deletions that matter to a read of sel in l.
-func hidden(deletions []*Deletion, l *layer, sel *keys.Selection) (sels []*keys.Selection) {
+func hidden(deletions []*removal, l *layer, sel *keys.Selection) (sels []*keys.Selection) {
 	for _, d := range deletions {
-		// A block that sticks out of the selection is sent whole, so times do not count.
-		if d.hides(l) && d.Selection.Span.Start.Series <= sel.Span.End.Series && sel.Span.Start.Series <= d.Selection.Span.End.Series {
-			sels = append(sels, &d.Selection)
+		if !d.hides(l) {
+			continue
+		}
+		// A block that sticks out of the selection is sent whole, so its times do not count.
+		for part := range d.near(sel.Span) {
+			if l.meets(part) {
+				sels = append(sels, part)
+			}
 		}
 	}
 	return sels
@@ -90,7 +92,7 @@ func (v *view) settleDeletions() {
 		for _, d := range v.deletions {
 			if l.file != nil && d.hides(l) {
 				gone = gone || d.covers(l.span, l.times)
-				l.file.tainted.CompareAndSwap(false, !d.Lazy)
+				l.file.tainted.CompareAndSwap(false, !d.lazy)
 			}
 		}
 		return gone
@@ -102,13 +104,13 @@ func (v *view) settleDeletions() {
 	if len(v.missing) > 0 || len(v.doubted) > 0 {
 		return
 	}
-	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(d *Deletion) bool {
+	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(d *removal) bool {
 		done := !slices.ContainsFunc(v.layers, d.hides)
 		if done {
-			v.retired = max(v.retired, d.Index)
+			v.retired = max(v.retired, d.index)
 		}
-		if done && !d.Lazy {
-			v.purged = max(v.purged, d.Index)
+		if done && !d.lazy {
+			v.purged = max(v.purged, d.index)
 		}
 		return done
 	})
@@ -116,16 +118,16 @@ func (v *view) settleDeletions() {
 
 // needsPurge reports whether a file layer is to be rewritten for what has been deleted from it, up to an index.
 func (v *view) needsPurge(l *layer, due uint64) bool {
-	return slices.ContainsFunc(v.deletions, func(d *Deletion) bool {
-		return d.hides(l) && (!d.Lazy && d.Index <= due || d.Lazy && lazyShare*l.bytesBetween(d.Selection.From, d.Selection.To) >= float64(l.bytes))
+	return slices.ContainsFunc(v.deletions, func(d *removal) bool {
+		return d.hides(l) && (!d.lazy && d.index <= due || d.lazy && lazyShare*l.bytesBetween(d.bounds.From, d.bounds.To) >= float64(l.bytes))
 	})
 }
 
 // purging returns the index of the first deletion that is not lazy and has yet to be retired, or 0.
 func (v *view) purging() (index uint64) {
 	for _, d := range v.deletions {
-		if !d.Lazy && (index == 0 || d.Index < index) {
-			index = d.Index
+		if !d.lazy && (index == 0 || d.index < index) {
+			index = d.index
 		}
 	}
 	return index

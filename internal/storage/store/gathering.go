@@ -12,6 +12,8 @@ const (
 	gatherFor = 5 * time.Minute
 	// Every scan and every new view goes through the deletions that wait, so no more than maxGathered do.
 	maxGathered = 256
+	// Every save of the manifest writes all their spans.
+	maxGatheredSpans = 4096
 )
 
 // gathering is not stored: after a start or a split, nothing waits.
@@ -20,6 +22,14 @@ type gathering struct {
 	due atomic.Uint64
 	// ages counts the calls of Age since the first deletion after that.
 	ages int
+}
+
+func (v *view) gatheredEnough() bool {
+	spans := 0
+	for _, d := range v.deletions {
+		spans += len(d.parts)
+	}
+	return len(v.deletions) > maxGathered || spans > maxGatheredSpans
 }
 
 // deletionsDue returns the index through which v's deletions are to be carried out on its files now.
@@ -31,7 +41,7 @@ func (s *Store) deletionsDue(v *view) uint64 {
 				bytes += l.bytes
 			}
 		}
-		if bytes > s.engine.options.FileBytes && len(v.deletions) <= maxGathered {
+		if bytes > s.engine.options.FileBytes && !v.gatheredEnough() {
 			return due
 		}
 	}
@@ -43,7 +53,7 @@ func (s *Store) ageDeletions() {
 	g, v := &s.gathering, s.view.Load()
 	if v.purging() == 0 || g.due.Load() >= v.lastDeletion {
 		g.ages = 0
-	} else if g.ages++; g.ages >= s.engine.options.GatherAges || len(v.deletions) > maxGathered {
+	} else if g.ages++; g.ages >= s.engine.options.GatherAges || v.gatheredEnough() {
 		s.hurryPurge()
 	}
 }

@@ -99,9 +99,11 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 		lastDeletion: record.LastDeletion, retired: record.Retired, fork: record.Epoch,
 		fedIn: max(record.FedIn, record.Epoch), of: record.Of, writtenOff: record.WrittenOff,
 	}
-	for _, d := range record.Deletions {
-		v.deletions = append(v.deletions, new(Deletion(d)))
+	deletions := make([]Deletion, len(record.Deletions))
+	for i, d := range record.Deletions {
+		deletions[i] = Deletion(d)
 	}
+	v.deletions = removalsOf(deletions)
 	for _, h := range record.Holes {
 		v.missing = append(v.missing, Hole(h).orAnyTime())
 		if h.From == h.To {

@@ -22,7 +22,7 @@ type reader struct {
 	sel       keys.Selection
 	layers    []*layer // held; lowest precedence first
 	live      layer
-	deletions []*Deletion
+	deletions []*removal
 
 	started bool
 	// unpaused holds until the next guard.

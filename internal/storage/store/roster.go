@@ -98,7 +98,7 @@ func (r *roster) drop(unknown *strangers) {
 }
 
 // readOn reads as much of a layer as some look-ups pay for, and reports whether all its pairs are listed.
-func (r *roster) readOn(e *Engine, l *layer, deletions []*Deletion, with *reader, lookUps int) (whole bool) {
+func (r *roster) readOn(e *Engine, l *layer, deletions []*removal, with *reader, lookUps int) (whole bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	file := rosterFile{l.file.number, l.span}

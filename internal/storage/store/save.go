@@ -98,7 +98,9 @@ func editOf(saves []pendingSave) *manifest.Edit {
 			Epoch: v.fork, FedIn: v.fedIn, Of: v.of, WrittenOff: v.writtenOff,
 		}
 		for _, d := range v.deletions {
-			record.Deletions = append(record.Deletions, manifest.Deletion(*d))
+			for _, part := range d.parts {
+				record.Deletions = append(record.Deletions, manifest.Deletion{Selection: part, Index: d.index, Lazy: d.lazy})
+			}
 		}
 		for _, l := range v.layers {
 			if l.file != nil {

@@ -203,8 +203,8 @@ func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 		if v = s.cutTo(v, span, false); index > v.checkpoint && !v.span.Empty() {
 			v.addHole(AtAnyTime(v.span, v.checkpoint, index))
 		}
-		for _, d := range missed {
-			if v.checkpoint < d.Index && d.Index <= index {
+		for _, d := range removalsOf(missed) {
+			if v.checkpoint < d.index && d.index <= index {
 				s.addDeletion(v, d)
 			}
 		}

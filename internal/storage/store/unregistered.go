@@ -67,7 +67,7 @@ func (s *strangers) dropHeld(e *Engine, v *view, listed *roster) {
 		switch {
 		case len(s.list) == 0:
 		case l.head != nil:
-			if !slices.ContainsFunc(v.deletions, func(d *Deletion) bool { return d.hides(l) }) {
+			if !slices.ContainsFunc(v.deletions, func(d *removal) bool { return d.hides(l) }) {
 				s.dropKnown(l.head)
 			}
 		case straysShare*l.file.index.Series >= int64(v.series):
@@ -103,7 +103,7 @@ func (s *strangers) dropKnown(h *head.Head) {
 }
 
 // dropStored makes one pass over a file, so neighbouring pairs share the cost of a page.
-func (s *strangers) dropStored(e *Engine, l *layer, deletions []*Deletion, r *reader, listed *roster) {
+func (s *strangers) dropStored(e *Engine, l *layer, deletions []*removal, r *reader, listed *roster) {
 	first := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair)+"\xff" > l.span.Start.Series })
 	end := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair) > l.span.End.Series })
 	inside := s.list[first:max(first, end)]

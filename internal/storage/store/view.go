@@ -28,7 +28,7 @@ type view struct {
 	holes   []Hole
 	clock   clock
 
-	deletions []*Deletion // replaced, never changed
+	deletions []*removal // replaced, never changed
 	// lastDeletion is the index of the latest deletion, and retired that of the latest which is no longer listed.
 	lastDeletion, retired uint64
 	// purged is like retired, but leaves out lazy deletions and those from before the start.

@@ -145,9 +145,11 @@ func (m *Manifest) Commit(edit *Edit) error {
 // endsADelete reports whether an edit takes out a deletion that may name what was deleted. Earlier edits would keep the names.
 func (m *Manifest) endsADelete(edit *Edit) bool {
 	ends := func(id cluster.RangeID, kept []Deletion) bool {
-		return slices.ContainsFunc(m.stores[id].Deletions, func(d Deletion) bool {
-			return !d.Lazy && !slices.ContainsFunc(kept, func(other Deletion) bool { return other.Index == d.Index })
-		})
+		indexes := map[uint64]bool{}
+		for _, d := range kept {
+			indexes[d.Index] = true
+		}
+		return slices.ContainsFunc(m.stores[id].Deletions, func(d Deletion) bool { return !d.Lazy && !indexes[d.Index] })
 	}
 	return slices.ContainsFunc(edit.Dropped, func(id cluster.RangeID) bool { return ends(id, nil) }) ||
 		slices.ContainsFunc(edit.Stores, func(s Store) bool { return ends(s.ID, s.Deletions) })
