@@ -11,6 +11,6 @@ Each drop was also a checkpoint, whose snapshot stayed until the floor passed it
 
 **Costs.** The log may be trimmed later. Files are rewritten without the usual wait once 4,096 spans have gathered.
 
-**Test.** `TestAnEntryOfManySpansIsOneDeletion`. The bound on snapshots has none.
+**Tests.** `TestAnEntryOfManySpansIsOneDeletion` and `TestAFloorThatStandsStillKeepsFewSnapshots`.
 
 **Left open.** Beside a hole no deletion retires, so nothing bounds the spans that wait, and a manifest with over 1,048,576 cannot be read. Each new view still costs layers times entries.
