@@ -160,9 +160,6 @@ func (r *restore) plan(ctx context.Context) error {
 	if r.ids, err = r.idsAfterwards(ctx); err != nil {
 		return err
 	}
-	if err := r.requireReplacements(ctx); err != nil {
-		return err
-	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
@@ -170,6 +167,12 @@ func (r *restore) plan(ctx context.Context) error {
 			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
 		}
 		return route.Invalid(err)
+	}
+	if err := r.requireSameMeaning(ctx, begun); err != nil {
+		return err
+	}
+	if err := r.requireReplacements(ctx); err != nil {
+		return err
 	}
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
 		return nil
@@ -181,6 +184,9 @@ func (r *restore) plan(ctx context.Context) error {
 func (r *restore) requireReplacements(ctx context.Context) error {
 	if r.order.Follows != 0 {
 		return nil // that run has looked, and its claim would not last for another look
+	}
+	if r.ids == declared.IDsPerFeeder {
+		return nil // nothing replaces them
 	}
 	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
 	if err != nil || len(feeders) == 0 {
@@ -390,6 +396,13 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		}
 		report.Points, report.Expired = kept.Points, report.Points-kept.Points
 	}
+	if r.ids != declared.IDsPerFeeder && r.restores("") {
+		dropped, err := r.archive.Copies(ctx, r.manifest, r.horizon)
+		if err != nil {
+			return err
+		}
+		report.Points -= dropped
+	}
 	_, err := r.step(ctx, restoring.Lift)
 	return err
 }
@@ -436,10 +449,14 @@ func explainFence(err error) error {
 func (c *Client) requireEmpty(ctx context.Context, request route.Request) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
+	request.Exchanges = true
 	rows := query.ReadWhatIsLeft(ctx, c.remote, request)
 	defer rows.Close()
 	if rows.Next() {
 		at := rows.Columns()
+		if keys.IsExchangeChannel(at.Channel) {
+			return route.Invalid(fmt.Errorf("an exchange of meter %q is already declared on feeder %q; withdraw it, and declare it again after the restore, or ask to overwrite", at.Meter, at.Feeder))
+		}
 		return route.Invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))
 	}
 	return rows.End()

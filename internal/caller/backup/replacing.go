@@ -13,6 +13,11 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 	if len(only) == 0 || !Wanted(only, keys.EmptyFeeder) {
 		return nil, nil
 	}
+	return a.overlapping(ctx, m, only, true)
+}
+
+// overlapping is Replacing. Unless it must be sure, it passes over what the backup may lack.
+func (a *Archive) overlapping(ctx context.Context, m *Manifest, only []Span, sure bool) (feeders []string, err error) {
 	type window struct{ first, last int64 }
 	windows, all := map[keys.Series]window{}, window{keys.MaxTime, keys.MinTime}
 	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, _ []float64) error {
@@ -30,7 +35,7 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 	leftOut := func(span keys.Span, from, to int64) bool {
 		return from <= all.last && all.first < to && !slices.ContainsFunc(only, func(s Span) bool { return keys.Span(s).Covers(span) })
 	}
-	if err := m.requireWhole(leftOut); err != nil {
+	if err := m.requireWhole(leftOut); err != nil && sure {
 		return nil, err
 	}
 	err = a.EachBlock(ctx, m, leftOut, func(name keys.Series, times []int64, _ []float64) error {
@@ -44,6 +49,65 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 		return nil
 	})
 	return feeders, err
+}
+
+// copiesAtOnce bounds the readings with no feeder that share one look through the other feeders' files of their times.
+const copiesAtOnce = 1 << 22
+
+// Copies counts the readings with no feeder, from a time on, that the backup has under a feeder too.
+func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies int64, err error) {
+	feeders, err := a.overlapping(ctx, m, []Span{Span(keys.EmptyFeeder)}, false)
+	if err != nil || len(feeders) == 0 {
+		return 0, err
+	}
+	var spans keys.Spans
+	for _, feeder := range feeders {
+		spans = append(spans, keys.Feeders(feeder, feeder))
+	}
+	unmatched, held, first, last := map[keys.Series][]int64{}, 0, int64(keys.MaxTime), int64(keys.MinTime)
+	match := func() error {
+		matched := map[keys.Series][]bool{}
+		wanted := func(span keys.Span, from, to int64) bool {
+			return from <= last && first < to && len(spans.Near(span)) > 0
+		}
+		err := a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, _ []float64) error {
+			bare := keys.Series{Meter: name.Meter, Channel: name.Channel}
+			own := unmatched[bare]
+			if name == bare || len(own) == 0 {
+				return nil
+			}
+			if matched[bare] == nil {
+				matched[bare] = make([]bool, len(own))
+			}
+			seen := matched[bare]
+			for _, t := range times {
+				if at, found := slices.BinarySearch(own, t); found && !seen[at] {
+					seen[at] = true
+					copies++
+				}
+			}
+			return nil
+		})
+		clear(unmatched)
+		held, first, last = 0, keys.MaxTime, keys.MinTime
+		return err
+	}
+	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, _ []float64) error {
+		expired, _ := slices.BinarySearch(times, oldest)
+		if times = times[expired:]; len(times) == 0 || keys.IsExchangeChannel(name.Channel) {
+			return nil
+		}
+		unmatched[name] = append(unmatched[name], times...)
+		first, last = min(first, times[0]), max(last, times[len(times)-1])
+		if held += len(times); held < copiesAtOnce {
+			return nil
+		}
+		return match()
+	})
+	if err == nil {
+		err = match()
+	}
+	return copies, err
 }
 
 // requireWhole fails if the backup may lack a replacement in keys that the restore would leave unmarked.

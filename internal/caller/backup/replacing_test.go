@@ -44,6 +44,22 @@ func TestARestoreOfTheEmptyFeederNeedsWhatMayHaveReplacedIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAReadingThatIsUnderAFeederTooIsACopy(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	for feeder, slots := range map[string][]int64{"": {1, 3, 5}, "2": {1, 2}, "9": {1, 4, 5}} {
+		for _, slot := range slots {
+			live.put(keys.Series{Feeder: feeder, Meter: "m", Channel: "kw"}.Key(), start+slot*step, 1)
+		}
+	}
+	live.put(keys.Series{Feeder: "2", Meter: "m", Channel: "volts"}.Key(), start+3*step, 1)
+	m, _ := backUp(t, a, live)
+	for oldest, want := range map[int64]int64{keys.MinTime: 2, start + 2*step: 1, start + 6*step: 0} {
+		if got, err := a.Copies(t.Context(), m, oldest); err != nil || got != want {
+			t.Errorf("from %d on there are %d copies, want %d: %v", oldest, got, want, err)
+		}
+	}
+}
+
 // changing is a cluster that changes before a scan.
 type changing struct {
 	model

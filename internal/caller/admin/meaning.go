@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// requireSameMeaning refuses a backup whose readings would mean something else by the cluster's ids:
+// two meters would become one, or a replaced copy would become a reading.
+func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks) error {
+	saved, err := r.savedDeclarations()
+	if err != nil || (saved.IDs == declared.IDsPerFeeder) == (r.ids == declared.IDsPerFeeder) {
+		return err
+	}
+	// The claim's run has looked, and a restore that has written everything can only end.
+	if r.order.Follows != 0 || slices.ContainsFunc(begun, func(m restoring.Mark) bool {
+		return m.Name == r.order.Name && m.Phase == restoring.Sealed && !leftOver(m)
+	}) {
+		return nil
+	}
+	refuse := func(consequence string) error {
+		return route.Invalid(fmt.Errorf("the backup's ids are %s and the cluster's are %s, so %s; run `meterline declare ids %[1]s` first", saved.IDs, r.ids, consequence))
+	}
+	if r.ids == declared.IDsUnique {
+		feeders := map[string]string{}
+		wanted := func(span keys.Span, _, _ int64) bool { return backup.Wanted(r.task.Only, span) }
+		if err := r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, _ []int64, _ []float64) error {
+			if !r.restores(name.Feeder) {
+				return nil
+			}
+			if other, met := feeders[name.Meter]; met && other != name.Feeder {
+				return refuse(fmt.Sprintf("the meters %q of feeders %q and %q would become one", name.Meter, other, name.Feeder))
+			}
+			feeders[name.Meter] = name.Feeder
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	if !r.restores("") {
+		return nil
+	}
+	switch copies, err := r.archive.Copies(ctx, r.manifest, keys.MinTime); {
+	case err != nil || copies == 0:
+		return err
+	case r.ids == declared.IDsPerFeeder:
+		return refuse(fmt.Sprintf("%d readings with no feeder that were replaced under one would come back", copies))
+	default:
+		return refuse(fmt.Sprintf("%d readings with no feeder would give way to other meters' readings", copies))
+	}
+}

@@ -1,0 +1,9 @@
+# Restore reinterprets readings
+
+**Found by** models testing restores. One said 60 points and kept 30, and another replaced a declared exchange.
+
+**Cause.** A restore ignored the backup's ids, counted the copies that its survey dropped, and took a cluster with only exchanges for empty.
+
+**Fix.** It refuses, and names the declaration. It counts no copy. For both, the command itself reads the files of the times that have readings with no feeder.
+
+**Test.** `TestARestoreJoinsNoMetersThatItsBackupKeptApart`, `TestARestoreNeitherRevivesNorCountsAReplacedCopy`, `TestARestoreReplacesAnExchangeOnlyIfAskedTo`.

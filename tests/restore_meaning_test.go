@@ -1,0 +1,57 @@
+package tests
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	c.send("1", "@0=1 | 3@0=2 | 4@0=3")
+	c.backUp(dest)
+
+	c = newCluster(t, setup{}).found()
+	const advice = "`meterline declare ids per-feeder`"
+	check(t, c.command("restore", dest, "--overwrite").is(1, advice))
+	check(t, c.command("restore", dest, "--feeder", `"",3,4`).is(1, advice))
+	check(t, c.command("declare", "ids", "unique").is(0))
+	check(t, c.command("restore", dest).is(1, advice))
+	check(t, c.command("restore", dest, "--feeder", "3,4").is(1, advice))
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	check(t, c.command("restore", dest, "--feeder", `""`).is(0))
+	check(t, c.command("restore", dest, "--feeder", "3,4").is(0))
+	c.wantCopies("1", "@0=1 3@0=2 4@0=3")
+}
+
+func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	c.send("1", "3@0=2")
+	c.backUp(dest)
+	check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
+	exchange := client.Exchange{Feeder: "3", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch, 0)}
+	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
+	check(t, c.command("restore", dest).is(1, "an exchange of meter"))
+	check(t, c.command("restore", dest, "--overwrite").is(0))
+}
+
+// backupWithACopy returns the backup of replacedCopies.
+func backupWithACopy(t *testing.T) string {
+	original := t.TempDir()
+	unzip(replacedCopies)(&node{t: t, name: "n0", dir: filepath.Join(original, "n0")})
+	return filepath.Join(original, "backups")
+}
+
+func TestARestoreNeitherRevivesNorCountsAReplacedCopy(t *testing.T) {
+	c, source := newCluster(t, setup{}).found(), client.Storage{Path: backupWithACopy(t)}
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	check(t, c.command("restore", source.Path).is(1, "would come back", "`meterline declare ids undeclared`"))
+	check(t, c.command("declare", "ids", "undeclared").is(0))
+	report, err := c.db.Restore(t.Context(), source, client.RestoreOptions{})
+	check(t, err)
+	held := len(c.values(client.Query{All: true}))
+	check(t, expect(report.Points == int64(held), "it counts %d points, and the cluster holds %d", report.Points, held))
+}
