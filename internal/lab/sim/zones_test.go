@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 )
 
 var placementBugs = []plantedBug{
@@ -172,5 +171,7 @@ func TestASplitBesideASilentSeatRaisesNoFalseAlarm(t *testing.T) {
 			return nil
 		})
 	}
-	knownbug.Shows(t, alarm)
+	if alarm != nil {
+		t.Error(alarm)
+	}
 }

@@ -134,7 +134,10 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A seat that was lately recovering may still count as a lost disk, so it is not taken on trust. But a majority has only just voted.
-	if awaitsReports && len(silent) == 0 && s.hindrance == "" {
+	hasMajority := s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil })
+	awaitsReports = awaitsReports && len(silent) == 0 || !hasMajority && s.host.now-s.leader.since < reportGrace &&
+		s.state.Descriptor.Majority(func(other cluster.Seat) bool { return !slices.Contains(silent, other) })
+	if awaitsReports && s.hindrance == "" {
 		stats.UnderReplicated = true
 		return "a new leader is waiting for its seats' reports; nothing need be done"
 	}
@@ -142,7 +145,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	short := voterMissing || running-len(stalled)-len(jammed)-len(slow) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
 	stats.UnderReplicated = short || len(unverified) > 0
 	switch {
-	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
+	case !hasMajority:
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
 		forgotten := !slices.ContainsFunc(silent, func(other cluster.Seat) bool { return !s.isGone(other.ID) })
 		if stats.Unavailable = true; len(silent) > 0 && (!forgotten || s.hindrance == "") {
@@ -244,6 +247,7 @@ func (s *seat) awaitedProblem(silent []cluster.Seat) string {
 func (s *seat) historyProblem() string {
 	d := &s.state.Descriptor
 	var names []string
+	var unheard []cluster.Seat
 	for _, node := range d.Former {
 		names = append(names, node.Name)
 	}
@@ -251,9 +255,17 @@ func (s *seat) historyProblem() string {
 		if other.Keeper {
 			names = append(names, other.Node.Name)
 		}
+		if other.Keeper && s.reportOf(other) == nil && !s.isGone(other.ID) {
+			unheard = append(unheard, other)
+		}
 	}
 	if salvager, busy := s.gleaner(); busy {
 		return fmt.Sprintf("%s is gathering what is left of its history, for which its other nodes must run or be forgotten", salvager.Node.Name)
+	}
+	// A keeper that is only silent may have it all, so that is no reason to accept a loss.
+	if len(unheard) > 0 {
+		return fmt.Sprintf("no live keeper holds its history; start any of %s with its data, or if that is gone for good run `meterline node forget %s`",
+			nodeNames(unheard), unheard[0].Node.Name)
 	}
 	return fmt.Sprintf("no live keeper holds its history, though they copy from each other what they can; start any of %s with its data, "+
 		"or if that is gone for good run `meterline node forget --accept-loss NAME` for each",

@@ -54,6 +54,8 @@ type link struct {
 	tries   uint8
 	retryAt time.Duration
 	silent  bool
+	// seatless are the nodes that have since answered that they have no seat in it.
+	seatless []string
 }
 
 func (s *seat) link(id cluster.RangeID) *link {
@@ -259,6 +261,10 @@ func (t *Tree) onNote(from cluster.Node, n *Note) {
 	case s == nil:
 	case n.Kind == Acknowledge && hasRoute:
 		t.heardFrom(s, n)
+	case n.Kind == Acknowledge:
+		if l := s.link(n.From); l != nil && l.tries > 0 && !slices.Contains(l.seatless, from.Name) {
+			l.seatless = append(l.seatless, from.Name)
+		}
 	default:
 		t.onFellowNote(from, s, n)
 	}
@@ -288,7 +294,7 @@ func (t *Tree) heardFrom(s *seat, n *Note) {
 	if l == nil {
 		return
 	}
-	l.silent = false
+	l.silent, l.seatless = false, nil
 	switch {
 	case n.Kind == Announce:
 		l.told, l.tries, l.retryAt = s.route, 0, 0 // by our acknowledgement

@@ -147,7 +147,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	if missing > 0 {
 		o.Totals.Unavailable += missing
 		o.Totals.UnderReplicated += missing
-		lost := sampleProblems(append(t.lostBySeams(), sum.Lost...))
+		lost := sampleProblems(slices.Concat(sum.Lost, t.lostBySeams()))
 		o.Problems = sampleProblems(slices.Concat(lost, sum.Problems))
 		if missing > len(lost) {
 			o.Problems = append(o.Problems, Problem{Severity: Lost, Text: fmt.Sprintf(
@@ -173,7 +173,7 @@ func (t *Tree) lostBySeams() []Problem {
 		r := row.route
 		bucket, value := seam(r.Span.Start)
 		if len(lost) < a.missing && (a.torn&(1<<bucket) != 0 && a.seams[bucket] == value || runsOn != nil && *runsOn == r.Span.Start) {
-			lost, runsOn = append(lost, lostRange(r)), nil
+			lost, runsOn = append(lost, lostRange(r, nil)), nil
 			if bucket, _ := seam(r.Span.End); a.seams[bucket] == 0 {
 				runsOn = &r.Span.End
 			}

@@ -75,7 +75,7 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 	}
 	for _, l := range s.links {
 		if l.silent {
-			sum.Lost = append(sum.Lost, lostRange(l.route))
+			sum.Lost = append(sum.Lost, lostRange(l.route, l.seatless))
 		}
 	}
 	if entry, settled := s.subtree(); settled && t.top.wants(entry) {
@@ -99,9 +99,14 @@ func (t *Tree) completeStats(s *seat) cluster.RangeStats {
 	return stats
 }
 
-func lostRange(r *cluster.Route) Problem {
+// lostRange speaks of a loss only if every node has said that it has no seat. One that is silent may have all the data.
+func lostRange(r *cluster.Route, seatless []string) Problem {
+	names, advice := nodeNames(r), "and start any whose disk is destroyed with an empty folder"
+	if !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(seatless, name) }) {
+		advice = "which they now lack, or name them to `meterline node forget --accept-loss`"
+	}
 	return Problem{Range: r.ID, Severity: Lost, Text: fmt.Sprintf(
-		"range %s %s is unavailable: none of its seats answers; bring back %s with their data, or else with empty folders, and name them to `meterline node forget --accept-loss`", r.ID, r.Span, strings.Join(nodeNames(r), ", "))}
+		"range %s %s is unavailable: none of its seats answers; bring back %s with their data, %s", r.ID, r.Span, strings.Join(names, ", "), advice)}
 }
 
 func nodeNames(r *cluster.Route) []string {
