@@ -105,6 +105,31 @@ func TestAnExposedDiskBesideOneForgottenNodeNeedsNoMore(t *testing.T) {
 	})
 }
 
+// The partners have forgotten a node that had left, so only the machine that was away has a reading of its earlier disk.
+func TestANewDiskReadsHigherThanOneThatItsPartnersHaveForgotten(t *testing.T) {
+	scriptWithSightings(t, func(w *world) {
+		spare := w.spare()
+		w.holdDice(true)
+		renewed := w.settled(pointsRange).witnesses[0]
+		w.underLoad(func() { w.runFor(2 * sightedWithin) })
+		for _, id := range []cluster.RangeID{cluster.RootRange, pointsRange} {
+			w.replace(id, renewed, spare, false)
+			w.settled(id)
+		}
+		earlier := renewed.node.Seats.Odometer()
+		renewed.stop(true)
+		w.runFor(time.Minute)
+		w.underLoad(func() { w.runFor(sightedWithin) })
+		renewed.disk = vfs.NewMemory()
+		renewed.start()
+		w.runFor(5 * time.Second)
+		w.replace(pointsRange, spare, renewed, false)
+		if w.settled(pointsRange); renewed.node.Seats.Lacks(earlier) {
+			w.failf("the new disk reads %d, and a sighting of the earlier one at %d would write it off", renewed.node.Seats.Odometer(), earlier)
+		}
+	})
+}
+
 func TestABlackoutMakesNoDiskOld(t *testing.T) {
 	scriptWithSightings(t, func(w *world) {
 		stalled := w.settled(pointsRange).keepers[0]

@@ -35,7 +35,7 @@ type Config struct {
 	Copy uint64
 	// Latest is the latest version that the program speaks.
 	Latest format.Version
-	// WallClock is the time of day in nanoseconds. Only retention reads it.
+	// WallClock is the time of day in nanoseconds. Only retention reads it, and a blank disk's odometer.
 	WallClock func() int64
 }
 

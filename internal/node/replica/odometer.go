@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/storage/wal"
@@ -21,11 +22,24 @@ type odometer struct {
 	shown, next, ticket uint64
 	// old means that a partner has seen a higher reading than this start found.
 	old bool
+	// blank means that this start found no trace of a seat, and that none has appended since.
+	blank bool
 }
 
 func openOdometer(log *wal.Log) odometer {
 	group := log.Group(MachineGroup)
-	return odometer{group: group, shown: group.HardState().Commit}
+	blank := !slices.ContainsFunc(log.Groups(), func(g *wal.Group) bool { return len(g.Meta()) > 0 })
+	return odometer{group: group, shown: group.HardState().Commit, blank: blank}
+}
+
+// advance counts an append. A blank disk begins at the time of day in microseconds, which no earlier disk of its node has counted up to.
+// Its partners may have forgotten those, while a machine that is away still has a reading of one.
+func (o *odometer) advance(wallClock func() int64) {
+	next := o.reading() + 1
+	if o.blank {
+		next, o.blank = max(next, uint64(max(0, wallClock()/int64(time.Microsecond)))), false
+	}
+	o.set(next)
 }
 
 func (o *odometer) reading() uint64 { return o.group.HardState().Commit }

@@ -167,7 +167,7 @@ func (s *seat) persist(ready *raft.Ready, responses []*pb.Message) {
 			entries[i] = storedEntry(e)
 		}
 		s.log.Append(entries)
-		s.host.odometer.set(s.host.odometer.reading() + 1)
+		s.host.odometer.advance(s.host.WallClock)
 	}
 	voteStands := true
 	if hard := s.log.HardState(); !raft.IsEmptyHardState(ready.HardState) {
