@@ -30,7 +30,7 @@ func (c *cluster) copyFolders() *cluster {
 // sayMoved has an operator say that the folders of stopped nodes replace their originals.
 func sayMoved(nodes ...*node) {
 	for _, n := range nodes {
-		check(n.t, meterline(n.t, "node", "moved", "--dir", n.dir).is(0, "takes the place of its original"))
+		check(n.t, meterline(n.t, "node", "moved", "--current", "--dir", n.dir).is(0, "takes the place of its original"))
 	}
 }
 

@@ -54,7 +54,7 @@ func TestCopyAtItsOriginalsAddressesServesNobodyUntilItHasMoved(t *testing.T) {
 		check(t, c.command(append([]string{"node", "forget"}, flags...)...).is(1, movedAdvice))
 	}
 	c.nodes[0].awaitLogged(movedAdvice, separateAdvice)
-	check(t, meterline(t, "node", "moved", "--dir", c.nodes[0].dir).is(1, "in use"))
+	check(t, meterline(t, "node", "moved", "--current", "--dir", c.nodes[0].dir).is(1, "in use"))
 
 	kill(c.nodes[:3]...) // which then clear the other two
 	sayMoved(c.nodes[:3]...)
@@ -119,6 +119,9 @@ func TestUpNamesTheCommandsForACopiedFolder(t *testing.T) {
 	}
 	up := func() outcome { return meterline(t, "up", "--dir", dir, "--port", "0", "--", "--no-such-flag") }
 	check(t, up().is(1, "was copied or restored", movedAdvice, separateAdvice))
-	check(t, meterline(t, "node", "moved", "--dir", dir).is(0, "node0 takes the place", "node4 takes the place"))
+	check(t, meterline(t, "node", "moved", "--dir", dir).is(1, "--current", "--old"))
+	check(t, meterline(t, "node", "moved", "--dir", dir, "--current", "--old").is(1, "--current", "--old"))
+	check(t, up().is(1, "was copied or restored"))
+	check(t, meterline(t, "node", "moved", "--current", "--dir", dir).is(0, "node0 takes the place", "node4 takes the place"))
 	check(t, up().is(1, "no-such-flag")) // so it got as far as starting them
 }

@@ -15,7 +15,7 @@ func leaveSnapshot(live *diary) (snapshot string) {
 	kill(old)
 	snapshot = old.dir + ".snapshot"
 	check(c.t, os.CopyFS(snapshot, os.DirFS(old.dir)))
-	check(c.t, meterline(c.t, "node", "moved", "--dir", snapshot).is(0))
+	check(c.t, meterline(c.t, "node", "moved", "--current", "--dir", snapshot).is(0))
 	old.start()
 	eventually(c.t, "the seats to be cleared", func() error { return old.get("/ready").is(http.StatusOK) })
 	kill(c.nodes[1:3]...)

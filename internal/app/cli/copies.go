@@ -20,17 +20,20 @@ const copiedDirUsage = "a copied data `folder`: a node's, or that of meterline u
 
 func movedCommand() *cobra.Command {
 	var dir string
-	var old bool
+	var old, current bool
 	cmd := &cobra.Command{
-		Use:   "moved --dir DIR [--old]",
+		Use:   "moved --dir DIR {--current | --old}",
 		Short: "Say that a copied folder takes the place of its original",
 		Long: `A copied or restored folder counts as a lost disk until its peers clear it, which they can for two of a range's five.
 For more, run this on each while its node is stopped. The original must never be started again.
 
-Without --old you say that the copy has all that the node ever acknowledged: it was made after the node last ran.
+With --current you say that the copy has all that the node ever acknowledged: it was made after the node last ran.
 If that is not so, acknowledged writes can be missing with no mark.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if old == current {
+				return errors.New("give --current if the copy was made after its node last ran, or --old if it is an earlier backup or you are not sure")
+			}
 			return changeFolders(cmd.OutOrStdout(), dir, func(disk vfs.FS) (string, error) {
 				if old {
 					return "takes the place of its original, as an old disk; start its node, and see `meterline status`", node.Moved(disk, true)
@@ -40,6 +43,7 @@ If that is not so, acknowledged writes can be missing with no mark.`,
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", copiedDirUsage)
+	cmd.Flags().BoolVar(&current, "current", false, "the copy was made after the node last ran, so it has all that the node acknowledged")
 	cmd.Flags().BoolVar(&old, "old", false, "the node ran after the copy was made, so it still counts as a lost disk, but a loss can be accepted with it")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	return cmd
@@ -135,7 +139,7 @@ func checkNotCopied(dir string) error {
 		return nil
 	}
 	return fmt.Errorf(`%[1]s was copied or restored, so its nodes would serve nobody; say which it is, and run this again:
-  meterline node moved --dir %[1]q               if it takes the place of its original
+  meterline node moved --dir %[1]q --current     if it takes the place of its original, which has not run since
   meterline node separate --dir %[1]q --as copy  if the original is still in use`, dir)
 }
 

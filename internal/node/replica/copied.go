@@ -12,7 +12,7 @@ import (
 // stays as it was, so that an operator can still say that the folder has only been moved.
 
 // CopyAdvice ends every message about a copied folder that its peers cannot clear.
-const CopyAdvice = "stop each node that is on a copy, and say what its folder is: `meterline node moved --dir DIR` if it was copied after the node last ran, " +
+const CopyAdvice = "stop each node that is on a copy, and say what its folder is: `meterline node moved --current --dir DIR` if it was copied after the node last ran, " +
 	"`meterline node moved --old --dir DIR` if it is an earlier backup, or `meterline node separate --dir DIR --as LABEL` if the original is still in use"
 
 func (s *seat) isCopy() bool {
