@@ -131,6 +131,17 @@ func TestSettingAPeriodCancelsAChangeThatAProxyHolds(t *testing.T) {
 	check(t, n.get("/v1/retention").is(http.StatusOK, "off"))
 }
 
+func TestReadingThePeriodCancelsAChangeThatAProxyHolds(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.settle()
+	n := c.nodes[0]
+	heldUp := n.agree(http.MethodPut, "/v1/retention?period=1h")
+	check(t, c.command("retention").is(0, "off"))
+	late, _ := n.send(http.MethodPut, heldUp, "")
+	check(t, late.is(http.StatusConflict, "nothing has changed"))
+	check(t, n.get("/v1/retention").is(http.StatusOK, "off"))
+}
+
 func TestAReaderThatMayNotWriteLeavesAChangeAlone(t *testing.T) {
 	c, _ := startSecured(t)
 	check(t, c.stalled(true, shorten, func() {

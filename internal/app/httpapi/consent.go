@@ -17,6 +17,8 @@ type act struct {
 	// count is nil if it removes no points.
 	count   func(context.Context) (int64, error)
 	prepare func(context.Context) (client.Prepared, error)
+	// offer, if set, comes before the preparation of a question.
+	offer func(context.Context) error
 }
 
 // consent is the value of yes. It has the time of the question, since a bound such as now-1h must mean the same in the answer.
@@ -74,7 +76,7 @@ func (a act) do(ctx context.Context, fence string) error {
 	if err != nil {
 		return err
 	}
-	if prepared.Fence != fence {
+	if prepared.Fence != fence || prepared.Settled {
 		return client.ErrOvertaken
 	}
 	return prepared.Do(ctx)
@@ -86,6 +88,9 @@ func (a act) ask(ctx context.Context, w http.ResponseWriter, now time.Time, outc
 	var err error
 	if a.count != nil {
 		points, err = a.count(ctx)
+	}
+	if err == nil && a.offer != nil {
+		err = a.offer(ctx)
 	}
 	if err == nil {
 		// This comes last, as the writes that would void it wait only briefly.

@@ -55,6 +55,7 @@ func (a *API) putRetention(w http.ResponseWriter, r *http.Request) {
 	actOnConsent(w, r, f.Get("yes"), func(now time.Time) (act, error) {
 		return act{
 			count: func(ctx context.Context) (int64, error) { return a.config.Client.Expiring(ctx, period) },
+			offer: a.config.Client.OfferRetention,
 			prepare: func(ctx context.Context) (client.Prepared, error) {
 				return a.config.Client.PrepareRetention(ctx, period, now)
 			},

@@ -24,6 +24,8 @@ type Prepared struct {
 	// Fence is the same for two preparations of one act only if, between them, no point that it
 	// would remove was written and the setting that it would replace was not changed.
 	Fence string
+	// Settled means that the retention has no open claim, so that reading it would not void the Fence. See OfferRetention.
+	Settled bool
 
 	do func(context.Context) error
 }
@@ -61,7 +63,7 @@ func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at 
 	if err != nil {
 		return Prepared{}, unfinished{route.ErrRefused, "the retention is unchanged", err}
 	}
-	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed), tickets), do: func(ctx context.Context) error {
+	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed, state.Version), tickets), Settled: !state.Changing, do: func(ctx context.Context) error {
 		return c.changeRetention(ctx, period, at, func(ctx context.Context, log setting.Log, value string) error {
 			return replaceOnce(ctx, log, state, value)
 		})
@@ -89,6 +91,17 @@ func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error
 		defer cancel()
 		return replaceOnce(ctx, log, state, value)
 	}}, nil
+}
+
+// OfferRetention is for nodes, and no part of the public interface. It comes before a Fence is handed out, and leaves a claim on the setting.
+// Whoever then settles the setting by reading it shuts that out, and so voids the Fence, though its request has yet to arrive.
+func (c *Client) OfferRetention(ctx context.Context) error {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	if err := setting.Offer(ctx, c.remote.Setting(retentionSetting)); err != nil {
+		return unfinished{route.ErrRefused, "the retention is unchanged", err}
+	}
+	return nil
 }
 
 func replaceOnce(ctx context.Context, log setting.Log, read setting.State, value string) error {

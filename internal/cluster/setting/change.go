@@ -84,6 +84,16 @@ func Claim(ctx context.Context, log Log, read State) (version int64, err error) 
 	return version, err
 }
 
+// Offer leaves a claim open, unless there is one, so that the next Settle changes Claimed.
+// It takes no time of day, since no change may follow, and a wrong clock would raise every later version.
+func Offer(ctx context.Context, log Log) error {
+	state, err := Get(ctx, log)
+	if err != nil || state.Changing {
+		return err
+	}
+	return log.Add(ctx, Entry{-(state.Claimed + 1), "offer"})
+}
+
 // Settle returns a state that no earlier claim can alter. It shuts out a change that does not end in a moment.
 func Settle(ctx context.Context, log Log) (State, error) {
 	state, err := Get(ctx, log)
