@@ -276,3 +276,24 @@ func TestAnExplanationCountsEveryScan(t *testing.T) {
 		mu.Unlock()
 	}
 }
+
+func TestAStrictPlanFailsWhereverItsArithmeticOverflows(t *testing.T) {
+	f, c := start(t, 5)
+	for _, feeder := range []string{"1", "2"} {
+		for channel, values := range map[string][]float64{"in a block": {1e308, 1e308}, "across ranges": {1e308}, "stored": {1, math.Inf(1)}} {
+			f.loadEvery(keys.Series{Feeder: feeder, Meter: feeder, Channel: channel}, planDay, time.Minute, len(values), func(i int) float64 { return values[i] })
+		}
+	}
+	f.Split(keys.Meter("2", "2").Start)
+	sum, square := plan.Measure{Op: plan.Sum}, plan.Measure{Op: plan.Count, Of: plan.Figure(0).Times(plan.Figure(0))}
+	for channel, want := range map[string]error{"in a block": plan.ErrOutOfRange, "across ranges": plan.ErrOutOfRange, "stored": nil} {
+		for _, measure := range []plan.Measure{sum, square} {
+			none := plan.Condition{{{Of: plan.Figure(0), In: plan.Below(0)}}}
+			p := &plan.Plan{Select: everything(), Strict: true, Groups: []plan.Group{{Measures: []plan.Measure{measure}, Having: none}}}
+			p.Select.Channels = []string{channel}
+			if _, _, err := runPlan(t, c, p); !errors.Is(err, want) {
+				t.Errorf("%s, %v: got %v", channel, measure, err)
+			}
+		}
+	}
+}

@@ -103,3 +103,38 @@ func TestATokensLimitsHoldAtEveryDoor(t *testing.T) {
 	limit("querys=1")
 	hangUp([]*node{g}, notReloaded)
 }
+
+func TestOneTokensSessionsLeaveRoomForOthers(t *testing.T) {
+	c, visitor := startSecured(t)
+	const alice, connections = "mtl_alices", 2048
+	c.setNodeFile("tokens.sha256", secret(t, c.secrets, "node", "tokens.sha256"), fmt.Sprintf("read %x alice", sha256.Sum256([]byte(alice))))
+	g := c.startGateway(visitor, "--credentials", filepath.Join(c.secrets, "node"), "--memory", "512MiB")
+	logIn := func(token string) (*pgx.Conn, error) {
+		db, err := pgx.Connect(t.Context(), fmt.Sprintf("postgresql://any:%s@%s/meterline?sslmode=require", token, g.addr))
+		if err == nil {
+			t.Cleanup(func() { db.PgConn().Conn().Close() })
+		}
+		return db, err
+	}
+	untilRefused := func(most int, try func(i int) error) (err error) {
+		for i := 0; i < most && err == nil; i++ {
+			err = try(i)
+		}
+		return err
+	}
+	prepare := func(token string, count int) error {
+		db, err := logIn(token)
+		check(t, err)
+		return untilRefused(count, func(i int) error {
+			_, err := db.Prepare(t.Context(), fmt.Sprint("s", i), "select '"+strings.Repeat("x", 4000)+"'")
+			return err
+		})
+	}
+
+	check(t, failsWith(prepare(alice, 1000), "53000"))
+	check(t, failsWith(untilRefused(connections, func(int) error {
+		_, err := logIn(alice)
+		return err
+	}), "53300"))
+	check(t, prepare(secret(t, c.secrets, "read", "token"), 50))
+}

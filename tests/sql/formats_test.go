@@ -71,3 +71,18 @@ func TestAnErrorAfterTheFirstRowsBreaksTheAnswer(t *testing.T) {
 		response.Body.Close()
 	}
 }
+
+func TestNoFormatTurnsAValueIntoAnother(t *testing.T) {
+	const odd = "select 'infinity'::timestamptz a, '-infinity'::date b, 230.1::real c, 1e400 d"
+	huge := "1" + strings.Repeat("0", 400)
+	equal(t, post(t, http.StatusOK, "csv", odd), "a,b,c,d\ninfinity,-infinity,230.1,"+huge+"\n")
+	equal(t, post(t, http.StatusOK, "json", odd), `{"rows":[
+{"a":"infinity","b":"-infinity","c":230.1,"d":`+huge+`}
+],"partial":false}
+`)
+	for _, format := range []string{"arrow", "parquet"} {
+		for _, text := range []string{"select 'infinity'::date", "select '-infinity'::timestamp", "select 1e400"} {
+			post(t, http.StatusBadRequest, format, text)
+		}
+	}
+}

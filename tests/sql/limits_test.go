@@ -37,6 +37,9 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"select 0.1::float8 ^ 2":                                      "power",
 		"select date 'J2461043'":                                      "not supported",
 		"select interval '1 day 1 day'":                               "invalid",
+		"select time '12:30PM-08:00'":                                 "not supported",
+		"select interval '-59:1:1.5 1.5 day'":                         "not supported",
+		"prepare p as select $1, $1 + 1":                              "inconsistent types",
 		"select sqrt(2.0)":                                            "sqrt(numeric)",
 		"select (1, 2)":                                               "ROW",
 		`select 'a' collate "en_US"`:                                  "en_US",
@@ -106,5 +109,20 @@ func TestPreparedStatementsAreBoundedAndGivenBack(t *testing.T) {
 	ask(t, us, "deallocate all", false)
 	if second := fill(); first == 0 || first == 100 || second != first {
 		t.Errorf("%d fitted, and then %d", first, second)
+	}
+}
+
+func TestSavepointsAreCountedWithWhatASessionKeeps(t *testing.T) {
+	us := connect(t, ours)
+	for count := 0; count < 1000; count++ {
+		if _, err := us.Prepare(t.Context(), fmt.Sprint("s", count), "select '"+strings.Repeat("x", 4000)+"'", nil); err != nil {
+			break
+		}
+	}
+	if got := ask(t, us, "begin;"+strings.Repeat("savepoint a;", 500), false); got.failure == nil || !strings.Contains(got.failure.Message, "64 MiB") {
+		t.Errorf("a full session took 500 savepoints: %v", got.failure)
+	}
+	if got := ask(t, us, "rollback; begin; savepoint a; rollback", false); got.failure != nil {
+		t.Errorf("they were not given back: %v", got.failure)
 	}
 }

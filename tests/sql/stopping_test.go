@@ -95,3 +95,11 @@ func TestATimedOutStatementIsNotToBeRepeated(t *testing.T) {
 		t.Errorf("got %d", status)
 	}
 }
+
+func TestAStatementEndsWithItsClient(t *testing.T) {
+	us := connect(t, ours)
+	us.Exec(t.Context(), slowStatements[0]+" -- forsaken")
+	awaitListed(t, "forsaken", true)
+	check(t, us.Conn().Close())
+	awaitListed(t, "forsaken", false)
+}

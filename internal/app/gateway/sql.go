@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 
-	"golang.org/x/sync/semaphore"
-
 	"meterline/client"
 	"meterline/internal/app/httpapi"
 	"meterline/internal/base/admission"
@@ -18,10 +16,9 @@ import (
 // postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
 func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget) *pgwire.Server {
 	return &pgwire.Server{
-		Session: session.Config{Engine: render.Engine(db), Room: semaphore.NewWeighted(int64(memory) / 8), Admit: func(ctx context.Context, statement string, work func(context.Context) error) error {
-			return api.Query(ctx, statement, work)
-		}},
-		TLS: forPostgres(listen),
+		Session:  session.Config{Engine: render.Engine(db), Room: session.NewRoom(int(memory) / 8), Admit: api.Query},
+		Sessions: session.NewRoom(memory.Connections() - memory.Connections()/8), // the rest is for HTTP
+		TLS:      forPostgres(listen),
 		Login: func(ctx context.Context, token string) (context.Context, error) {
 			return guard.Login(ctx, token, auth.Read)
 		},

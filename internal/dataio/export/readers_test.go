@@ -3,7 +3,12 @@ package export
 import (
 	"bytes"
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -18,6 +23,32 @@ func TestFailedCSVEndsInACellTooLongForPython(t *testing.T) {
 	w.Fail(errors.New("lost"))
 	if cell := out.Len() - bytes.LastIndexByte(out.Bytes(), '"') - 1; cell <= 131072 {
 		t.Errorf("the unclosed cell has %d bytes", cell)
+	}
+}
+
+func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
+	python, dir := os.Getenv("METERLINE_TEST_PYTHON"), t.TempDir()
+	if python == "" {
+		t.Skip("set METERLINE_TEST_PYTHON to a Python with pyarrow, polars, duckdb and pandas")
+	}
+	text, number := Field{"a", TextKind}, Field{"b", IntegerKind}
+	for name, fields := range map[string][]Field{"text": {text}, "number": {number}, "three": {text, number, {"c", TextKind}}} {
+		for length, word := range map[string]string{"short": "x", "long": strings.Repeat("x", 1000)} { // readers guess a format from the first rows
+			var out bytes.Buffer
+			w, cells := NewResult(&out, CSV, fields, time.UTC), []Cell{{Text: word}, {Int: 7}, {Text: word}}
+			for out.Len() == 0 {
+				if err := w.Write(cells[:len(fields)]); err != nil {
+					t.Fatal(err)
+				}
+			}
+			w.Fail(errors.New("lost"))
+			if err := os.WriteFile(filepath.Join(dir, name+"-"+length+".csv"), out.Bytes(), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if output, err := exec.CommandContext(t.Context(), python, "testdata/failed.py", dir).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	BoolKind                // Int, 0 or 1
 	FloatKind               // Float
 	DecimalKind             // Text in the text formats, and Float in the others
-	InstantKind             // Int, in microseconds since 1970
+	InstantKind             // Int, in microseconds since 1970; or in the text formats Text, if it has a word such as "infinity"
 	LocalKind               // the same, on a clock with no zone
 	DateKind                // the same, at midnight
 )
@@ -123,6 +123,9 @@ func (w *textResult) appendPlain(row []byte, kind Kind, c Cell) []byte {
 	}
 	if w.format == JSON {
 		quote = `"`
+	}
+	if c.Text != "" {
+		return append(row, quote+c.Text+quote...)
 	}
 	return append(at.AppendFormat(append(row, quote...), layout), quote...)
 }

@@ -170,7 +170,7 @@ func (s *sheet) Fail(reason error) {
 	case JSON:
 		s.out.spoil(jsonSyntax{}.failure(reason))
 	case CSV:
-		s.out.spoil(csvSyntax{}.failure(reason))
+		s.out.spoil(failedCSV(reason, len(s.columns)))
 	default:
 		s.out.spoil([]byte("ERROR: this answer is cut short\n"))
 	}

@@ -218,12 +218,18 @@ func (csvSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
 	return dst
 }
 
-// failure opens a quote and never closes it, which most CSV readers refuse. Python's csv module
-// takes that, but not a cell this long. The words come on both sides, for whoever looks at either end.
-func (csvSyntax) failure(reason error) []byte {
-	const pythonCellLimit = 128 << 10
-	words := "ERROR: this answer is cut short: " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
-	return []byte(`"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
+func (c csvSyntax) failure(reason error) []byte {
+	return failedCSV(reason, strings.Count(c.opening(), ",")+1)
+}
+
+// failedCSV has a fault for each kind of reader. A row has a cell too many and, for those that parse only chosen
+// columns, a byte in each that is not UTF-8. Then a quote never closes, on a cell too long for Python's csv module.
+// The words come on both sides of that, for whoever looks at either end.
+func failedCSV(reason error, columns int) []byte {
+	const mark, pythonCellLimit = "ERROR: this answer is cut short", 128 << 10
+	row := mark + " \xff" + strings.Repeat(",ERROR \xff", columns) + "\n"
+	words := mark + ": " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
+	return []byte(row + `"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
 }
 
 type jsonSyntax struct{ ahead bool }

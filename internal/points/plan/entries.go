@@ -20,6 +20,8 @@ const (
 	rowsEntry
 	// groupsEntry, plus the number of a stage, is one lane of that stage's unfinished groups.
 	groupsEntry
+	// outOfRangeEntry says that the frame's arithmetic has overflowed or underflowed. Its key is empty.
+	outOfRangeEntry = groupsEntry + MaxSteps
 )
 
 var errEntry = errors.New("a keeper's groups are malformed")

@@ -62,7 +62,9 @@ func (e Expr) with(other Expr, kind TermKind) Expr {
 }
 
 // Eval computes a checked expression.
-func (e Expr) Eval(figures []float64) float64 {
+func (e Expr) Eval(figures []float64) float64 { return e.eval(figures, new(arithmetic)) }
+
+func (e Expr) eval(figures []float64, by *arithmetic) float64 {
 	if len(e) == 0 {
 		return figures[0]
 	}
@@ -82,10 +84,24 @@ func (e Expr) Eval(figures []float64) float64 {
 		case TermAbs:
 			stack[top] = math.Abs(stack[top])
 		default:
-			stack[top-1], stack = term.Kind.apply(stack[top-1], stack[top]), stack[:top]
+			stack[top-1], stack = by.apply(term.Kind, stack[top-1], stack[top]), stack[:top]
 		}
 	}
 	return NotNull(stack[0])
+}
+
+// arithmetic is IEEE 754's, and notes what PostgreSQL's would fail at.
+type arithmetic struct {
+	// outOfRange says that a result was infinite or zero only for lack of digits.
+	outOfRange bool
+}
+
+func (by *arithmetic) apply(k TermKind, a, b float64) float64 {
+	x := k.apply(a, b)
+	if (math.IsInf(x, 0) || x == 0 && k >= TermTimes) && a != 0 && b != 0 && !math.IsInf(a, 0) && !math.IsInf(b, 0) {
+		by.outOfRange = true
+	}
+	return x
 }
 
 func (k TermKind) apply(a, b float64) float64 {
@@ -121,11 +137,13 @@ type Test struct {
 }
 
 // Holds reports whether a row passes a checked condition.
-func (c Condition) Holds(figures []float64) bool {
+func (c Condition) Holds(figures []float64) bool { return c.holds(figures, new(arithmetic)) }
+
+func (c Condition) holds(figures []float64, by *arithmetic) bool {
 clauses:
 	for _, clause := range c {
 		for i := range clause {
-			if x := clause[i].Of.Eval(figures); !IsNull(x) && clause[i].In.Has(x) {
+			if x := clause[i].Of.eval(figures, by); !IsNull(x) && clause[i].In.Has(x) {
 				continue clauses
 			}
 		}

@@ -148,7 +148,7 @@ func (k *keeper) addSummaries() bool {
 		if row := &k.summaries[at]; k.Filter.shareOf(&row.Summary) == allValues {
 			g := k.firstLane().group(s.rowTime(row.Start))
 			for i := range s.Measures {
-				s.Measures[i].addSummary(&g.cells[i], &row.Summary)
+				s.Measures[i].addSummary(&g.cells[i], &row.Summary, s.arithmetic)
 			}
 		}
 	}
@@ -204,6 +204,8 @@ func (k *keeper) End(end keys.Key) []byte {
 	for i := range k.stages {
 		k.out = k.appendGroups(k.out, i, nil, &k.stages[i].far)
 	}
-	k.out = k.top.appendUnsent(k.out)
+	if k.out = k.top.appendUnsent(k.out); k.outOfRange {
+		k.out, k.outOfRange = appendCounted(append(k.out, outOfRangeEntry), Keys(0).appendOf(nil, nil)), false
+	}
 	return k.out
 }

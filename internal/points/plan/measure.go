@@ -15,14 +15,14 @@ type cell struct {
 }
 
 // include adds the figures of another cell.
-func (c *cell) include(op Op, other cell) {
+func (c *cell) include(op Op, other cell, by *arithmetic) {
 	switch {
 	case other.count == 0:
 		return
 	case c.count == 0, (op == Min || op == Earliest) && Compare(other.value, c.value) < 0, (op == Max || op == Newest) && Compare(other.value, c.value) > 0:
 		c.value = other.value
 	case op == Sum || op == Mean:
-		c.value += other.value
+		c.value = by.apply(TermPlus, c.value, other.value)
 	}
 	c.count += other.count
 }
@@ -58,7 +58,7 @@ func (s *stage) shareTallies() {
 func (s *stage) addRow(g group, time int64, figures []float64) {
 	for i := range s.Measures {
 		if s.counted[i] {
-			s.addFigure(g, i, time, s.Measures[i].Of.Eval(figures))
+			s.addFigure(g, i, time, s.Measures[i].Of.eval(figures, s.arithmetic))
 		}
 	}
 }
@@ -69,9 +69,9 @@ func (s *stage) addFigure(g group, i int, at int64, x float64) {
 	case m.isPercentile():
 		g.tallies[s.tallies[i]].add(x, 1)
 	case m.isOfTimes():
-		g.cells[i].include(m.Op, cell{1, float64(time.Unix(0, at).UnixMicro())})
+		g.cells[i].include(m.Op, cell{1, float64(time.Unix(0, at).UnixMicro())}, s.arithmetic)
 	default:
-		g.cells[i].include(m.Op, cell{1, x})
+		g.cells[i].include(m.Op, cell{1, x}, s.arithmetic)
 	}
 }
 
@@ -88,10 +88,10 @@ func (s *stage) addValues(g group, times []int64, values []float64) {
 		case m.isPlain() && m.isPercentile() && !m.Where.Only:
 			g.tallies[s.tallies[i]].addAll(values)
 		case m.isPlain() && !m.isPercentile() && !math.IsNaN(summary.Min) && m.Where.shareOf(&summary) != someValues:
-			m.addSummary(&g.cells[i], &summary)
+			m.addSummary(&g.cells[i], &summary, s.arithmetic)
 		default:
 			for at, value := range values {
-				s.addFigure(g, i, times[at], m.Of.Eval([]float64{NotNull(value)}))
+				s.addFigure(g, i, times[at], m.Of.eval([]float64{NotNull(value)}, s.arithmetic))
 			}
 		}
 	}
@@ -103,7 +103,7 @@ func (s *stage) takesSummaries() bool {
 }
 
 // addSummary takes that of some readings, which must be all in Where or all outside.
-func (m *Measure) addSummary(c *cell, s *block.Summary) {
+func (m *Measure) addSummary(c *cell, s *block.Summary, by *arithmetic) {
 	if m.Where.Only && m.Where.shareOf(s) == noValues {
 		return
 	}
@@ -113,8 +113,12 @@ func (m *Measure) addSummary(c *cell, s *block.Summary) {
 		value = s.Min
 	case Max:
 		value = s.Max
+	case Sum, Mean:
+		if extremes := s.Min/2 + s.Max/2; !(math.Abs(value) <= math.MaxFloat64) && Compare(value, extremes) != 0 { // no reading explains it
+			by.outOfRange = true
+		}
 	}
-	c.include(m.Op, cell{int64(s.Count), value})
+	c.include(m.Op, cell{int64(s.Count), value}, by)
 }
 
 func (s *stage) appendFigures(figures []float64, g group) []float64 {

@@ -16,6 +16,9 @@ const DefaultMaxBytes = 256 << 20
 // ErrTooLarge ends a plan that would hold more than its MaxBytes.
 var ErrTooLarge = errors.New("the query's groups take too much memory")
 
+// ErrOutOfRange ends a Strict plan.
+var ErrOutOfRange = errors.New("value out of range: overflow or underflow")
+
 // Merger is the caller's half of a plan's steps, for one read of its source.
 type Merger struct {
 	pipeline
@@ -24,6 +27,7 @@ type Merger struct {
 	// inOrder says that all it is given comes in key order.
 	inOrder  bool
 	maxBytes int
+	strict   bool
 	// width is how many figures the answer's rows have.
 	width int
 	// floor, if set, is a bar by which rows were left out before it began.
@@ -42,7 +46,7 @@ type Merger struct {
 // NewMerger takes a plan's steps. shared has the meters, each under all its feeders, that may be on several of those selected.
 // inOrder says that keepers take the first step on all of the source.
 func NewMerger(p *Plan, steps Steps, shared digest.SeriesSet, inOrder bool) *Merger {
-	m := &Merger{sent: digest.Steps{Shared: shared}, inOrder: inOrder, maxBytes: cmp.Or(p.MaxBytes, DefaultMaxBytes), width: p.Source.Figures()}
+	m := &Merger{sent: digest.Steps{Shared: shared}, inOrder: inOrder, strict: p.Strict, maxBytes: cmp.Or(p.MaxBytes, DefaultMaxBytes), width: p.Source.Figures()}
 	if m.init(&steps, m); len(steps.Groups) > 0 {
 		m.width = len(steps.Groups[len(steps.Groups)-1].Measures)
 	}
@@ -65,7 +69,7 @@ func (m *Merger) KeepTop(rows int) {
 // Anew returns an empty Merger, which may be given some of what keepers sent to this one. Its Top may then fall short.
 func (m *Merger) Anew() *Merger {
 	m.top.trim()
-	next := &Merger{sent: m.sent, inOrder: m.inOrder, maxBytes: m.maxBytes, width: m.width, floor: m.top.bar}
+	next := &Merger{sent: m.sent, inOrder: m.inOrder, strict: m.strict, maxBytes: m.maxBytes, width: m.width, floor: m.top.bar}
 	steps := *m.Steps
 	steps.Bar = nil
 	next.init(&steps, next)
@@ -114,6 +118,8 @@ func (m *Merger) AddEntries(payload []byte) error {
 		whole := e.rest
 		switch kind, series := e.head(); {
 		case e.bad:
+		case kind == outOfRangeEntry:
+			m.outOfRange = true
 		case kind >= groupsEntry:
 			m.addGroups(e, kind-groupsEntry, series)
 		case kind == readingsEntry:
@@ -161,7 +167,7 @@ func (m *Merger) addGroups(e *entries, i int, key []byte) {
 			if c.count > 0 && measure.Op != Count {
 				c.value = e.float()
 			}
-			cells[at].include(measure.Op, c)
+			cells[at].include(measure.Op, c, s.arithmetic)
 		}
 	}
 	for _, time := range m.times {
@@ -206,6 +212,9 @@ func (m *Merger) Ready() int { return len(m.out) - m.given }
 
 // Next moves to the next of the finished rows, if any are ready.
 func (m *Merger) Next() bool {
+	if m.strict && m.outOfRange {
+		m.err = ErrOutOfRange
+	}
 	if m.Ready() == 0 || m.err != nil {
 		m.out, m.given = m.out[:0], 0
 		return false

@@ -19,6 +19,7 @@ type pipeline struct {
 	stages []stage
 	top    ranking
 	half   half
+	arithmetic
 	// out has the entries that no step here can take further.
 	out []byte
 	// series is the last that was entered, if that was at its full depth.
@@ -39,6 +40,7 @@ type half interface {
 // stage is one Grouping at work.
 type stage struct {
 	*Grouping
+	arithmetic *arithmetic
 	// by has those of By that the earlier stages have left, and depth is its depth.
 	by    Keys
 	depth int
@@ -62,12 +64,12 @@ type stage struct {
 
 func (p *pipeline) init(steps *Steps, h half) {
 	p.Steps, p.half, p.stages = steps, h, make([]stage, len(steps.Groups))
-	p.top = ranking{Top: steps.Top, bar: steps.Bar}
+	p.top = ranking{Top: steps.Top, bar: steps.Bar, arithmetic: &p.arithmetic}
 	by := Series
 	for i := range p.stages {
 		g := &steps.Groups[i]
 		by &= g.By
-		p.stages[i] = stage{Grouping: g, by: by, depth: by.depth(), waits: by.depth() == 0}
+		p.stages[i] = stage{Grouping: g, arithmetic: &p.arithmetic, by: by, depth: by.depth(), waits: by.depth() == 0}
 		p.stages[i].shareTallies()
 	}
 }
@@ -198,7 +200,7 @@ func (p *pipeline) finish(i int, t *table) {
 		s.times, s.figures = s.times[:0], s.figures[:0]
 		for at := range l.inOrder() {
 			row := len(s.figures)
-			if s.figures = s.appendFigures(s.figures, l.at(at)); s.Having.Holds(s.figures[row:]) {
+			if s.figures = s.appendFigures(s.figures, l.at(at)); s.Having.holds(s.figures[row:], s.arithmetic) {
 				s.times = append(s.times, l.times[at])
 			} else {
 				s.figures = s.figures[:row]

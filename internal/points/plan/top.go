@@ -19,7 +19,8 @@ const rankedBytes = 128
 // ranking keeps the rows that may be among the top.
 type ranking struct {
 	Top
-	rows []ranked
+	arithmetic *arithmetic
+	rows       []ranked
 	// bar, if set, is a row that K-1 others beat. It is replaced, and never changed.
 	bar *Rank
 	// trimmed is how many rows the last trim left.
@@ -61,7 +62,7 @@ func (r *ranking) admits(rank *Rank) bool {
 }
 
 func (r *ranking) offer(series []byte, time int64, figures []float64) {
-	by := r.By.Eval(figures)
+	by := r.By.eval(figures, r.arithmetic)
 	if !r.admits(&Rank{by, series, time}) {
 		return
 	}

@@ -76,6 +76,12 @@ type Frame struct {
 // NewConstant returns a constant.
 func NewConstant(t value.Type, v value.Value) *Expr { return &Expr{Type: t, Value: v} }
 
+// NewLiteral returns a constant whose Size grows with the work of comparing or printing it.
+func NewLiteral(t value.Type, v value.Value) *Expr {
+	const termBytes = 1 << 10
+	return &Expr{Type: t, Value: v, below: value.Bytes(v) / termBytes}
+}
+
 // Truth returns TRUE or FALSE.
 func Truth(b bool) *Expr { return NewConstant(value.Bool, value.OfBool(b)) }
 
@@ -116,8 +122,13 @@ func (e Expr) With(args ...*Expr) *Expr {
 	return &e
 }
 
-// Size counts its terms, and a shared one each time.
-func (e *Expr) Size() int { return 1 + e.below }
+// Size counts its terms and those of its subqueries, and a shared one each time.
+func (e *Expr) Size() int {
+	if e.Query != nil {
+		return 1 + e.below + e.Query.Terms
+	}
+	return 1 + e.below
+}
 
 // Map returns a copy with each argument changed.
 func (e *Expr) Map(change func(*Expr) *Expr) *Expr {

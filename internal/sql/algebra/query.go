@@ -15,6 +15,8 @@ type Query struct {
 	Columns []value.Column
 	// Correlated is set on a subquery that uses the rows around it.
 	Correlated bool
+	// Terms is the size of a subquery.
+	Terms int
 }
 
 // Source is one of the types below.

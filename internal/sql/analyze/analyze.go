@@ -27,15 +27,17 @@ type analyzer struct {
 	env        *value.Env
 	parameters []value.Type
 	terms      int
+	// prepaid is the part of terms that the subqueries of unfinished expressions have spent.
+	prepaid int
 	// scans counts the reads of the cluster so far.
 	scans int
 }
 
-// Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all, and its size.
-func Select(statement syntax.Node, parameters []value.Type, env *value.Env) (q *algebra.Query, all []value.Type, terms int) {
+// Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all.
+func Select(statement syntax.Node, parameters []value.Type, env *value.Env) (q *algebra.Query, all []value.Type) {
 	a := &analyzer{env: env, parameters: slices.Clone(parameters)}
 	q = (&scope{analyzer: a}).query(statement)
-	return q, a.parameters, a.terms
+	return q, a.parameters
 }
 
 // Arguments returns the query whose one row is the arguments of EXECUTE.
@@ -64,6 +66,14 @@ func (a *analyzer) spend(terms int) {
 	if a.terms += terms; a.terms > MaxTerms {
 		panic(sqlerr.New(sqlerr.TooComplex, "the statement has more than the limit of %d terms", MaxTerms))
 	}
+	const termBytes = 192
+	a.keep(termBytes * terms)
+}
+
+// keep pays for making and holding so many bytes.
+func (a *analyzer) keep(bytes int) {
+	a.env.Budget.Step(bytes)
+	a.env.Budget.Hold(bytes)
 }
 
 // scope is what names can mean in one SELECT.

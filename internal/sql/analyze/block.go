@@ -112,16 +112,16 @@ func (b *block) clauses(n node) {
 		b.having = b.expect(noWindow(b.whole(n.Get("havingClause")), "HAVING"), value.Bool, "HAVING")
 	}
 	for _, by := range n.List("sortClause") {
-		b.order = append(b.order, sortKey(by, place(&b.outputs, b.item(by.Get("node"), "ORDER BY")), 0))
+		b.order = append(b.order, sortKey(by, b.place(&b.outputs, b.item(by.Get("node"), "ORDER BY")), 0))
 	}
 	for _, by := range n.List("groupClause") {
 		switch {
 		case isRow(by) && by.Text("row_format") == "COERCE_IMPLICIT_CAST":
 			for _, field := range by.List("args") {
-				place(&b.keys, rowWise(b.item(field, "GROUP BY"), "GROUP BY"))
+				b.place(&b.keys, rowWise(b.item(field, "GROUP BY"), "GROUP BY"))
 			}
 		case by.Kind != "GroupingSet":
-			place(&b.keys, rowWise(b.item(by, "GROUP BY"), "GROUP BY"))
+			b.place(&b.keys, rowWise(b.item(by, "GROUP BY"), "GROUP BY"))
 		case by.Text("kind") == "GROUPING_SET_EMPTY":
 			b.having = cmp.Or(b.having, algebra.Truth(true))
 		default:
@@ -130,7 +130,7 @@ func (b *block) clauses(n node) {
 	}
 	for _, on := range n.List("distinctClause") {
 		if b.distinct = on.Kind == ""; !b.distinct {
-			b.distinctOn = append(b.distinctOn, place(&b.outputs, b.item(on, "DISTINCT ON")))
+			b.distinctOn = append(b.distinctOn, b.place(&b.outputs, b.item(on, "DISTINCT ON")))
 		}
 	}
 	if n.Text("limitOption") == "LIMIT_OPTION_WITH_TIES" {
@@ -209,12 +209,13 @@ func (b *block) group() (width int) {
 	var aggregates []*expr
 	var lift func(*expr) *expr
 	lift = func(e *expr) *expr {
+		b.env.Budget.Step(len(b.keys))
 		switch key := slices.IndexFunc(b.keys, e.Equal); {
 		case e.Kind == algebra.Constant:
 		case key >= 0:
 			return e.At(key)
 		case e.Kind == algebra.Aggregate:
-			return e.At(len(b.keys) + place(&aggregates, e))
+			return e.At(len(b.keys) + b.place(&aggregates, e))
 		case e.Kind == algebra.Column && e.Up == 0:
 			panic(sqlerr.New(sqlerr.Grouping, `column "%s.%s" must appear in the GROUP BY clause or be used in an aggregate function`, b.columns[e.Index].table, e.Name))
 		case e.Correlated():
@@ -236,7 +237,7 @@ func (b *block) number(width int) {
 	var lift func(*expr) *expr
 	lift = func(e *expr) *expr {
 		if e.Kind == algebra.Window {
-			return e.At(width + place(&windows, e))
+			return e.At(width + b.place(&windows, e))
 		}
 		return e.Map(lift)
 	}

@@ -127,7 +127,7 @@ func (s *scope) aggregate(name string, n node, args []*expr) *expr {
 		sorted = e.Args[1:]
 	}
 	for i, by := range algebra.Map(sorted, s.settle) {
-		over.Keys = append(over.Keys, sortKey(order[i], place(&all, by), by.Type))
+		over.Keys = append(over.Keys, sortKey(order[i], s.place(&all, by), by.Type))
 	}
 	if over.Distinct && len(all) > 1+len(args) {
 		panic(sqlerr.New(sqlerr.BadReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"))
@@ -153,7 +153,8 @@ func sortKey(by node, index int, t value.Type) algebra.SortKey {
 }
 
 // place returns where an expression is in a list, to which it adds it if need be.
-func place(list *[]*expr, e *expr) int {
+func (a *analyzer) place(list *[]*expr, e *expr) int {
+	a.env.Budget.Step(len(*list) + e.Size())
 	if i := slices.IndexFunc(*list, e.Equal); i >= 0 {
 		return i
 	}

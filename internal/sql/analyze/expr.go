@@ -12,8 +12,10 @@ import (
 
 // whole analyzes an expression that is no part of another.
 func (s *scope) whole(n node) *expr {
+	before := s.prepaid
 	e := s.expr(n)
-	s.spend(e.Size())
+	s.spend(max(e.Size()-(s.prepaid-before), 1))
+	s.prepaid = before
 	return e
 }
 
@@ -38,7 +40,7 @@ func (s *scope) exprs(list []node) []*expr { return algebra.Map(list, s.expr) }
 
 func (s *scope) expr(n node) *expr {
 	e := s.term(n)
-	if e.Size() > MaxTerms {
+	if s.env.Budget.Step(e.Size()); e.Size() > MaxTerms {
 		s.spend(e.Size())
 	}
 	return e
@@ -47,7 +49,11 @@ func (s *scope) expr(n node) *expr {
 func (s *scope) term(n node) *expr {
 	switch n.Kind {
 	case "A_Const":
-		return constant(n)
+		e := constant(n)
+		if e.Type == value.Numeric {
+			s.keep(value.Bytes(e.Value))
+		}
+		return e
 	case "ParamRef":
 		return s.parameter(n.Int("number"))
 	case "ColumnRef":
@@ -243,9 +249,11 @@ func (a *analyzer) quantified(kind algebra.Kind, operator string, left, array *e
 }
 
 func (s *scope) subquery(n node) *expr {
-	inner, scans := s.sibling(), s.scans
+	inner, scans, terms := s.sibling(), s.scans, s.terms
 	inner.outer = &link{scope: s}
 	query, kind := inner.query(n.Get("subselect")), strings.TrimSuffix(n.Text("subLinkType"), "_SUBLINK")
+	query.Terms = s.terms - terms
+	s.prepaid += query.Terms
 	if query.Correlated = inner.outer.used; query.Correlated && s.scans > scans {
 		panic(sqlerr.Unsupported("a correlated subquery of readings"))
 	}

@@ -17,7 +17,9 @@ const queryTerms = 100
 func (s *scope) query(n node) *algebra.Query {
 	b := s.block(n)
 	for i, output := range b.outputs {
-		b.outputs[i] = s.settle(output)
+		if b.outputs[i] = s.settle(output); output.Kind == algebra.Parameter && s.parameters[output.Index] != b.outputs[i].Type {
+			panic(sqlerr.New(sqlerr.AmbiguousParameter, "inconsistent types deduced for parameter $%d", output.Index+1))
+		}
 	}
 	return b.finish()
 }
@@ -94,12 +96,29 @@ func (s *scope) union(n node) *algebra.Query {
 	q := &algebra.Query{}
 	for i, name := range left.names {
 		both := s.unify("UNION", []*expr{left.outputs[i], right.outputs[i]})
-		left.outputs[i], right.outputs[i] = both[0], both[1]
+		for j, b := range []*block{left, right} {
+			if !b.distinct && len(b.order)+len(b.distinctOn) == 0 || b.outputs[i].Type == value.Unknown { // else the cast could merge or reorder rows
+				b.outputs[i] = both[j]
+			}
+		}
 		q.Columns = append(q.Columns, value.Column{Name: name, Type: both[0].Type})
 	}
-	if q.Source = (algebra.Append{left.finish(), right.finish()}); !n.Has("all") {
+	if q.Source = (algebra.Append{castTo(left.finish(), q.Columns), castTo(right.finish(), q.Columns)}); !n.Has("all") {
 		q.Steps = []algebra.Step{algebra.Group{Keys: columnsOf(q.Columns)}}
 	}
+	return q
+}
+
+// castTo gives a query's rows the types of some columns.
+func castTo(q *algebra.Query, columns []value.Column) *algebra.Query {
+	if slices.EqualFunc(q.Columns, columns, func(a, b value.Column) bool { return a.Type == b.Type }) {
+		return q
+	}
+	cast := columnsOf(q.Columns)
+	for i, e := range cast {
+		cast[i] = e.Cast(columns[i].Type, 0)
+	}
+	q.Steps, q.Columns = append(q.Steps, algebra.Project(cast)), slices.Clone(columns)
 	return q
 }
 

@@ -108,7 +108,9 @@ func (a *analyzer) cast(e *expr, to value.Type, m value.Modifier) *expr {
 	case e.Value.Null:
 		e = algebra.NewConstant(to, value.Null)
 	default:
-		e = algebra.NewConstant(to, to.Parse(e.Value.Text, a.env))
+		a.env.Budget.Step(len(e.Value.Text))
+		e = algebra.NewLiteral(to, to.Parse(e.Value.Text, a.env))
+		a.keep(value.Bytes(e.Value))
 	}
 	return e.Cast(to, m)
 }

@@ -131,9 +131,10 @@ type spread struct {
 
 func (s *spread) Add(args []value.Value) {
 	x := args[0].Float()
-	s.count, s.sum = s.count+1, s.sum+x
+	mayBeInfinite := infinite(s.sum) || infinite(x)
+	s.count, s.sum = s.count+1, value.Float8.Real(s.sum+x, mayBeInfinite, true).Float()
 	apart := float64(x*s.count) - s.sum
-	s.squares += apart * apart / (s.count * max(s.count-1, 1))
+	s.squares = value.Float8.Real(s.squares+apart*apart/(s.count*max(s.count-1, 1)), mayBeInfinite, true).Float()
 }
 
 func (s *spread) Result() value.Value {

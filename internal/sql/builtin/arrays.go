@@ -12,6 +12,7 @@ import (
 const Subscript = "SUBSCRIPT"
 
 func textArray(texts []string) value.Value {
+	value.CheckElements(len(texts))
 	elements := make([]value.Value, len(texts))
 	for i, text := range texts {
 		elements[i] = value.OfText(text)

@@ -144,7 +144,7 @@ func Resolve(name string, args ...value.Type) *Func {
 	if len(known) > 0 {
 		fit = best(fit, args, func(_, taken value.Type) bool { return value.Implicit(known[0], taken) })
 	}
-	if len(fit) > 1 {
+	if len(fit) > 1 || name == "trunc" && slices.Equal(args, types{value.Unknown}) { // PostgreSQL truncates MAC addresses too
 		panic(sqlerr.New(sqlerr.AmbiguousFunction, "%s is not unique, or not supported; add a cast", signature(name, args)))
 	}
 	return fit[0]

@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"slices"
+
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
@@ -47,7 +49,22 @@ func (r *Run) eval(e *expr, in row) value.Value {
 
 func (r *Run) evalAll(out row, list []*expr, in row) row {
 	base, _ := r.push(list, in)
-	out, r.stack = append(out, r.stack[base:]...), r.stack[:base]
+	return r.pop(out, base)
+}
+
+// evalAll is for a step that keeps the row until it computes the next.
+func (a *account) evalAll(out row, list []*expr, in row) row {
+	base, bytes := a.run.push(list, in)
+	if bytes > a.widest {
+		a.add(bytes - a.widest)
+		a.widest = bytes
+	}
+	return a.run.pop(out, base)
+}
+
+func (r *Run) pop(out row, base int) row {
+	out = append(out, r.stack[base:]...)
+	r.stack = slices.Delete(r.stack, base, len(r.stack))
 	return out
 }
 
@@ -56,11 +73,14 @@ func (r *Run) push(list []*expr, in row) (base, bytes int) {
 	base = len(r.stack)
 	for _, e := range list {
 		v := r.eval(e, in)
-		if bytes += len(v.Text) + value.Bytes(v.Elements()...); bytes > MaxRowBytes {
+		size := len(v.Text) + value.Bytes(v.Elements()...)
+		if bytes += size; bytes > MaxRowBytes {
 			panic(sqlerr.New(sqlerr.PastLimit, "a row is larger than the limit of %d MiB", MaxRowBytes>>20))
 		}
+		r.Env.Budget.Hold(size) // while the next is computed, which may push as much again
 		r.stack = append(r.stack, v)
 	}
+	r.Env.Budget.Hold(-bytes)
 	r.Env.Budget.Step(bytes + 8*len(list))
 	return base, bytes
 }
@@ -71,8 +91,7 @@ func (r *Run) call(e *expr, in row) value.Value {
 	if args := r.stack[base:]; e.Func.TakesNull || !hasNull(args) {
 		result = e.Func.Eval(r.Env, args)
 	}
-	clear(r.stack[base:])
-	r.stack = r.stack[:base]
+	r.stack = slices.Delete(r.stack, base, len(r.stack))
 	made := len(result.Text) + value.Bytes(result.Elements()...)
 	if r.Env.Budget.Step(made); made > 0 && made < bytes { // it may be a part, which would keep the whole in memory uncounted
 		return result.Clone()

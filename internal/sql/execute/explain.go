@@ -13,14 +13,18 @@ import (
 func (r *Run) Explain(q *algebra.Query, analyze bool) []string {
 	began := time.Now()
 	q = r.prepare(q)
+	lines := describe(q)
+	for _, line := range lines {
+		r.Env.Budget.Hold(len(line))
+	}
 	if !analyze {
-		return describe(q)
+		return lines
 	}
 	count := 0
 	for range r.rows(q) {
 		count++
 	}
-	return append(describe(q), fmt.Sprintf("Received: %d bytes in %d calls", r.read.Bytes, r.read.Scans),
+	return append(lines, fmt.Sprintf("Received: %d bytes in %d calls", r.read.Bytes, r.read.Scans),
 		fmt.Sprintf("Rows: %d", count), fmt.Sprintf("Execution Time: %.3f ms", time.Since(began).Seconds()*1000))
 }
 

@@ -53,7 +53,7 @@ func (r *Run) group(in rows, step algebra.Group) rows {
 
 // evalKey computes some expressions into scratch, and their key.
 func (g *grouping) evalKey(list []*expr, in row) {
-	g.scratch, g.key = g.run.evalAll(g.scratch[:0], list, in), g.key[:0]
+	g.scratch, g.key = g.evalAll(g.scratch[:0], list, in), g.key[:0]
 	for i, e := range list {
 		g.key = e.Type.AppendKey(g.key, g.scratch[i])
 	}
@@ -90,7 +90,7 @@ func (g *grouping) take(s *state, aggregate *expr, in row) {
 		g.add(entryBytes + len(g.key))
 		s.seen[string(g.key)] = struct{}{}
 	}
-	g.scratch = g.run.evalAll(append(g.scratch[:0], value.OfBool(true)), aggregate.Args[1:], in)
+	g.scratch = g.evalAll(append(g.scratch[:0], value.OfBool(true)), aggregate.Args[1:], in)
 	switch args := arguments(aggregate, g.scratch); {
 	case hasNull(args) && !aggregate.Func.TakesNull:
 	case len(aggregate.Over.Keys) > 0:

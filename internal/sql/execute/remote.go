@@ -63,6 +63,8 @@ func (r *Run) feedersOf(meters []string) (feeders []string) {
 func (r *Run) checkWhole(answer Answer) {
 	if err := answer.Err(); errors.Is(err, route.ErrInvalid) {
 		panic(sqlerr.From(sqlerr.PastLimit, err))
+	} else if errors.Is(err, plan.ErrOutOfRange) {
+		panic(sqlerr.From(sqlerr.OutOfRange, err))
 	} else if errors.Is(err, admission.ErrBusy) {
 		panic(sqlerr.From(sqlerr.Busy, err))
 	} else if err != nil {

@@ -82,8 +82,9 @@ func (r *Run) tick() { r.Env.Budget.Step(0) }
 
 // account is the memory that one step holds.
 type account struct {
-	run   *Run
-	bytes int
+	run *Run
+	// widest is the part of bytes that is for the row which it is computing.
+	bytes, widest int
 }
 
 func (a *account) add(bytes int) {

@@ -20,9 +20,18 @@ func (r *Run) source(source algebra.Source) rows {
 	case algebra.Table:
 		return r.paced(slices.Values(source))
 	case algebra.Values:
-		return each(slices.Values(source), func(list []*expr) row { return r.evalAll(nil, list, nil) })
+		return func(yield func(row) bool) {
+			memory := account{run: r}
+			defer memory.close()
+			each(slices.Values(source), func(list []*expr) row { return memory.evalAll(nil, list, nil) })(yield)
+		}
 	case algebra.Unnest:
-		return r.paced(slices.Chunk(r.eval(source.Array, nil).Elements(), 1))
+		return func(yield func(row) bool) {
+			memory := account{run: r}
+			defer memory.close()
+			array := memory.keep(row{r.eval(source.Array, nil)})[0]
+			r.paced(slices.Chunk(array.Elements(), 1))(yield)
+		}
 	case algebra.Series:
 		return r.series(source)
 	case algebra.Join:

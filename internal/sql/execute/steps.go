@@ -20,7 +20,11 @@ func (r *Run) project(in rows, list []*expr) rows {
 	repeats := func(i int) bool { return slices.ContainsFunc(list[:i], list[i].Equal) }
 	for i, e := range list {
 		if e.Kind != algebra.Column || e.Up > 0 || repeats(i) {
-			return each(in, func(lent row) row { return r.evalAll(out[:0], list, lent) })
+			return func(yield func(row) bool) {
+				memory := account{run: r}
+				defer memory.close()
+				in(func(lent row) bool { return yield(memory.evalAll(out[:0], list, lent)) })
+			}
 		}
 	}
 	return each(in, func(lent row) row { // a choice of columns, which makes no row larger

@@ -15,7 +15,7 @@ func (r *Run) number(in rows, window *expr) rows {
 		defer memory.close()
 		var out row
 		all := slices.Collect(each(in, func(lent row) row {
-			out = append(r.evalAll(out[:0], window.Args, lent), lent...)
+			out = append(memory.evalAll(out[:0], window.Args, lent), lent...)
 			return memory.keep(out)
 		}))
 		r.sorter(window.Over.Keys)(all)

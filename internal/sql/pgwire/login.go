@@ -11,29 +11,40 @@ import (
 	"meterline/internal/sql/session"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
+	"meterline/internal/wire/auth"
 )
 
-const maxPasswordBytes = 4 << 10
+const maxPasswordBytes, maxStartupBytes = 4 << 10, 10_000
 
 // use drops whatever was read ahead, so nothing that was sent in the clear is taken to have come by TLS.
 func (c *conn) use(socket net.Conn) {
-	c.socket, c.in = socket, pgproto3.NewBackend(socket, nil)
-	c.in.SetMaxBodyLen(maxPasswordBytes)
+	c.socket, c.in = socket, newInput(socket)
+}
+
+func (c *conn) expect(headerBytes, limit int) {
+	if _, _, err := c.in.next(headerBytes, limit); err != nil {
+		panic(sqlerr.From(sqlerr.ProtocolViolation, err))
+	}
 }
 
 // logIn opens the session and returns its context, or nil if the client came only to cancel.
-func (c *conn) logIn(ctx context.Context) context.Context {
+func (c *conn) logIn(connected context.Context) context.Context {
 	startup := c.negotiate()
 	if startup == nil {
 		return nil
 	}
-	ctx, err := c.server.Login(ctx, c.password())
+	ctx, err := c.server.Login(connected, c.password())
 	if err != nil {
 		panic(sqlerr.New(sqlerr.BadPassword, "password authentication failed: %v", err))
 	}
+	token := auth.NameIn(ctx)
+	if !c.server.Sessions.Take(token, 1) {
+		panic(sqlerr.New(sqlerr.TooManySessions, "this token has its share of the gateway's sessions; close some"))
+	}
+	context.AfterFunc(connected, func() { c.server.Sessions.Take(token, -1) })
 	go syntax.Load()
 	config := c.server.Session
-	config.User = startup.Parameters["user"]
+	config.Token, config.User = token, startup.Parameters["user"]
 	c.session = session.New(config, settingsOf(startup.Parameters))
 	c.env = &c.session.Env
 	return ctx
@@ -46,6 +57,7 @@ func (c *conn) secured() bool {
 
 func (c *conn) negotiate() *pgproto3.StartupMessage {
 	for range 3 { // a client may ask for each of two kinds of encryption first
+		c.expect(startupHeader, maxStartupBytes)
 		message, err := c.in.ReceiveStartupMessage()
 		if err != nil {
 			panic(sqlerr.From(sqlerr.ProtocolViolation, err))
@@ -81,6 +93,7 @@ func (c *conn) password() string {
 	c.send(&pgproto3.AuthenticationCleartextPassword{})
 	c.flush()
 	_ = c.in.SetAuthType(pgproto3.AuthTypeCleartextPassword) // which it knows
+	c.expect(usualHeader, maxPasswordBytes)
 	message, _ := c.in.Receive()
 	if given, ok := message.(*pgproto3.PasswordMessage); ok {
 		return given.Password

@@ -2,32 +2,54 @@ package pgwire
 
 import (
 	"context"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/session"
 	"meterline/internal/sql/sqlerr"
-	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
 )
 
-func (c *conn) handle(ctx context.Context, message pgproto3.FrontendMessage) {
+// handle does the work for a message of some kind, unless that is to be skipped.
+func (c *conn) handle(ctx context.Context, kind byte, work func(context.Context)) {
+	const query, functionCall, sync = 'Q', 'F', 'S'
+	ends := kind == sync || !c.skipping && (kind == query || kind == functionCall)
 	if !c.skipping {
-		if failure := sqlerr.Try(func() { c.obey(ctx, message) }); failure != nil {
+		if failure := c.try(ctx, work); failure != nil {
 			checkAlive(ctx)
 			c.session.Fail()
+			c.deliverUnread()
 			c.sendError("ERROR", failure)
 			c.flush()
 			c.skipping = true
 		}
-		if _, simple := message.(*pgproto3.Query); simple {
-			c.ready()
-		}
 	}
-	if _, ends := message.(*pgproto3.Sync); ends {
+	if ends {
 		c.ready()
 	}
+}
+
+// deliverUnread waits for a client to take the last rows of a statement that has ended, if there is room to keep them.
+func (c *conn) deliverUnread() {
+	if c.sending == nil {
+		return
+	} else if sqlerr.Try(func() { c.session.Reserve(c.sendingBytes) }) == nil {
+		defer c.session.Reserve(-c.sendingBytes)
+	} else {
+		_ = c.socket.SetWriteDeadline(time.Now()) // on a closed socket the write fails too
+	}
+	c.awaitSent()
+}
+
+// try ends the work if the client cancels it, or leaves.
+func (c *conn) try(ctx context.Context, work func(context.Context)) *sqlerr.Error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.cancel.Store(&cancel)
+	defer c.in.watch(cancel)()
+	return sqlerr.Try(func() { work(ctx) })
 }
 
 func (c *conn) ready() {
@@ -48,9 +70,9 @@ func (c *conn) obey(ctx context.Context, message pgproto3.FrontendMessage) {
 	case *pgproto3.Query:
 		c.query(ctx, m.String)
 	case *pgproto3.Parse:
-		c.parse(m)
+		c.parse(ctx, m)
 	case *pgproto3.Bind:
-		c.bind(m)
+		c.bind(ctx, m)
 	case *pgproto3.Describe:
 		if m.ObjectType == 'P' {
 			portal := c.session.Portal(m.Name)
@@ -77,18 +99,10 @@ func (c *conn) obey(ctx context.Context, message pgproto3.FrontendMessage) {
 	}
 }
 
-// statements returns at least the empty one.
-func statements(text string) []syntax.Node {
-	if list := syntax.Parse(text); len(list) > 0 {
-		return list
-	}
-	return []syntax.Node{{}}
-}
-
 func (c *conn) query(ctx context.Context, text string) {
 	defer c.session.ClosePortal("")
-	for _, statement := range statements(text) {
-		portal := c.session.Bind("", c.session.Prepare(text, statement, nil), nil)
+	for statement := range c.session.Statements(ctx, text) {
+		portal := c.session.Bind("", statement, nil)
 		if portal.Columns != nil {
 			c.describe(portal.Columns, portal.Binary)
 		}
@@ -96,10 +110,9 @@ func (c *conn) query(ctx context.Context, text string) {
 	}
 }
 
-func (c *conn) parse(m *pgproto3.Parse) {
-	list := statements(m.Query)
-	if len(list) > 1 {
-		panic(sqlerr.New(sqlerr.Syntax, "cannot insert multiple commands into a prepared statement"))
+func (c *conn) parse(ctx context.Context, m *pgproto3.Parse) {
+	if m.Name == "" { // even if the new one fails
+		c.session.Forget("")
 	}
 	types := algebra.Map(m.ParameterOIDs, func(id uint32) value.Type {
 		if t := value.Type(id); t.Known() {
@@ -109,7 +122,7 @@ func (c *conn) parse(m *pgproto3.Parse) {
 		}
 		return value.Unknown
 	})
-	c.session.Keep(m.Name, c.session.Prepare(m.Query, list[0], types))
+	c.session.Keep(m.Name, c.session.Prepare(ctx, m.Query, types))
 	c.send(&pgproto3.ParseComplete{})
 }
 
@@ -125,21 +138,18 @@ func formats(codes []int16, fields int) []bool {
 	return inBinary
 }
 
-func (c *conn) bind(m *pgproto3.Bind) {
+func (c *conn) bind(ctx context.Context, m *pgproto3.Bind) {
 	statement := c.session.Statement(m.PreparedStatement)
 	if len(m.Parameters) != len(statement.Parameters) {
 		panic(sqlerr.New(sqlerr.ProtocolViolation, "bind message supplies %d parameters, but the prepared statement requires %d", len(m.Parameters), len(statement.Parameters)))
 	}
 	inBinary := formats(m.ParameterFormatCodes, len(m.Parameters))
-	portal := c.session.Bind(m.DestinationPortal, statement, func(i int, t value.Type) value.Value { return t.Decode(m.Parameters[i], inBinary[i], c.env) })
+	portal := c.session.Bind(m.DestinationPortal, statement, c.session.Decode(ctx, statement, m.Parameters, inBinary))
 	portal.Binary = formats(m.ResultFormatCodes, len(portal.Columns))
 	c.send(&pgproto3.BindComplete{})
 }
 
 func (c *conn) execute(ctx context.Context, portal *session.Portal, limit int64) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	c.cancel.Store(&cancel)
 	c.columns, c.binary, c.copying = portal.Columns, portal.Binary, nil
 	switch tag := c.session.Execute(ctx, portal, limit, &c.output); tag {
 	case session.Suspended:

@@ -24,8 +24,9 @@ type output struct {
 	data   []byte
 	broken error
 	// sending, unless nil, gives the outcome of a write that its statement did not wait for.
-	sending chan error
-	env     *value.Env
+	sending      chan error
+	sendingBytes int
+	env          *value.Env
 
 	// The rest describes the rows of the present statement.
 	columns []value.Column
@@ -45,27 +46,30 @@ func (o *output) send(message pgproto3.BackendMessage) {
 }
 
 func (o *output) flush() {
+	if o.awaitSent(); o.broken == nil && len(o.data) > 0 {
+		o.broken = o.write(o.data)
+	}
+	o.reuse(o.data, smallBytes) // the session may be idle from now on
+}
+
+func (o *output) awaitSent() {
 	if o.sending != nil {
 		o.broken, o.sending = <-o.sending, nil
 	}
-	if o.broken == nil && len(o.data) > 0 {
-		o.broken = o.write(o.data)
-	}
-	o.reuse(o.data)
 }
 
 // flushRows lets the statement end while its client does not read. The write goes on, so that no message is cut.
 func (o *output) flushRows(b *budget.Budget) {
 	if o.broken == nil {
 		data, sending := o.data, make(chan error, 1)
-		o.data, o.sending = nil, sending
+		o.data, o.sending, o.sendingBytes = nil, sending, cap(data)
 		go func() {
 			defer close(sending)
 			sending <- o.write(data)
 		}()
 		o.broken = budget.Await(b, sending)
 		o.sending = nil
-		o.reuse(data)
+		o.reuse(data, 2*flushBytes)
 	}
 	if o.broken != nil {
 		panic(sqlerr.From(sqlerr.Shutdown, o.broken))
@@ -82,8 +86,8 @@ func (o *output) write(data []byte) error {
 	return err
 }
 
-func (o *output) reuse(sent []byte) {
-	if o.data = sent[:0]; cap(sent) > 2*flushBytes {
+func (o *output) reuse(sent []byte, maxBytes int) {
+	if o.data = sent[:0]; cap(sent) > maxBytes {
 		o.data = nil
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +32,8 @@ const (
 type Server struct {
 	// Session describes each session, but for its user.
 	Session session.Config
+	// Sessions, if set, bounds their number.
+	Sessions *session.Room
 	// TLS, if set, is demanded, and so is a password.
 	TLS *tls.Config
 	// Login checks a password, which is empty without TLS. Its context, which is made from the given one, ends with the right to read.
@@ -40,7 +45,7 @@ type Server struct {
 
 type conn struct {
 	server *Server
-	in     *pgproto3.Backend
+	in     *input
 	output
 	session *session.Session
 	// told has the settings as the client knows them.
@@ -89,30 +94,61 @@ func (c *conn) converse(ctx context.Context) {
 	defer c.server.byKey.Delete(string(key[:]))
 	c.send(&pgproto3.AuthenticationOk{})
 	c.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32(key[:]), SecretKey: key[4:]})
-	c.in.SetMaxBodyLen(MaxMessageBytes)
 	for c.ready(); c.broken == nil; {
-		message := c.receive(ctx)
-		if _, leaves := message.(*pgproto3.Terminate); leaves {
+		if !c.takeMessage(ctx) {
 			return
 		}
-		c.handle(ctx, message)
 	}
 }
 
-func (c *conn) receive(ctx context.Context) pgproto3.FrontendMessage {
+// takeMessage reports whether the client stays.
+func (c *conn) takeMessage(ctx context.Context) (stays bool) {
+	kind, bytes := c.awaitMessage(ctx)
+	if bytes > smallBytes {
+		const copies = 3 // the decoder's buffer, which it rounds up, and what it makes of that
+		defer c.in.forget()
+		c.readBy(ctx, time.Now().Add(readerPatience))
+		if refusal := sqlerr.Try(func() { c.session.Reserve(copies * bytes) }); refusal != nil {
+			_, err := io.CopyN(io.Discard, &c.in.message, c.in.message.N)
+			checkRead(ctx, err)
+			c.handle(ctx, kind, func(context.Context) { panic(refusal) })
+			return true
+		}
+		defer c.session.Reserve(-copies * bytes)
+	}
+	message, err := c.in.Receive()
+	checkRead(ctx, err)
+	if _, leaves := message.(*pgproto3.Terminate); leaves {
+		return false
+	}
+	c.handle(ctx, kind, func(ctx context.Context) { c.obey(ctx, message) })
+	return true
+}
+
+func (c *conn) awaitMessage(ctx context.Context) (kind byte, bytes int) {
 	var deadline time.Time
 	if c.session.Reading() {
 		deadline = time.Now().Add(cursorPatience)
 	}
+	c.readBy(ctx, deadline)
+	kind, bytes, err := c.in.next(usualHeader, MaxMessageBytes)
+	if checkAlive(ctx); errors.Is(err, os.ErrDeadlineExceeded) {
+		panic(sqlerr.New(sqlerr.Shutdown, "terminating connection, as a cursor has stood idle for %v", cursorPatience))
+	}
+	checkRead(ctx, err)
+	return kind, bytes
+}
+
+// readBy checks ctx afterwards, since it may undo what endWith has done.
+func (c *conn) readBy(ctx context.Context, deadline time.Time) {
 	_ = c.socket.SetReadDeadline(deadline)
 	checkAlive(ctx)
-	message, err := c.in.Receive()
-	if checkAlive(ctx); err != nil && !deadline.IsZero() && time.Now().After(deadline) {
-		panic(sqlerr.New(sqlerr.Shutdown, "terminating connection, as a cursor has stood idle for %v", cursorPatience))
-	} else if err != nil {
+}
+
+func checkRead(ctx context.Context, err error) {
+	if checkAlive(ctx); err != nil {
 		panic(sqlerr.From(sqlerr.ProtocolViolation, err))
 	}
-	return message
 }
 
 func checkAlive(ctx context.Context) {

@@ -34,8 +34,8 @@ func (p *pusher) wholeFigure(e *expr) *expr {
 	return nil
 }
 
-// figure translates arithmetic on figures. A plan's never fails, so a division that could be by zero is not
-// translated, and nor is a constant that invites an overflow.
+// figure translates arithmetic on figures. A plan's division by zero does not fail, so none that could be is translated.
+// Nor is a constant that invites an overflow, which could come from a row that the gateway would have left out.
 func (p *pusher) figure(e *expr) (_ plan.Expr, ok bool) {
 	if whole := p.wholeFigure(e); whole != nil {
 		e = whole

@@ -40,7 +40,7 @@ type pusher struct {
 // feedersOf looks up where some meters have points.
 func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, feedersOf func(meters []string) []string) (algebra.Source, []algebra.Step) {
 	all := scan.Columns()
-	p := &pusher{zone: zone, columns: all, selectable: plan.Series}
+	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
 	if len(scan.Args) > 0 {
 		p.takeArguments(scan.Args)

@@ -5,10 +5,10 @@ import (
 	"context"
 	"io"
 	"math"
+	"strconv"
 	"strings"
 
 	"meterline/client"
-	"meterline/internal/base/admission"
 	"meterline/internal/dataio/export"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
@@ -17,7 +17,6 @@ import (
 	"meterline/internal/sql/execute"
 	"meterline/internal/sql/session"
 	"meterline/internal/sql/sqlerr"
-	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
 )
 
@@ -31,22 +30,23 @@ func Engine(c *client.Client) execute.Engine {
 func Write(ctx context.Context, engine execute.Engine, text string, out io.Writer, format export.Format) (rows int64, err error) {
 	s := session.New(session.Config{Engine: engine, User: catalog.Owner}, nil)
 	defer s.Close()
-	w := &writer{env: &s.Env}
+	w, kept := &writer{env: &s.Env, binary: format.Binary()}, budget.New(ctx)
 	failure := sqlerr.Try(func() {
-		admission.TurnOf(ctx).Aside(syntax.Load)
-		statements := syntax.Parse(strings.TrimPrefix(text, "\ufeff")) // editors begin files so
-		if len(statements) == 0 {
-			panic(sqlerr.New(sqlerr.Syntax, "there is no statement"))
-		}
-		for i, statement := range statements {
-			portal := s.Bind("", s.Prepare(text, statement, nil), nil)
-			if last := i == len(statements)-1; last && len(portal.Columns) > 0 {
+		for statement, last := range s.Statements(ctx, strings.TrimPrefix(text, "\ufeff")) { // editors begin files so
+			if statement.IsEmpty() {
+				panic(sqlerr.New(sqlerr.Syntax, "there is no statement"))
+			}
+			portal := s.Bind("", statement, nil)
+			if last && len(portal.Columns) > 0 {
 				w.columns, w.cells = portal.Columns, make([]export.Cell, len(portal.Columns))
 				w.table = export.NewResult(out, format, algebra.Map(portal.Columns, fieldOf), s.Env.Zone)
 			} else if last || portal.Columns != nil {
 				panic(sqlerr.New(sqlerr.NotSupported, "the last statement, and no other, must return rows"))
 			}
 			s.Execute(ctx, portal, 0, w)
+			if !last { // this session has no room but the request's
+				kept.Hold(s.Reserved() - kept.Held())
+			}
 		}
 	})
 	if failure == nil {
@@ -87,6 +87,7 @@ func kindOf(t value.Type) export.Kind {
 // writer implements session.Output.
 type writer struct {
 	env     *value.Env
+	binary  bool
 	columns []value.Column
 	table   export.Result
 	cells   []export.Cell
@@ -95,23 +96,52 @@ type writer struct {
 
 func (w *writer) Row(row algebra.Row, _ *budget.Budget) {
 	for i, c := range w.columns {
-		v, kind := row[i], kindOf(c.Type)
-		cell := export.Cell{Null: v.Null, Int: v.Int, Float: v.Float(), Text: v.Text}
-		if !v.Null && (kind == export.DecimalKind || kind == export.TextKind && c.Type != value.Text) {
-			cell.Text = c.Type.Print(v, w.env)
-		}
-		if kind == export.DecimalKind {
-			cell.Float = v.Approximate()
-		}
-		if math.IsNaN(cell.Float) { // SQL has only one, whatever bits the arithmetic left
-			cell.Float = math.NaN()
-		}
-		w.cells[i] = cell
+		w.cells[i] = w.cellOf(c.Type, row[i])
 	}
 	if err := w.table.Write(w.cells); err != nil {
 		panic(sqlerr.From(sqlerr.Unavailable, err))
 	}
 	w.rows++
+}
+
+// cellOf refuses a value that the format could only turn into another.
+func (w *writer) cellOf(t value.Type, v value.Value) export.Cell {
+	if v.Null {
+		return export.Cell{Null: true}
+	}
+	switch kindOf(t) {
+	case export.TextKind:
+		if t != value.Text {
+			v.Text = t.Print(v, w.env)
+		}
+		return export.Cell{Text: v.Text}
+	case export.FloatKind:
+		return export.Cell{Float: doubleOf(t, v)}
+	case export.DecimalKind:
+		if v.Finite() && !w.binary {
+			return export.Cell{Text: t.Print(v, w.env)}
+		}
+		return export.Cell{Float: doubleOf(value.Float8, value.Cast(t, value.Float8)(v, w.env))}
+	case export.InstantKind, export.LocalKind, export.DateKind:
+		if value.Endless(v.Int) && w.binary {
+			panic(sqlerr.New(sqlerr.NotSupported, "an infinite %s is not supported in Arrow or Parquet; cast it to text, or make it NULL", t))
+		} else if value.Endless(v.Int) {
+			return export.Cell{Text: t.Print(v, w.env)}
+		}
+	default:
+	}
+	return export.Cell{Int: v.Int}
+}
+
+// doubleOf returns the double that prints as a float does.
+func doubleOf(t value.Type, v value.Value) float64 {
+	x := v.Float()
+	if math.IsNaN(x) { // SQL has only one, whatever bits the arithmetic left
+		return math.NaN()
+	} else if t == value.Float4 {
+		x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', -1, 32), 64)
+	}
+	return x
 }
 
 func (w *writer) BeginCopy([]value.Column, session.CopyFormat) {

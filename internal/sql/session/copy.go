@@ -2,17 +2,19 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"strings"
 
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
 )
 
 // copied returns the SELECT that a COPY stands for.
-func copied(n syntax.Node) syntax.Node {
+func copied(ctx context.Context, b *budget.Budget, n syntax.Node) syntax.Node {
 	switch {
 	case n.Has("is_from"):
 		panic(readOnly("COPY FROM"))
@@ -21,11 +23,11 @@ func copied(n syntax.Node) syntax.Node {
 	case n.Has("query"):
 		return n.Get("query")
 	}
-	table := syntax.Quote(n.Get("relation").Text("relname"))
+	table := syntax.InQuotes(n.Get("relation").Text("relname"))
 	if schema := n.Get("relation").Text("schemaname"); schema != "" {
-		table = syntax.Quote(schema) + "." + table
+		table = syntax.InQuotes(schema) + "." + table
 	}
-	return syntax.Parse("SELECT " + cmp.Or(strings.Join(algebra.Map(n.Names("attlist"), syntax.Quote), ","), "*") + " FROM " + table)[0]
+	return syntax.Parse(ctx, b, "SELECT "+cmp.Or(strings.Join(algebra.Map(n.Names("attlist"), syntax.InQuotes), ","), "*")+" FROM "+table)[0].Node
 }
 
 // CopyFormat is how COPY writes rows.

@@ -24,11 +24,8 @@ const (
 // Execute runs a portal, and returns PostgreSQL's tag for what it did. It stops after limit rows, unless that is zero.
 func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Output) (tag string) {
 	s.begin(p.node)
-	if text, _ := s.Setting("statement_timeout"); timeoutOf(text) > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeoutOf(text), sqlerr.New(sqlerr.Canceled, "canceling statement due to statement timeout"))
-		defer cancel()
-	}
+	ctx, cancel := s.withTimeout(ctx)
+	defer cancel()
 	switch n := p.node; n.Kind {
 	case "":
 		return Empty
@@ -46,7 +43,9 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 		} else if named.node.Kind != "SelectStmt" || !slices.Equal(named.Columns, p.Columns) {
 			panic(sqlerr.Unsupported("EXECUTE of anything but the same SELECT"))
 		}
-		p.Prepared, p.arguments = named, s.evaluate(ctx, n.List("params"), named.Parameters...)
+		arguments := s.evaluate(ctx, p.text, n.List("params"), named.Parameters...)
+		s.enlarge(p, named.bytes+value.Bytes(arguments...))
+		p.Prepared, p.arguments = named, arguments
 		return s.Execute(ctx, p, limit, out)
 	}
 	if p.finished && p.Columns != nil {
@@ -57,6 +56,13 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 	tag = s.command(ctx, p, limit, out)
 	p.finished = true
 	return tag
+}
+
+func (s *Session) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if text, _ := s.Setting("statement_timeout"); timeoutOf(text) > 0 {
+		return context.WithTimeoutCause(ctx, timeoutOf(text), sqlerr.New(sqlerr.Canceled, "canceling statement due to statement timeout"))
+	}
+	return ctx, func() {}
 }
 
 // command runs a statement that cannot be taken in parts.
@@ -74,17 +80,22 @@ func (s *Session) command(ctx context.Context, p *Portal, limit int64, out Outpu
 	case "TransactionStmt":
 		return s.transact(n)
 	case "VariableSetStmt":
-		return s.setStatement(n)
+		s.analyzing(ctx, p.text, func(_ context.Context, env *value.Env) { tag = s.setStatement(n, env) })
+		return tag
 	case "PrepareStmt":
-		s.Keep(n.Text("name"), s.Prepare(p.text, n.Get("query"), algebra.Map(n.List("argtypes"), analyze.Type)))
+		s.analyzing(ctx, p.text, func(ctx context.Context, env *value.Env) {
+			s.Keep(n.Text("name"), s.prepare(ctx, env, p.text, n.Get("query"), algebra.Map(n.List("argtypes"), analyze.Type)))
+		})
 		return "PREPARE"
 	}
 	return s.drop(p.node)
 }
 
 // evaluate computes some expressions that stand by themselves.
-func (s *Session) evaluate(ctx context.Context, list []syntax.Node, types ...value.Type) (values algebra.Row) {
-	s.fetch(ctx, &Portal{Prepared: &Prepared{query: analyze.Arguments(list, types, &s.Env)}}, 0, func(row algebra.Row, _ *budget.Budget) { values = slices.Clone(row) })
+func (s *Session) evaluate(ctx context.Context, text string, list []syntax.Node, types ...value.Type) (values algebra.Row) {
+	p := &Prepared{text: text}
+	s.analyzing(ctx, text, func(_ context.Context, env *value.Env) { p.query = analyze.Arguments(list, types, env) })
+	s.fetch(ctx, &Portal{Prepared: p}, 0, func(row algebra.Row, _ *budget.Budget) { values = slices.Clone(row) })
 	return values
 }
 
@@ -93,12 +104,12 @@ func (s *Session) declare(p *Portal) (tag string) {
 	flags := p.node.Int("options")
 	if flags&scroll != 0 {
 		panic(sqlerr.Unsupported("SCROLL"))
-	} else if flags&hold == 0 && !s.explicit {
+	} else if flags&hold == 0 && !s.explicit && !s.amongSeveral {
 		panic(sqlerr.New(sqlerr.NoTransaction, "DECLARE CURSOR can only be used in transaction blocks"))
 	}
 	query := *p.Prepared
 	query.node, query.Columns = syntax.Node{Kind: "SelectStmt"}, p.query.Columns
-	cursor := s.Bind(p.node.Text("portalname"), &query, func(i int, _ value.Type) value.Value { return p.arguments[i] })
+	cursor := s.Bind(p.node.Text("portalname"), &query, p.arguments)
 	cursor.held, cursor.Binary = flags&hold != 0, slices.Repeat([]bool{flags&binary != 0}, len(query.Columns))
 	return "DECLARE CURSOR"
 }

@@ -102,7 +102,13 @@ func (s *Session) Reading() bool {
 // produce runs a portal's query to its end. No row leaves once its context has ended.
 func (config *Config) produce(ctx context.Context, p *Portal, take sink) *sqlerr.Error {
 	return config.Admit.run(ctx, p.text, *p.env, func(ctx context.Context, env *value.Env) {
+		const copies = 4 // a row's text may be escaped, and grows in a buffer
+		widest := 0
 		for row := range p.rows(&execute.Run{Context: ctx, Engine: config.Engine, Env: env, Parameters: p.arguments}) {
+			if bytes := value.Bytes(row...); bytes > widest {
+				env.Budget.Hold(copies * (bytes - widest))
+				widest = bytes
+			}
 			env.Budget.Check()
 			take(row, env.Budget)
 		}

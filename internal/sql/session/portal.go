@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
@@ -11,8 +13,10 @@ type Portal struct {
 	// Binary says which columns the client wants so. It may be empty.
 	Binary []bool
 
+	name      string
 	arguments []value.Value
-	reserved  int
+	// size is its memory, and reserved what that has cost.
+	size, reserved int
 	// depth is how many of the transaction's marks came before it. It is zero once a commit has let it stay.
 	depth int
 	// held says that it outlives its transaction, if that commits.
@@ -24,11 +28,26 @@ type Portal struct {
 	cursor *cursor
 }
 
-// Bind makes a portal. The empty name may be given again. decode gives each parameter, and is nil if the client has none.
-func (s *Session) Bind(name string, p *Prepared, decode func(i int, t value.Type) value.Value) *Portal {
+// Decode reads an argument for each of a statement's parameters.
+func (s *Session) Decode(ctx context.Context, p *Prepared, data [][]byte, inBinary []bool) []value.Value {
+	s.begin(p.node)
+	arguments := make([]value.Value, len(p.Parameters))
+	s.beforeQuery(ctx, p.text, true, func(_ context.Context, env *value.Env) {
+		for i, t := range p.Parameters {
+			env.Budget.Hold(len(data[i]))
+			arguments[i] = t.Decode(data[i], inBinary[i], env)
+			env.Budget.Hold(value.Bytes(arguments[i]))
+			env.Budget.Step(len(data[i]))
+		}
+	})
+	return arguments
+}
+
+// Bind makes a portal. The empty name may be given again.
+func (s *Session) Bind(name string, p *Prepared, arguments []value.Value) *Portal {
 	s.begin(p.node)
 	switch {
-	case decode == nil && len(p.Parameters) > 0:
+	case len(arguments) < len(p.Parameters):
 		panic(sqlerr.New(sqlerr.NoParameter, "there is no parameter $%d", len(p.Parameters)))
 	case name == "":
 		s.ClosePortal(name)
@@ -37,20 +56,20 @@ func (s *Session) Bind(name string, p *Prepared, decode func(i int, t value.Type
 	case len(s.portals) > MaxCursors:
 		panic(sqlerr.New(sqlerr.PastLimit, "the session has its limit of %d cursors", MaxCursors))
 	}
-	arguments, bytes := make([]value.Value, len(p.Parameters)), 0
-	for i := 0; i < len(arguments) && bytes <= MaxKeptBytes; i++ {
-		arguments[i] = decode(i, p.Parameters[i])
-		bytes += value.Bytes(arguments[i])
+	portal := &Portal{Prepared: p, name: name, arguments: arguments, depth: len(s.marks)}
+	s.enlarge(portal, p.bytes+value.Bytes(arguments...)) // it may outlive its statement
+	if cursor := s.portals[p.node.Text("portalname")]; p.node.Kind == "FetchStmt" && cursor != nil && !p.node.Has("ismove") {
+		portal.Prepared = new(*p) // the cursor may be a new one
+		portal.Columns, portal.Binary = cursor.Columns, cursor.Binary
 	}
-	if name != "" { // it may outlive its statement
-		bytes += len(name) + p.bytes
-	}
-	s.reserve(bytes)
-	s.portals[name] = &Portal{Prepared: p, arguments: arguments, reserved: bytes, depth: len(s.marks)}
-	if cursor := s.portals[p.node.Text("portalname")]; p.node.Kind == "FetchStmt" && cursor != nil {
-		s.portals[name].Prepared, s.portals[name].Binary = s.Prepare(p.text, p.node, nil), cursor.Binary // the cursor may be a new one
-	}
-	return s.portals[name]
+	s.portals[name] = portal
+	return portal
+}
+
+func (s *Session) enlarge(p *Portal, bytes int) {
+	cost := costOf(p.name, p.size+bytes)
+	s.Reserve(cost - p.reserved)
+	p.size, p.reserved = p.size+bytes, cost
 }
 
 // Portal returns one by its name.
@@ -69,7 +88,7 @@ func (s *Session) ClosePortal(name string) {
 	} else if p.cursor != nil {
 		p.cursor.stop()
 	}
-	s.reserve(-p.reserved)
+	s.Reserve(-p.reserved)
 	delete(s.portals, name)
 }
 

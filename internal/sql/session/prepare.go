@@ -1,9 +1,12 @@
 package session
 
 import (
+	"context"
+	"iter"
 	"slices"
 	"strconv"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/analyze"
 	"meterline/internal/sql/sqlerr"
@@ -24,20 +27,91 @@ type Prepared struct {
 	bytes int
 }
 
-// Memory is estimated generously: for each term, and for each byte of text as a literal or as syntax.
-const termBytes, literalBytes, syntaxBytes = 192, 24, 200
-
-// Prepare analyzes a statement of a text, given the types of its first parameters. The zero Node is the empty statement.
-func (s *Session) Prepare(text string, n syntax.Node, parameters []value.Type) *Prepared {
-	s.begin(n)
-	p := &Prepared{text: text, node: n, Parameters: parameters, bytes: termBytes + literalBytes*len(text)}
-	if n.Kind != "SelectStmt" {
-		p.bytes += syntaxBytes * len(text)
+// Statements prepares each of a text's statements in turn, and tells the last. It gives at least the empty one.
+// No tree is kept while a statement runs, so each of several is parsed again.
+func (s *Session) Statements(ctx context.Context, text string) iter.Seq2[*Prepared, bool] {
+	return func(yield func(p *Prepared, last bool) bool) {
+		only, several := s.read(ctx, text, nil)
+		if only != nil {
+			yield(only, true)
+		}
+		s.amongSeveral = len(several) > 0
+		defer func() { s.amongSeveral = false }()
+		for i, source := range several {
+			if !yield(s.Prepare(ctx, source, nil), i == len(several)-1) {
+				return
+			}
+		}
 	}
+}
+
+// Prepare analyzes a text of one statement or none, given the types of its first parameters.
+func (s *Session) Prepare(ctx context.Context, text string, parameters []value.Type) *Prepared {
+	only, _ := s.read(ctx, text, parameters)
+	if only == nil {
+		panic(sqlerr.New(sqlerr.Syntax, "cannot insert multiple commands into a prepared statement"))
+	}
+	return only
+}
+
+func (s *Session) read(ctx context.Context, text string, parameters []value.Type) (only *Prepared, several []string) {
+	admission.TurnOf(ctx).Aside(syntax.Load)
+	ctx, cancel := s.withTimeout(ctx)
+	defer cancel()
+	s.analyzing(ctx, text, func(ctx context.Context, env *value.Env) {
+		switch list := syntax.Parse(ctx, env.Budget, text); len(list) {
+		case 0:
+			only = s.prepare(ctx, env, "", syntax.Node{}, parameters)
+		case 1:
+			only = s.prepare(ctx, env, text, list[0].Node, parameters)
+		default:
+			several = algebra.Map(list, func(one syntax.Statement) string { return one.Source })
+		}
+	})
+	return only, several
+}
+
+// analyzing runs the work that comes before a query, which it may begin twice. Slight work on a short text passes no
+// door, or a session whose cursor has its token's last place could neither fetch from it nor close it.
+func (s *Session) analyzing(ctx context.Context, text string, work func(context.Context, *value.Env)) {
+	const shortBytes = 1 << 10
+	s.beforeQuery(ctx, text, len(text) <= shortBytes, work)
+}
+
+func (s *Session) beforeQuery(ctx context.Context, text string, mayBeSlight bool, work func(context.Context, *value.Env)) {
+	failure := errNotSlight
+	if mayBeSlight && s.config.Admit != nil {
+		failure = Door(nil).run(admission.WithAccount(ctx, noCredit{}), text, s.Env, work)
+	}
+	if failure == errNotSlight {
+		failure = s.config.Admit.run(ctx, text, s.Env, work)
+	}
+	if failure != nil {
+		panic(failure)
+	}
+}
+
+var errNotSlight = sqlerr.New(sqlerr.Busy, "the work needs a query's place")
+
+// noCredit is the admission.Account of work that has passed no door.
+type noCredit struct{}
+
+func (noCredit) Charge(int) error   { return errNotSlight }
+func (noCredit) Received(int) error { return errNotSlight }
+func (noCredit) InTheWay() bool     { return false }
+func (noCredit) Wanted() bool       { return false }
+
+// IsEmpty reports whether its text has no statement.
+func (p *Prepared) IsEmpty() bool { return p.node.Kind == "" }
+
+// prepare analyzes a statement. The zero Node is the empty one.
+func (s *Session) prepare(ctx context.Context, env *value.Env, text string, n syntax.Node, parameters []value.Type) *Prepared {
+	s.begin(n)
+	env.Now, env.Started = s.Env.Now, s.Env.Started
+	p, held := &Prepared{text: text, node: n, Parameters: parameters}, env.Budget.Held()
 	take := func(query syntax.Node) {
-		var terms int
-		p.query, p.Parameters, terms = analyze.Select(query, parameters, &s.Env)
-		p.bytes += termBytes * terms
+		p.query, p.Parameters = analyze.Select(query, parameters, env)
+		p.node = n.Without("query")
 	}
 	switch n.Kind {
 	case "SelectStmt":
@@ -52,7 +126,7 @@ func (s *Session) Prepare(text string, n syntax.Node, parameters []value.Type) *
 	case "DeclareCursorStmt":
 		take(n.Get("query"))
 	case "CopyStmt":
-		take(copied(n))
+		take(copied(ctx, env.Budget, n))
 	case "FetchStmt":
 		if cursor := s.portals[n.Text("portalname")]; cursor != nil && !n.Has("ismove") {
 			p.Columns = cursor.Columns
@@ -71,6 +145,8 @@ func (s *Session) Prepare(text string, n syntax.Node, parameters []value.Type) *
 		}
 		return t
 	})
+	const copiesOfText, typeBytes = 24, 8 // generous, for its names and literals
+	p.bytes = env.Budget.Held() - held + p.node.Bytes() + copiesOfText*len(text) + typeBytes*len(p.Parameters)
 	return p
 }
 
@@ -85,7 +161,7 @@ func (s *Session) Keep(name string, p *Prepared) {
 	} else if s.prepared[name] != nil {
 		panic(sqlerr.New(sqlerr.DuplicateName, `prepared statement "%s" already exists`, name))
 	}
-	s.reserve(len(name) + p.bytes)
+	s.Reserve(costOf(name, p.bytes))
 	s.prepared[name] = p
 }
 
@@ -100,7 +176,7 @@ func (s *Session) Statement(name string) *Prepared {
 // Forget drops a statement, if it was kept.
 func (s *Session) Forget(name string) {
 	if p := s.prepared[name]; p != nil {
-		s.reserve(-len(name) - p.bytes)
+		s.Reserve(-costOf(name, p.bytes))
 		delete(s.prepared, name)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/budget"
 	"meterline/internal/sql/catalog"
@@ -25,11 +23,12 @@ const (
 // Config describes a session.
 type Config struct {
 	Engine execute.Engine
-	// Admit, if set, lets in each query.
+	// Admit, if set, lets in each query, and each analysis that is not slight.
 	Admit Door
 	// Room, if set, is the bytes that all sessions together may keep between statements.
-	Room *semaphore.Weighted
-	User string
+	Room *Room
+	// Token names whose share of it this one takes.
+	Token, User string
 }
 
 // Door runs some work on a statement, unless there is no room for it.
@@ -92,19 +91,6 @@ func New(config Config, given map[string]string) *Session {
 // Close ends the queries of its cursors, and gives back its memory.
 func (s *Session) Close() {
 	s.closePortals(0)
+	s.keepMarks(0)
 	s.forgetAll()
-}
-
-// reserve accounts for what is kept between statements. Negative bytes are given back.
-func (s *Session) reserve(bytes int) {
-	switch room := s.config.Room; {
-	case s.keptBytes+bytes > MaxKeptBytes:
-		panic(sqlerr.New(sqlerr.PastLimit, "the session's prepared statements and parameters would take more than the limit of %d MiB", MaxKeptBytes>>20))
-	case room == nil:
-	case bytes < 0:
-		room.Release(int64(-bytes))
-	case !room.TryAcquire(int64(bytes)):
-		panic(sqlerr.New(sqlerr.Busy, "the gateway's memory for prepared statements and parameters is in use"))
-	}
-	s.keptBytes += bytes
 }

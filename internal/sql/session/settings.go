@@ -88,6 +88,15 @@ func (all settings) with(name, text string) settings {
 	return changed
 }
 
+func (all settings) bytes() int {
+	const mapBytes, entryBytes = 400, 64
+	bytes := mapBytes
+	for _, text := range all {
+		bytes += entryBytes + len(text)
+	}
+	return bytes
+}
+
 // Setting returns one as SHOW does.
 func (s *Session) Setting(name string) (text string, ok bool) { return s.current.show(name) }
 
@@ -176,14 +185,14 @@ func timeoutText(d time.Duration) string {
 	return "0"
 }
 
-func (s *Session) setStatement(n syntax.Node) (tag string) {
+func (s *Session) setStatement(n syntax.Node, env *value.Env) (tag string) {
 	switch name := n.Text("name"); n.Text("kind") {
 	case "VAR_SET_VALUE":
 		words := algebra.Map(n.List("args"), func(arg syntax.Node) string {
 			if arg.Kind == "TypeCast" { // SET TIME ZONE INTERVAL
-				return builtin.ZoneOf(value.Interval, analyze.Literal(arg, value.Interval, &s.Env)).String()
+				return builtin.ZoneOf(value.Interval, analyze.Literal(arg, value.Interval, env)).String()
 			}
-			return analyze.Literal(arg, value.Text, &s.Env).Text
+			return analyze.Literal(arg, value.Text, env).Text
 		})
 		s.set(name, strings.Join(words, ", "), n.Has("is_local"))
 	case "VAR_SET_DEFAULT", "VAR_RESET":

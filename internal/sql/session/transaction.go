@@ -15,6 +15,8 @@ type transaction struct {
 	// marks has the transaction's start and its savepoints. It is empty between transactions.
 	marks            []mark
 	explicit, failed bool
+	// amongSeveral is set while a text of several statements runs, which PostgreSQL takes for a block.
+	amongSeveral bool
 }
 
 // changes has the settings as they are, and as they will be without those of SET LOCAL.
@@ -23,6 +25,8 @@ type changes struct{ current, lasting settings }
 type mark struct {
 	name string
 	changes
+	// bytes is what has been reserved for it.
+	bytes int
 }
 
 const maxSavepoints = 1000
@@ -71,8 +75,17 @@ func (s *Session) end(commit bool) {
 		s.changes = s.marks[0].changes
 	}
 	s.restore(changes{s.lasting, s.lasting})
-	s.marks, s.explicit, s.failed = s.marks[:0], false, false
+	s.keepMarks(0)
+	s.explicit, s.failed = false, false
 	s.closePortals(1)
+}
+
+// keepMarks drops all but the first so many.
+func (s *Session) keepMarks(count int) {
+	for _, dropped := range s.marks[count:] {
+		s.Reserve(-dropped.bytes)
+	}
+	s.marks = append([]mark(nil), s.marks[:count]...)
 }
 
 func (s *Session) transact(n syntax.Node) (tag string) {
@@ -99,18 +112,21 @@ func (s *Session) transact(n syntax.Node) (tag string) {
 	case verb == "SAVEPOINT" && len(s.marks) > maxSavepoints:
 		panic(sqlerr.New(sqlerr.PastLimit, "the transaction has its limit of %d savepoints", maxSavepoints))
 	case verb == "SAVEPOINT":
-		s.marks = append(s.marks, mark{name, s.changes})
+		bytes := s.current.bytes() + s.lasting.bytes()
+		s.Reserve(bytes)
+		s.marks = append(s.marks, mark{name, s.changes, bytes})
 		return verb
 	}
 	for i, m := range slices.Backward(s.marks) {
 		if m.name == name && verb == "RELEASE" {
-			s.marks = s.marks[:i]
+			s.keepMarks(i)
 			for _, p := range s.portals {
 				p.depth = min(p.depth, i)
 			}
 			return verb
 		} else if m.name == name {
-			s.marks, s.failed = s.marks[:i+1], false
+			s.keepMarks(i + 1)
+			s.failed = false
 			s.restore(m.changes)
 			s.closePortals(i + 1)
 			return "ROLLBACK"

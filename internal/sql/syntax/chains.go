@@ -14,9 +14,9 @@ import (
 const MaxChain = 2000
 
 // checkChains bounds a tree's depth from its tokens. The library walks the tree by recursion, on a stack
-// with no guard in memory that all its instances share, so MaxDepth alone would be checked too late.
-func checkChains(text string) {
-	if len(text) <= MaxChain {
+// with no guard, so MaxDepth alone would be checked too late.
+func checkChains(text string, limit int) {
+	if len(text) <= limit {
 		return
 	}
 	// Within brackets, only set operations chain across a comma.
@@ -40,8 +40,8 @@ func checkChains(text string) {
 		case kind != noKeyword || strings.IndexAny(token, "+-*/<>=~!@#%^&|`?:") == 0:
 			b.item++
 		}
-		if len(open)+length(b) > MaxChain {
-			panic(sqlerr.New(sqlerr.TooComplex, "an expression has more than the limit of %d operators, keywords and nested brackets", MaxChain))
+		if len(open)+length(b) > limit {
+			panic(sqlerr.New(sqlerr.TooComplex, "an expression has more than the limit of %d operators, keywords and nested brackets", limit))
 		}
 	}
 }

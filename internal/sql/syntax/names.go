@@ -1,21 +1,33 @@
 package syntax
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
-// Quote writes a name so that it reads back as itself.
+// keywords are those of PostgreSQL 15 that cannot stand as every name, in order: pg_get_keywords() where catcode <> 'U'.
+var keywords = strings.Fields(`
+all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char character check
+coalesce collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema
+current_time current_timestamp current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch
+float for foreign freeze from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval into
+is isnull join lateral leading least left like limit localtime localtimestamp national natural nchar none normalize not notnull null nullif
+numeric offset on only or order out outer overlaps overlay placing position precision primary real references returning right row select
+session_user setof similar smallint some substring symmetric table tablesample then time timestamp to trailing treat trim true union unique
+user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces
+xmlparse xmlpi xmlroot xmlserialize xmltable`)
+
+// Quote is PostgreSQL's quote_ident.
 func Quote(name string) string {
-	plain := name != "" && name[0] > '9' && len(name) < 64 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == ""
-	if plain {
-		defer takeParser()()
-		for _, kind := range tokens(name) {
-			plain = kind <= unreservedKeyword
-		}
-	}
-	if plain {
+	_, isKeyword := slices.BinarySearch(keywords, name)
+	if !isKeyword && name != "" && name[0] > '9' && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") == "" {
 		return name
 	}
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	return InQuotes(name)
 }
+
+// InQuotes writes a name so that it reads back as itself.
+func InQuotes(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
 // SplitName returns the parts of a qualified name that is given as text.
 func SplitName(text string) (parts []string) {

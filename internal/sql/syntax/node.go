@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"maps"
 	"strings"
 	"unicode"
 )
@@ -91,4 +92,30 @@ func (n Node) Words() string {
 		words = append(words, unicode.ToUpper(letter))
 	}
 	return string(words)
+}
+
+// objectBytes is about what a small map takes.
+const objectBytes = 400
+
+// Bytes estimates the memory of a node and all below it.
+func (n Node) Bytes() int {
+	bytes := objectBytes
+	for _, part := range n.fields {
+		switch part := part.(type) {
+		case Node:
+			bytes += part.Bytes()
+		case []Node:
+			for _, item := range part {
+				bytes += item.Bytes()
+			}
+		}
+	}
+	return bytes
+}
+
+// Without returns a copy that lacks a field.
+func (n Node) Without(name string) Node {
+	n.fields = maps.Clone(n.fields)
+	delete(n.fields, name)
+	return n
 }

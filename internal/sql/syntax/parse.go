@@ -1,14 +1,16 @@
-// Package syntax parses SQL with PostgreSQL's own grammar, which runs as WebAssembly.
+// Package syntax parses SQL with PostgreSQL's own grammar, which runs as WebAssembly in child processes.
+//
+// Go cannot interrupt that code, and some short texts cost it minutes or gigabytes. In this process, the next
+// collection of garbage would wait for it and stop all else. A child can be killed.
 package syntax
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
-	"errors"
-	"runtime/debug"
-	"sync"
+	"strings"
 
-	"github.com/wasilibs/go-pgquery/parser"
-
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
 )
 
@@ -18,50 +20,39 @@ const (
 	MaxDepth = 200
 )
 
-// Load compiles the parser, once. That takes over a second, so a process that sees no SQL never does it.
-var Load = sync.OnceFunc(func() {
-	_, _ = parser.ParseToJSON("")
-	go debug.FreeOSMemory() // the compiler leaves 250 MB of garbage
-})
-
-// parsers bounds the library's instances, whose memory is never given back.
-var parsers = make(chan struct{}, 4)
-
-func takeParser() (release func()) {
-	Load()
-	parsers <- struct{}{}
-	return func() { <-parsers }
+// Statement is one of a text's.
+type Statement struct {
+	Node
+	Source string
 }
 
-// Parse returns the statements of a text.
-func Parse(text string) (statements []Node) {
+// Parse returns the statements of a text. The budget, which is that of ctx, pays for their trees.
+func Parse(ctx context.Context, b *budget.Budget, text string) (statements []Statement) {
 	if len(text) > MaxBytes {
 		panic(sqlerr.New(sqlerr.PastLimit, "the statement is longer than the limit of %d KiB; pass a long list as an array parameter", MaxBytes>>10))
 	}
 	sqlerr.CheckEncoding(text)
-	defer takeParser()()
-	checkChains(text)
-	encoded, err := parser.ParseToJSON(text)
-	if err != nil {
-		panic(syntaxError(err))
+	done := make(chan reply, 1)
+	go func() { done <- parseApart(ctx, text) }()
+	parsed := budget.Await(b, done)
+	if parsed.Failure != nil {
+		panic(parsed.Failure)
 	}
+	b.Hold(2*len(parsed.Tree) + objectBytes*bytes.Count(parsed.Tree, []byte(`{"`)))
 	var tree any
-	if err := json.Unmarshal([]byte(encoded), &tree); err != nil {
+	if err := json.Unmarshal(parsed.Tree, &tree); err != nil {
 		panic(tooDeep())
 	}
 	root, _ := convert(tree, 0).(Node)
+	b.Step(len(parsed.Tree))
 	for _, raw := range root.List("stmts") {
-		statements = append(statements, raw.Get("stmt"))
+		source := text[raw.Int("stmt_location"):]
+		if raw.Has("stmt_len") {
+			source = source[:raw.Int("stmt_len")]
+		}
+		statements = append(statements, Statement{raw.Get("stmt"), strings.Clone(strings.Trim(source, " \t\r\n"))})
 	}
 	return statements
-}
-
-func syntaxError(err error) *sqlerr.Error {
-	failure := sqlerr.From(sqlerr.Syntax, err)
-	if located, ok := errors.AsType[*parser.Error](err); ok {
-		failure.Position = located.Cursorpos
-	}
-	return failure
 }
 
 func tooDeep() *sqlerr.Error {

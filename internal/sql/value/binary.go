@@ -185,14 +185,14 @@ func (r *reader) array(element Type, env *Env) Value {
 	if dimensions != 1 || first != 1 {
 		panic(ManyDimensions())
 	}
-	checkElements(int(count))
-	var elements []Value
+	CheckElements(int(count))
+	all := gathering{budget: env.Budget}
 	for range count {
 		var data []byte
 		if size := r.signed(4); size != -1 {
 			data = r.take(size)
 		}
-		elements = append(elements, element.Decode(data, true, env))
+		all.add(element.Decode(data, true, env))
 	}
-	return OfArray(elements)
+	return all.array()
 }

@@ -63,13 +63,14 @@ func Cast(from, to Type) Conversion {
 
 func eachElement(convert Conversion) Conversion {
 	return func(v Value, env *Env) Value {
-		elements := slices.Clone(v.Elements())
-		for i, element := range elements {
+		all := gathering{budget: env.Budget}
+		for _, element := range v.Elements() {
 			if !element.Null {
-				elements[i] = convert(element, env)
+				element = convert(element, env)
 			}
+			all.add(element)
 		}
-		return OfArray(elements)
+		return all.array()
 	}
 }
 
@@ -103,6 +104,8 @@ func castNumber(from, to Type) Conversion {
 		switch x := v.Float(); {
 		case from.IsInteger() && to == Numeric:
 			return Scaled(v.Int, 0)
+		case from.IsInteger() && to == Float4:
+			return OfFloat(float64(float32(v.Int))) // by way of a double it would be rounded twice
 		case from.IsInteger():
 			return to.Real(float64(v.Int), false, true)
 		case from == Numeric && !v.Finite():

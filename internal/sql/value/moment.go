@@ -132,7 +132,8 @@ func (t Type) parseMoment(text string, env *Env) int64 {
 	}
 	// A minus that follows the day at once is taken for a fourth part of the date.
 	if parts == nil || t == Time && (parts[4] == "" || parts[1] != "") || t != Time && parts[1] == "" ||
-		parts[4] == "" && strings.HasPrefix(parts[9], "-") && !strings.HasSuffix(parts[0], " "+parts[9]) {
+		parts[4] == "" && strings.HasPrefix(parts[9], "-") && !strings.HasSuffix(parts[0], " "+parts[9]) ||
+		parts[8] != "" && parts[9] != "" && !strings.HasSuffix(parts[0], " "+parts[9]) { // PM-08 is taken for a zone's name
 		panic(unreadable(t, text, "2026-01-31 12:00:00+01"))
 	}
 	year, month, day := int(number(parts[1])), time.Month(number(parts[2])), int(number(parts[3]))

@@ -165,7 +165,7 @@ func ParseSpan(text, bareUnit string) (sum Span) {
 	if parts := yearsAndMonths().FindStringSubmatch(rest); parts != nil {
 		rest = parts[1] + parts[2] + "y " + parts[1] + parts[3] + "mon " + rest[len(parts[0]):]
 	}
-	seen := map[string]bool{}
+	seen, afterClock := map[string]bool{}, false
 	once := func(units ...string) {
 		for _, unit := range units {
 			if seen[unit] {
@@ -179,6 +179,7 @@ func ParseSpan(text, bareUnit string) (sum Span) {
 		rest = rest[len(parts[0]):]
 		var part Span
 		if parts[2] != "" {
+			afterClock = true
 			once("hour", "minute", "second", "millisecond", "microsecond")
 			part = Span{Micros: Hour}.times(parts[2], "").Plus(Span{Micros: number(parts[3])*Minute + number(parts[4])*Second + fraction(parts[5])})
 		} else {
@@ -189,6 +190,9 @@ func ParseSpan(text, bareUnit string) (sum Span) {
 			}
 			unit, length := Unit(parts[8])
 			if once(unit); length == (Span{}) || unit == "quarter" || parts[6] == "" && len(parts[7]) < 2 {
+				panic(bad())
+			}
+			if afterClock && strings.Trim(parts[7], ".0") != "" { // PostgreSQL drops the hours of such a fraction
 				panic(bad())
 			}
 			if part = length.times(parts[6], parts[7]); unit == "second" && strings.Trim(parts[7], ".0") != "" {

@@ -176,7 +176,7 @@ func parseArray(element Type, text string, env *Env) Value {
 	if !opened {
 		panic(malformed())
 	}
-	var elements []Value
+	all := gathering{budget: env.Budget}
 	for more := strings.TrimLeft(rest, spaces) != "}"; more; more, rest = rest[0] == ',', rest[1:] {
 		var item []byte
 		quoted, literal := false, -1 // the item's first bytes, up to literal, keep their spaces
@@ -195,25 +195,26 @@ func parseArray(element Type, text string, env *Env) Value {
 		}
 		word := string(item)
 		word = word[:max(literal, len(strings.TrimRight(word, spaces)))]
-		switch checkElements(len(elements) + 1); {
+		switch CheckElements(len(all.elements) + 1); {
 		case rest == "" || rest[0] == '}' && rest != "}" || word == "" && literal < 0:
 			panic(malformed())
 		case literal < 0 && strings.EqualFold(word, "null"):
-			elements = append(elements, Null)
+			all.add(Null)
 		default:
-			elements = append(elements, element.Parse(word, env))
+			all.add(element.Parse(word, env))
 		}
 	}
-	return OfArray(elements)
+	return all.array()
 }
 
 // ManyDimensions returns the refusal of an array of arrays.
 func ManyDimensions() *sqlerr.Error { return sqlerr.Unsupported("an array of several dimensions") }
 
-// MaxElements bounds an array that a client sends.
+// MaxElements bounds an array that a client sends, or that is made of a text.
 const MaxElements = 250_000
 
-func checkElements(count int) {
+// CheckElements refuses more.
+func CheckElements(count int) {
 	if count > MaxElements {
 		panic(sqlerr.New(sqlerr.PastLimit, "an array has more than the limit of %d elements", MaxElements))
 	}

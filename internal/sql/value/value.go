@@ -73,6 +73,26 @@ func OfBool(b bool) Value {
 // OfArray returns an array, which always has one dimension.
 func OfArray(elements []Value) Value { return Value{more: elements} }
 
+// gathering makes an array within a budget, as its elements may be far larger than what they are made of.
+type gathering struct {
+	budget   *budget.Budget
+	elements []Value
+	bytes    int
+}
+
+func (g *gathering) add(v Value) {
+	bytes := Bytes(v)
+	g.elements, g.bytes = append(g.elements, v), g.bytes+bytes
+	g.budget.Hold(bytes)
+	g.budget.Step(bytes)
+}
+
+// array leaves the paying to whoever keeps it.
+func (g *gathering) array() Value {
+	g.budget.Hold(-g.bytes)
+	return OfArray(g.elements)
+}
+
 // Float returns a float.
 func (v Value) Float() float64 { return math.Float64frombits(uint64(v.Int)) }
 

@@ -1,0 +1,16 @@
+# A failed CSV answer read as whole
+
+**Found by** a model testing collectors and readers, on real processes.
+
+**How it showed.** Polars with chosen columns gave 13,002 rows of 100,001, with no error. pyarrow and DuckDB took a failed answer of one column.
+
+**Cause.** The ending was one cell with an open quote. These readers refused it only for its count of cells.
+
+**Fix.** A row comes first that has a cell too many, and in each cell a byte that is not UTF-8.
+
+**Tried.** A wide row alone, and stray quotes in each cell. Polars took the first in a column of text. DuckDB took both in a file of few, long rows, as it then guesses another format.
+No ending that was tried fails Polars' lazy count of rows, which parses no cell.
+
+**Test.** `TestUsersProgramsRejectAFailedCSV`.
+
+**Cost.** A reader may now complain of the encoding. The file's last line still has the reason.
