@@ -163,3 +163,23 @@ func TestForget(t *testing.T) {
 		t.Errorf("told nodes %v", told)
 	}
 }
+
+func TestANodeWithNoClusterSpeaksOnlyIfNoOtherDoes(t *testing.T) {
+	f := newFake(t, 5, plain)
+	f.on(protocol.MethodHello, func(c call) ([][]byte, error) {
+		if c.node == 0 {
+			hello := protocol.HelloReply{Unjoined: "waits"}
+			hello.Node.Name = "n0"
+			return answer(&hello)
+		}
+		return f.honest(c)
+	})
+	c := f.client(t, client.Config{Addrs: f.addrs})
+	if info, err := c.Info(t.Context()); err != nil || info.Cluster == "" {
+		t.Errorf("got %+v and %v", info, err)
+	}
+	f.kill(1, 2, 3, 4)
+	if info, err := c.Info(t.Context()); err != nil || info.Unjoined != "waits" {
+		t.Errorf("alone, it gives %+v and %v", info, err)
+	}
+}

@@ -110,12 +110,9 @@ func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets,
 
 // foundingBuckets returns what the release that founded the cluster began with.
 func (c *Client) foundingBuckets(ctx context.Context) (Buckets, error) {
-	hello, _, err := remote.AskAny(ctx, c.remote, c.remote.Hello)
+	hello, err := c.remote.HelloOfMember(ctx)
 	if err != nil {
 		return Buckets{}, err
-	}
-	if hello.Settings.ID == "" {
-		return Buckets{}, remote.Unavailable("node " + hello.Node.Name + " belongs to no cluster yet")
 	}
 	return Buckets{All: !hello.Settings.GuardsBuckets, FirstOrg: hello.Settings.GuardsOrgs}, nil
 }

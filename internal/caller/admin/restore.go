@@ -14,7 +14,6 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
@@ -230,12 +229,9 @@ func (r *restore) takesSettings() bool { return len(r.task.Only) == 0 && !r.opti
 func (r *restore) meetCluster(ctx context.Context) error {
 	ctx, cancel := r.client.remote.Bounded(ctx)
 	defer cancel()
-	hello, _, err := remote.AskAny(ctx, r.client.remote, r.client.remote.Hello)
+	hello, err := r.client.remote.HelloOfMember(ctx)
 	if err != nil {
 		return err
-	}
-	if hello.Settings.ID == "" {
-		return remote.Unavailable("node " + hello.Node.Name + " belongs to no cluster yet")
 	}
 	m := r.manifest
 	if r.skipsDirectory = hello.Settings.SkipsDirectory; len(r.task.Only) == 0 && (m.FeederTag != hello.Settings.FeederTag || m.MeterTag != hello.Settings.MeterTag) {

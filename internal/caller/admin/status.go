@@ -80,12 +80,12 @@ type Info struct {
 	MeterTag  string `json:"meter_tag"`
 }
 
-// Info asks the first node that answers.
+// Info asks the first node that answers, and one with no cluster only if no other does.
 func (c *Client) Info(ctx context.Context) (Info, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	hello, _, err := remote.AskAny(ctx, c.remote, c.remote.Hello)
-	if err != nil {
+	hello, err := c.remote.HelloOfMember(ctx)
+	if err != nil && hello.Node.Name == "" {
 		return Info{}, err
 	}
 	settings := hello.Settings

@@ -130,13 +130,14 @@ func someOf(names []string) string {
 func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgrade, error) {
 	// A node that has just been stopped is still reported by its peers.
 	for told, heardUntil := false, time.Now().Add(protocol.KeptApartLasts+remote.PollInterval); ; {
+		asked := time.Now() // a silent node makes the survey end long after the others' replies
 		nodes, u, err := c.surveyUpgrade(ctx)
 		switch {
 		case err != nil:
 		case u.Version < u.Next:
 			if err = u.checkReady(options); err == nil {
 				told, err = true, c.raiseVersion(ctx, nodes, u.Next)
-			} else if len(u.OlderNodes) > 0 && !nodes.answered()[u.OlderNodes[0]] && time.Now().Before(heardUntil) {
+			} else if len(u.OlderNodes) > 0 && !nodes.answered()[u.OlderNodes[0]] && asked.Before(heardUntil) {
 				err = errors.New("peers still hear from " + u.OlderNodes[0])
 			} else if told { // the entry may yet be committed
 				return u, fmt.Errorf("%w: the version may still rise: %s", route.ErrUnknown, err.Error())

@@ -9,11 +9,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/objects"
+	"meterline/internal/storage/vfs"
 )
 
 // Archive is the backups of one cluster in one place.
@@ -373,7 +373,7 @@ func get(ctx context.Context, store objects.Store, name string, limit int64) ([]
 		err = damaged(name, errors.New("it is missing"))
 	case errors.Is(err, objects.ErrTooLarge):
 		err = damaged(name, objects.ErrTooLarge)
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG): // a bad sector, or the file system's own checksum
+	case vfs.Damage(err):
 		err = damaged(name, err)
 	}
 	return data, err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/caller/route"
@@ -105,6 +106,23 @@ func (c *Cluster) probe() {
 	for _, addr := range c.router.Probes() {
 		c.Spawn(func() { _, _ = c.Hello(c.Closed, addr) })
 	}
+}
+
+// HelloOfMember asks the first node that answers and has a cluster. If it fails, the reply is that of a node with none, if one answered.
+func (c *Cluster) HelloOfMember(ctx context.Context) (protocol.HelloReply, error) {
+	var outsider atomic.Pointer[protocol.HelloReply]
+	hello, _, err := AskAny(ctx, c, func(ctx context.Context, addr string) (protocol.HelloReply, error) {
+		hello, err := c.Hello(ctx, addr)
+		if err == nil && hello.Settings.ID == "" {
+			outsider.CompareAndSwap(nil, &hello)
+			err = Unavailable("node " + hello.Node.Name + " belongs to no cluster yet")
+		}
+		return hello, err
+	})
+	if other := outsider.Load(); err != nil && other != nil {
+		hello = *other
+	}
+	return hello, err
 }
 
 // Hello asks a node who it is.

@@ -55,11 +55,11 @@ func (p *peer) ignores(h *Header) bool {
 	return h.Incarnation != p.current && (p.answers && h.From.Addr != p.node.Addr || slices.Contains(p.retired, h.Incarnation))
 }
 
-// Displaced reports whether a header comes from a start whose place was taken by a process at another address, which is silent now.
+// Displaced reports whether a header comes from a start whose place was taken by another process, which is silent now.
 // Only a new start can take it back, since the other may have voted in its name.
 func (t *Table) Displaced(h *Header) bool {
 	p := t.byName[h.From.Name]
-	return p != nil && p.current != 0 && !p.answers && h.From.Addr != p.node.Addr && slices.Contains(p.retired, h.Incarnation)
+	return p != nil && p.current != 0 && !p.answers && slices.Contains(p.retired, h.Incarnation)
 }
 
 // Shun ends all dealings with a node's current start, and frees its name for another.

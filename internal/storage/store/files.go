@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/segment"
@@ -173,7 +172,7 @@ func (s *fileSet) readIndexOf(name string) (*segment.Index, error) {
 // lost tells an error that is the file's fault from one that is the process's,
 // such as running out of descriptors, which is no reason to doubt data.
 func lost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, segment.ErrCorrupt)
+	return errors.Is(err, fs.ErrNotExist) || vfs.Damage(err) || errors.Is(err, segment.ErrCorrupt)
 }
 
 // tryHold fails if the file is already garbage.

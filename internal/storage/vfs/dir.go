@@ -195,14 +195,22 @@ func (d *Dir) Stat(name string) (Info, error) {
 	return Info{originOf(f, stat), !found.IsDir() && stat.Nlink > 1}, nil
 }
 
-// Space implements FS. Blocks reserved for the superuser do not count as free.
+// Space implements FS. Blocks reserved for the superuser do not count as free, and no greater share is free than of the inodes.
 func (d *Dir) Space() (free, total int64, err error) {
 	var s unix.Statfs_t
 	if err := unix.Statfs(d.root, &s); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.root, Err: err}
 	}
-	block := blockBytes(&s)
-	return int64(s.Bavail * block), int64(s.Blocks * block), nil
+	free, total = spaceIn(&s)
+	return free, total, nil
+}
+
+func spaceIn(s *unix.Statfs_t) (free, total int64) {
+	block := blockBytes(s)
+	if free, total = int64(s.Bavail*block), int64(s.Blocks*block); s.Files > 0 {
+		free = min(free, int64(float64(total)*float64(s.Ffree)/float64(s.Files)))
+	}
+	return free, total
 }
 
 type diskFile struct {

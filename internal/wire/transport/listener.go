@@ -18,6 +18,14 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	return plainTCP.Listen(ctx, "tcp", addr)
 }
 
+// noticeVanishing has the kernel end a connection soon after the machine at its other end has gone.
+func (s *socket) noticeVanishing() {
+	s.giveUpAfter(15 * time.Second)
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 10}) // it is then noticed later
+	}
+}
+
 // connectionLimit leaves half of the process's files for the store, and for the connections that the node dials.
 func connectionLimit(wanted int) int {
 	var files unix.Rlimit

@@ -17,6 +17,7 @@ const (
 	// watchEvery is how often sessions are looked at. One that owes an answer and has been quiet that long is pinged.
 	watchEvery = time.Second
 	maxPings   = 10
+	maxParted  = 8
 	// newsEvery is how often a client shakes hands only to hear how far its cluster has come. It cannot tell a copy that was taken since.
 	newsEvery = 10 * time.Second
 )
@@ -35,8 +36,11 @@ type Pool struct {
 
 	mu      sync.Mutex
 	hosts   map[string]*host
-	watcher *time.Timer // nil while there are no hosts
+	watcher *time.Timer // nil while there are no hosts, and none is sought
 	newsAt  time.Duration
+	// usedAt is the start of the latest call, and parted has the addresses whose connections ended last.
+	usedAt time.Duration
+	parted []string
 }
 
 // host has the sessions that take new calls to one address. Pool.mu guards it.
@@ -103,7 +107,7 @@ func (p *Pool) sessionFor(c *Call) *session {
 		return nil
 	}
 	h := p.hosts[c.Addr]
-	if h == nil {
+	if p.usedAt = now(); h == nil {
 		h = new(host)
 		p.hosts[c.Addr] = h
 		p.scheduleWatch()
@@ -127,7 +131,7 @@ func (p *Pool) sessionFor(c *Call) *session {
 // dial returns a session at once. It outlives the call that caused it, or
 // calls that are hedged and abandoned early would never get one.
 func (p *Pool) dial(addr string) *session {
-	s := &session{pool: p, addr: addr, pending: map[uint32]*Call{}, usedAt: now()}
+	s := &session{pool: p, addr: addr, pending: map[uint32]*Call{}, usedAt: p.usedAt}
 	p.workers.Go(s.run)
 	return s
 }
@@ -152,13 +156,21 @@ func (p *Pool) retire(s *session) {
 	if h.main == s {
 		h.main = nil
 	}
+	if s.connected.Load() && !slices.Contains(p.parted, s.addr) {
+		p.parted = append(p.parted[max(len(p.parted)+1-maxParted, 0):], s.addr)
+	}
 	if h.bulk = slices.DeleteFunc(h.bulk, func(other *session) bool { return other == s }); h.main == nil && len(h.bulk) == 0 {
 		delete(p.hosts, s.addr)
 	}
 }
 
+// showsItself reports whether the pool is to keep a session. An upgrade sees only clients that have one, and its restarts end them all.
+func (p *Pool) showsItself(at time.Duration) bool {
+	return len(p.parted) > 0 && at-p.usedAt < idleTimeout && p.security.Member.isClient() && p.ctx.Err() == nil
+}
+
 func (p *Pool) scheduleWatch() {
-	if p.watcher == nil && len(p.hosts) > 0 && p.ctx.Err() == nil {
+	if p.watcher == nil && (len(p.hosts) > 0 || p.showsItself(now())) && p.ctx.Err() == nil {
 		p.watcher = time.AfterFunc(watchEvery, func() { p.watch(now()) })
 	}
 }
@@ -174,6 +186,10 @@ func (p *Pool) watch(at time.Duration) {
 	if i := slices.IndexFunc(sessions, func(s *session) bool { return s.connected.Load() }); i >= 0 && at >= p.newsAt && p.security.Member.isClient() && p.ctx.Err() == nil {
 		p.newsAt = at + newsEvery
 		p.workers.Go(func() { _ = p.security.Probe(p.ctx, sessions[i].addr) }) // the next may do better
+	}
+	if len(p.hosts) == 0 && p.showsItself(at) {
+		addr := p.parted[0]
+		p.hosts[addr], p.parted = &host{main: p.dial(addr)}, append(p.parted[1:], addr)
 	}
 	p.watcher = nil
 	p.scheduleWatch()

@@ -225,6 +225,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	} else {
 		s.adopt(conn, access, true, func(ctx context.Context) {
 			if asked.Latest < offered.Latest {
+				conn.socket.noticeVanishing() // or a machine that has lost power would hold up the upgrade for minutes
 				defer s.older.add(r.RemoteAddr, asked.Latest)()
 			}
 			serveCalls(ctx, s, conn, access)
