@@ -3,14 +3,13 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/keys"
 )
 
 // Declarations returns those in force. With the admin right, no change that had failed by then takes effect afterwards.
@@ -46,25 +45,14 @@ func (c *Client) ConfirmDeclarations(ctx context.Context) error {
 }
 
 func (c *Client) declare(ctx context.Context, change declared.Change) error {
-	bounded, cancel := c.remote.Bounded(ctx)
-	defer cancel()
-	if err := setting.Change(bounded, c.remote.Setting(remote.DeclarationsSetting), func(read setting.State) error {
-		return c.declareAfter(bounded, read, change, setting.Replace)
-	}); err != nil {
-		return err
-	}
-	return c.spreadChange(ctx, change)
-}
-
-// spreadChange tells the ranges of a change that bears on writes.
-func (c *Client) spreadChange(ctx context.Context, change declared.Change) error {
-	if change.IDs == nil && change.Unsure == nil {
-		return nil
-	}
-	if err := c.SpreadIDs(ctx); err != nil {
-		return err
-	}
-	return c.awaitSurvey(ctx)
+	log := declarations{c.remote, ctx}
+	return setting.Retry(ctx, func() error {
+		read, err := log.Get()
+		if err != nil {
+			return err
+		}
+		return c.declareAfter(ctx, read, change, setting.Replace)
+	})
 }
 
 // PrepareDeclaration is for nodes, and no part of the public interface. It takes a checked change, and changes nothing.
@@ -77,12 +65,7 @@ func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change)
 	}
 	value, err := entryAfter(read, change)
 	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), do: func(ctx context.Context) error {
-		bounded, cancel := c.remote.Bounded(ctx)
-		defer cancel()
-		if err := c.declareAfter(bounded, read, change, replaceOnce); err != nil {
-			return err
-		}
-		return c.spreadChange(ctx, change)
+		return c.declareAfter(ctx, read, change, replaceOnce)
 	}}, err
 }
 
@@ -92,24 +75,24 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	if err != nil {
 		return err
 	}
-	if err := c.requireJoinable(ctx, read, change); err != nil {
+	if err := c.declarer(ctx).Prepare(read, change); errors.Is(err, route.ErrInvalid) || errors.Is(err, route.ErrDenied) {
+		return err
+	} else if err != nil {
+		return unfinished{route.ErrRefused, "the declarations are unchanged, as every range must first be done with the last one of the ids", err}
+	}
+	bounded, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	if err := replace(bounded, c.remote.Setting(remote.DeclarationsSetting), read, value); err != nil || !change.BearsOnIDs() {
 		return err
 	}
-	return replace(ctx, c.remote.Setting(remote.DeclarationsSetting), read, value)
-}
-
-// requireJoinable refuses to join the empty feeder to the others again if that would drop a value.
-func (c *Client) requireJoinable(ctx context.Context, read setting.State, change declared.Change) error {
-	facts, err := declared.Fold(read.History)
-	if err != nil || facts.IDs != declared.IDsPerFeeder || change.IDs == nil || *change.IDs == declared.IDsPerFeeder {
+	ids, err := c.spreadIDs(ctx)
+	if err != nil {
 		return err
 	}
-	r, err := settle.FirstClash(c.remote.Operations(ctx))
-	if r == nil {
-		return err
+	if change.IDs != nil && *change.IDs != ids {
+		return fmt.Errorf("%w: ids have become %s meanwhile, by another declaration or after a loss", route.ErrUnknown, ids)
 	}
-	return route.Invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, and another value under a feeder, which would replace it; delete one of each such pair first",
-		r.Meter, r.Channel, keys.TimeText(r.Time)))
+	return c.awaitSurvey(ctx)
 }
 
 // entryAfter encodes a change, if it goes with those before it.
@@ -148,6 +131,9 @@ func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]str
 // giveDeclarations gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveDeclarations(ctx context.Context) error {
 	saved, err := r.savedDeclarations()
+	if err == nil && saved.IDs != declared.IDsUndeclared {
+		err = r.client.SpreadIDs(ctx) // so that no range skips the rule before
+	}
 	for more := r.manifest.Settings[remote.DeclarationsSetting] != ""; more && err == nil; {
 		err = r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
 			own, err := declared.Fold(read.History)

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
 )
 
 // Settle is for nodes, and no part of the public interface. It does a job of a range that the node leads.
@@ -24,16 +25,46 @@ func (c *Client) RuleLags(ctx context.Context, rules []turns.Rule) (bool, error)
 	}), err
 }
 
-// SpreadIDs is for nodes too. It has every range go by what is declared of the ids. If a loss has put that in doubt, they go on as they were.
+// SpreadIDs is for nodes too. It has every range go by what is declared of the ids. If a loss has taken that, it is first restored from the ranges.
 func (c *Client) SpreadIDs(ctx context.Context) error {
-	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
-	if err == nil && facts.Version != 0 && !facts.Unsure {
-		err = settle.Spread(c.remote.Operations(ctx), turns.Rule{Version: facts.Version, IDs: facts.IDs})
-	}
+	_, err := c.spreadIDs(ctx)
+	return err
+}
+
+func (c *Client) spreadIDs(ctx context.Context) (declared.IDs, error) {
+	ids, err := c.declarer(ctx).Spread()
 	if err != nil {
-		return unfinished{route.ErrUnknown, "some ranges may not yet write by what is declared of the ids, so repeat the command before you rely on it", err}
+		return ids, unfinished{route.ErrUnknown, "some ranges may not yet write by what is declared of the ids, so repeat the command before you rely on it", err}
 	}
-	return nil
+	return ids, nil
+}
+
+func (c *Client) declarer(ctx context.Context) settle.Declarer {
+	return settle.Declarer{Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, AwaitSurvey: func() error { return c.awaitSurvey(ctx) }}
+}
+
+// declarations implements settle.Declarations. Each call has the usual time limit.
+type declarations struct {
+	remote *remote.Cluster
+	ctx    context.Context
+}
+
+func (d declarations) Get() (setting.State, error) {
+	ctx, cancel := d.remote.Bounded(d.ctx)
+	defer cancel()
+	return setting.Get(ctx, d.remote.Setting(remote.DeclarationsSetting))
+}
+
+func (d declarations) Replace(read setting.State, value string) error {
+	ctx, cancel := d.remote.Bounded(d.ctx)
+	defer cancel()
+	return setting.Replace(ctx, d.remote.Setting(remote.DeclarationsSetting), read, value)
+}
+
+func (d declarations) Pass(version int64) error {
+	ctx, cancel := d.remote.Bounded(d.ctx)
+	defer cancel()
+	return setting.Pass(ctx, d.remote.Setting(remote.DeclarationsSetting), version)
 }
 
 // settleAfterLoss makes up for the turns that an accepted loss may have taken.

@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -54,6 +55,8 @@ type Erase struct {
 	found         Restores
 	// earliest is the lowest horizon that a range has answered with.
 	earliest *int64
+	// rule is the latest that a range has answered with.
+	rule turns.Rule
 	// inOrder is set by StepInOrder.
 	inOrder bool
 }
@@ -99,6 +102,9 @@ func (e *Erase) Reached() int64 { return e.request.Retention.Until }
 
 // EarliestHorizon is that of the range which a retention has taken least far, or nil if none holds that setting.
 func (e *Erase) EarliestHorizon() *int64 { return e.earliest }
+
+// LatestRule is for a request with a rule of ids, and returns the latest that a range then held. Before version 5 none says.
+func (e *Erase) LatestRule() turns.Rule { return e.rule }
 
 func (e *Erase) noteReached(horizon *int64) {
 	if setting := e.request.Retention; horizon == nil {
@@ -252,6 +258,9 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 		e.router.heardFromLeader(a.route, leader, result.Index)
 		if result.Horizon != nil && (e.earliest == nil || *result.Horizon < *e.earliest) {
 			e.earliest = result.Horizon
+		}
+		if rule, _ := result.Rule.Get(); rule.Version > e.rule.Version {
+			e.rule = rule
 		}
 		if e.found.add(&result); e.inOrder {
 			e.noteReached(result.Horizon)

@@ -36,6 +36,9 @@ func (s *Standing) Add(other Standing) {
 	}
 }
 
+// Heard reports whether any range has been read.
+func (s *Standing) Heard() bool { return s.heard }
+
 // Owes reports whether each of the ranges has all those debts.
 func (s *Standing) Owes(debts []uint64) bool {
 	return !slices.ContainsFunc(debts, func(index uint64) bool { return !slices.Contains(s.debts, index) })

@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"iter"
@@ -19,9 +20,13 @@ import (
 // That must come before any is sent: they may be saved in any order, and with no word of each other if other writers take their turns for them.
 type twins struct {
 	rounds *rounds
-	// asking learns the rule of ids from one of their ranges. It is nil once the stage is over.
+	// asking learns the rule of ids from the range of one of them. It is nil while no answer is due.
 	asking *rounds
+	// unconfirmed is that point, if they are sent as they came. The range is then asked again at the end.
+	unconfirmed *batch.Builder
 }
+
+var errBecameUnique = fmt.Errorf("%w: ids were declared unique during the write, which has several values for one reading; send it again", ErrUnavailable)
 
 func (t *twins) init(r *rounds) {
 	if t.rounds = r; r.kind != whereabouts.Points || r.restore != 0 || r.points.Len() < 2 || !pointSpace.Covers(r.spanOf(0, r.points.Len())) {
@@ -31,12 +36,30 @@ func (t *twins) init(r *rounds) {
 	for i, key := range mayBeTwins(r.points) {
 		_, _, value := r.points.Point(i)
 		if other, seen := values[key]; seen && other != math.Float64bits(value) {
-			t.asking = newRepeatable(r.env, whereabouts.Points, r.points.Subset(func(j int) bool { return j == i }))
-			t.asking.onlyAsks = true
+			t.ask(r.points.Subset(func(j int) bool { return j == i }))
 			return
 		}
 		values[key] = math.Float64bits(value)
 	}
+}
+
+func (t *twins) ask(point *batch.Builder) {
+	t.asking = newRepeatable(t.rounds.env, whereabouts.Amend, point)
+	t.asking.onlyAsks = true
+}
+
+// confirm is for when all points are saved.
+func (t *twins) confirm() {
+	if t.unconfirmed != nil {
+		t.ask(t.unconfirmed)
+		t.unconfirmed = nil
+		t.rounds.env.stepAgain()
+	}
+}
+
+// complete reports whether the write has been saved by a rule that still held afterwards.
+func (t *twins) complete() bool {
+	return t.rounds.complete() && t.asking == nil && t.unconfirmed == nil && !errors.Is(t.rounds.failure, errBecameUnique)
 }
 
 // step reports whether the stage is over.
@@ -49,8 +72,14 @@ func (t *twins) step(maySend bool) (over bool) {
 	if t.rounds.fail(asking.failure); !asking.complete() {
 		return false
 	}
-	if t.close(); asking.ids == declared.IDsUnique {
+	t.close()
+	switch unique, saved := asking.ids == declared.IDsUnique, t.rounds.complete(); {
+	case unique && saved:
+		t.rounds.fail(errBecameUnique)
+	case unique:
 		giveLastValues(t.rounds.points)
+	case !saved:
+		t.unconfirmed = asking.points
 	}
 	return true
 }

@@ -74,12 +74,14 @@ func (w *Write) Step(now time.Duration) {
 		w.scatter.init(&w.rounds, w.timeout)
 	}
 	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.scatter.step(maySend) {
-		w.rounds.step(maySend)
+		if w.rounds.step(maySend); w.rounds.complete() {
+			w.twins.confirm()
+		}
 	}
 	if w.rounds.failure != nil && w.stopped == nil {
 		w.Stop(w.rounds.failure)
 	}
-	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 && !w.scatter.awaitsOutcome() || w.due(w.end) {
+	if admitted && w.twins.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 && !w.scatter.awaitsOutcome() || w.due(w.end) {
 		w.Close(cmp.Or(w.stopped, ErrTimeout))
 	}
 }
@@ -117,7 +119,7 @@ func (w *Write) Close(cause error) {
 		}
 		return
 	}
-	if !w.rounds.complete() {
+	if !w.twins.complete() {
 		outcome := ErrRefused
 		if w.rounds.maybeSaved() || w.scatter.maybeSaved() {
 			outcome = ErrUnknown

@@ -39,10 +39,12 @@ func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
 	return change, err
 }
 
-func tell(c Cluster, request protocol.EraseRequest) error {
+func tell(c Cluster, request protocol.EraseRequest) error { return send(c, request).Err() }
+
+func send(c Cluster, request protocol.EraseRequest) *route.Erase {
 	return c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
 		return r.Erase(net, request, patience)
-	}).Err()
+	})
 }
 
 // LookUp reads points as they are stored. It passes over marks of loss, since those are lifted only once the lost data has been written again.

@@ -98,7 +98,7 @@ func onlyEmptyFeeder(meters []string) map[string][]string {
 	return feeders
 }
 
-// ownValues reads what the owing feeders now hold, and fails unless they still owe.
+// ownValues reads what the owing feeders now hold, and fails unless they still owe, under the same rule.
 func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
 	// A scan that reached into another range would never find the debts there.
 	values, l := map[Reading]float64{}, LookUp{Cluster: p.Cluster, only: &p.job.Span}
@@ -107,7 +107,7 @@ func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
 			values[r] = value
 		}
 	})
-	if err == nil && !l.Standing.Owes(p.job.Debts) {
+	if err == nil && (!l.Standing.Owes(p.job.Debts) || l.Standing.IDs != p.job.IDs) {
 		err = errPaidMeanwhile
 	}
 	return values, err
@@ -116,6 +116,9 @@ func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
 // amend gives the values to the other named feeders that hold the readings.
 // It writes equal ones too, or an earlier payer's call might yet change them.
 func (p *payer) amend() error {
+	if !p.job.Amends {
+		return nil
+	}
 	named := map[string][]string{}
 	for meter, feeders := range p.joined {
 		named[meter] = slices.Clone(feeders)
@@ -156,9 +159,11 @@ func (p *payer) stillDue(points *batch.Builder, checks []route.Check, named map[
 			readings = append(readings, r)
 		}
 	}
-	holders, err := p.HoldersAmong(readings, named)
-	if err != nil {
-		return err
+	targets := LookUp{Cluster: p.Cluster}
+	holders, err := targets.HoldersAmong(readings, named)
+	// Under another rule they may have been written since, with no turn.
+	if err != nil || targets.Standing.IDs != declared.IDsUnique {
+		return cmp.Or(err, errRuleDiffers)
 	}
 	values, err := p.ownValues(readings)
 	for _, check := range checks {

@@ -12,23 +12,50 @@ const pairsPerYield = 1 << 14
 
 var directory, pointSpace = keys.Space(keys.SpaceDirectory), keys.Space(keys.SpacePoints)
 
-// Spread has every range go by a rule. It is safe to repeat.
+// outranked says that a range goes by a later rule than it was told.
+type outranked turns.Rule
+
+func (o outranked) Error() string {
+	return "a range goes by a later declaration, that ids are " + o.IDs.String()
+}
+
+// Spread has every range go by a rule, and pay what it owed under the one before. It is safe to repeat.
+func Spread(c Cluster, rule turns.Rule) error { return spread(c, rule, true) }
+
+// spread has no turn taken anew if the rule is everywhere already, unless it is asked to.
 // The directory's first range hears of its start and of its end, so that its leader can finish one that was given up.
-func Spread(c Cluster, rule turns.Rule) error {
-	first := []keys.Span{spanOf(directory.Start)}
-	// The empty feeder's ranges may then survey, which needs the others to know. A range before them has no point, but may pass its rule on after a loss.
-	for _, spans := range [][]keys.Span{first, {directory, keys.NamedFeeders}, {{Start: pointSpace.Start, End: keys.EmptyFeeder.End}}} {
-		if err := tell(c, protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Spans: spans, Rule: &rule}); err != nil {
-			return err
+func spread(c Cluster, rule turns.Rule, anew bool) error {
+	first := []keys.Span{turns.LastToHear}
+	held, err := tellRule(c, rule, first)
+	if err == nil {
+		// The empty feeder's ranges may then survey, which needs the others to know. A range before them has no point, but may pass its rule on after a loss.
+		_, err = tellRule(c, rule, []keys.Span{directory, keys.NamedFeeders}, []keys.Span{{Start: pointSpace.Start, End: keys.EmptyFeeder.End}})
+	}
+	if err == nil && rule.IDs == declared.IDsUnique && (anew || !held.Everywhere) {
+		err = joinMovedMeters(c)
+	}
+	if rule.Everywhere = true; err == nil {
+		_, err = tellRule(c, rule, []keys.Span{directory, pointSpace}, first)
+	}
+	return err
+}
+
+// tellRule tells one group of keys after another, and returns what a range of the last then holds, if it says.
+func tellRule(c Cluster, rule turns.Rule, groups ...[]keys.Span) (held turns.Rule, err error) {
+	request := protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Rule: &rule}
+	if rule.Everywhere {
+		request.Note = "every range has been told"
+	}
+	for _, request.Spans = range groups {
+		told := send(c, request)
+		if held, err = told.LatestRule(), told.Err(); err != nil {
+			return held, err
+		}
+		if held.Version > rule.Version {
+			return held, outranked(held)
 		}
 	}
-	if rule.IDs == declared.IDsUnique {
-		if err := joinMovedMeters(c); err != nil {
-			return err
-		}
-	}
-	rule.Everywhere = true
-	return tell(c, protocol.EraseRequest{Note: "every range has been told", Spans: first, Rule: &rule})
+	return held, nil
 }
 
 // joinMovedMeters has all feeders of each meter that has been on several yield, so that its next writer must take the turn.

@@ -37,11 +37,19 @@ func Set(ctx context.Context, log Log, value string) error {
 
 // Change gives the state to an attempt, and does so again for as long as that is overtaken.
 func Change(ctx context.Context, log Log, attempt func(State) error) error {
-	for {
+	return Retry(ctx, func() error {
 		state, err := Get(ctx, log)
-		if err == nil {
-			err = attempt(state)
+		if err != nil {
+			return err
 		}
+		return attempt(state)
+	})
+}
+
+// Retry is Change for an attempt that reads the state itself.
+func Retry(ctx context.Context, attempt func() error) error {
+	for {
+		err := attempt()
 		if !errors.Is(err, ErrOvertaken) {
 			return err
 		}
@@ -105,8 +113,13 @@ func Settle(ctx context.Context, log Log) (State, error) {
 	if err != nil || !state.Changing {
 		return state, err
 	}
-	if err := log.Add(ctx, Entry{-(state.Claimed + 1), noChange}); err != nil {
+	if err := Pass(ctx, log, state.Claimed+1); err != nil {
 		return state, err
 	}
 	return Get(ctx, log)
+}
+
+// Pass claims a version for no change. That shuts out the earlier claims, and later ones are greater.
+func Pass(ctx context.Context, log Log, version int64) error {
+	return log.Add(ctx, Entry{-version, noChange})
 }

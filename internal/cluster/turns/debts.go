@@ -110,7 +110,9 @@ type Job struct {
 	Span  keys.Span
 	Began whereabouts.Stamp
 	IDs   declared.IDs
-	Debts []uint64
+	// Amends says that ids are unique, and that every range takes turns by that. Until then another feeder's value may be the later.
+	Amends bool
+	Debts  []uint64
 	// Owed is the range's own part of those.
 	Owed       []Owed
 	Unsurveyed keys.Span

@@ -58,9 +58,12 @@ type Room struct {
 type Rule struct {
 	Version int64
 	IDs     declared.IDs
-	// Everywhere tells the directory's first range that all others go by it.
+	// Everywhere says that all ranges take turns by it.
 	Everywhere bool
 }
+
+// LastToHear picks the range that is told of a rule's end after all others: the directory's first.
+var LastToHear = keys.Span{Start: keys.Space(keys.SpaceDirectory).Start, End: keys.Space(keys.SpaceDirectory).Start.Next()}
 
 // Row is about the pairs of a feeder and a meter whose keys lie from Start up to End.
 // It begins as one pair's. Each field errs on the safe side, so rows can be merged when there are too many.

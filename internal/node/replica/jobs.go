@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster/turns"
-	"meterline/internal/points/keys"
 )
 
 const (
@@ -52,8 +51,8 @@ func (s *seat) startJobs() {
 	j, record, now := &s.leader.turning.jobs, s.state.Turns, s.host.now
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
-		job.Owed = record.Owed(debts, job.Span)
 		job.Upgraded, job.Disputed, job.Wary = record.Upgraded, record.Disputed(), record.Wary()
+		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends()
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
@@ -123,10 +122,9 @@ func (h *Host) RulesToCheck() (held []turns.Rule) {
 		if s.leader == nil {
 			continue
 		}
-		span := s.state.Descriptor.Span
-		if last := span.Contains(keys.Space(keys.SpaceDirectory).Start); last || span.Contains(firstPoint) || !s.state.Lost.Empty() {
+		if last := s.state.HearsLast(); last || s.state.Descriptor.Span.Contains(firstPoint) || !s.state.Lost.Empty() {
 			rule := s.state.Turns.Rule
-			rule.Everywhere = rule.Everywhere || !last // only the last to hear of it can tell
+			rule.Everywhere = rule.Everywhere || !last && !s.state.HearsEnds()
 			held = append(held, rule)
 		}
 	}

@@ -102,6 +102,10 @@ func (s *seat) advanceTurns() {
 				return true
 			}
 		}
+		// The range that hears last is also told among all the others, who may not have heard yet.
+		if rule := request.Rule; rule != nil && s.state.HearsLast() && !slices.Equal(request.Spans, []keys.Span{turns.LastToHear}) {
+			change.Rule = &turns.Rule{Version: rule.Version, IDs: rule.IDs}
+		}
 		if call.proposal = s.proposeTurns(change); call.proposal != 0 {
 			t.proposed = append(t.proposed, call)
 		} else {
@@ -143,7 +147,14 @@ func (s *seat) turnsApplied(command *rangestate.Command) {
 	if call.request.Yield != nil {
 		debts = s.state.Turns.DebtsOn(call.request.Spans)
 	}
-	s.oncePaid(debts, protocol.WriteResult{Index: s.state.Stamp()}, call.done)
+	result := protocol.WriteResult{Index: s.state.Stamp()}
+	if rule := call.request.Rule; rule != nil {
+		_ = result.Rule.Set(s.host, s.state.Turns.Rule) // without it, the caller trusts that versions follow the clocks
+		if rule.Everywhere {
+			debts = s.state.Turns.Unpaid()
+		}
+	}
+	s.oncePaid(debts, result, call.done)
 }
 
 // debtsOf returns those that keep a saved piece from being acknowledged.

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -80,7 +81,10 @@ func (h *Host) Write(now time.Duration, w Write) {
 		w.Done(protocol.WriteResult{Fault: h.noSeat(w.Range)})
 		return
 	}
-	if result, settled := s.screen(&w); settled {
+	if result, settled := s.screen(&w); settled && w.Asks && w.Kind == whereabouts.Amend && result.Fault.Code == protocol.Forgotten {
+		s.tellIDs(result, w.Done)
+		return
+	} else if settled {
 		w.Done(result)
 		return
 	}
@@ -97,6 +101,23 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+w.Weight
 	h.waveFor(&w).note(now, &w)
+	s.touch()
+}
+
+// tellIDs gives the rule of ids after a read check. A leader may have been deposed, or have yet to apply a declaration.
+func (s *seat) tellIDs(result protocol.WriteResult, done func(protocol.WriteResult)) {
+	if s.reads.Waiting() >= maxWaitingReads {
+		done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "too many reads are waiting")})
+		return
+	}
+	s.reads.Add(readcheck.Read{Arrived: s.host.now, Selection: new(keys.Selection), Done: func(fault protocol.Fault) {
+		if fault.Code == protocol.OK {
+			result.IDs = s.state.Turns.Rule.IDs
+		} else {
+			result = protocol.WriteResult{Fault: fault}
+		}
+		done(result)
+	}})
 	s.touch()
 }
 

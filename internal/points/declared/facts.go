@@ -69,6 +69,22 @@ type Change struct {
 	Unsure  *bool    `json:"unsure,omitempty"`
 }
 
+// BearsOnIDs reports whether the ranges must be told of the change.
+func (c Change) BearsOnIDs() bool { return c.IDs != nil || c.Unsure != nil }
+
+// IDsInDoubt takes changes that Fold accepts. It reports whether a loss may have taken the last declaration of the ids, and whether any is left.
+func IDsInDoubt(changes []string) (inDoubt, stated bool) {
+	for _, text := range changes {
+		var c Change
+		if _ = json.Unmarshal([]byte(text), &c); c.IDs != nil {
+			inDoubt, stated = false, true
+		} else if c.Unsure != nil {
+			inDoubt = *c.Unsure
+		}
+	}
+	return inDoubt, stated
+}
+
 // Fold returns what some encoded changes amount to, in the order given.
 func Fold(changes []string) (f Facts, err error) {
 	for _, text := range changes {

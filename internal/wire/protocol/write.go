@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -62,6 +64,7 @@ type WritePiece struct {
 	// BeganBy, unless zero, came with an Overtaken answer to this write. So every later entry committed after the write began.
 	BeganBy whereabouts.Stamp
 	// Asks means that the piece has no Batch, and wants only an Index and IDs. The leader answers Forgotten.
+	// With the Kind Amend, the sender sets values by those IDs, so the leader makes a read check first.
 	Asks bool
 	// Registered vouches that the meters which the leader asked for, at this stamp, have been
 	// registered. With zero, the leader answers Unregistered if the piece has
@@ -111,4 +114,6 @@ type WriteResult struct {
 	Contended []uint32
 	// Receipts answer a Recall. A ticket's wave has saved its points, or never will. They lack any that the range has forgotten.
 	Receipts []receipts.Page
+	// Rule answers a call that brings one, with the one that the range then holds.
+	Rule format.Field[format.V5, turns.Rule]
 }

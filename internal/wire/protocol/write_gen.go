@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -372,7 +373,7 @@ func (z *WriteRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *plainWriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
 	o = append(o, 0x9e)
@@ -422,7 +423,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainWriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -603,7 +604,7 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WriteResult) Msgsize() (s int) {
+func (z *plainWriteResult) Msgsize() (s int) {
 	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
 	if z.Horizon == nil {
 		s += msgp.NilSize
@@ -615,4 +616,29 @@ func (z *WriteResult) Msgsize() (s int) {
 		s += z.Receipts[za0004].Msgsize()
 	}
 	return
+}
+
+type plainWriteResult WriteResult
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WriteResult) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Rule.IsZero() {
+		return (*plainWriteResult)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteResult) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset WriteResult
+	z.Rule = unset.Rule
+	if !format.IsExtended(b) {
+		return (*plainWriteResult)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WriteResult) Msgsize() int {
+	return format.SizeExtended((*plainWriteResult)(z), format.SlotOf(&z.Rule))
 }

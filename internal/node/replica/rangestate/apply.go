@@ -110,6 +110,9 @@ func (s *State) Judge(w *Write) Verdict {
 	if verdict == Saved && w.Kind.Stores() && w.Since < s.Erased.Deleted {
 		return Outdated
 	}
+	if verdict == Saved && w.Since < s.ruledSince(w) {
+		return Outdated
+	}
 	if verdict == Saved && w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked)) {
 		return Stale
 	}

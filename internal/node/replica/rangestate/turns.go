@@ -36,14 +36,14 @@ func (s *State) judgeByTurns(w *Write) Verdict {
 // LeastSince returns the entry that the sender of an Outdated write must know of.
 func (s *State) LeastSince(w *Write) uint64 {
 	if !w.takesTurns() {
-		return s.Erased.Deleted
+		return max(s.Erased.Deleted, s.ruledSince(w))
 	}
 	return max(s.Erased.Deleted, s.Turns.Needs(w.Batch).Since)
 }
 
 func (s *State) changeTurns(c *turns.Change) {
 	ids := s.Turns.Rule.IDs
-	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, c); s.Turns.Rule.IDs != ids {
+	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, s.keepingEnd(c)); s.Turns.Rule.IDs != ids {
 		s.Doubted = s.Stamp() // a registration that is under way has gone by the old rule
 	}
 	if c.Surveyed != nil && !c.Surveyed.Doubted.Empty() {

@@ -1,0 +1,138 @@
+package settle
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// Declarations is the setting that holds them.
+type Declarations interface {
+	Get() (setting.State, error)
+	// Replace fails with setting.ErrOvertaken if a change has begun since the state was read.
+	Replace(read setting.State, value string) error
+	// Pass makes every later version greater than the given one.
+	Pass(version int64) error
+}
+
+// Declarer changes what is declared of the ids. It may be given up anywhere, and any number may run at once.
+//
+// Each change ends, with its debts and its survey, before the next is stored. So no range skips a rule, and no debt outlives two.
+type Declarer struct {
+	Cluster Cluster
+	Setting Declarations
+	// AwaitSurvey is the function of that name, with the caller's patience.
+	AwaitSurvey func() error
+}
+
+// Prepare must succeed before a change is stored after a state.
+func (d Declarer) Prepare(read setting.State, change declared.Change) error {
+	facts, err := declared.Fold(read.History)
+	if err != nil {
+		return err
+	}
+	if inDoubt, _ := declared.IDsInDoubt(read.History); !change.BearsOnIDs() || !inDoubt && *cmp.Or(change.IDs, &facts.IDs) == facts.IDs {
+		return nil
+	}
+	ids, err := d.spread(false)
+	if err != nil || *cmp.Or(change.IDs, &ids) == ids {
+		return err
+	}
+	// A survey could not end once some ranges go by ids per feeder.
+	if err := d.AwaitSurvey(); err != nil || ids != declared.IDsPerFeeder {
+		return err
+	}
+	r, err := FirstClash(d.Cluster)
+	if r == nil {
+		return err
+	}
+	return route.Invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, and another value under a feeder, which would replace it; delete one of each such pair first",
+		r.Meter, r.Channel, keys.TimeText(r.Time)))
+}
+
+// Spread has every range go by the ids that are stored, and take its turns anew. It returns those ids.
+func (d Declarer) Spread() (declared.IDs, error) { return d.spread(true) }
+
+func (d Declarer) spread(anew bool) (declared.IDs, error) {
+	for {
+		read, err := d.Setting.Get()
+		if err != nil {
+			return 0, err
+		}
+		if ids, err := d.spreadState(read, anew); !errors.Is(err, setting.ErrOvertaken) {
+			return ids, err
+		}
+	}
+}
+
+// spreadState fails with setting.ErrOvertaken if the setting has changed, perhaps by its own mending.
+func (d Declarer) spreadState(read setting.State, anew bool) (declared.IDs, error) {
+	facts, err := declared.Fold(read.History)
+	if err != nil {
+		return 0, err
+	}
+	if inDoubt, stated := declared.IDsInDoubt(read.History); inDoubt {
+		held, sure, err := heldIDs(d.Cluster)
+		if err != nil {
+			return 0, err
+		}
+		if held != facts.IDs && (sure || !stated || held.JoinsLess(facts.IDs)) {
+			return 0, d.mend(read, held)
+		}
+	}
+	err = spread(d.Cluster, turns.Rule{Version: read.Version, IDs: facts.IDs}, anew)
+	if later, ok := errors.AsType[outranked](err); ok {
+		return 0, d.outrank(later.Version)
+	}
+	return facts.IDs, err
+}
+
+// outrank stores the ids again if a loss has left the setting with a lower version than a range's.
+func (d Declarer) outrank(version int64) error {
+	read, err := d.Setting.Get()
+	switch {
+	case err != nil || read.Version >= version:
+		return cmp.Or(err, setting.ErrOvertaken)
+	case read.Claimed < version:
+		return cmp.Or(d.Setting.Pass(version), setting.ErrOvertaken)
+	}
+	facts, err := declared.Fold(read.History)
+	if err != nil {
+		return err
+	}
+	return d.mend(read, facts.IDs)
+}
+
+func (d Declarer) mend(read setting.State, ids declared.IDs) error {
+	value, _ := json.Marshal(declared.Change{IDs: &ids}) // cannot fail: it is one word
+	return cmp.Or(d.Setting.Replace(read, string(value)), setting.ErrOvertaken)
+}
+
+// heldIDs returns the rule that the ranges of points go by. It is sure if some have lost nothing, and then only those count.
+func heldIDs(c Cluster) (ids declared.IDs, sure bool, err error) {
+	ask := func(spans keys.Spans) (*LookUp, error) {
+		l := &LookUp{Cluster: c}
+		_, err := l.read(route.Request{Spans: spans, From: 1, To: 2}, func(*route.Query) bool { return true })
+		return l, err
+	}
+	spans := keys.Spans{pointSpace}
+	all, err := ask(spans)
+	if err != nil || len(all.Lost) == 0 {
+		return all.Standing.IDs, true, err
+	}
+	for _, lost := range all.Lost {
+		spans = spans.Without(lost)
+	}
+	whole, err := ask(spans)
+	if !whole.Standing.Heard() {
+		return all.Standing.IDs, false, err
+	}
+	return whole.Standing.IDs, true, err
+}
