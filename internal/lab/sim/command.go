@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, gather, carry, plans, upgrade, mirror bool
+	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -28,6 +28,8 @@ func Command() *cobra.Command {
 				run, flags = RunErasing, " --erase"
 			} else if join {
 				run, flags = RunJoining, " --join"
+			} else if ids {
+				run, flags = RunDeclaring, " --ids"
 			} else if plans {
 				run, flags = RunAnalysing, " --plans"
 			} else if upgrade {
@@ -53,12 +55,13 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print what happens")
 	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
 	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
+	command.Flags().BoolVar(&ids, "ids", false, "as --join, with an admin who changes the ids and is interrupted")
 	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
 	command.Flags().BoolVar(&carry, "carry", false, "the same, by way of couriers; adds 2^32 + 2^31")
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
 	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
 	command.Flags().BoolVar(&mirror, "mirror", false, "as --erase or --join, with a copy of all points that is fed only by changes")
-	command.MarkFlagsMutuallyExclusive("erase", "join", "plans", "upgrade", "mirror")
+	command.MarkFlagsMutuallyExclusive("erase", "join", "ids", "plans", "upgrade", "mirror")
 	return command
 }
 

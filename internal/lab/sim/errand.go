@@ -21,9 +21,9 @@ type errand struct {
 	resume func() (time.Duration, bool)
 	stop   func()
 	// sleep returns false once the errand has been closed.
-	sleep func(until time.Duration) bool
-	wake  time.Duration
-	done  bool
+	sleep         func(until time.Duration) bool
+	wake          time.Duration
+	done, givenUp bool
 }
 
 // runErrand has the client run work, and then call done.
@@ -60,6 +60,9 @@ func (e *errand) Close(error) {
 	e.stop()
 }
 
+// giveUp fails its present operation at the next step, and all later ones.
+func (e *errand) giveUp() { e.givenUp = true }
+
 func (w *world) endErrands() {
 	for _, e := range w.errands {
 		e.Close(nil)
@@ -70,7 +73,7 @@ var errErrandEnded = errors.New("the errand was given up")
 
 // await calls poll after each step of op, until it has ended or poll returns false.
 func (e *errand) await(op route.Operation, poll func() bool) {
-	for !e.done {
+	for !e.done && !e.givenUp {
 		if op.Step(e.client.w.now); !poll() || op.Done() {
 			op.Close(nil)
 			return

@@ -1,13 +1,20 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 func TestADeclarationReachesTheRangeBeforeTheEmptyFeeder(t *testing.T) {
@@ -22,4 +29,272 @@ func TestADeclarationReachesTheRangeBeforeTheEmptyFeeder(t *testing.T) {
 			w.failf("the first ranges of the directory and of points go by %v", checked)
 		}
 	})
+}
+
+var declaringSeeds = &seedSet{RunDeclaring, 16}
+
+func TestSeedsWithChangingIDs(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= declaringSeeds.count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := RunDeclaring(seed, nil); err != nil {
+				t.Fatalf("%v\nreplay: go run ./cmd/meterlab sim --ids --trace --seed %d", err, seed)
+			}
+		})
+	}
+}
+
+// tellDeclared gives each of the joined feeders a range.
+func tellDeclared(t *testing.T, story func(w *world, d *declarer, last cluster.RangeID)) {
+	t.Helper()
+	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
+		story(w, j.newDeclarer(), w.splitAt(named, keys.Feeders("30", "30").Start))
+	})
+}
+
+// interrupt gives a command up once it has told all the ranges that it can without the one that has a feeder.
+func (d *declarer) interrupt(ids declared.IDs, feeder string) {
+	c, reached := d.w.newClient(), false
+	c.detains = func(call *route.Call) bool {
+		if call.Method != protocol.MethodJoin {
+			return false
+		}
+		request := routetest.Decode[protocol.EraseRequest](call.Request)
+		held := request.Rule != nil && request.Rule.IDs == ids && keys.Spans(request.Spans).Overlaps(keys.Feeders(feeder, feeder))
+		reached = reached || held
+		return held
+	}
+	command := d.change(c, ids, func(error) {})
+	d.w.until("the command has come to the feeder", func() bool { return reached })
+	d.w.runFor(time.Second)
+	command.giveUp()
+}
+
+// abandon has a write saved and given up, while the payers' calls of one kind wait.
+func (d *declarer) abandon(p point, method protocol.Method) {
+	w, held := d.w, false
+	w.holdsUpJobs = func(call *route.Call) bool {
+		holds := call.Method == method && (method != protocol.MethodWrite || !routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Asks)
+		held = held || holds
+		return holds
+	}
+	for c := d.clients[1]; !held; {
+		c.timeout += 100 * time.Millisecond
+		if w.await(func(then func(error)) { d.write(c, []point{p}, then) }) == nil {
+			w.failf("the write has left no debt")
+		}
+	}
+}
+
+// requireLast lets the payers go on, and then requires that a point has the value that was written last.
+func (d *declarer) requireLast(p point) {
+	d.w.holdsUpJobs = nil
+	d.w.runFor(10 * time.Second)
+	d.w.complain(d.tryRead(allJoined()))
+	if want := (reading{p, d.book.values - 1}); !slices.Contains(d.clients[0].answer, want) {
+		d.w.failf("got %v, want %v among them", d.clients[0].answer, want)
+	}
+}
+
+func TestADeclarationThatIsTakenBackLeavesFeedersJoined(t *testing.T) {
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
+		d.mustWrite(d.point("20", 0, 0))
+		d.mustWrite(d.point("", 0, 1))
+		d.interrupt(declared.IDsPerFeeder, "")
+		d.must(declared.IDsUndeclared)
+		d.mustWrite(d.point("20", 0, 1))
+		d.requireOnly(d.point("20", 0, 0), d.point("20", 0, 1))
+	})
+}
+
+func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		d.mustWrite(d.point("30", 0, 0))
+		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
+		d.interrupt(declared.IDsPerFeeder, "20")
+		d.mustWrite(d.point("30", 0, 0))
+		w.holdsUpJobs = nil
+		w.runFor(3 * time.Second)
+		d.must(declared.IDsPerFeeder)
+		d.requireLast(d.point("30", 0, 0))
+	})
+}
+
+func TestAnAmendmentLapsesWithItsTargetsRule(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		d.mustWrite(d.point("30", 0, 0))
+		want := reading{d.point("30", 0, 0), d.book.values - 1}
+		d.abandon(d.point("20", 0, 0), protocol.MethodWrite)
+		rule := protocol.EraseRequest{Spans: []keys.Span{keys.NamedFeeders}, Rule: &turns.Rule{Version: 100, IDs: declared.IDsPerFeeder}}
+		w.complain(w.await(func(then func(error)) {
+			told := d.client.router.Erase(d.client, rule, writeTimeout)
+			d.client.run(told, time.Minute, func() {}, func() { then(told.Err()) })
+		}))
+		w.holdsUpJobs = nil
+		w.runFor(10 * time.Second)
+		if w.complain(d.tryRead(allJoined())); !slices.Contains(d.clients[0].answer, want) {
+			w.failf("got %v, want %v among them", d.clients[0].answer, want)
+		}
+	})
+}
+
+func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.mustWrite(d.point("", 0, 0))
+		d.mustWrite(d.point("30", 0, 1))
+		d.abandon(d.point("20", 0, 2), protocol.MethodScan)
+		d.mustWrite(d.point("30", 0, 2))
+		d.interrupt(declared.IDsUnique, "")
+		w.runFor(30 * time.Second) // the payer gives up, and the next begins under the new rule
+		d.requireLast(d.point("30", 0, 2))
+	})
+}
+
+func TestADeclarationWaitsForDebts(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		d.mustWrite(d.point("30", 0, 0))
+		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
+		if w.await(func(then func(error)) { d.change(d.client, declared.IDsUndeclared, then) }) == nil {
+			w.failf("the ids have changed beside a debt")
+		}
+	})
+}
+
+func TestADeclarationWaitsForASurvey(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.leaveCopies()
+		for range 2 { // the first brings the setting's version up to the ranges'
+			if w.await(func(then func(error)) { d.change(d.client, declared.IDsPerFeeder, then) }) == nil {
+				w.failf("the declaration has ended a survey, so replaced copies are readings again")
+			}
+		}
+		w.holdsUpJobs = nil
+		d.must(declared.IDsPerFeeder)
+		d.requireUnnamed(1)
+	})
+}
+
+// A loss has taken declarations that a fast clock had numbered.
+func TestADeclarationOutranksOneThatWasLost(t *testing.T) {
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
+		d.declare(1000, declared.IDsUnique)
+		d.must(declared.IDsUndeclared)
+		d.mustWrite(d.point("30", 0, 0))
+		d.mustWrite(d.point("20", 0, 0))
+		d.requireLast(d.point("20", 0, 0))
+	})
+}
+
+func TestPayersGoOnAmendingWhileUniqueIDsAreDeclaredAgain(t *testing.T) {
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		d.interrupt(declared.IDsUnique, "")
+		d.mustWrite(d.point("30", 0, 0))
+		d.mustWrite(d.point("20", 0, 0))
+		d.requireLast(d.point("30", 0, 0))
+	})
+}
+
+func TestIDsThatALossHasTakenAreRestoredFromTheRanges(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsPerFeeder)
+		d.mustWrite(d.point("", 0, 0), d.point("20", 0, 0))
+		d.state = setting.State{History: []string{`{"unsure":true}`}, Version: 100, Claimed: 100}
+		for range 2 {
+			if w.await(func(then func(error)) { d.change(d.client, declared.IDsUndeclared, then) }) == nil {
+				w.failf("feeders have been joined, though their values differ")
+			}
+		}
+		if facts, _ := declared.Fold(d.state.History); facts.IDs != declared.IDsPerFeeder || !facts.Unsure {
+			w.failf("the declarations are %+v", facts)
+		}
+		d.requireUnnamed(1)
+	})
+}
+
+func TestADeposedLeaderGivesNoWriterItsRuleOfIDs(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, last cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		old := w.settled(last).leader
+		old.paused = true
+		d.must(declared.IDsPerFeeder)
+		var answer *protocol.WriteResult
+		ask := &protocol.WriteRequest{Pieces: []protocol.WritePiece{{Range: last, End: keys.Everything.End, Asks: true, Kind: whereabouts.Amend}}}
+		old.node.PrepareWrite(ask, time.Hour).Submit(old.clock(), func(reply *protocol.WriteReply) { answer = &reply.Results[0] })
+		old.resume()
+		w.until("it has answered", func() bool { return answer != nil })
+		if answer.Fault.Code == protocol.Forgotten && answer.IDs != declared.IDsPerFeeder {
+			w.failf("it says that ids are %s", answer.IDs)
+		}
+	})
+}
+
+func TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		c, held, ended := d.clients[1], false, false
+		c.timeout, c.detains = time.Minute/2, func(call *route.Call) bool {
+			holds := call.Method == protocol.MethodWrite && !routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Asks
+			held = held || holds
+			return holds
+		}
+		var outcome error
+		d.write(c, []point{d.point("30", 0, 0), d.point("20", 0, 0)}, func(err error) { outcome, ended = err, true })
+		w.until("the points are on their way", func() bool { return held })
+		d.must(declared.IDsUnique)
+		c.detains = nil
+		if w.until("the write has ended", func() bool { return ended }); outcome == nil {
+			d.requireLast(d.point("20", 0, 0))
+		}
+	})
+}
+
+var idsBugs = []plantedBug{
+	{
+		name: "store ids before the last change has ended", file: "caller/settle/declare.go", old: "ids, err := d.spread(false)",
+		new: "ids := facts.IDs\nif !BUG {\nids, err = d.spread(false)\n}", story: "TestADeclarationThatIsTakenBackLeavesFeedersJoined",
+	},
+	{
+		name: "end a survey by ids per feeder", file: "caller/settle/declare.go", old: "d.AwaitSurvey(); err != nil ||",
+		new: "d.AwaitSurvey(); BUG && ids != declared.IDsPerFeeder {\nreturn nil\n} else if err != nil ||", story: "TestADeclarationWaitsForASurvey",
+	},
+	{
+		name: "trust the ids that a loss has left", file: "caller/settle/declare.go", old: "if held != facts.IDs &&",
+		new: "if !BUG && held != facts.IDs &&", story: "TestIDsThatALossHasTakenAreRestoredFromTheRanges",
+	},
+	{
+		name: "succeed with a rule that ranges ignore", file: "caller/settle/rule.go", old: "if held.Version > rule.Version {",
+		new: "if !BUG && held.Version > rule.Version {", story: "TestADeclarationOutranksOneThatWasLost",
+	},
+	{
+		name: "amend a feeder that is no longer joined", file: "caller/settle/pay.go", old: "|| targets.Standing.IDs",
+		new: "|| !BUG && targets.Standing.IDs", story: "TestALateAmendmentChangesNothingOnceIDsArePerFeeder",
+	},
+	{
+		name: "take an amendment from before the rule", file: "node/replica/rangestate/ids.go", old: "if w.Kind != whereabouts.Amend",
+		new: "if BUG || w.Kind != whereabouts.Amend", story: "TestAnAmendmentLapsesWithItsTargetsRule",
+	},
+	{
+		name: "amend before every range takes turns", file: "node/replica/rangestate/ids.go", old: "(s.Turns.Rule.Everywhere ||",
+		new: "(BUG || s.Turns.Rule.Everywhere ||", story: "TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite",
+	},
+	{
+		name: "stop amending when the same ids are declared", file: "node/replica/rangestate/ids.go", old: "&& held.Everywhere &&",
+		new: "&& !BUG && held.Everywhere &&", story: "TestPayersGoOnAmendingWhileUniqueIDsAreDeclaredAgain",
+	},
+	{
+		name: "end a change of ids beside a debt", file: "node/replica/turns.go", old: "if rule.Everywhere {",
+		new: "if !BUG && rule.Everywhere {", story: "TestADeclarationWaitsForDebts",
+	},
+	{
+		name: "give the rule of ids with no read check", file: "node/replica/write.go", old: "settled && w.Asks &&",
+		new: "!BUG && settled && w.Asks &&", story: "TestADeposedLeaderGivesNoWriterItsRuleOfIDs",
+	},
+	{
+		name: "acknowledge twins by a rule that has ended", file: "caller/route/twins.go", old: "case unique && saved:",
+		new: "case !BUG && unique && saved:", story: "TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile",
+	},
 }

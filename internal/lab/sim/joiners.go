@@ -51,7 +51,9 @@ func joining(w *world, seed uint64) {
 }
 
 func (w *world) newJoiners(ids declared.IDs) *joiners {
-	j := &joiners{w: w, book: readingBook{ids: ids, writes: map[settle.Reading][]*sending{}}}
+	j := &joiners{w: w, book: readingBook{writes: map[settle.Reading][]*sending{}}}
+	j.book.beginRule(ids)
+	j.book.endRule()
 	w.unique = ids == declared.IDsUnique
 	for range 4 {
 		j.clients = append(j.clients, w.newClient())
@@ -87,14 +89,23 @@ func (j *joiners) leaveCopies() {
 		j.insist("storing copies", func(c *client, then func(error)) { j.write(c, sent, then) })
 	}
 	j.w.holdsUpJobs = func(*route.Call) bool { return true }
-	j.declare(2, j.book.ids)
+	j.declare(2, j.book.latest().ids)
 }
 
 func (j *joiners) point(feeder string, meter, at int) point {
 	return point{keys.Series{Feeder: feeder, Meter: "j" + strconv.Itoa(meter), Channel: secretChannel + "joined"}, int64(at) * int64(time.Minute)}
 }
 
+// drawPoint gives every point a feeder while ids are per feeder, as the manual asks before they are joined again.
 func (j *joiners) drawPoint() point {
+	p := j.drawAnyPoint()
+	if p.Feeder == "" && j.book.latest().ids == declared.IDsPerFeeder {
+		p.Feeder = "20"
+	}
+	return p
+}
+
+func (j *joiners) drawAnyPoint() point {
 	w := j.w
 	// Half are live, so that turns come to need no debts.
 	at := pick(w, w.rand.IntN(4), 4+int(w.now/(2*time.Second)))

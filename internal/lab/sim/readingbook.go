@@ -16,7 +16,8 @@ import (
 
 // readingBook is the plain record that the joiners' answers are checked against. Every written value is unique.
 type readingBook struct {
-	ids      declared.IDs
+	// rules are in the order that they were stored.
+	rules    []rule
 	writes   map[settle.Reading][]*sending
 	removals []*removal
 	values   float64
@@ -31,6 +32,12 @@ type act struct {
 
 // before also holds of a call that was given up, which may land late but must undo nothing.
 func (a *act) before(other *act) bool { return a.ended != 0 && a.ended < other.began }
+
+// rule is a change of the ids. It began when it was stored, and ended when a command first succeeded.
+type rule struct {
+	act
+	ids declared.IDs
+}
 
 type sentBatch struct {
 	act
@@ -56,6 +63,33 @@ func (b *readingBook) tick() moment {
 	return b.clock
 }
 
+func (b *readingBook) latest() *rule { return &b.rules[len(b.rules)-1] }
+
+func (b *readingBook) beginRule(ids declared.IDs) {
+	if len(b.rules) == 0 || b.latest().ids != ids {
+		b.rules = append(b.rules, rule{act{began: b.tick()}, ids})
+	}
+}
+
+func (b *readingBook) endRule() {
+	if latest := b.latest(); latest.ended == 0 {
+		b.end(&latest.act, nil)
+	}
+}
+
+// under returns the ids that some range may have gone by during a call.
+func (b *readingBook) under(call *act) (ids []declared.IDs) {
+	for _, r := range b.rules {
+		if r.before(call) {
+			ids = nil
+		}
+		if !call.before(&r.act) {
+			ids = append(ids, r.ids)
+		}
+	}
+	return ids
+}
+
 func readingOf(p point) settle.Reading {
 	return settle.Reading{Meter: p.Meter, Channel: p.Channel, Time: p.time}
 }
@@ -77,17 +111,26 @@ func (b *readingBook) beginDelete(name keys.Series) *removal {
 
 func (b *readingBook) end(a *act, err error) { a.ended, a.succeeded = b.tick(), err == nil }
 
-// sets reports whether a write under one feeder decides what another has.
-func (b *readingBook) sets(sent, stored string) bool {
-	return sent == stored || turns.Joined(b.ids, sent, stored)
+// sets reports whether a write decides what a feeder has.
+func (b *readingBook) sets(w *sending, stored string) bool {
+	return w.feeder == stored || !slices.ContainsFunc(b.under(&w.act), func(ids declared.IDs) bool { return !turns.Joined(ids, w.feeder, stored) })
+}
+
+// maySet reports whether it can. One that was given up may land under any later rule.
+func (b *readingBook) maySet(w *sending, stored string) bool {
+	call := w.act
+	if !call.succeeded {
+		call.ended = 0
+	}
+	return w.feeder == stored || slices.ContainsFunc(b.under(&call), func(ids declared.IDs) bool { return turns.Joined(ids, w.feeder, stored) })
 }
 
 // check takes a whole answer.
 func (b *readingBook) check(request *route.Request, asked act, answer []reading) error {
-	feeders := map[settle.Reading][]string{}
+	feeders, apart := map[settle.Reading][]string{}, slices.Contains(b.under(&asked), declared.IDsPerFeeder)
 	for _, row := range answer {
 		r := readingOf(row.point)
-		if feeders[r] = append(feeders[r], row.Feeder); len(feeders[r]) > 1 && slices.Contains(feeders[r], "") {
+		if feeders[r] = append(feeders[r], row.Feeder); len(feeders[r]) > 1 && slices.Contains(feeders[r], "") && !apart {
 			return fmt.Errorf("%v comes both with a feeder and with none", r)
 		}
 		if err := b.checkValue(row, &asked); err != nil {
@@ -120,12 +163,12 @@ func (b *readingBook) checkValue(row reading, asked *act) error {
 		return errors.New("no write that may be saved has that value")
 	}
 	own := writes[at]
-	if !b.sets(own.feeder, row.Feeder) || row.Feeder == "" && own.feeder != "" {
+	if !b.maySet(own, row.Feeder) || row.Feeder == "" && own.feeder != "" {
 		return fmt.Errorf("that value was sent under feeder %q", own.feeder)
 	}
 	for _, later := range writes[at+1:] {
 		seen := later.seen[row.Feeder]
-		stands := later.succeeded && later.before(asked) && b.sets(later.feeder, row.Feeder)
+		stands := later.succeeded && later.before(asked) && b.sets(later, row.Feeder)
 		if own.before(&later.act) && (stands || seen != nil && seen.before(asked)) || own.sentBatch == later.sentBatch && stands {
 			return fmt.Errorf("a later write has given it the value %v", later.value)
 		}
@@ -144,7 +187,7 @@ func (b *readingBook) checkValue(row reading, asked *act) error {
 func (b *readingBook) checkOneValue(answer []reading) error {
 	values := map[settle.Reading]float64{}
 	for _, row := range answer {
-		if other, twice := values[readingOf(row.point)]; twice && other != row.value && b.ids == declared.IDsUnique {
+		if other, twice := values[readingOf(row.point)]; twice && other != row.value && len(b.rules) == 1 && b.latest().ids == declared.IDsUnique {
 			return fmt.Errorf("%v also has the value %v", row, other)
 		}
 		values[readingOf(row.point)] = row.value
