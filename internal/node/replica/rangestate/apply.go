@@ -217,6 +217,9 @@ func (s *State) raise(to format.Version) {
 	if to >= 5 {
 		s.Turns = s.Turns.AtVersion5(s.Stamp(), s.Descriptor.Span)
 	}
+	if to >= 5 && !s.HearsEnds() {
+		s.endEarlierRule()
+	}
 	s.Raised = max(s.Raised, to)
 }
 
