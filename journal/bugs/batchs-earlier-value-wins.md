@@ -15,7 +15,7 @@ A batch with such twins takes one more round trip, which needs no disk. With ids
 **Rejected.** Remembering that ids are unique would overwrite other meters' values once they are declared per feeder. Remembering that they are not would keep this bug for a while after each declaration.
 Sending the last value after all others needs no rule, but takes a second sync.
 
-**What remains.** A leader answers from what it has applied, as it does when it asks for a registration. Around a change of leader just after a declaration, that can be the rule before.
+**What remained.** A leader answered from what it had applied, which could be the rule before. That is [mended](change-of-ids-overwrites-a-meter.md).
 
 **What it brought to light.** Schedules shifted, and three stories had writes refused for a second at a time. Copying old entries forward had filled the simulator's small bound on unsynced bytes.
 Those copies wait for the next write's sync, and writes were refused until there was one. A log that is past the bound is now synced at once.

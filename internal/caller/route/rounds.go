@@ -10,9 +10,9 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -58,9 +58,9 @@ type rounds struct {
 	smallPieces bool
 	// blind is set by AsBlind.
 	blind bool
-	// onlyAsks means that nothing is saved. ids is then the rule that a leader has given.
+	// onlyAsks means that nothing is saved. rules are then what the leaders have said of the ids.
 	onlyAsks bool
-	ids      declared.IDs
+	rules    []turns.Rule
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -376,7 +376,7 @@ func (r *rounds) takeIndex(p *piece, addr string, route *cluster.Route, result *
 	}
 	if r.onlyAsks {
 		p.search.close()
-		p.settled, r.ids = true, result.IDs
+		p.settled, r.rules = true, append(r.rules, ruleIn(result))
 	}
 }
 

@@ -2,65 +2,80 @@ package route
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // twins is the first stage of a write that gives one reading different values under several feeders. If ids are unique, all get the value that was added last.
 // That must come before any is sent: they may be saved in any order, and with no word of each other if other writers take their turns for them.
+// Such a write, and any other that counts on a rule of ids, asks for the rule again at its end.
 type twins struct {
 	rounds *rounds
-	// asking learns the rule of ids from the range of one of them. It is nil while no answer is due.
+	// probes are the points whose ranges are asked. asking is nil while no answer is due.
+	probes *batch.Builder
 	asking *rounds
-	// unconfirmed is that point, if they are sent as they came. The range is then asked again at the end.
-	unconfirmed *batch.Builder
+	// expected is set by OnlyUnder.
+	expected *declared.IDs
+	// unconfirmed is the rule from before any point was sent, until it is known to have lasted.
+	unconfirmed *turns.Rule
 }
 
-var errBecameUnique = fmt.Errorf("%w: ids were declared unique during the write, which has several values for one reading; send it again", ErrUnavailable)
+// ErrIDsChange is the cause of a write whose meaning depends on a declaration that is under way.
+var ErrIDsChange = fmt.Errorf("%w: what is declared of the ids is changing, and decides what this write means; send it again", ErrUnavailable)
+
+// OnlyUnder fails the write unless the ranges of some points go by those ids throughout. It is for before the first Step.
+func (w *Write) OnlyUnder(ids declared.IDs, points *batch.Builder) {
+	w.twins.expected, w.twins.probes = &ids, points
+}
 
 func (t *twins) init(r *rounds) {
-	if t.rounds = r; r.kind != whereabouts.Points || r.restore != 0 || r.points.Len() < 2 || !pointSpace.Covers(r.spanOf(0, r.points.Len())) {
+	if t.rounds = r; t.expected != nil {
+		t.ask()
+		return
+	}
+	if r.kind != whereabouts.Points || r.restore != 0 || r.points.Len() < 2 || !pointSpace.Covers(r.spanOf(0, r.points.Len())) {
 		return
 	}
 	values := map[twinKey]uint64{}
 	for i, key := range mayBeTwins(r.points) {
 		_, _, value := r.points.Point(i)
 		if other, seen := values[key]; seen && other != math.Float64bits(value) {
-			t.ask(r.points.Subset(func(j int) bool { return j == i }))
+			t.probes = r.points.Subset(func(j int) bool { return j == i })
+			t.ask()
 			return
 		}
 		values[key] = math.Float64bits(value)
 	}
 }
 
-func (t *twins) ask(point *batch.Builder) {
-	t.asking = newRepeatable(t.rounds.env, whereabouts.Amend, point)
+func (t *twins) ask() {
+	t.asking = newRepeatable(t.rounds.env, whereabouts.Amend, t.probes)
 	t.asking.onlyAsks = true
 }
 
 // confirm is for when all points are saved.
 func (t *twins) confirm() {
-	if t.unconfirmed != nil {
-		t.ask(t.unconfirmed)
-		t.unconfirmed = nil
+	if t.unconfirmed != nil && t.rounds.failure == nil {
+		t.ask()
 		t.rounds.env.stepAgain()
 	}
 }
 
 // complete reports whether the write has been saved by a rule that still held afterwards.
-func (t *twins) complete() bool {
-	return t.rounds.complete() && t.asking == nil && t.unconfirmed == nil && !errors.Is(t.rounds.failure, errBecameUnique)
-}
+func (t *twins) complete() bool { return t.rounds.complete() && t.unconfirmed == nil }
 
 // step reports whether the stage is over.
 func (t *twins) step(maySend bool) (over bool) {
@@ -73,15 +88,32 @@ func (t *twins) step(maySend bool) (over bool) {
 		return false
 	}
 	t.close()
-	switch unique, saved := asking.ids == declared.IDsUnique, t.rounds.complete(); {
-	case unique && saved:
-		t.rounds.fail(errBecameUnique)
-	case unique:
-		giveLastValues(t.rounds.points)
-	case !saved:
-		t.unconfirmed = asking.points
+	latest := slices.MaxFunc(asking.rules, func(a, b turns.Rule) int { return cmp.Compare(a.Version, b.Version) })
+	switch {
+	case slices.ContainsFunc(asking.rules, t.unexpected) || t.unconfirmed != nil && (latest.Version != t.unconfirmed.Version || latest.IDs != t.unconfirmed.IDs):
+		t.rounds.fail(ErrIDsChange)
+		return false
+	case t.unconfirmed != nil:
+		t.unconfirmed = nil
+	default:
+		if t.unconfirmed = &latest; latest.IDs == declared.IDsUnique {
+			giveLastValues(t.rounds.points)
+		}
 	}
 	return true
+}
+
+// unexpected also holds of unique ids while payers pass no values on.
+func (t *twins) unexpected(rule turns.Rule) bool {
+	return t.expected != nil && (rule.IDs != *t.expected || rule.IDs == declared.IDsUnique && !rule.Everywhere)
+}
+
+// ruleIn returns the rule of ids in a leader's answer. Before version 5, payers went by it at once.
+func ruleIn(result *protocol.WriteResult) turns.Rule {
+	if rule, said := result.Rule.Get(); said {
+		return rule
+	}
+	return turns.Rule{IDs: result.IDs, Everywhere: true}
 }
 
 func (t *twins) explain(cause error) error {

@@ -51,6 +51,7 @@ type Holders struct {
 
 // Holders looks readings up. With forWriter, no write that was given up before the call can still bring one to a feeder that it leaves out.
 func (l *LookUp) Holders(readings []Reading, forWriter bool) (Holders, error) {
+	l.Standing = route.Standing{} // the ids may have changed since an earlier look
 	feeders, err := l.feedersOf(readings)
 	if err != nil {
 		return Holders{}, err

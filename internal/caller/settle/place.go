@@ -48,6 +48,9 @@ type Placement struct {
 	loners *Loners
 	// blind says that nothing has been looked up.
 	blind bool
+	// ruled are the points that would be wrong under other ids: those that go to one of several holders, or that the batch also has with no feeder.
+	ruled batch.Builder
+	ids   declared.IDs
 	// corrections are those whose feeder only the cluster gave.
 	corrections map[Reading]bool
 }
@@ -72,26 +75,32 @@ func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, er
 	if holders.Alone {
 		loners.note(points, 0, points.Len(), true)
 	}
-	if holders.IDs == declared.IDsPerFeeder {
-		return p, nil
-	}
+	apart := holders.IDs == declared.IDsPerFeeder
 	for r := range holders.Of {
-		p.corrections[r] = true
+		if !apart {
+			p.corrections[r] = true
+		}
 	}
-	if len(readings) < points.Len() {
+	if p.ids = holders.IDs; len(readings) < points.Len() {
 		wanted := setOf(readings)
 		for feeder, r := range readingsIn(points, 0, points.Len()) {
 			if feeder != "" && wanted[r] {
+				p.noteRuled(r.on(feeder))
 				delete(p.corrections, r)
 				holders.Of[r] = append(slices.DeleteFunc(holders.Of[r], func(other string) bool { return other == feeder }), feeder)
 			}
 		}
+	}
+	if apart {
+		return p, nil
 	}
 	ambiguous := Ambiguous{}
 	for r, feeders := range holders.Of {
 		// With unique ids any holder will do, since its range then tells the others.
 		if len(feeders) > 1 && holders.IDs != declared.IDsUnique {
 			ambiguous[r] = feeders
+		} else if len(feeders) > 1 {
+			p.noteRuled(r.on(feeders[len(feeders)-1]))
 		}
 	}
 	if len(ambiguous) > 0 {
@@ -102,6 +111,8 @@ func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, er
 	}
 	return p, nil
 }
+
+func (p *Placement) noteRuled(key keys.Key) { p.ruled.Add([]byte(key.Series), key.Time, 0) }
 
 // moved keeps the order of adding, which says whether a point or its correction is the later.
 func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
@@ -124,6 +135,9 @@ func (p *Placement) Prepare(write *route.Write, smallPieces bool) {
 		write.AsBlind()
 	} else if len(p.corrections) > 0 {
 		write.OnlyIfChecked(smallPieces)
+	}
+	if p.ruled.Len() > 0 {
+		write.OnlyUnder(p.ids, &p.ruled)
 	}
 }
 
@@ -176,6 +190,8 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	}
 	if others.IDs != declared.IDsPerFeeder {
 		maps.Copy(holders, others.Of)
+	} else if len(others.Of) > 0 && slices.ContainsFunc(checks, func(check route.Check) bool { return len(check.Joined) > 0 }) {
+		return nil, route.ErrIDsChange
 	}
 	return holders, err
 }

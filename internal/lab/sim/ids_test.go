@@ -31,11 +31,9 @@ func TestADeclarationReachesTheRangeBeforeTheEmptyFeeder(t *testing.T) {
 	})
 }
 
-var declaringSeeds = &seedSet{RunDeclaring, 16}
-
 func TestSeedsWithChangingIDs(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= declaringSeeds.count; seed++ {
+	for seed := uint64(1); seed <= 16; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := RunDeclaring(seed, nil); err != nil {
@@ -53,20 +51,20 @@ func tellDeclared(t *testing.T, story func(w *world, d *declarer, last cluster.R
 	})
 }
 
-// interrupt gives a command up once it has told all the ranges that it can without the one that has a feeder.
-func (d *declarer) interrupt(ids declared.IDs, feeder string) {
+// interrupt gives a command up once it has told all the ranges that it can without those that have some keys.
+func (d *declarer) interrupt(ids declared.IDs, untold keys.Span) {
 	c, reached := d.w.newClient(), false
 	c.detains = func(call *route.Call) bool {
 		if call.Method != protocol.MethodJoin {
 			return false
 		}
 		request := routetest.Decode[protocol.EraseRequest](call.Request)
-		held := request.Rule != nil && request.Rule.IDs == ids && keys.Spans(request.Spans).Overlaps(keys.Feeders(feeder, feeder))
+		held := request.Rule != nil && request.Rule.IDs == ids && keys.Spans(request.Spans).Overlaps(untold)
 		reached = reached || held
 		return held
 	}
 	command := d.change(c, ids, func(error) {})
-	d.w.until("the command has come to the feeder", func() bool { return reached })
+	d.w.until("the command has come to the keys", func() bool { return reached })
 	d.w.runFor(time.Second)
 	command.giveUp()
 }
@@ -101,7 +99,7 @@ func TestADeclarationThatIsTakenBackLeavesFeedersJoined(t *testing.T) {
 	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
 		d.mustWrite(d.point("20", 0, 0))
 		d.mustWrite(d.point("", 0, 1))
-		d.interrupt(declared.IDsPerFeeder, "")
+		d.interrupt(declared.IDsPerFeeder, keys.EmptyFeeder)
 		d.must(declared.IDsUndeclared)
 		d.mustWrite(d.point("20", 0, 1))
 		d.requireOnly(d.point("20", 0, 0), d.point("20", 0, 1))
@@ -112,8 +110,9 @@ func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
 	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
 		d.must(declared.IDsUnique)
 		d.mustWrite(d.point("30", 0, 0))
+		d.interrupt(declared.IDsPerFeeder, keys.NamedFeeders)
 		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
-		d.interrupt(declared.IDsPerFeeder, "20")
+		d.interrupt(declared.IDsPerFeeder, keys.Feeders("20", "20"))
 		d.mustWrite(d.point("30", 0, 0))
 		w.holdsUpJobs = nil
 		w.runFor(3 * time.Second)
@@ -145,9 +144,10 @@ func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
 	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
 		d.mustWrite(d.point("", 0, 0))
 		d.mustWrite(d.point("30", 0, 1))
+		d.interrupt(declared.IDsUnique, keys.NamedFeeders)
 		d.abandon(d.point("20", 0, 2), protocol.MethodScan)
 		d.mustWrite(d.point("30", 0, 2))
-		d.interrupt(declared.IDsUnique, "")
+		d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
 		w.runFor(30 * time.Second) // the payer gives up, and the next begins under the new rule
 		d.requireLast(d.point("30", 0, 2))
 	})
@@ -192,7 +192,7 @@ func TestADeclarationOutranksOneThatWasLost(t *testing.T) {
 func TestPayersGoOnAmendingWhileUniqueIDsAreDeclaredAgain(t *testing.T) {
 	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
 		d.must(declared.IDsUnique)
-		d.interrupt(declared.IDsUnique, "")
+		d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
 		d.mustWrite(d.point("30", 0, 0))
 		d.mustWrite(d.point("20", 0, 0))
 		d.requireLast(d.point("30", 0, 0))
@@ -233,22 +233,49 @@ func TestADeposedLeaderGivesNoWriterItsRuleOfIDs(t *testing.T) {
 	})
 }
 
+// writeAcross has ids declared while the points are on their way.
+func (d *declarer) writeAcross(ids declared.IDs, points ...point) (outcome error) {
+	w, c, held, ended := d.w, d.clients[1], false, false
+	c.timeout, c.detains = time.Minute/2, func(call *route.Call) bool {
+		holds := call.Method == protocol.MethodWrite && !routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Asks
+		held = held || holds
+		return holds
+	}
+	d.write(c, points, func(err error) { outcome, ended = err, true })
+	w.until("the points are on their way", func() bool { return held })
+	d.must(ids)
+	c.detains = nil
+	w.until("the write has ended", func() bool { return ended })
+	return outcome
+}
+
 func TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile(t *testing.T) {
-	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
-		c, held, ended := d.clients[1], false, false
-		c.timeout, c.detains = time.Minute/2, func(call *route.Call) bool {
-			holds := call.Method == protocol.MethodWrite && !routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Asks
-			held = held || holds
-			return holds
-		}
-		var outcome error
-		d.write(c, []point{d.point("30", 0, 0), d.point("20", 0, 0)}, func(err error) { outcome, ended = err, true })
-		w.until("the points are on their way", func() bool { return held })
-		d.must(declared.IDsUnique)
-		c.detains = nil
-		if w.until("the write has ended", func() bool { return ended }); outcome == nil {
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
+		if d.writeAcross(declared.IDsUnique, d.point("30", 0, 0), d.point("20", 0, 0)) == nil {
 			d.requireLast(d.point("20", 0, 0))
 		}
+	})
+}
+
+func TestACorrectionWithNoFeederReachesEveryHolderOrFails(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.mustWrite(d.point("20", 0, 0), d.point("30", 0, 0))
+		d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
+		if w.await(func(then func(error)) { d.write(d.clients[1], []point{d.point("", 0, 0)}, then) }) != nil {
+			d.must(declared.IDsUnique)
+			d.mustWrite(d.point("", 0, 0))
+		}
+		d.requireLast(d.point("20", 0, 0))
+		d.requireLast(d.point("30", 0, 0))
+	})
+}
+
+func TestAWriteFromBeforeFeedersWereJoinedFindsItsReading(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsPerFeeder)
+		d.mustWrite(d.point("20", 0, 0))
+		w.complain(d.writeAcross(declared.IDsUndeclared, d.point("", 0, 0)))
+		d.requireLast(d.point("20", 0, 0))
 	})
 }
 
@@ -294,7 +321,15 @@ var idsBugs = []plantedBug{
 		new: "!BUG && settled && w.Asks &&", story: "TestADeposedLeaderGivesNoWriterItsRuleOfIDs",
 	},
 	{
-		name: "acknowledge twins by a rule that has ended", file: "caller/route/twins.go", old: "case unique && saved:",
-		new: "case !BUG && unique && saved:", story: "TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile",
+		name: "acknowledge twins by a rule that has ended", file: "caller/route/twins.go", old: "|| t.unconfirmed != nil &&",
+		new: "|| !BUG && t.unconfirmed != nil &&", story: "TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile",
+	},
+	{
+		name: "correct one holder while no payer amends", file: "caller/settle/place.go", old: "if p.ruled.Len() > 0",
+		new: "if !BUG && p.ruled.Len() > 0", story: "TestACorrectionWithNoFeederReachesEveryHolderOrFails",
+	},
+	{
+		name: "check by the ids of an earlier look", file: "caller/settle/holders.go", old: "l.Standing = route.Standing{}",
+		new: "if !BUG {\nl.Standing = route.Standing{}\n}", story: "TestAWriteFromBeforeFeedersWereJoinedFindsItsReading",
 	},
 }

@@ -237,7 +237,7 @@ func (w *world) requireServiceInLull() {
 	impaired := func(m *machine) bool {
 		return !m.gone && (!m.sound() || slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }))
 	}
-	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
+	if w.inspect(); w.idsChange || !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
 		return
 	}
 	was, heals, judged := w.weather, w.heals, w.notePremise()

@@ -57,6 +57,8 @@ type world struct {
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
 	unique bool
+	// idsChange means that a declaration may be half done, so that no service is owed in the storm.
+	idsChange bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
 	errands     []*errand
