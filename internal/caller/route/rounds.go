@@ -190,6 +190,9 @@ func (r *rounds) send() {
 		}
 		a.request.Pieces = append(a.request.Pieces, next)
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(next.Batch)
+		for _, pair := range next.Joined {
+			a.bytes += len(pair)
+		}
 	}
 	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
 	if wanted := r.env.wanted; wanted != nil && len(due) > 0 {
@@ -287,6 +290,10 @@ func (r *rounds) encode(p *piece) bool {
 		limit = protocol.MaxPieceBytes
 	} else if r.smallPieces {
 		to = min(to, p.from+pointsPerCheck)
+	}
+	// A wave has only one round. If a piece of one does owe too much, its range refuses it, and the senders cut their own.
+	if !p.sized && r.wave == nil && !r.repeatable && r.restore == 0 {
+		to = r.endOfDebt(p.from, to)
 	}
 	encoded, next := r.points.Encode(nil, p.from, to, limit)
 	if next < p.to {

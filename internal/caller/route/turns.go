@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sort"
@@ -62,9 +63,24 @@ func (r *rounds) indexesOf(pair string) (from, to int) {
 	return r.points.Search(span.Start), r.points.Search(span.End)
 }
 
+// endOfDebt returns where a piece must end at the latest, for the debt that it could leave.
+func (r *rounds) endOfDebt(from, to int) int {
+	var last []byte
+	for i, debt := from, 0; i < to; i++ {
+		if series, _, _ := r.points.Point(i); !bytes.Equal(series, last) {
+			last, debt = series, debt+turns.DebtBytes(series, 0)
+		}
+		if debt += turns.DebtBytes("", 1); debt > turns.MaxPieceDebt {
+			return i
+		}
+	}
+	return to
+}
+
 // planTurns returns the pairs that must yield to the registration's pieces.
 //
 // A write may have a meter under two joined feeders, which cannot both have the turn. The later one then waits.
+// So do those whose yields a range might have no room to keep apart.
 func (g *registration) planTurns(found map[string][]string) (yielding []keys.Span) {
 	if len(found) == 0 {
 		return nil
@@ -84,6 +100,8 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 	yieldsTo := map[string]*piece{}
 	// Unless ids are unique, a survey mends what a restore leaves. It then needs no turn, but those who write after it do.
 	outOfTurn := r.restore != 0 && g.ids != declared.IDsUnique
+	room := turns.RoomOfRegistration
+	var latest *piece
 	g.pieces = slices.DeleteFunc(g.pieces, func(p *piece) bool {
 		if p.settled {
 			return true
@@ -93,16 +111,20 @@ func (g *registration) planTurns(found map[string][]string) (yielding []keys.Spa
 			p.after = yieldsTo[own[at].pair]
 			return true
 		}
+		if len(own) > 0 && room < 0 {
+			p.after = latest
+			return true
+		}
 		p.joined = slices.Clone(p.joined) // the other half of a cut shares them
 		for _, j := range own {
-			if yieldsTo[j.pair] != nil {
+			if yieldsTo[j.pair] != nil || room < 0 && len(p.open) == 0 && !p.maybeSaved() {
 				from, _ := r.indexesOf(j.pair)
 				r.leaveForLater(p, from)
 				break
 			}
 			for _, other := range j.others {
 				if yielding = append(yielding, keys.Under(other)); !outOfTurn {
-					yieldsTo[other] = p
+					yieldsTo[other], latest, room = p, p, room-turns.YieldBytes(other)
 				}
 			}
 			if outOfTurn {
@@ -132,7 +154,7 @@ func (r *rounds) joinedIn(p *piece) []string {
 	return within(p.joined, r, p, func(pair string) string { return pair })
 }
 
-// leaveForLater ends a piece sooner. No attempt of the whole can be saved, as two of its pairs are joined.
+// leaveForLater ends a piece sooner. No attempt of the whole can be saved: none is out, or two of its pairs are joined.
 func (r *rounds) leaveForLater(p *piece, from int) {
 	rest := &piece{from: from, to: p.to, first: r.points.Key(from), floor: p.floor}
 	// One round has only one piece for a range.

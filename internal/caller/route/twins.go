@@ -31,6 +31,11 @@ type twins struct {
 	expected *declared.IDs
 	// unconfirmed is the rule from before any point was sent, until it is known to have lasted.
 	unconfirmed *turns.Rule
+	// ruled says that the ids decide what is saved.
+	ruled bool
+	// layers is how many the write is to go in, or zero. fewRounds is set by InFewRounds.
+	layers    int32
+	fewRounds bool
 }
 
 // ErrIDsChange is the cause of a write whose meaning depends on a declaration that is under way.
@@ -42,22 +47,34 @@ func (w *Write) OnlyUnder(ids declared.IDs, points *batch.Builder) {
 }
 
 func (t *twins) init(r *rounds) {
-	if t.rounds = r; t.expected != nil {
+	t.rounds, t.ruled = r, t.expected != nil
+	if r.kind == whereabouts.Points && r.restore == 0 && r.points.Len() > 1 && pointSpace.Covers(r.spanOf(0, r.points.Len())) {
+		t.inspect(r.points)
+	}
+	if t.probes != nil {
 		t.ask()
-		return
 	}
-	if r.kind != whereabouts.Points || r.restore != 0 || r.points.Len() < 2 || !pointSpace.Covers(r.spanOf(0, r.points.Len())) {
-		return
-	}
-	values := map[twinKey]uint64{}
-	for i, key := range mayBeTwins(r.points) {
-		_, _, value := r.points.Point(i)
-		if other, seen := values[key]; seen && other != math.Float64bits(value) {
-			t.probes = r.points.Subset(func(j int) bool { return j == i })
-			t.ask()
-			return
+}
+
+// inspect looks for twins, and for many moves.
+func (t *twins) inspect(points *batch.Builder) {
+	values, probe := map[twinKey]uint64{}, -1
+	for i, key := range mayBeTwins(points) {
+		_, _, value := points.Point(i)
+		other, seen := values[key]
+		if probe, values[key] = i, math.Float64bits(value); seen && other != values[key] {
+			t.ruled = true
+			break
 		}
-		values[key] = math.Float64bits(value)
+	}
+	if probe < 0 {
+		return
+	}
+	if _, count, moves := layersOf(points); moves > fewMoves {
+		t.layers = count
+	}
+	if t.probes == nil && (t.ruled || t.layers > 0) {
+		t.probes = points.Subset(func(i int) bool { return i == probe })
 	}
 }
 
@@ -92,15 +109,26 @@ func (t *twins) step(maySend bool) (over bool) {
 	switch {
 	case slices.ContainsFunc(asking.rules, t.unexpected) || t.unconfirmed != nil && (latest.Version != t.unconfirmed.Version || latest.IDs != t.unconfirmed.IDs):
 		t.rounds.fail(ErrIDsChange)
-		return false
 	case t.unconfirmed != nil:
 		t.unconfirmed = nil
 	default:
-		if t.unconfirmed = &latest; latest.IDs == declared.IDsUnique {
-			giveLastValues(t.rounds.points)
-		}
+		t.goBy(latest)
 	}
-	return true
+	return t.rounds.failure == nil
+}
+
+func (t *twins) goBy(rule turns.Rule) {
+	if t.ruled {
+		t.unconfirmed = &rule
+	}
+	switch {
+	case rule.IDs != declared.IDsUnique:
+		t.layers = 0
+	case t.fewRounds && t.layers > fewLayers:
+		t.rounds.fail(ErrManyRounds)
+	case t.ruled:
+		giveLastValues(t.rounds.points)
+	}
 }
 
 // unexpected also holds of unique ids while payers pass no values on.

@@ -29,6 +29,7 @@ type Write struct {
 	scatter scatter
 	// twins comes before both.
 	twins   twins
+	layers  layers
 	timeout time.Duration
 	begun   bool
 	// end is when it stops waiting for verdicts.
@@ -74,7 +75,12 @@ func (w *Write) Step(now time.Duration) {
 		w.scatter.init(&w.rounds, w.timeout)
 	}
 	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.scatter.step(maySend) {
-		if w.rounds.step(maySend); w.rounds.complete() {
+		if w.twins.layers > 0 {
+			w.layers.step(&w.rounds, maySend)
+		} else {
+			w.rounds.step(maySend)
+		}
+		if w.rounds.complete() {
 			w.twins.confirm()
 		}
 	}

@@ -15,13 +15,17 @@ import (
 	"meterline/internal/points/keys"
 )
 
+// readingsPerSlice bounds the memory of a payer, and the time of each of its calls.
+const readingsPerSlice = 1 << 14
+
 var errPaidMeanwhile = errors.New("the readings or their debts have changed meanwhile")
 
 // payer may be late: another may have paid its debts, and another feeder have taken the turn since.
 // So each call that changes something lapses if its keys are written, and the payer finds its debts unpaid after the call's watch has begun.
 type payer struct {
 	LookUp
-	job      *turns.Job
+	job *turns.Job
+	// readings are those of the present slice.
 	readings []Reading
 	// own is the feeder that each reading was written under, and joined are each meter's other feeders.
 	own    map[Reading]string
@@ -32,14 +36,9 @@ type payer struct {
 }
 
 func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
-	p := payer{LookUp: LookUp{Cluster: c}, job: job, own: map[Reading]string{}, owing: map[string][]string{}}
+	p := payer{LookUp: LookUp{Cluster: c}, job: job, owing: map[string][]string{}}
 	for _, owed := range job.Owed {
 		name, _ := keys.ParseSeries(owed.Series) // checked when it was written
-		for _, at := range owed.Times {
-			if r := (Reading{name.Meter, name.Channel, at}); name.Feeder != "" && !keys.IsExchangeChannel(r.Channel) {
-				p.readings, p.own[r] = append(p.readings, r), name.Feeder
-			}
-		}
 		if !slices.Contains(p.owing[name.Meter], name.Feeder) {
 			p.owing[name.Meter], p.pairs = append(p.owing[name.Meter], name.Feeder), append(p.pairs, turns.PairOf(owed.Series))
 		}
@@ -52,14 +51,7 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	if err := p.findJoined(); err != nil {
 		return nil, err
 	}
-	if err := p.amend(); err != nil {
-		return nil, err
-	}
-	unnamed := slices.DeleteFunc(slices.Clone(p.readings), func(r Reading) bool { return !slices.Contains(p.joined[r.Meter], "") })
-	if err := p.drop(unnamed, func(some []Reading) error {
-		_, err := p.ownValues(some)
-		return err
-	}); err != nil {
+	if err := p.payInSlices(); err != nil {
 		return nil, err
 	}
 	ends, err := p.endsElsewhere()
@@ -69,6 +61,40 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 		payment.Outcomes = append(payment.Outcomes, turns.Outcome{Pair: pair, From: ends[name.Meter], Rivalled: rivalled})
 	}
 	return payment, err
+}
+
+// payInSlices goes backwards, so that the later value stands if two feeders owe for one reading.
+func (p *payer) payInSlices() error {
+	p.own = map[Reading]string{}
+	for _, owed := range slices.Backward(p.job.Owed) {
+		name, _ := keys.ParseSeries(owed.Series)
+		if name.Feeder == "" || keys.IsExchangeChannel(name.Channel) {
+			continue
+		}
+		for _, at := range slices.Backward(owed.Times) {
+			r := Reading{name.Meter, name.Channel, at}
+			if p.readings, p.own[r] = append(p.readings, r), cmp.Or(p.own[r], name.Feeder); len(p.readings) < readingsPerSlice {
+				continue
+			}
+			if err := p.paySlice(); err != nil {
+				return err
+			}
+			p.readings, p.own = nil, map[Reading]string{}
+		}
+	}
+	return p.paySlice()
+}
+
+func (p *payer) paySlice() error {
+	slices.Reverse(p.readings)
+	if err := p.amend(); err != nil {
+		return err
+	}
+	unnamed := slices.DeleteFunc(p.readings, func(r Reading) bool { return !slices.Contains(p.joined[r.Meter], "") })
+	return p.drop(unnamed, func(some []Reading) error {
+		_, err := p.ownValues(some)
+		return err
+	})
 }
 
 func (p *payer) findJoined() error {

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -13,12 +14,27 @@ import (
 // A range takes on no more debts once they add maxDebtBytes to its snapshots.
 const maxDebtBytes = 1 << 20
 
+// MaxPieceDebt bounds what one piece could add to that. Writers cut their pieces to it, since they cannot tell which will leave a debt.
+const MaxPieceDebt = 1 << 20
+
+// DebtBytes is what so many times of a series add to a debt.
+func DebtBytes[T keys.Text](series T, times int) int { return len(series) + 9*times }
+
+// MayOweTooMuch reports whether a batch has not been cut to MaxPieceDebt.
+func MayOweTooMuch(points batch.Batch) bool {
+	bytes := DebtBytes("", points.Len())
+	for reader := points.Reader(); bytes <= MaxPieceDebt && reader.Next(); {
+		bytes += DebtBytes(reader.Series(), 0)
+	}
+	return bytes > MaxPieceDebt
+}
+
 // Indebted reports whether the range must pay before it owes more.
 func (r *Record) Indebted() bool {
 	bytes := 0
 	for _, debt := range r.Debts {
 		for _, owed := range debt.Series {
-			bytes += len(owed.Series) + 9*len(owed.Times)
+			bytes += DebtBytes(owed.Series, len(owed.Times))
 		}
 	}
 	return bytes >= maxDebtBytes

@@ -17,6 +17,12 @@ var (
 	roomOfVersion5 = Room{Rows: 512 << 10, Unpaid: 4 << 20, Yields: 4 << 20}
 )
 
+// RoomOfRegistration is how much of Room.Yields one writer may ask for at once.
+const RoomOfRegistration = 1 << 20
+
+// YieldBytes is about what a pair's yield takes of that.
+func YieldBytes(pair string) int { return 2*rowBytes + 4*len(pair) }
+
 func (r *Record) room() Room {
 	if room, isSet := r.Room.Get(); isSet {
 		return room

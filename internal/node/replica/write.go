@@ -160,6 +160,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		result := s.result(w, rangestate.Forgotten)
 		result.IDs = s.state.Turns.Rule.IDs
 		return result, true
+	case s.state.OwesTooMuch(&w.Write):
+		return refuse(protocol.Invalid, "one piece has too many readings that their meters' other feeders may hold")
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.logIsFull():

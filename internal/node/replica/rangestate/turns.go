@@ -3,6 +3,7 @@ package rangestate
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -27,10 +28,22 @@ func (s *State) judgeByTurns(w *Write) Verdict {
 		return OutOfTurn
 	case w.Since < needs.Since:
 		return Outdated
-	case needs.Debt && s.Turns.Indebted():
+	case s.leavesDebt(w, needs) && s.Turns.Indebted():
 		return Indebted
 	}
 	return Saved
+}
+
+func (s *State) boundsDebts() bool { return s.Version() >= format.V5{}.Version() }
+
+// leavesDebt may err towards true. Version 4 overlooked the pairs that have no row yet.
+func (s *State) leavesDebt(w *Write, needs turns.Needs) bool {
+	return needs.Debt || len(w.Joined) > 0 && s.boundsDebts()
+}
+
+// OwesTooMuch reports whether a write is to be refused for the size of its own debt. The writers of version 4 knew no such limit.
+func (s *State) OwesTooMuch(w *Write) bool {
+	return w.takesTurns() && s.boundsDebts() && s.leavesDebt(w, s.Turns.Needs(w.Batch)) && turns.MayOweTooMuch(w.Batch)
 }
 
 // LeastSince returns the entry that the sender of an Outdated write must know of.
