@@ -50,7 +50,13 @@ func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
 }
 
 // ErrManyLookUps refuses a batch for its MaxLookUps.
-var ErrManyLookUps = settle.ErrManyLookUps
+var ErrManyLookUps = route.ErrManyFeeders
+
+func (b *Batch) limit(write *route.Write) {
+	if b.MaxLookUps > 0 {
+		write.InFewRounds()
+	}
+}
 
 func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err error) {
 	admission.TurnOf(ctx).Aside(func() {
@@ -67,14 +73,17 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 // placeAndSend returns how many points it has sent, and those, if any, that it has not because their look-up was overtaken.
 func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Batch, err error) {
 	if !b.feederless {
-		err = c.remote.SendAsStored(ctx, &b.points)
+		err = c.remote.Send(ctx, &b.points, b.limit, nil) // only points with no feeder are checked
 		return b.Len(), nil, err
 	}
 	p, err := c.place(ctx, b)
 	if err != nil {
 		return 0, nil, err
 	}
-	err = c.remote.Send(ctx, p.Points, func(write *route.Write) { p.Prepare(write, b.smallPieces) }, p.Check)
+	err = c.remote.Send(ctx, p.Points, func(write *route.Write) {
+		b.limit(write)
+		p.Prepare(write, b.smallPieces)
+	}, p.Check)
 	if p.Withdrawn.Len() > 0 {
 		rest = &Batch{points: p.Withdrawn, feederless: true, smallPieces: true}
 	}

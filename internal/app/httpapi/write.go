@@ -127,7 +127,7 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 // saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
 // The lease has batchBytes for a part.
 func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease, batchBytes int, deadline time.Time) error {
-	leased := batchBytes
+	leased, partBytes := batchBytes, batchBytes
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
@@ -136,12 +136,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			return err
 		}
 		// A single line cannot be cut.
-		if batch.MaxLookUps = 0; parser.MaxFeederless > 1 {
+		if batch.MaxLookUps = 0; parser.MaxFeederless > 1 && partBytes > 1 {
 			batch.MaxLookUps = maxLookUps
 		}
 		batch.Reset()
 		rewind := parser.Mark()
-		rest := parser.Parse(text, true, sink, batchBytes)
+		rest := parser.Parse(text, true, sink, partBytes)
 		// The parser keeps the names of a line too, and the batch has room to spare.
 		if needed := batchBytes + 3*(parser.PartBytes-batchBytes); needed > leased {
 			if err := lease.grow(needed - leased); err != nil {
@@ -153,6 +153,7 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		err := a.save(part, batch)
 		cancel()
 		if errors.Is(err, client.ErrManyLookUps) {
+			partBytes = max(parser.PartBytes/2, 1)
 			rewind()
 			parser.MaxFeederless = max(min(parser.MaxFeederless, batch.Len())/2, 1)
 			continue
@@ -188,6 +189,7 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 				return fmt.Errorf("%w: %w", ErrBusy, err)
 			}
 		}
+		partBytes = min(2*partBytes, batchBytes)
 		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless)
 	}
 	return nil

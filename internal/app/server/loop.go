@@ -152,6 +152,11 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 		} else if packet.Sure {
 			lane = transport.LaneControl
 		}
+		if bytes := len(packet.Data); bytes > transport.MaxFrameBytes {
+			r.metrics.badMessage.Do(func() {
+				r.Logger.Error("dropping a message that is too large to send", "to", packet.Addr, "bytes", bytes)
+			})
+		}
 		pushes = append(pushes, r.mesh.Queue(packet.Addr, lane, packet.Data))
 	}
 	for _, read := range r.node.Seats.LogReads() {

@@ -44,6 +44,9 @@ func newMetrics(s *server) *metrics {
 	}
 	refused("scans_refused_total", "Scans, searches and copies that were told that the node is busy.", flow.Small, flow.Scan, flow.Bulk)
 	refused("writes_refused_total", "Writes that were told that the node is busy.", flow.Write)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Namespace: "meterline", Name: "peer_messages_dropped_total", Help: "Envelopes that were too large, or were lost to a full queue or a failed connection.",
+	}, func() float64 { return float64(s.mesh.Dropped()) })
 	return &metrics{
 		registry:      registry,
 		pointsWritten: counter("points_written_total", "Points that this node acknowledged as a leader."),

@@ -12,10 +12,10 @@ import (
 const fewMoves = 16
 
 // fewLayers are as many as InFewRounds allows.
-const fewLayers = 4
+const fewLayers = 16
 
-// ErrManyRounds refuses a write for InFewRounds.
-var ErrManyRounds = errors.New("it has one meter under too many feeders")
+// ErrManyFeeders refuses a write whose sender has asked for a limit.
+var ErrManyFeeders = errors.New("their meters have been on too many feeders for one write")
 
 // InFewRounds is for a sender who would rather cut a write than have it take long. It is for before the first Step.
 func (w *Write) InFewRounds() { w.twins.fewRounds = true }

@@ -125,7 +125,7 @@ func (t *twins) goBy(rule turns.Rule) {
 	case rule.IDs != declared.IDsUnique:
 		t.layers = 0
 	case t.fewRounds && t.layers > fewLayers:
-		t.rounds.fail(ErrManyRounds)
+		t.rounds.fail(ErrManyFeeders)
 	case t.ruled:
 		giveLastValues(t.rounds.points)
 	}

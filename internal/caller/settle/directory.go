@@ -17,7 +17,7 @@ const entriesPerScan = 64
 
 var (
 	// ErrManyLookUps refuses a look-up for its Most.
-	ErrManyLookUps = errors.New("their meters have been on too many feeders for one write")
+	ErrManyLookUps = route.ErrManyFeeders
 	// ErrUnrestored says that a restore may yet bring a reading, whose feeder is then unknown.
 	ErrUnrestored = fmt.Errorf("%w: a restore has yet to write readings of those meters and times; try again once it has finished", route.ErrUnavailable)
 )

@@ -119,7 +119,7 @@ func (s *seat) noteSibling(route *cluster.Route) {
 
 func (s *seat) checkpointIfDue() {
 	tuning, u := &s.host.Tuning, &s.usage
-	if s.strayAt > s.state.Checkpoint {
+	if s.strayAt > s.state.Checkpoint || s.snapshotIsOversized() {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 		return
 	}
@@ -140,6 +140,15 @@ func (s *seat) checkpointIfDue() {
 	if pressed || u.sinceCheckpoint >= limit || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}
+}
+
+// maxSnapshotBytes leaves room in a message of 16 MiB.
+const maxSnapshotBytes = 15 << 20
+
+// snapshotIsOversized reports whether it cannot be sent, and a later one is worth trying. Version 4 let one write's debt grow so large.
+func (s *seat) snapshotIsOversized() bool {
+	return len(s.log.Snapshot()) > maxSnapshotBytes && s.log.Base().Index >= s.state.Checkpoint && s.state.Applied.Index > s.state.Checkpoint &&
+		!s.state.Turns.Indebted() && s.host.now-s.usage.checkpointedAt >= pressedEvery
 }
 
 // A seat that is short of space gets a checkpoint for each pressedShare-th of the usual bytes, or after

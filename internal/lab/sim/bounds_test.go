@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// tellOnceUnique plays one seed, since these stories have many points and no race.
+func tellOnceUnique(t *testing.T, story func(w *world, j *joiners)) {
+	t.Helper()
+	t.Parallel()
+	playSeed(t, 1, func(w *world) {
+		w.stage(calm)
+		w.holdDice(true)
+		j := w.newJoiners(declared.IDsUnique)
+		j.declare(1, declared.IDsUnique)
+		story(w, j)
+	})
+}
+
+// countCalls has a client count its calls of one kind.
+func countCalls(c *client, method protocol.Method) map[*route.Call]bool {
+	calls := map[*route.Call]bool{}
+	c.timeout, c.detains = time.Minute/2, func(call *route.Call) bool {
+		if call.Method == method {
+			calls[call] = true
+		}
+		return false
+	}
+	return calls
+}
+
+func TestAChainOfMovesTakesFewRounds(t *testing.T) {
+	tellOnceUnique(t, func(w *world, j *joiners) {
+		var points []point
+		for i := range 60 {
+			points = append(points, j.point(strconv.Itoa(200+i), i, 0), j.point(strconv.Itoa(201+i), i, 1))
+		}
+		yields := countCalls(j.clients[0], protocol.MethodYield)
+		if j.mustWrite(points...); len(yields) == 0 || len(yields) > 10 {
+			w.failf("the write has asked for turns %d times", len(yields))
+		}
+		if w.complain(j.tryRead(route.Request{Spans: []keys.Span{keys.Feeders("200", "300")}})); len(j.clients[0].answer) != len(points) {
+			w.failf("%d of %d points are saved", len(j.clients[0].answer), len(points))
+		}
+	})
+}
+
+func TestAWriteInFewRoundsRefusesAMeterOnManyFeeders(t *testing.T) {
+	tellOnceUnique(t, func(w *world, j *joiners) {
+		var points batch.Builder
+		for i := range 40 {
+			points.Add([]byte(j.point(strconv.Itoa(200+i), 0, 0).Key()), int64(i), 1)
+		}
+		var err error
+		_ = w.await(func(then func(error)) {
+			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = c.Write(&points, (*route.Write).InFewRounds, nil) }, func() { then(nil) })
+		})
+		if !errors.Is(err, route.ErrRefused) || !errors.Is(err, route.ErrManyFeeders) {
+			w.failf("the outcome is %v", err)
+		}
+	})
+}
+
+func TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart(t *testing.T) {
+	tellOnceUnique(t, func(w *world, j *joiners) {
+		calls := countCalls(j.clients[0], protocol.MethodYield)
+		for at, feeder := range []string{"20", "30"} {
+			points := make([]point, 1500)
+			for i := range points {
+				points[i] = j.point(fmt.Sprintf("f%0120s", feeder), 0, at)
+				points[i].Meter = fmt.Sprintf("j%0120d", i)
+			}
+			j.mustWrite(points...)
+		}
+		asked := map[uint32]map[string]bool{}
+		for call := range calls {
+			request := routetest.Decode[protocol.EraseRequest](call.Request)
+			if asked[request.Yield.Tries] == nil {
+				asked[request.Yield.Tries] = map[string]bool{}
+			}
+			for _, span := range request.Spans {
+				pairs, pair := asked[request.Yield.Tries], span.Start.Series
+				if pairs[pair] = true; (len(pairs)-1)*turns.YieldBytes(pair) > turns.RoomOfRegistration {
+					w.failf("one registration has %d pairs yield", len(pairs))
+				}
+			}
+		}
+		if len(asked) == 0 {
+			w.failf("the story is stuck before any yield")
+		}
+	})
+}
