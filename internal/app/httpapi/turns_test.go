@@ -59,6 +59,20 @@ func TestPointsWithNoFeederGoInSmallTurnsThatEachHaveTheirOwnTime(t *testing.T) 
 	}
 }
 
+func TestTurnsWithNoFeederGrowWhileTheyAreQuick(t *testing.T) {
+	l, turns := defaultLimits, atomic.Int64{}
+	l.patience = time.Hour
+	g := newGateway(t, l, func(a *API) {
+		a.save = func(context.Context, *client.Batch) error {
+			turns.Add(1)
+			return nil
+		}
+	})
+	if r := g.do("POST", "/write", "", strings.Repeat(goodLine, 200_000)); r.status != 204 || turns.Load() != 15 {
+		t.Errorf("got %d %s, after %d turns", r.status, r.body, turns.Load())
+	}
+}
+
 func TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers(t *testing.T) {
 	r, turns := turnsOf(t, "", func(turn int) error {
 		if turn > 1 {

@@ -23,6 +23,9 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxFeederless bounds a part too, since each point with no feeder takes look-ups.
 	maxFeederless = 5000
+	// Most meters need none, and so small a part is then mostly a wait for the disks. A large body would outlast its sender, and each repeat begin anew.
+	// So the bound doubles after each quickParts in a row that took under a quickShare-th of their time, at most twice.
+	quickParts, quickShare = 4, 16
 	// maxLookUps makes it smaller where their meters have been on several feeders.
 	maxLookUps = 2 * maxFeederless
 	// expansion is the memory allowed for points, for each byte of their text.
@@ -127,7 +130,7 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 // saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
 // The lease has batchBytes for a part.
 func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease, batchBytes int, deadline time.Time) error {
-	leased, partBytes := batchBytes, batchBytes
+	leased, partBytes, quick := batchBytes, batchBytes, 0
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
@@ -150,8 +153,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			leased = needed
 		}
 		part, cancel := context.WithDeadline(ctx, deadline)
+		began := time.Now()
 		err := a.save(part, batch)
 		cancel()
+		if quick++; err != nil || time.Since(began) > a.savingTime()/quickShare {
+			quick = 0
+		}
 		if errors.Is(err, client.ErrManyLookUps) {
 			partBytes = max(parser.PartBytes/2, 1)
 			rewind()
@@ -190,7 +197,7 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			}
 		}
 		partBytes = min(2*partBytes, batchBytes)
-		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless)
+		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless<<min(quick/quickParts, 2))
 	}
 	return nil
 }
