@@ -103,3 +103,14 @@ func TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart(t *testing.T) {
 		}
 	})
 }
+
+var boundBugs = []plantedBug{
+	{
+		name: "take a round for each move", file: "caller/route/twins.go", old: "moves > fewMoves",
+		new: "!BUG && moves > fewMoves", story: "TestAChainOfMovesTakesFewRounds",
+	},
+	{
+		name: "ask for any number of yields", file: "caller/route/turns.go", old: "room := turns.RoomOfRegistration",
+		new: "room := turns.RoomOfRegistration\nif BUG {\nroom = 1 << 30\n}", story: "TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart",
+	},
+}

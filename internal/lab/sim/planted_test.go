@@ -31,7 +31,7 @@ type plantedBug struct {
 	beside bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, gatheringBugs, courierBugs, planBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, gatheringBugs, courierBugs, planBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
