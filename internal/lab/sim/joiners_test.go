@@ -70,8 +70,8 @@ var turnBugs = []plantedBug{
 		new: "case (BUG || !halvesOwe) &&", story: "TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction",
 	},
 	{
-		name: "send a reading with two values", file: "caller/route/twins.go", old: "asking.ids == declared.IDsUnique",
-		new: "!BUG && asking.ids == declared.IDsUnique", story: "TestABatchsLastValueWinsThoughItsFirstIsSavedLater",
+		name: "send a reading with two values", file: "caller/route/twins.go", old: "case t.ruled:",
+		new: "case !BUG && t.ruled:", story: "TestABatchsLastValueWinsThoughItsFirstIsSavedLater",
 	},
 	{
 		name: "write out of turn", file: "node/replica/rangestate/turns.go", old: "case !w.registeredSince(needs.Registered):",
