@@ -121,25 +121,6 @@ func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
 	})
 }
 
-func TestAnAmendmentLapsesWithItsTargetsRule(t *testing.T) {
-	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
-		d.must(declared.IDsUnique)
-		d.mustWrite(d.point("30", 0, 0))
-		want := reading{d.point("30", 0, 0), d.book.values - 1}
-		d.abandon(d.point("20", 0, 0), protocol.MethodWrite)
-		rule := protocol.EraseRequest{Spans: []keys.Span{keys.NamedFeeders}, Rule: &turns.Rule{Version: 100, IDs: declared.IDsPerFeeder}}
-		w.complain(w.await(func(then func(error)) {
-			told := d.client.router.Erase(d.client, rule, writeTimeout)
-			d.client.run(told, time.Minute, func() {}, func() { then(told.Err()) })
-		}))
-		w.holdsUpJobs = nil
-		w.runFor(10 * time.Second)
-		if w.complain(d.tryRead(allJoined())); !slices.Contains(d.clients[0].answer, want) {
-			w.failf("got %v, want %v among them", d.clients[0].answer, want)
-		}
-	})
-}
-
 func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
 	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
 		d.mustWrite(d.point("", 0, 0))
@@ -251,7 +232,7 @@ func (d *declarer) writeAcross(ids declared.IDs, points ...point) (outcome error
 
 func TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile(t *testing.T) {
 	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
-		if d.writeAcross(declared.IDsUnique, d.point("30", 0, 0), d.point("20", 0, 0)) == nil {
+		if d.writeAcross(declared.IDsUnique, d.point("20", 0, 1), d.point("30", 0, 1), d.point("30", 0, 0), d.point("20", 0, 0)) == nil {
 			d.requireLast(d.point("20", 0, 0))
 		}
 	})
@@ -302,7 +283,7 @@ var idsBugs = []plantedBug{
 	},
 	{
 		name: "take an amendment from before the rule", file: "node/replica/rangestate/ids.go", old: "if w.Kind != whereabouts.Amend",
-		new: "if BUG || w.Kind != whereabouts.Amend", story: "TestAnAmendmentLapsesWithItsTargetsRule",
+		new: "if BUG || w.Kind != whereabouts.Amend", story: "TestAnAmendmentLapsesWithItsTargetsRule", beside: true,
 	},
 	{
 		name: "amend before every range takes turns", file: "node/replica/rangestate/ids.go", old: "(s.Turns.Rule.Everywhere ||",

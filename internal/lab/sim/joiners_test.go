@@ -103,7 +103,7 @@ var turnBugs = []plantedBug{
 	},
 	{
 		name: "drop copies by an earlier rule", file: "node/replica/rangestate/erase.go", old: "if c.Action == Drop &&",
-		new: "if !BUG && c.Action == Drop &&", story: "TestALatePayerDropsNothingOnceIDsArePerFeeder",
+		new: "if !BUG && c.Action == Drop &&", story: "TestADropLapsesOnceIDsArePerFeeder", beside: true,
 	},
 	{
 		name: "pass over a copy that has expired", file: "caller/settle/drop.go", old: "if r.Time < l.Standing.Oldest {",

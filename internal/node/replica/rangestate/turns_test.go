@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
@@ -37,6 +39,33 @@ func TestDebtsAreBoundedFromVersion5(t *testing.T) {
 		}
 		if got := s.Judge(new(backfill(s, "c", 1))); got != want {
 			t.Errorf("at version %d, a further debt gets verdict %d, want %d", version, got, want)
+		}
+	}
+}
+
+func (s *State) declare(ids declared.IDs) {
+	s.next(Command{Change: &Change{Action: Turn, Turns: &turns.Change{Rule: &turns.Rule{Version: s.Turns.Rule.Version + 1, IDs: ids}}}})
+}
+
+func TestAnAmendmentLapsesWithItsTargetsRule(t *testing.T) {
+	for ids, want := range map[declared.IDs]Verdict{declared.IDsUnique: Saved, declared.IDsPerFeeder: Outdated, declared.IDsUndeclared: Outdated} {
+		s := newState(10)
+		s.next(Command{Change: &Change{Action: SetVersion, Number: 5}})
+		s.declare(declared.IDsUnique)
+		amendment := Write{Writer: 1, Sequence: 1, Since: s.Applied.Index, Batch: onFeeders("1"), Kind: whereabouts.Amend}
+		if s.declare(ids); s.Judge(&amendment) != want {
+			t.Errorf("once ids are %s, it gets verdict %d, want %d", ids, s.Judge(&amendment), want)
+		}
+	}
+}
+
+func TestADropLapsesOnceIDsArePerFeeder(t *testing.T) {
+	for ids, want := range map[declared.IDs]bool{declared.IDsUnique: true, declared.IDsPerFeeder: false} {
+		s := newState(10)
+		drop := deleteOf("", s.Applied.Index)
+		drop.Change.Action = Drop
+		if s.declare(ids); s.next(drop).Changed != want {
+			t.Errorf("once ids are %s, it takes effect: %v", ids, !want)
 		}
 	}
 }
