@@ -14,7 +14,7 @@
 | `per-feeder` soon after an upgrade brought replaced values back. | It cancelled the survey. |
 | A batch's earlier value won. | A deposed leader gave its old rule. |
 
-**Fix.** Each change ends, with its debts and its survey, before the next is stored (`settle.Declarer`). A second pass tells every range that the rule is everywhere, and from version 5 no payer amends before that.
+**Fix.** Each change ends, with its debts and its survey, before the next is stored (`declaring.Declarer`). A second pass tells every range that the rule is everywhere, and from version 5 no payer amends before that.
 A payer's check fails if its own rule or its target's has changed, and its amendment lapses with the target's. Ids in doubt are restored from the ranges, under a version above theirs. A leader gives a writer its rule after a read check.
 `experiments/turns` models the two passes.
 

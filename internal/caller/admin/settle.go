@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"meterline/internal/caller/declaring"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -39,11 +40,11 @@ func (c *Client) spreadIDs(ctx context.Context) (declared.IDs, error) {
 	return ids, nil
 }
 
-func (c *Client) declarer(ctx context.Context) settle.Declarer {
-	return settle.Declarer{Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, AwaitSurvey: func() error { return c.awaitSurvey(ctx) }}
+func (c *Client) declarer(ctx context.Context) declaring.Declarer {
+	return declaring.Declarer{Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, AwaitSurvey: func() error { return c.awaitSurvey(ctx) }}
 }
 
-// declarations implements settle.Declarations. Each call has the usual time limit.
+// declarations implements declaring.Declarations. Each call has the usual time limit.
 type declarations struct {
 	remote *remote.Cluster
 	ctx    context.Context

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -12,17 +13,19 @@ const pairsPerYield = 1 << 14
 
 var directory, pointSpace = keys.Space(keys.SpaceDirectory), keys.Space(keys.SpacePoints)
 
-// outranked says that a range goes by a later rule than it was told.
-type outranked turns.Rule
+// Outranked says that a range goes by a later rule than it was told.
+type Outranked turns.Rule
 
-func (o outranked) Error() string {
+func (o Outranked) Error() string {
 	return "a range goes by a later declaration, that ids are " + o.IDs.String()
 }
 
 // Spread has every range go by a rule, and pay what it owed under the one before. It is safe to repeat.
 func Spread(c Cluster, rule turns.Rule) error { return spread(c, rule, true) }
 
-// spread has no turn taken anew if the rule is everywhere already, unless it is asked to.
+// Finish is Spread, but has no turn taken anew if the rule is everywhere already.
+func Finish(c Cluster, rule turns.Rule) error { return spread(c, rule, false) }
+
 // The directory's first range hears of its start and of its end, so that its leader can finish one that was given up.
 func spread(c Cluster, rule turns.Rule, anew bool) error {
 	first := []keys.Span{turns.LastToHear}
@@ -52,7 +55,7 @@ func tellRule(c Cluster, rule turns.Rule, groups ...[]keys.Span) (held turns.Rul
 			return held, err
 		}
 		if held.Version > rule.Version {
-			return held, outranked(held)
+			return held, Outranked(held)
 		}
 	}
 	return held, nil
@@ -87,4 +90,26 @@ func joinMovedMeters(c Cluster) error {
 // Resurvey has the whole empty feeder surveyed again.
 func Resurvey(c Cluster) error {
 	return tell(c, protocol.EraseRequest{Note: "survey the empty feeder", Spans: []keys.Span{keys.EmptyFeeder}, Resurvey: true})
+}
+
+// HeldIDs returns the rule that the ranges of points go by. It is sure if some have lost nothing, and then only those count.
+func HeldIDs(c Cluster) (ids declared.IDs, sure bool, err error) {
+	ask := func(spans keys.Spans) (*LookUp, error) {
+		l := &LookUp{Cluster: c}
+		_, err := l.read(route.Request{Spans: spans, From: 1, To: 2}, func(*route.Query) bool { return true })
+		return l, err
+	}
+	spans := keys.Spans{pointSpace}
+	all, err := ask(spans)
+	if err != nil || len(all.Lost) == 0 {
+		return all.Standing.IDs, true, err
+	}
+	for _, lost := range all.Lost {
+		spans = spans.Without(lost)
+	}
+	whole, err := ask(spans)
+	if !whole.Standing.Heard() {
+		return all.Standing.IDs, false, err
+	}
+	return whole.Standing.IDs, true, err
 }

@@ -262,15 +262,15 @@ func TestAWriteFromBeforeFeedersWereJoinedFindsItsReading(t *testing.T) {
 
 var idsBugs = []plantedBug{
 	{
-		name: "store ids before the last change has ended", file: "caller/settle/declare.go", old: "ids, err := d.spread(false)",
-		new: "ids := facts.IDs\nif !BUG {\nids, err = d.spread(false)\n}", story: "TestADeclarationThatIsTakenBackLeavesFeedersJoined",
+		name: "store ids before the last change has ended", file: "caller/declaring/declare.go", old: "ids, err := d.spread(settle.Finish)",
+		new: "ids := facts.IDs\nif !BUG {\nids, err = d.spread(settle.Finish)\n}", story: "TestADeclarationThatIsTakenBackLeavesFeedersJoined",
 	},
 	{
-		name: "end a survey by ids per feeder", file: "caller/settle/declare.go", old: "d.AwaitSurvey(); err != nil ||",
+		name: "end a survey by ids per feeder", file: "caller/declaring/declare.go", old: "d.AwaitSurvey(); err != nil ||",
 		new: "d.AwaitSurvey(); BUG && ids != declared.IDsPerFeeder {\nreturn nil\n} else if err != nil ||", story: "TestADeclarationWaitsForASurvey",
 	},
 	{
-		name: "trust the ids that a loss has left", file: "caller/settle/declare.go", old: "if held != facts.IDs &&",
+		name: "trust the ids that a loss has left", file: "caller/declaring/declare.go", old: "if held != facts.IDs &&",
 		new: "if !BUG && held != facts.IDs &&", story: "TestIDsThatALossHasTakenAreRestoredFromTheRanges",
 	},
 	{

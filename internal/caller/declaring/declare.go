@@ -1,4 +1,5 @@
-package settle
+// Package declaring orders the steps of a change of the ids, between their setting and the ranges.
+package declaring
 
 import (
 	"cmp"
@@ -7,6 +8,7 @@ import (
 	"fmt"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
@@ -26,9 +28,9 @@ type Declarations interface {
 //
 // Each change ends, with its debts and its survey, before the next is stored. So no range skips a rule, and no debt outlives two.
 type Declarer struct {
-	Cluster Cluster
+	Cluster settle.Cluster
 	Setting Declarations
-	// AwaitSurvey is the function of that name, with the caller's patience.
+	// AwaitSurvey is settle.AwaitSurvey, with the caller's patience.
 	AwaitSurvey func() error
 }
 
@@ -41,7 +43,7 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	if inDoubt, _ := declared.IDsInDoubt(read.History); !change.BearsOnIDs() || !inDoubt && *cmp.Or(change.IDs, &facts.IDs) == facts.IDs {
 		return nil
 	}
-	ids, err := d.spread(false)
+	ids, err := d.spread(settle.Finish)
 	if err != nil || *cmp.Or(change.IDs, &ids) == ids {
 		return err
 	}
@@ -49,7 +51,7 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	if err := d.AwaitSurvey(); err != nil || ids != declared.IDsPerFeeder {
 		return err
 	}
-	r, err := FirstClash(d.Cluster)
+	r, err := settle.FirstClash(d.Cluster)
 	if r == nil {
 		return err
 	}
@@ -58,28 +60,28 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 }
 
 // Spread has every range go by the ids that are stored, and take its turns anew. It returns those ids.
-func (d Declarer) Spread() (declared.IDs, error) { return d.spread(true) }
+func (d Declarer) Spread() (declared.IDs, error) { return d.spread(settle.Spread) }
 
-func (d Declarer) spread(anew bool) (declared.IDs, error) {
+func (d Declarer) spread(tell func(settle.Cluster, turns.Rule) error) (declared.IDs, error) {
 	for {
 		read, err := d.Setting.Get()
 		if err != nil {
 			return 0, err
 		}
-		if ids, err := d.spreadState(read, anew); !errors.Is(err, setting.ErrOvertaken) {
+		if ids, err := d.spreadState(read, tell); !errors.Is(err, setting.ErrOvertaken) {
 			return ids, err
 		}
 	}
 }
 
 // spreadState fails with setting.ErrOvertaken if the setting has changed, perhaps by its own mending.
-func (d Declarer) spreadState(read setting.State, anew bool) (declared.IDs, error) {
+func (d Declarer) spreadState(read setting.State, tell func(settle.Cluster, turns.Rule) error) (declared.IDs, error) {
 	facts, err := declared.Fold(read.History)
 	if err != nil {
 		return 0, err
 	}
 	if inDoubt, stated := declared.IDsInDoubt(read.History); inDoubt {
-		held, sure, err := heldIDs(d.Cluster)
+		held, sure, err := settle.HeldIDs(d.Cluster)
 		if err != nil {
 			return 0, err
 		}
@@ -87,8 +89,8 @@ func (d Declarer) spreadState(read setting.State, anew bool) (declared.IDs, erro
 			return 0, d.mend(read, held)
 		}
 	}
-	err = spread(d.Cluster, turns.Rule{Version: read.Version, IDs: facts.IDs}, anew)
-	if later, ok := errors.AsType[outranked](err); ok {
+	err = tell(d.Cluster, turns.Rule{Version: read.Version, IDs: facts.IDs})
+	if later, ok := errors.AsType[settle.Outranked](err); ok {
 		return 0, d.outrank(later.Version)
 	}
 	return facts.IDs, err
@@ -113,26 +115,4 @@ func (d Declarer) outrank(version int64) error {
 func (d Declarer) mend(read setting.State, ids declared.IDs) error {
 	value, _ := json.Marshal(declared.Change{IDs: &ids}) // cannot fail: it is one word
 	return cmp.Or(d.Setting.Replace(read, string(value)), setting.ErrOvertaken)
-}
-
-// heldIDs returns the rule that the ranges of points go by. It is sure if some have lost nothing, and then only those count.
-func heldIDs(c Cluster) (ids declared.IDs, sure bool, err error) {
-	ask := func(spans keys.Spans) (*LookUp, error) {
-		l := &LookUp{Cluster: c}
-		_, err := l.read(route.Request{Spans: spans, From: 1, To: 2}, func(*route.Query) bool { return true })
-		return l, err
-	}
-	spans := keys.Spans{pointSpace}
-	all, err := ask(spans)
-	if err != nil || len(all.Lost) == 0 {
-		return all.Standing.IDs, true, err
-	}
-	for _, lost := range all.Lost {
-		spans = spans.Without(lost)
-	}
-	whole, err := ask(spans)
-	if !whole.Standing.Heard() {
-		return all.Standing.IDs, false, err
-	}
-	return whole.Standing.IDs, true, err
 }
