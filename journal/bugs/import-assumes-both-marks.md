@@ -8,4 +8,6 @@
 
 **Fix.** While it is only assumed, a comma that could be either gets the question.
 
-**Test.** `TestAnAssumedDecimalPointMakesNoCommaThousands`.
+A second model found that this failed in long files: a block that was read on another core handed back the mark, but not that it was assumed. It now hands back the whole parser.
+
+**Tests.** `TestAnAssumedDecimalPointMakesNoCommaThousands` and `TestAMarkThatADraftAssumedStaysAssumed`.

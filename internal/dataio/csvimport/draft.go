@@ -13,9 +13,9 @@ const maxDraftBytes, draftPointBytes = 3 << 20, 80
 // The copy gives up at anything that calls for a note or an error, and leaves that block to the reader.
 type draft struct {
 	// It took the reader to have this source and decimal mark after this line.
-	line   int
-	source keys.Series
-	mark   byte
+	line    int
+	source  keys.Series
+	numbers numberParser
 
 	points crate
 	// end is the copy after the last row, or nil if there is no draft.
@@ -56,7 +56,7 @@ func (d *draft) read(r *reader, lines *plainLines) {
 		return nil
 	}
 	d.points.reset()
-	d.line, d.mark, r.report = 0, r.numbers.mark, Report{Rows: 1}
+	d.line, d.numbers, r.report = 0, r.numbers, Report{Rows: 1}
 	for row, err := range lines.all {
 		switch {
 		case row.blank():
@@ -74,12 +74,12 @@ func (d *draft) read(r *reader, lines *plainLines) {
 
 // fits reports whether the draft goes on from where a reader stands, which has just delivered a line.
 func (d *draft) fits(r *reader, line int) bool {
-	return d.end != nil && d.line == line && d.source == r.source && d.mark == r.numbers.mark && r.mayDraft()
+	return d.end != nil && d.line == line && d.source == r.source && d.numbers == r.numbers && r.mayDraft()
 }
 
 func (r *reader) adopt(d *draft) error {
 	end := d.end
-	r.source, r.numbers.mark, r.longest = end.source, end.numbers.mark, r.longest.atLeast(end.longest)
+	r.source, r.numbers, r.longest = end.source, end.numbers, r.longest.atLeast(end.longest)
 	r.ids.feedersUnmerged = r.ids.feedersUnmerged || end.ids.feedersUnmerged
 	r.ids.channelsUnmerged = r.ids.channelsUnmerged || end.ids.channelsUnmerged
 	r.report.Rows += end.report.Rows - 1

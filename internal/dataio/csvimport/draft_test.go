@@ -83,3 +83,16 @@ func TestDraftsChangeNothing(t *testing.T) {
 		t.Errorf("only %d points came from drafts", adopted)
 	}
 }
+
+func TestAMarkThatADraftAssumedStaysAssumed(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("time,kw\n")
+	odd := map[int]string{600_000: "1.250", 699_999: `"2,750"`}
+	for i := range 700_000 {
+		fmt.Fprintf(&text, "%d,%s\n", 1767225600+i, cmp.Or(odd[i], "1"))
+	}
+	_, err := Read(strings.NewReader(text.String()), Options{Meter: "1"}, func(keys.Series, int64, float64) error { return nil })
+	if err == nil || !strings.Contains(err.Error(), "--decimal") {
+		t.Errorf("got %v", err)
+	}
+}

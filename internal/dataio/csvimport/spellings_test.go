@@ -28,3 +28,20 @@ func TestAnAssumedDecimalPointMakesNoCommaThousands(t *testing.T) {
 		{"time,kw\n2026-01-01,\"1.25\"\n2026-01-02,\"2,750\"\n", Options{}, "/1/kw 2026-01-01T00:00:00 1.25; /1/kw 2026-01-02T00:00:00 2750"},
 	})
 }
+
+func TestOtherDatesAreNotPreferredToUnixTimes(t *testing.T) {
+	const want = "/1/kw 2026-01-01T00:00:00 1"
+	checkFiles(t, []fileCase{
+		{"device,read_at,kw\nSUN20240107,1767225600,1\n", Options{}, want},
+		{"device,read_at,kw\nSUN20001234,1767225600,1\n", Options{}, want},
+		{"device,read_at,kw\nSUN 20001234,1767225600,1\n", Options{}, want},
+		{"device,read_at,kw\nSUN2000-10-12,1767225600,1\n", Options{}, want},
+		{"installed,taken,kw\n2024-01-07,1767225600,1\n", Options{}, "!--time-column"},
+		{"install_date,read_at,kw\n2024-01-07,1767225600,1\n", Options{}, "!--time-column"},
+		{"installed,taken,kw\n2024-01-07,1767225600,1\n", Options{TimeColumns: []string{"taken"}}, want},
+		{"shown,taken,kw\n2026-01-01,1767225600,1\n", Options{}, want},
+		{"Reading date,wh\n2026-01-01,1234567890\n", Options{}, "/1/wh 2026-01-01T00:00:00 1.23456789e+09"},
+		{"taken,Import (Wh)\n2026-01-01,1234567890\n", Options{}, "/1/Import (Wh) 2026-01-01T00:00:00 1.23456789e+09"},
+		{"2026-01-01,1234567890\n", Options{}, "/1/value 2026-01-01T00:00:00 1.23456789e+09"},
+	})
+}

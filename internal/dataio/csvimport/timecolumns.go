@@ -130,6 +130,8 @@ func (l *layout) chooseTimeColumns(o *Options) (others []int, err error) {
 	candidates := append(named, written...)
 	if len(candidates) == 0 {
 		candidates = unnamed
+	} else {
+		candidates = append(candidates, slices.DeleteFunc(unnamed, func(i int) bool { return !rivals(l.names[i], l.names[candidates[0]]) })...)
 	}
 	if free := l.free(); len(candidates) == 0 && len(free) > 0 && l.names[free[0]] == "" && o.TimeFormat != "" {
 		candidates = free[:1]
@@ -140,6 +142,17 @@ func (l *layout) chooseTimeColumns(o *Options) (others []int, err error) {
 	l.timeColumn = candidates[0]
 	l.use(l.timeColumn)
 	return candidates[1:], nil
+}
+
+var readingName = regexp.MustCompile(`(?i)wh([^a-z]|$)|var?h|energy|register|counter|total|value`)
+
+// rivals reports whether a column whose numbers could be Unix times may be the time, rather than the chosen one.
+// A register of Wh has such numbers too, so it goes by their names.
+func rivals(numbers, chosen string) bool {
+	if slices.ContainsFunc(wordsOf(numbers), func(word string) bool { return word == "at" || slices.Contains(timeNames, word) }) {
+		return !readingName.MatchString(numbers)
+	}
+	return chosen != "" && !isTimeName(chosen) && !isNumber(numbers) && !readingName.MatchString(numbers)
 }
 
 func (l *layout) findClockColumn(o *Options) error {

@@ -32,7 +32,8 @@ type written struct {
 func scanWritten(text string) (w written, ok bool) {
 	s := scanner{text: text}
 	w.weekday, w.hasWeekday = s.weekdayName()
-	if !s.date(&w) {
+	// SUN 20240107 is likelier a serial number.
+	if !s.date(&w) || w.hasWeekday && w.compact {
 		return w, false
 	}
 	if s.done() {
@@ -196,12 +197,14 @@ func (s *scanner) monthName() (int64, bool) {
 	return 0, false
 }
 
+// weekdayName takes only a word that stands apart, as serial numbers begin with such letters too.
 func (s *scanner) weekdayName() (time.Weekday, bool) {
+	start := s.at
 	for day := time.Sunday; day <= time.Saturday && s.peek()-'0' > 9; day++ {
-		if s.word(day.String()) || s.word(day.String()[:3]) {
-			s.skip(" ,.")
+		if (s.word(day.String()) || s.word(day.String()[:3])) && s.skip(" ,.") {
 			return day, true
 		}
+		s.at = start
 	}
 	return 0, false
 }
