@@ -9,6 +9,7 @@ If the hung writes had 30 s, sound ones were refused on all 16.
 So a write that had been let in was sent just before its end, or never.
 
 **Fix.** Silence narrows only the gate at which writes are let in. Late answers and a node's refusals still narrow its window.
+The first fix also spared a gatherer's waves, which pass no gate. A planted bug that needs them to stand in line showed that.
 
 **Wrong guess.** The simulator's clients had just been told the cluster's version, and that was blamed. No code of theirs read it.
 

@@ -66,7 +66,7 @@ func (e *env) enter(call *Call) bool {
 		r.budget.Earn()
 	}
 	// Silence narrows the gate of writes. Those that are in must go on, or calls that hang would use up their time in this line.
-	if call.Method != protocol.MethodParcel && !call.ofWrite {
+	if gated := call.ofWrite && e.entrance.admittedAt != 0; call.Method != protocol.MethodParcel && !gated {
 		call.window().NarrowIfSilent(e.now)
 	}
 	wait := call.turnIn(e.now)

@@ -28,7 +28,8 @@ const (
 	longestDelete = protocol.MaxHold + deletePause
 	// maxTickets bounds those that a leader remembers, and the calls that wait for one.
 	maxTickets = 256
-	// maxSpansTogether bounds the deletes that share an entry.
+	// These bound the deletes that share an entry, which must fit a message.
+	maxBytesTogether = 1 << 20
 	maxSpansTogether = 4 * protocol.MaxEraseSpans
 )
 
@@ -284,19 +285,30 @@ func (s *seat) followsWrite(call eraseCall) bool {
 	})
 }
 
+// nextTogether returns the tickets whose deletes are to share the next entry.
+func (d *deleting) nextTogether() (together []*ticket) {
+	spans, bytes := 0, 0
+	for _, t := range d.tickets {
+		if t.state != returned {
+			continue
+		}
+		moreSpans, moreBytes := spans+len(t.selects.Spans), bytes+t.selects.NameBytes()
+		if len(together) == 0 || t.selects.Drop == together[0].selects.Drop && moreSpans <= maxSpansTogether && moreBytes <= maxBytesTogether {
+			together, spans, bytes = append(together, t), moreSpans, moreBytes
+		}
+	}
+	return together
+}
+
 func (s *seat) proposeDeletes() {
 	d := &s.leader.deleting
-	change := &rangestate.Change{Action: rangestate.Delete, Number: s.state.Applied.Index}
-	var together []*ticket
-	for _, t := range d.tickets {
-		fits := len(together) == 0 || t.selects.Drop == together[0].selects.Drop && len(change.Selections)+len(t.selects.Spans) <= maxSpansTogether
-		if t.state == returned && fits {
-			if together = append(together, t); t.selects.Drop {
-				change.Action = rangestate.Drop
-			}
-			for _, span := range t.selects.Spans {
-				change.Selections = append(change.Selections, t.selects.Selection(span))
-			}
+	change, together := &rangestate.Change{Action: rangestate.Delete, Number: s.state.Applied.Index}, d.nextTogether()
+	for _, t := range together {
+		if t.selects.Drop {
+			change.Action = rangestate.Drop
+		}
+		for _, span := range t.selects.Spans {
+			change.Selections = append(change.Selections, t.selects.Selection(span))
 		}
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}

@@ -86,6 +86,17 @@ func (r *EraseRequest) Room(spans []keys.Span) (count int) {
 	return count
 }
 
+// NameBytes returns the length of the names in its selections, each of which has all the channels and their exchanges.
+func (r *EraseRequest) NameBytes() (bytes int) {
+	for _, channel := range r.Channels {
+		bytes += 2 * len(channel) * len(r.Spans)
+	}
+	for _, span := range r.Spans {
+		bytes += len(span.Start.Series) + len(span.End.Series)
+	}
+	return bytes
+}
+
 // OfTurns reports whether the request changes nothing but the range's record of turns.
 func (r *EraseRequest) OfTurns() bool { return r.Yield != nil || r.Rule != nil || r.Resurvey }
 
