@@ -107,7 +107,7 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 
 	b.run("a feeder is the total of its meters", func(b tab) {
 		b.visit("#readings?feeder=14&last=30d")
-		b.see("#figures", "Lowest total 1,000 Mean total 1,000 Highest total 1,000 Meters reporting 2")
+		b.seeTotals("Lowest total 1,000 Mean total 1,000 Highest total 1,000 Meters reporting 2")
 		b.see("#related", "8812 8813")
 	})
 

@@ -36,7 +36,7 @@ func TestBrowserNeedsAReadTokenAndGetsNoMoreRights(t *testing.T) {
 	}
 
 	b.look("feeder=a", "00:00", "01:00")
-	b.see("#figures", "Mean total 2")
+	b.seeTotals("Mean total 2")
 	if strings.Contains(b.evaluate("document.documentElement.outerHTML"), s.token(t, "read")) {
 		t.Error("the page holds the token")
 	}

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 const quarter = 15 * time.Minute
@@ -102,6 +104,21 @@ func TestBrowserShowsAnOutageAtEveryZoom(t *testing.T) {
 			b.see("#caution", "At times 13 of 15 meters")
 		}
 	})
+	b.run("a newcomer makes up for an outage, and more come on other days", func(b tab) {
+		s.save(b.t, month("k", day, func(_ *client.Point, meter int, ago time.Duration) bool {
+			switch meter {
+			case 0:
+				return ago > 15*time.Hour || ago <= 14*time.Hour
+			case 1:
+				return ago <= 14*time.Hour
+			case 19:
+				return ago <= 5*quarter
+			}
+			return meter > 9 || ago <= time.Duration(meter/2)*48*time.Hour+5*quarter
+		}))
+		b.open("feeder=k" + untilDay + "90d")
+		b.see("#caution", "17 of 18 meters were reporting, as at about 2025-05-04 09:")
+	})
 	b.run("an outage that ends in a move", func(b tab) {
 		s.save(b.t, month("i", day, func(p *client.Point, meter int, ago time.Duration) bool {
 			if meter < 5 && ago < 10*time.Hour {
@@ -191,7 +208,7 @@ func TestBrowserKeepsOddFiguresReadableAndMarksEstimates(t *testing.T) {
 		lone := client.Point{Feeder: "e", Meter: "lone", Channel: "kw", Time: day.Add(30 * time.Minute).UnixNano(), Value: 5}
 		s.save(b.t, append(steady("e", 2, 0, 720, time.Minute, 1), lone))
 		b.look("feeder=e", "00:00", "12:00")
-		b.see("#figures", "Latest total 2 Lowest total 2 Mean total 2.007 estimated Highest total 7 estimated")
+		b.seeTotals("Latest total 2 Lowest total 2 Mean total 2.007 estimated Highest total 7 estimated")
 		b.see("#resolution", "1 step estimated")
 		if marked := b.evaluate("plot.data[4].filter((value) => value !== null)"); marked != "7" {
 			b.t.Errorf("the chart marks %s", marked)
@@ -263,4 +280,19 @@ func TestBrowserKeepsItsHeadingAndAnOpenReasonThroughAnOutage(t *testing.T) {
 	if b.text("#answer-notice details[open] p") == "" {
 		t.Errorf("the reason has shut: %s", b.text("#answer-notice"))
 	}
+}
+
+func TestKnownBugAShortOutageAmongZerosDoesNotShow(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	s := startSecured(t)
+	s.save(t, steady("z", 2, 0, 20_001, time.Minute, 0), steady("z", 2, 20_007, 40_000, time.Minute, 0))
+	b := s.openConsole(t, chromium)
+	b.open("feeder=z&from=2025-05-18&to=2025-05-19")
+	b.see("#caution", "0 of 2 meters")
+	var symptom error
+	if b.open("feeder=z&from=2025-05-05&to=2025-06-01"); b.text("#caution") == "" {
+		symptom = errors.New("an outage of four minutes does not show in 27 days")
+	}
+	knownbug.Shows(t, symptom)
 }

@@ -54,7 +54,7 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 	b.run("the peak after a blackout", func(b tab) {
 		s.save(b.t, steady("a", 20, 480, 600, quick, 1), steady("a", 20, 660, 662, quick, 5), steady("a", 20, 662, 780, quick, 1))
 		b.look("feeder=a", "00:00", "23:59")
-		b.see("#figures", "Highest total 100")
+		b.seeTotals("Highest total 100")
 	})
 	b.run("a register's energy by day", func(b tab) {
 		registers := steady("r", 2, 0, 3*1440+1, time.Hour, 0)
@@ -278,7 +278,7 @@ func TestBrowserMarksWhatAnAcceptedLossMayHaveTaken(t *testing.T) {
 	must(t, s.client.Forget(t.Context(), s.addrs[2], true))
 	b.look("feeder=a", "00:00", "01:00")
 	b.see("#stamp", "PARTIAL ANSWER")
-	b.see("#figures", "Mean total (partial) 2")
+	b.seeTotals("Mean total (partial) 2")
 	b.seeNo("#downloads a")
 	b.see("#health", "partial")
 	b.visit("#cluster?feeder=a")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -172,4 +173,12 @@ func (b tab) seeNo(selector string) {
 	if n := b.count(selector); n != "0" {
 		b.t.Errorf("%s elements match %s", n, selector)
 	}
+}
+
+var stepInLabel = regexp.MustCompile(`, (\d+-\w+ mean|finished steps)`)
+
+// seeTotals looks for a feeder's figures, whatever the length of their steps.
+func (b tab) seeTotals(want string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("the figures %q", want), func() bool { return strings.Contains(stepInLabel.ReplaceAllString(b.text("#figures"), ""), want) })
 }

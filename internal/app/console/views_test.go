@@ -225,9 +225,9 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 		}, stopped...) {
 			visit(b, view)
 			if slices.Contains(stopped, view) {
-				b.see("#figures", "Latest total 20 stale Lowest total 20 Mean total 20 Highest total 20 Meters reporting 0 to 20")
+				b.seeTotals("Latest total 20 stale Lowest total 20 Mean total 20 Highest total 20 Meters reporting 0 to 20")
 			} else {
-				b.see("#figures", "Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")
+				b.seeTotals("Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")
 			}
 			if drawn := b.drawnRange(); drawn != "20 to 20" {
 				b.t.Errorf("%s draws %s", view, drawn)
@@ -239,28 +239,28 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 		const until = "feeder=half&tz=UTC&from=2025-03-03T13:00&to=2025-03-03T"
 		for _, to := range []string{"14:06", "14:30"} {
 			visit(b, until+to)
-			b.see("#figures", "Latest total 10 Lowest total 10")
+			b.seeTotals("Latest total 10 Lowest total 10")
 			b.see("#caution", "10 of 20 meters")
 		}
 		visit(b, until+"18:00")
-		b.see("#figures", "Latest total 10 stale Lowest total 10")
+		b.seeTotals("Latest total 10 stale Lowest total 10")
 		b.see("#caution", "At times 0 of 20 meters")
 		b.see("#caution", "The readings stop at about 2025-03-03 15:0")
 	})
 
 	b.run("a first reading shows, as unfinished", func(b tab) {
 		visit(b, "feeder=new")
-		b.see("#figures", "Latest total (unfinished)")
+		b.seeTotals("Latest total (unfinished)")
 	})
 
 	b.run("registers and voltages are not added up", func(b tab) {
 		visit(b, "feeder=live&measure=total")
 		b.see("#measures [aria-pressed=true]", "Total")
-		b.see("#figures", "Lowest total") // a click goes to a place, so the page must have stopped moving
+		b.seeTotals("Lowest total") // a click goes to a place, so the page must have stopped moving
 		b.do(chromedp.Click("#channels button:last-child"))
-		b.see("#figures", "Lowest average 230 Overall average 230 Highest average 230")
+		b.seeTotals("Lowest average 230 Overall average 230 Highest average 230")
 		visit(b, "feeder=live&channel=power.kwh")
-		b.see("#figures", "Lowest average 5,000.")
+		b.seeTotals("Lowest average 5,000.")
 		b.do(chromedp.Click("#values summary"))
 		b.see("#value-table", "Average meter")
 		if page := b.text("#answer"); strings.Contains(strings.ToLower(page), "total") {

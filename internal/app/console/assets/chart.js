@@ -41,7 +41,7 @@ function shade({ ctx, bbox, valToPos }, spans, color) {
   ctx.restore();
 }
 
-// drawBars gives each row a bar over the time that it covers. One that the window cuts is pale.
+// drawBars gives each row a bar over the time that it covers. One that may lack some of that is pale.
 function drawBars({ ctx, valToPos }, rows, values, window, color) {
   ctx.save();
   rows.forEach((row, i) => {
@@ -49,7 +49,7 @@ function drawBars({ ctx, valToPos }, rows, values, window, color) {
     const left = valToPos(Math.max(row.time, window.from), "x", true), width = valToPos(Math.min(row.end, window.to), "x", true) - left;
     const base = valToPos(0, "y", true);
     ctx.fillStyle = color(row.estimated > 0 ? "--warn-mark" : "--accent");
-    ctx.globalAlpha = row.cut ? 0.3 : 0.85;
+    ctx.globalAlpha = row.cut || row.gaps ? 0.3 : 0.85;
     ctx.fillRect(left + 0.1 * width, base, Math.max(0.8 * width, 1), valToPos(values[i], "y", true) - base);
   });
   ctx.restore();
@@ -112,7 +112,13 @@ export class Chart {
     const tickTimes = (u) => (ticks = window.clock.ticks(window, u.width / TICK_WIDTH)).map((tick) => tick.time);
     const unit = unitOf(rows), column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] / unit : null));
     // A bucket is drawn at its middle, or as near as the window allows.
-    const times = rows.map((row) => Math.min(Math.max(row.time + (series.bucket ?? 0) / 2, window.from), window.to));
+    const inside = (time) => Math.min(Math.max(time, window.from), window.to);
+    const times = rows.map((row) => (row.end ? (inside(row.time) + inside(row.end)) / 2 : inside(row.time + (series.bucket ?? 0) / 2)));
+    // Bars differ in width, so the nearest middle may be a neighbour's.
+    const pointed = (u, nearest) => {
+      const at = u.posToVal(u.cursor.left, "x"), bar = nearest == null ? -1 : rows.findIndex((row) => row.time <= at && at < row.end);
+      return bar < 0 ? nearest : bar;
+    };
     const values = column("value");
     const color = (name) => getComputedStyle(this.#element).getPropertyValue(name);
     const axis = { font: FONT, stroke: color("--muted"), grid: { stroke: color("--grid"), width: 1 }, ticks: { show: false } };
@@ -138,6 +144,7 @@ export class Chart {
       bands: [{ series: [2, 3], fill: color("--band") }],
       cursor: {
         y: false,
+        dataIdx: (u, _, nearest) => pointed(u, nearest),
         drag: { x: true, y: false, setScale: false, dist: 4 },
         bind: { dblclick: () => null },
         points: { size: (_, i) => (i === 1 ? 9 : 0), fill: color("--accent") },
@@ -145,7 +152,7 @@ export class Chart {
       hooks: {
         drawAxes: [(u) => shade(u, series.short ?? [], color("--warn-mark")), (u) => series.bars && drawBars(u, rows, values, window, color)],
         setSelect: [(u) => u.select.width > 0 && this.#select(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
-        setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, window.clock)],
+        setCursor: [(u) => this.#describe(u, rows[pointed(u, u.cursor.idx)], series.headings, window.clock)],
       },
     }, [times, values, column("max"), column("min"), values.map((value, i) => (rows[i].estimated > 0 ? value : null))], this.#element);
     this.#tooltip.hidden = true;

@@ -58,13 +58,18 @@ export function subjectOf(view) {
   return kind && { kind, id: view[kind], feeder: kind === "meter" ? view.feeder : undefined };
 }
 
-// onSubject wires a form that asks for a meter or a feeder. As in queries, "" is the empty feeder.
+// typedSubject returns the parts of a view that a form's meter or feeder changes, if it has one. As in queries, "" is the empty feeder.
+export function typedSubject(form) {
+  // The id that is shown may really have spaces at its edges.
+  const typed = form.elements.subject.value, id = typed === subjectOf(current().view)?.id ? typed : typed.trim();
+  return id ? { meter: null, feeder: null, [form.elements.kind.value]: id === '""' ? "" : id } : undefined;
+}
+
 export function onSubject(form, chosen) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    // The id that is shown may really have spaces at its edges.
-    const typed = form.elements.subject.value, id = typed === subjectOf(current().view)?.id ? typed : typed.trim();
-    if (id) chosen({ meter: null, feeder: null, [form.elements.kind.value]: id === '""' ? "" : id });
+    const subject = typedSubject(form);
+    if (subject) chosen(subject);
   });
 }
 

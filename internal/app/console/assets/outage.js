@@ -34,6 +34,7 @@ export function leave() {
 export function show(view) {
   leave();
   if (view.tz === undefined) return extend({ tz: LOCAL_ZONE });
+  document.title = "Outage · Meterline";
   for (const name of FIELDS) form.elements[name].value = view[name] ?? "";
   showNothing();
   fill(byId("silent-title"), view.feeder === undefined ? "Find the meters that went dark" : "Loading…");

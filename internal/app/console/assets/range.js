@@ -18,6 +18,6 @@ export function rangeView(range) {
       html("span", { class: `pill ${toneOf(range)}` }, stateText(range))),
     range.problem !== "" && notice(range.unavailable ? "bad" : "warn", "Problem", html("p", {}, prose(boundText(range.problem)))),
     html("dl", { class: "figures" }, Object.values(MEASURES).map(({ label, of, text }) => figure(label, range.load ? text(of(range.load)) : "unknown"))),
-    table("Seats. Keepers store the points; witnesses store only the log.", ["Node", "Address", "Zone", "Role", "State"], range.seats.map(seatRow)),
+    html("div", { class: "scroll" }, table("Seats. Keepers store the points; witnesses store only the log.", ["Node", "Address", "Zone", "Role", "State"], range.seats.map(seatRow))),
   ];
 }

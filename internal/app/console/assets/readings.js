@@ -4,7 +4,7 @@ import { address, Latest, Refusal } from "./api.js";
 import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
 import { counted, idText, LOCAL_ZONE, subjectText } from "./format.js";
-import { change, checkAddress, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { change, checkAddress, current, extend, onSubject, redirect, showSubject, subjectOf, typedSubject } from "./location.js";
 import { fetchDays } from "./daily.js";
 import { gapsView } from "./gaps.js";
 import { quantityOf } from "./quantity.js";
@@ -52,7 +52,9 @@ function isShown(typed) {
   return shown && typed[shown.kind] === shown.id;
 }
 
-onSubject(byId("pick"), (subject) => (isShown(subject) ? change(typedWindow()) : changeAfresh({ ...subject, measure: null, ...typedWindow() })));
+const pick = (subject, window) => (!subject || isShown(subject) ? change(window) : changeAfresh({ ...subject, measure: null, ...window }));
+
+onSubject(byId("pick"), (subject) => pick(subject, typedWindow()));
 fill(byId("moves"), action("← Earlier", () => move(-0.5)), action("Zoom out", () => zoom(3)), action("Zoom in", () => zoom(1 / 3)), action("Later →", () => move(0.5)));
 byId("values").addEventListener("toggle", () => showTable());
 byId("chart").addEventListener("dblclick", () => zoom(3, chart.pointedTime));
@@ -82,7 +84,7 @@ export function show(view) {
   if (view.tz === undefined) return extend({ tz: LOCAL_ZONE });
   const subject = subjectOf(view);
   showSubject(byId("pick"), subject);
-  showAsked(view);
+  showAsked(view, (window) => pick(typedSubject(byId("pick")), window));
   byId("welcome").hidden = Boolean(subject);
   byId("answer").hidden = !subject;
   document.title = `${subject ? subjectText(subject) : "Readings"} · Meterline`;
@@ -142,6 +144,8 @@ async function answer(view, subject, window, of, signal) {
   related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
   const channel = chooseChannel(view, subject);
   if (channel === undefined) {
+    byId("related").hidden = true;
+    fill(byId("measures"));
     showMissing(related.missing);
     if (related.missing.length > 0) showNothing("warn", "Partial answer");
     else showNothing(undefined, `The cluster has no ${subjectText(subject).replace(/^./, (first) => first.toLowerCase())}. Give one id; ids are text, so 007 is not 7.`);
@@ -161,7 +165,7 @@ async function answer(view, subject, window, of, signal) {
   if (of === location.hash) known = { of, window };
   const series = await (question.measure === "days" ? fetchDays : fetchSeries)(question, signal);
   // Imported files are often years old. Unless a window was chosen, go to them.
-  const found = series.rows.length + series.missing.length === 0 && !series.onlyUndrawable && !isChosen(view) && (await findReadings(question, signal));
+  const found = series.rows.length + series.missing.length === 0 && !series.whyEmpty && !isChosen(view) && (await findReadings(question, signal));
   if (found) return redirect(windowView(fixed(found.from, found.to)));
   showHeading(window);
   showSeries(question, series);
@@ -175,7 +179,7 @@ function chooseChannel(view, subject) {
   const channel = view.channel || (channels.find((name) => quantityOf(name).load) ?? channels[0]);
   choices(byId("channels"), channels.map((name) => [name, name]), channel, (name) => change({ channel: name, measure: null }));
   if (channels.length === 0) return undefined;
-  showRelated(subject, related, view);
+  showRelated(subject, related, view.measure === "days" ? { ...view, channel } : view);
   if (!channels.includes(channel)) throw noChannel(subject, channel);
   return channel;
 }
@@ -223,8 +227,10 @@ function showSeries(question, series) {
   showMissing(series.missing);
   if (series.rows.length === 0) {
     if (partial) showNothing("warn", "Partial answer");
-    else if (series.onlyUndrawable) showNothing(undefined, "The readings in this window are all NaN or infinite.");
-    else showNothing(undefined, "No readings in this window.", action("Go to the latest readings", () => change({ last: null, from: null, to: null })));
+    else if (series.whyEmpty) {
+      showNothing(undefined, series.whyEmpty);
+      fill(byId("downloads"), downloads(question, series));
+    } else showNothing(undefined, "No readings in this window.", action("Go to the latest readings", () => change({ last: null, from: null, to: null })));
     return;
   }
   stamp("warn", partial && "Partial answer");

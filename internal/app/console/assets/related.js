@@ -31,7 +31,7 @@ export function showRelated(subject, { otherKind, others, cut, missing }, view) 
   fill(byId("related-title"), otherKind === "feeder" ? "Reported under" : cut || others.length > shown.length
     ? `First ${whole(shown.length)} meters` : counted(others.length, "meter"), missing.length > 0 && " (partial list)");
   fill(byId("related-list"),
-    shown.map((id) => html("a", { href: link("readings", { ...view, [subject.kind]: null, [otherKind]: id, measure: null }) },
+    shown.map((id) => html("a", { href: link("readings", { ...view, [subject.kind]: null, [otherKind]: id, measure: view.measure === "days" ? "days" : null }) },
       otherKind === "feeder" ? subjectText({ kind: otherKind, id }) : id)));
   byId("in-tree").href = link("cluster", { [subject.kind]: subject.id });
 }

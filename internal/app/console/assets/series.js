@@ -2,7 +2,7 @@
 //
 // A series has rows of {time, value, min, max, estimated, cells}, where cells are the
 // words for the tooltip and the table, under the series' headings. Its figures are
-// [label, text, mark], and short has the spans in which meters were not reporting.
+// [label, text, mark], and short has the spans in which meters were not reporting. whyEmpty explains readings that give no row.
 
 import { get, read } from "./api.js";
 import { drawable } from "./chart.js";
@@ -25,12 +25,12 @@ const HOLD_IN_PACES = 4;
 
 export const selection = (subject, channel, window) => ({ ...idsOf(subject), channel: `"${channel}"`, ...bounds(window) });
 
+export const summaryOf = ({ subject, channel, window }) => ({ ...selection(subject, channel, window), every: bucketFor(window, MAX_BUCKETS), tz: window.clock.zone });
+
 // Summaries come first even when zoomed in: their counts tell whether the raw
 // points are few enough, whatever the meter's pace.
 export async function fetchSeries(question, signal) {
-  const { subject, channel, window } = question;
-  const summary = { ...selection(subject, channel, window), every: bucketFor(window, MAX_BUCKETS), tz: window.clock.zone };
-  return (subject.kind === "feeder" ? fetchFeederSeries : fetchMeterSeries)(question, summary, signal);
+  return (question.subject.kind === "feeder" ? fetchFeederSeries : fetchMeterSeries)(question, summaryOf(question), signal);
 }
 
 async function fetchMeterSeries(question, summary, signal) {
@@ -56,10 +56,10 @@ async function fetchMeterSeries(question, summary, signal) {
   };
 }
 
-const firstMissing = (...answers) => answers.find(({ missing }) => missing?.length > 0)?.missing ?? [];
+export const firstMissing = (...answers) => answers.find(({ missing }) => missing?.length > 0)?.missing ?? [];
 
 // fetchOutage finds when meters were not reporting, from the steps of a total. latest has the last readings of those that may have moved away.
-async function fetchOutage(question, total, steps, latest, signal) {
+export async function fetchOutage(question, total, steps, latest, signal) {
   const { from, to } = bounds(question.window);
   const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, signal), question.window.from > ALL_TIME.from ? fetchLatest(question, from, signal) : { points: [] }]);
   const lastReadings = { latest: true, channel: total.channel, to };
@@ -74,7 +74,7 @@ async function fetchOutage(question, total, steps, latest, signal) {
   };
 }
 
-const outageCautions = ({ worst, delayed, stopped }, latest, { clock }) => [
+export const outageCautions = ({ worst, delayed, stopped }, latest, { clock }) => [
   worst && `At times ${worst.expected === 1 ? "the meter was not" : `${whole(worst.reporting)} of ${whole(worst.expected)} meters were`} reporting, as at about ${clock.text(worst.from)}. ` +
     "Such times are shaded, and the figures count only what was reported.",
   delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
@@ -109,7 +109,8 @@ async function fetchFeederSeries(question, perMeter, signal) {
   const runs = judgeSteps(steps.summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
   const outage = await fetchOutage(question, summary, steps.summaries, latest.points, signal);
   return {
-    summary, missing: firstMissing(steps, latest, byMeter, outage), bucket, onlyUndrawable: runs.length === 0 && heard.length > 0, short: outage.short,
+    summary, missing: firstMissing(steps, latest, byMeter, outage), bucket, short: outage.short,
+    whyEmpty: runs.length === 0 && heard.length > 0 && "The readings in this window are all NaN or infinite.",
     ...feederSeries(runs, question, outage, lengthText(perMeter.every), [
       ...outageCautions(outage, latest.points, window),
       spoilt > 0 && `Some readings of ${counted(spoilt, "meter")} are NaN or infinite, and count as missed.`]),
@@ -193,16 +194,19 @@ function feederSeries(runs, { measure }, { short, stopped }, each, cautions) {
   const noun = spread ? "average" : "total";
   const finished = steps.filter((s) => s.finished), rough = finished.length === 0, used = rough ? steps : finished;
   const fewest = Math.min(least(used, (s) => s.count), least(short, (span) => span.reporting)), fullest = most(used, (s) => s.count);
-  const extreme = (label, level) => [label, rounded(level), markOf(used.find((s) => value(s) === level && !s.estimated) ?? used.find((s) => value(s) === level))];
+  // A total passes over readings that are not finite, so such a figure has overflowed.
+  const text = (level) => (Number.isFinite(level) ? rounded(level) : "too large"), overflows = steps.some((s) => /Inf/.test(value(s)));
+  const extreme = (label, level) => [`${label}, ${each} mean`, text(level), markOf(used.find((s) => value(s) === level && !s.estimated) ?? used.find((s) => value(s) === level))];
   const figures = [
-    [`Latest ${noun}`, rounded(used.map(value).at(-1)), stopped ? "stale" : markOf(used.at(-1))],
+    [`Latest ${noun}, ${each} mean`, text(used.map(value).at(-1)), stopped ? "stale" : markOf(used.at(-1))],
     extreme(`Lowest ${noun}`, least(used, value)),
-    [spread ? "Overall average" : "Mean total", rounded(sum(used, value) / used.length), markOf(...used)],
+    [(spread ? "Overall average" : "Mean total") + (rough ? "" : ", finished steps"), text(sum(used, value) / used.length), markOf(...used)],
     extreme(`Highest ${noun}`, most(used, value)),
     ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`, short.length > 0 ? "with gaps" : undefined],
   ];
   return {
-    cautions: [...cautions, rough && `The readings fill no ${each} step, so these figures may be too low. Zoom in, or wait for more.`].filter(Boolean),
+    cautions: [...cautions, overflows && "Some readings are too large to add up. Open a meter to see its own.",
+      rough && `The readings fill no ${each} step, so these figures may be too low. Zoom in, or wait for more.`].filter(Boolean),
     legend: spread
       ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
       : [["line", `${each} mean of the meters' total`]],

@@ -12,6 +12,7 @@ const ROUNDING = 1e-6;
 // The node's clock, which ends the window, may be a little ahead of the cluster's present, which ends the steps.
 const NOW_SLACK = 5 * SECOND;
 const PARTS_OF_A_STEP = 400, PARTS_OF_ZEROS = 5000;
+const LOOKS_AT_ONCE = 6;
 
 function spansOf(steps, bucket, { from, to, clock }) {
   return steps.flatMap((step) => {
@@ -28,8 +29,9 @@ function spansOf(steps, bucket, { from, to, clock }) {
 // worthALook picks the spans that the window cuts, the emptiest, and those in which newcomers could make up for an outage.
 function worthALook(spans, longerThan) {
   const uneven = spans.map((span, i) => ({ ...span, rise: span.count - (spans[i - 1]?.count ?? 0) })).filter((span) => span.uneven && span.to - span.from > longerThan);
+  const gainsAndLosesNone = (span) => span.rise > 0 && span.reporting >= span.count - span.rise;
   const top = (order) => uneven.toSorted(order).slice(0, 2);
-  return uneven.length === 0 ? [] : [...new Set([uneven[0], uneven.at(-1), ...top((a, b) => a.reporting - b.reporting), ...top((a, b) => b.rise - a.rise)])];
+  return uneven.length === 0 ? [] : [...new Set([uneven[0], uneven.at(-1), ...top((a, b) => a.reporting - b.reporting), ...top((a, b) => b.rise - a.rise), ...uneven.filter(gainsAndLosesNone)])];
 }
 
 // fetchSpans covers the part of a window that has passed. steps answer the request for a total.
@@ -45,7 +47,10 @@ export async function fetchSpans(steps, total, window, signal) {
   // Where the mean is zero, only the count tells.
   const zeros = { from: spans.find((span) => !span.known)?.from, to: spans.findLast((span) => !span.known)?.to };
   if (zeros.from !== undefined && lengthOf(bucketFor(zeros, PARTS_OF_ZEROS)) < lengthOf(total.every)) await refine(zeros, bucketFor(zeros, PARTS_OF_ZEROS));
-  for (const longerThan of [0, 5 * MINUTE]) await Promise.all(worthALook(spans, longerThan).map((span) => refine(span, bucketFor(span, PARTS_OF_A_STEP))));
+  for (const longerThan of [0, 5 * MINUTE]) {
+    const open = worthALook(spans, longerThan);
+    while (open.length > 0) await Promise.all(open.splice(0, LOOKS_AT_ONCE).map((span) => refine(span, bucketFor(span, PARTS_OF_A_STEP))));
+  }
 
   const dark = (from, to) => (from < to ? [{ from, to, count: 0, reporting: 0 }] : []);
   return { spans: [...spans.flatMap((span, i) => [...dark(spans[i - 1]?.to ?? past.from, span.from), span]), ...dark(spans.at(-1)?.to ?? past.from, past.to)], missing };

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { Clock } from "./clock.js";
 import { byId, choices, fill, html } from "./dom.js";
 import { LOCAL_ZONE } from "./format.js";
-import { change, current } from "./location.js";
+import { current } from "./location.js";
 import { PRESETS } from "./window.js";
 
 const BOUNDS = ["from", "to"];
@@ -33,10 +33,10 @@ function showBound(bound, text) {
 }
 
 // showAsked shows a view's times as they were written, so that a bad one can be mended.
-export function showAsked(view) {
+export function showAsked(view, choosePreset) {
   edited.clear();
   refreshing = false;
-  choices(byId("presets"), PRESETS.map((last) => [last, last]), !view.to && lastOf(view), (last) => change({ last, from: null, to: null }));
+  choices(byId("presets"), PRESETS.map((last) => [last, last]), !view.to && lastOf(view), (last) => choosePreset({ ...typedWindow(), last, from: null, to: null }));
   for (const bound of BOUNDS) showBound(bound, view[bound] ?? "");
   form.elements.tz.value = view.tz.replace(" ", "+");
 }
