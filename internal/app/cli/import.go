@@ -91,6 +91,10 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
 	l, meter := newLoader(ctx, c), newProgress(cmd.ErrOrStderr(), in)
+	o.IDsPerFeeder = sync.OnceValue(func() bool {
+		declared, err := c.Declarations(ctx)
+		return err == nil && !declared.Unsure && declared.IDs == client.IDsPerFeeder
+	})
 	report, err := readInto(ctx, l, meter, in, o)
 	if err == nil {
 		err = l.flush()

@@ -38,3 +38,15 @@ func TestAnInterruptedImportSaysWhatItSaved(t *testing.T) {
 		t.Errorf("exit code %d: %s", code, &said)
 	}
 }
+
+func TestWithIDsPerFeederAnExportByMeterImports(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	const first, unplaced, placed = "14,1,kw,2026-01-01T00:00:00Z,1\n", "kw,2026-01-01T00:00:00Z,3\n", "14,2,kw,2026-01-01T00:00:00Z,2\n"
+	const export = csvHeader + first + `"","2",` + unplaced + placed
+	u.run(exitFailed, export, "import", "-")
+	u.run(0, "", "declare", "ids", "per-feeder")
+	u.run(0, export, "import", "-")
+	u.equal(u.both("/v1/points", "all=true"), csvHeader+",2,"+unplaced+first+placed)
+	u.run(exitFailed, export+`"","2",kw,2026-01-01T00:00:00Z,4`+"\n", "import", "-")
+}

@@ -29,7 +29,7 @@ var defaultClashLimits = clashLimits{series: 1 << 20, keys: 1 << 17, firstCheck:
 // on. That is every point of most files. Any other waits on disk until it has been compared with
 // a log of all points. Comparisons grow rarer as the log grows, so their cost stays in proportion.
 //
-// A point with no feeder corrects its meter's reading on any feeder, so it clashes with those too.
+// Unless ids are per feeder, a point with no feeder corrects its meter's reading on any feeder, so it clashes with those too.
 //
 // Series are known by a hash. If two shared one, a sound file could be refused, but no clash be missed.
 type clashGuard struct {
@@ -46,6 +46,7 @@ type clashGuard struct {
 	feederless, withFeeder bool
 	// While leadingCopies is set, the empty feeder counts as a feeder like any other.
 	leadingCopies bool
+	idsPerFeeder  func() bool
 }
 
 const maxColumnsAbove = 64
@@ -168,7 +169,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	first, divisible := pointKey{}, false
 	// meet compares an entry with the one under a feeder, and files it under another.
 	meet := func(e entry, compared, filed uint32) error {
-		if earlier, ok := seen[pointKey{e.series, e.time, compared}]; ok && earlier.bits != e.bits {
+		if earlier, ok := seen[pointKey{e.series, e.time, compared}]; ok && earlier.bits != e.bits && g.areOneMeter(earlier, e) {
 			return &clash{earlier: earlier, later: e}
 		}
 		seen[pointKey{e.series, e.time, filed}] = e
@@ -209,6 +210,11 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 		parts[i].close()
 	}
 	return err
+}
+
+// areOneMeter takes entries of one id, of which one has no feeder unless they have the same.
+func (g *clashGuard) areOneMeter(a, b entry) bool {
+	return a.feeder == b.feeder || g.idsPerFeeder == nil || !g.idsPerFeeder()
 }
 
 func (g *clashGuard) close() {

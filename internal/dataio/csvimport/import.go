@@ -60,6 +60,8 @@ type Options struct {
 	Note func(string)
 	// Flush is called where the points so far must be saved apart from later ones. It may be nil.
 	Flush func() error
+	// IDsPerFeeder reports whether an id with no feeder is known to be a meter of its own. It is asked only if that settles a clash, and may be nil.
+	IDsPerFeeder func() bool
 }
 
 // check refuses options that could not be honoured in any file.
@@ -181,6 +183,7 @@ func newReader(f *file, l layout, o Options, order func() (*order, error)) *read
 func (r *reader) run(rows *rows, sink Sink) (Report, error) {
 	r.guard = newClashGuard(sink, defaultClashLimits)
 	defer r.guard.close()
+	r.guard.idsPerFeeder = r.options.IDsPerFeeder
 	receive := r.guard.add
 	if r.options.LastWins {
 		receive = func(_ int, series *keys.Series, at int64, value float64) error { return sink(*series, at, value) }
