@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -100,4 +101,44 @@ func TestWithIDsPerFeederAnExchangeWithNoFeederSparesANamesake(t *testing.T) {
 	for feeder, want := range map[string]float64{"": 12, "3": 15} {
 		f.expectMeasured(swapHours(feeder)[1], []string{"1"}, func(string, time.Time, time.Time) float64 { return want })
 	}
+}
+
+func (f randomFleet) swapHoursOn(feeder string) client.Summary {
+	rows := f.client.Summarize(f.t.Context(), swapHours(feeder)[1])
+	defer rows.Close()
+	if !rows.Next() {
+		f.t.Fatalf("feeder %q has no row: %v", feeder, rows.Err())
+	}
+	return rows.Run().Summaries[0]
+}
+
+func TestAnExchangeThatMayBeANamesakesMarksItsStep(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("", 0, 1)
+	f.declareSwap("", swap.Final)
+	f.fileSwapped("1", 1, 72)
+	f.fileSwapped("2", 1, 72)
+	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Estimated != 1 || other.Estimated != 1 {
+		t.Errorf("the feeders give %+v and %+v", one, other)
+	}
+	f.declareSwap("1", swap.Final)
+	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Sum != 12 || other.Sum != 15 || one.Estimated+other.Estimated != 0 {
+		t.Errorf("once its feeder is named, they give %+v and %+v", one, other)
+	}
+}
+
+func TestKnownBugADeleteOfAnEmptiedFeederTakesItsExchange(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("", 0, 1)
+	f.declareSwap("", swap.Final)
+	f.fileSwapped("3", 1, 72)
+	f.expectSwapHours("3", 12)
+	f.Delete(keys.EmptyFeeder)
+	var wrong error
+	if got := f.swapHoursOn("3"); got.Sum != 12 && got.Estimated == 0 {
+		wrong = fmt.Errorf("the increase is %v for 12, and not estimated", got.Sum)
+	}
+	knownbug.Shows(t, wrong)
 }

@@ -10,9 +10,13 @@ With ids per feeder, an exchange with no feeder also went to a namesake. `--feed
 **Fix.** An increase reads the exchanges on its meters' joined feeders too, and gives each to all of those. Declaring or withdrawing one replaces its copies there.
 Copies that differ mark the step, since nothing tells the newer. Nothing that is stored changes, so exchanges that had stopped counting count again.
 
+**The first fix** gave an exchange with no feeder to every namesake, unmarked, unless another feeder stored it too. A model testing the fix found a wrong figure on each side of that rule. Such a step is now marked until its feeder is named.
+
+**Still open.** The only copy stays where it was declared. So a delete of that feeder removes it, and a restore of only the new feeder lacks it. Copying it when readings move would mend both, and has not been tried.
+
 **Not taken.** Moving exchanges with their readings would need a migration, and another at each change of ids.
 
 **Costs.** An increase of some feeders looks its meters up once more. Declaring an exchange now always needs the first range, and the directory unless ids are per feeder.
 A total of all that meets an exchange while the directory is down is estimated throughout.
 
-**Tests.** `TestAnExchangeHoldsWhereverItsReadingsAreFiled`, `TestCopiesOfAnExchangeThatDifferMarkItsStep` and `TestWithIDsPerFeederAnExchangeWithNoFeederSparesANamesake`.
+**Tests.** `TestAnExchangeThatMayBeANamesakesMarksItsStep`, `TestAnExchangeHoldsWhereverItsReadingsAreFiled`, `TestCopiesOfAnExchangeThatDifferMarkItsStep` and `TestWithIDsPerFeederAnExchangeWithNoFeederSparesANamesake`.

@@ -56,6 +56,7 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 	if err != nil {
 		return nil, err
 	}
+	var unplaced []declared.Exchange
 	for some := range slices.Chunk(exchanges, query.MetersPerLook) {
 		placed, err := c.placeExchanges(ctx, some, facts)
 		if err != nil {
@@ -74,12 +75,17 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 			case withdraw:
 				e = e.Withdrawn()
 			}
+			named := e.Feeder != "" && facts.IDs != declared.IDsUnique
 			for _, e.Feeder = range holders[i] {
-				all = append(all, e)
+				if named && e.Feeder == "" { // there it could be any namesake's
+					unplaced = append(unplaced, e.Withdrawn())
+				} else {
+					all = append(all, e)
+				}
 			}
 		}
 	}
-	return all, nil
+	return append(unplaced, all...), nil
 }
 
 // holdersOf returns, for each exchange, those of its own and joined feeders that store one of its channel and time.

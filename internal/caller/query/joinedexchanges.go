@@ -110,8 +110,9 @@ func (s *exchangeSearch) spread() error {
 				on = append(on, c.feeder)
 			}
 			slices.Sort(on)
-			for _, name.Feeder = range slices.Compact(on) {
-				if e, holds := exchangeOn(name.Feeder, spec.IDs, copies[some[i]]); holds {
+			on = slices.Compact(on)
+			for _, name.Feeder = range on {
+				if e, holds := exchangeOn(name.Feeder, on, spec.IDs, copies[some[i]]); holds {
 					e.Series = name.Key()
 					all = append(all, e)
 				}
@@ -131,24 +132,22 @@ type storedExchange struct {
 	digest.Exchange
 }
 
-// exchangeOn returns what the stored copies of one exchange declare on a feeder.
-func exchangeOn(feeder string, ids declared.IDs, copies []storedExchange) (e digest.Exchange, holds bool) {
-	bears := func(c storedExchange) bool { return c.feeder == feeder || turns.Joined(ids, c.feeder, feeder) }
-	own := slices.DeleteFunc(slices.Clone(copies), func(c storedExchange) bool { return !bears(c) })
-	// The empty feeder's copy of another feeder's exchange says nothing of a namesake here.
-	if len(own) == 1 && own[0].feeder != feeder && len(copies) > 1 {
-		return e, false
-	}
-	live := slices.IndexFunc(own, storedExchange.live)
+// exchangeOn returns what the stored copies of one exchange declare on one of its id's ascending feeders.
+func exchangeOn(feeder string, all []string, ids declared.IDs, copies []storedExchange) (e digest.Exchange, holds bool) {
+	unplaced := slices.ContainsFunc(copies, func(c storedExchange) bool { return c.feeder == "" && c.live() })
+	// Naming its feeder withdraws an exchange from the empty one, unless ids are unique.
+	bearing := slices.DeleteFunc(slices.Clone(copies), func(c storedExchange) bool {
+		return c.feeder != feeder && !turns.Joined(ids, c.feeder, feeder) || !c.live() && !unplaced && ids != declared.IDsUnique
+	})
+	live := slices.IndexFunc(bearing, storedExchange.live)
 	if live < 0 {
 		return e, false
 	}
-	e = own[live].Exchange
-	for i, c := range own {
-		if i != live && (c.Final != e.Final || c.Initial != e.Initial) {
-			e.Final = math.NaN() // nothing tells which copy is the newer, and this marks the step
-			break
-		}
+	e = bearing[live].Exchange
+	differ := slices.ContainsFunc(bearing, func(c storedExchange) bool { return c.Final != e.Final || c.Initial != e.Initial })
+	mayBeANamesakes := ids != declared.IDsUnique && unplaced && feeder != "" && len(bearing) == 1 && len(all) > 2
+	if (differ || mayBeANamesakes) && !math.IsNaN(e.Initial) {
+		e.Final = math.NaN() // which marks the step
 	}
 	return e, true
 }
