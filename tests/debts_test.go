@@ -42,3 +42,19 @@ func TestABodyThatMovesAMeterThroughManyFeedersIsSavedInTurns(t *testing.T) {
 	check(t, err)
 	check(t, expect(saved == moves, "%d of %d points are saved", saved, moves))
 }
+
+func TestABackupOfAChainOfMovesIsRestored(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	points := make([]client.Point, 6000)
+	for i := range points {
+		points[i] = client.Point{Feeder: fmt.Sprint((i + 1) / 2), Meter: fmt.Sprint(i / 2), Channel: "kw", Time: slotTime(int64(i % 2))}
+	}
+	check(t, c.db.Write(t.Context(), points))
+	c.backUp(dest)
+	restored := newCluster(t, setup{}).found()
+	check(t, restored.command("restore", dest).is(0, "6,000 points"))
+	// Each round registers all that is left.
+	written := restored.total(func(n *node) float64 { return n.metric("meterline_points_written_total") })
+	check(t, expect(written < 20*float64(len(points)), "it took %v points and directory entries", written))
+}

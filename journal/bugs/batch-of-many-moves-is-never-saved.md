@@ -9,8 +9,10 @@
 **Fix.** A write with over 16 moves asks for the rule of ids. If they are unique, it goes in layers, of which the n-th has each meter's n-th feeder. An HTTP body that needs over 16 layers is cut into turns.
 One registration also asks for no more yields than a range has room to keep apart, since merged ones could turn it back at every try.
 
+**Restores too.** A model testing the operator's tools found that a restore of 60,000 moved meters wrote nothing in 150 s, for its yields. A restore of a chain of 3,000 had not ended after 90 s. Both bounds hold for restores.
+
 **Rejected.** Putting off single pairs: a piece is a run of keys.
 
 **What it costs.** Such a write takes one more round trip, whatever the ids. One meter on hundreds of feeders still takes a round for each, and so may outlast a collector's time limit.
 
-**Tests.** The stories in `internal/lab/sim/bounds_test.go`, with two planted bugs, and `TestABodyThatMovesAMeterThroughManyFeedersIsSavedInTurns`.
+**Tests.** The stories in `internal/lab/sim/bounds_test.go`, with two planted bugs, `TestABackupOfAChainOfMovesIsRestored` and `TestABodyThatMovesAMeterThroughManyFeedersIsSavedInTurns`.

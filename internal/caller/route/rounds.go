@@ -292,7 +292,7 @@ func (r *rounds) encode(p *piece) bool {
 		to = min(to, p.from+pointsPerCheck)
 	}
 	// A wave has only one round. If a piece of one does owe too much, its range refuses it, and the senders cut their own.
-	if !p.sized && r.wave == nil && !r.repeatable && r.restore == 0 {
+	if !p.sized && r.wave == nil && !r.repeatable {
 		to = r.endOfDebt(p.from, to)
 	}
 	encoded, next := r.points.Encode(nil, p.from, to, limit)

@@ -48,7 +48,7 @@ func (w *Write) OnlyUnder(ids declared.IDs, points *batch.Builder) {
 
 func (t *twins) init(r *rounds) {
 	t.rounds, t.ruled = r, t.expected != nil
-	if r.kind == whereabouts.Points && r.restore == 0 && r.points.Len() > 1 && pointSpace.Covers(r.spanOf(0, r.points.Len())) {
+	if r.kind == whereabouts.Points && r.points.Len() > 1 && pointSpace.Covers(r.spanOf(0, r.points.Len())) {
 		t.inspect(r.points)
 	}
 	if t.probes != nil {
@@ -56,13 +56,13 @@ func (t *twins) init(r *rounds) {
 	}
 }
 
-// inspect looks for twins, and for many moves.
+// inspect looks for twins, and for many moves. A restore keeps its twins as they were.
 func (t *twins) inspect(points *batch.Builder) {
 	values, probe := map[twinKey]uint64{}, -1
 	for i, key := range mayBeTwins(points) {
 		_, _, value := points.Point(i)
 		other, seen := values[key]
-		if probe, values[key] = i, math.Float64bits(value); seen && other != values[key] {
+		if probe, values[key] = i, math.Float64bits(value); seen && other != values[key] && t.rounds.restore == 0 {
 			t.ruled = true
 			break
 		}
