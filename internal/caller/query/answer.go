@@ -76,6 +76,14 @@ func (a *Answer) Drain() error {
 	return a.Err()
 }
 
+// End is Close for a reader who has all the rows that it wants. It makes the checks that end an answer, so Err then says whether those rows stand.
+func (a *Answer) End() {
+	if !a.closed {
+		a.source.conclude()
+	}
+	a.Close()
+}
+
 // Close ends the query early. It may be repeated, and is not an error.
 func (a *Answer) Close() {
 	if !a.closed {

@@ -21,14 +21,8 @@ type sharedMeters struct {
 // findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt.
 func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found bool) {
 	var spans []keys.Span
-	var entries []string
-	for _, meter := range request.Meters {
-		entries = append(entries, keys.Directory(meter).Start.Series)
-	}
-	slices.Sort(entries)
-	entries = slices.Compact(entries)
 	asked := keys.Spans(request.Spans).Disjoint()
-	whole := r.eachMeter(&digest.Spec{Kind: digest.Entries, Meters: entries}, func(names []keys.Series, unique bool) bool {
+	whole := r.eachMeter(entriesOfMeters(request.Meters), func(names []keys.Series, unique bool) bool {
 		// A reading with no feeder may leave for one that the directory has yet to list. One of a unique id may be met again on its next feeder.
 		on := keysWithin(names, asked)
 		if names[0].Feeder == "" || unique && len(on) > 1 {
@@ -48,6 +42,29 @@ func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found
 	slices.Sort(shared.Keys)
 	request.Meters, request.Spans = nil, spans
 	return shared, true
+}
+
+func entriesOfMeters(meters []string) *digest.Spec {
+	var entries []string
+	for _, meter := range meters {
+		entries = append(entries, keys.Directory(meter).Start.Series)
+	}
+	slices.Sort(entries)
+	return &digest.Spec{Kind: digest.Entries, Meters: slices.Compact(entries)}
+}
+
+// feedersOf returns the feeders within some spans that any of some meters has been on, unless the directory cannot tell.
+func (r *run) feedersOf(meters []string, within keys.Spans) (feeders keys.Spans, known bool) {
+	within = within.Disjoint()
+	known = r.eachMeter(entriesOfMeters(meters), func(names []keys.Series, _ bool) bool {
+		for _, name := range names {
+			if feeder := keys.Feeders(name.Feeder, name.Feeder); len(within.Near(feeder)) > 0 {
+				feeders = append(feeders, feeder)
+			}
+		}
+		return true
+	})
+	return feeders.Disjoint(), known
 }
 
 // keysWithin returns the keys of those of a meter's names that lie in some ascending spans, or of all if there are none.

@@ -182,6 +182,14 @@ func (r *Reader) drainSteps() error {
 	return r.Err()
 }
 
+// conclude ends the read early, and waits for the checks that it makes at its end.
+func (r *Reader) conclude() {
+	for r.Conclude(); r.driver != nil && !r.Done(); {
+		r.driver.Advance(r.Query)
+	}
+	r.Close()
+}
+
 // Close ends the read early. It may be repeated, and is not an error.
 func (r *Reader) Close() {
 	if r.driver == nil {

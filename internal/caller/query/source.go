@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -20,7 +21,7 @@ const (
 	maxReads = 4
 )
 
-// source reads a plan's source. A read that is watched may end with route.ErrMoved, and is then made again.
+// source reads a plan's source. A read may end with route.ErrMoved or errRefiled, and is then made again.
 // So such an answer, if it fits in heldBytes, is given only once it is sure.
 type source struct {
 	run     *run
@@ -38,6 +39,12 @@ type source struct {
 	streaming bool
 	// relied, if set, is what the read takes to be all the meters that are on several feeders. Nothing is given until that is confirmed.
 	relied *sharedMeters
+	// near is plan.Select.Near, and narrowed, if set, has the feeders that the read takes to be all of theirs.
+	near     []string
+	narrowed *keys.Spans
+	// filing is set if readings could be refiled among the keys that are read. doubted are those of a partial answer for which it cannot vouch.
+	filing  *filing
+	doubted []route.Gap
 	// fleet, if set, does that for a total, of which rows is then only the last read.
 	fleet *fleet
 	// untrusted says that no later read is to rely on the directory.
@@ -89,13 +96,18 @@ func (s *source) lackPresent(err error) {
 		s.err = err
 		return
 	}
+	s.gaps = s.allAsGaps(err)
+}
+
+func (s *source) allAsGaps(cause error) (gaps []route.Gap) {
 	spans := s.request.Spans
 	if len(spans) == 0 {
 		spans = []keys.Span{keys.Space(keys.SpacePoints)}
 	}
 	for _, span := range spans {
-		s.gaps = append(s.gaps, route.Gap{Span: span, Reason: err.Error()})
+		gaps = append(gaps, route.Gap{Span: span, Reason: cause.Error()})
 	}
+	return gaps
 }
 
 // begin starts the first read.
@@ -107,36 +119,54 @@ func (s *source) begin() {
 	for ; !known; watched, known = s.rows.Watched() {
 		s.rows.driver.Advance(s.rows.Query)
 	}
-	if s.streaming = !watched && s.relied == nil && !s.mayYield; !s.streaming || s.steps != nil {
+	// Rows that a keeper has made of a meter cannot be taken back if it comes to another feeder.
+	metersRows := len(s.request.Meters) > 0 && digest.KindOf(s.request.Digest).Buckets()
+	if s.streaming = !watched && !metersRows && s.relied == nil && s.narrowed == nil && s.filing == nil && !s.mayYield; !s.streaming || s.steps != nil {
 		s.stopped = s.rows.driver.Stopped
 	}
 }
 
 func (s *source) read() {
-	s.reads, s.relied, s.fleet = s.reads+1, nil, nil
-	if s.search == nil && s.steps == nil {
-		s.rows = s.run.read(s.request)
-		return
+	s.reads, s.relied, s.fleet, s.narrowed, s.filing, s.doubted = s.reads+1, nil, nil, nil, nil, nil
+	if request, err := s.nextRequest(); err == nil {
+		s.rows = s.run.read(request)
+	} else if s.mayReadAgain(err) {
+		s.read()
 	}
-	request := s.request
-	if s.search != nil {
-		s.err = s.complete(&request)
-	}
-	if s.err == nil && s.steps != nil {
-		s.steps.begin(&request)
-	}
-	if s.err == nil && s.fleet != nil {
-		var err error
-		if request, err = s.fleet.sweep(request); err != nil {
-			if s.mayReadAgain(err) {
-				s.read()
-			}
-			return
+}
+
+// nextRequest does all that comes before a read.
+func (s *source) nextRequest() (request route.Request, err error) {
+	// Meters that keep moving cannot upset the last read.
+	if request = s.request; len(s.near) > 0 && s.reads < maxReads-1 {
+		if spans, known := s.run.feedersOf(s.near, request.Spans); known {
+			request.Spans, s.narrowed = spans, &spans
 		}
 	}
-	if s.err == nil {
-		s.rows = s.run.read(request)
+	if err = s.noteFiling(&request); err == nil && s.search != nil {
+		err = s.complete(&request)
 	}
+	if err == nil && s.steps != nil {
+		err = s.steps.begin(&request)
+	}
+	if err == nil {
+		err = s.noteFiling(&request) // the steps may have turned meters into spans
+	}
+	if err == nil && s.fleet != nil {
+		return s.fleet.sweep(request)
+	}
+	return request, err
+}
+
+// noteFiling is for a read in key order of several feeders. A read by meter follows its readings by itself.
+func (s *source) noteFiling(request *route.Request) (err error) {
+	if s.filing != nil || len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
+		return nil
+	}
+	if _, one := keys.OneFeeder(keys.Spans(s.request.Spans).Hull()); !one {
+		s.filing, err = s.run.noteFiling(&s.request, request.Spans)
+	}
+	return err
 }
 
 // complete makes the search, after the first look of any watch.
@@ -148,17 +178,6 @@ func (s *source) complete(request *route.Request) error {
 	s.spareListing(request)
 	s.mayYield = request.YieldsCensus
 	return s.search(request)
-}
-
-// outcome is that of a read that has no more to give.
-func (s *source) outcome() error {
-	if err := s.rows.Query.Err(); err != nil || s.relied == nil || s.fleet != nil {
-		return err
-	}
-	if s.steps != nil && s.steps.retake != nil {
-		return s.steps.retake.finish()
-	}
-	return s.confirm()
 }
 
 // charge takes the memory that is held now.
@@ -174,6 +193,9 @@ func (s *source) charge(bytes int) error {
 // endRead takes the outcome of a read that has no more to give, and reports whether another has to replace it.
 func (s *source) endRead(err error) (again bool) {
 	s.gaps, s.ahead, s.rows = s.rows.Gaps(), s.rows.Ahead(), nil
+	for _, gap := range s.doubted {
+		s.gaps = route.AddGap(s.gaps, gap, true)
+	}
 	return err != nil && s.mayReadAgain(err)
 }
 
@@ -182,6 +204,9 @@ func (s *source) mayReadAgain(err error) bool {
 	switch s.untrusted = s.untrusted || s.distrusts(err); {
 	case errors.Is(err, route.ErrManyMeters):
 		s.manyMeters = true
+	case errors.Is(err, errRefiled) && !s.streaming && s.reads < maxReads:
+		s.ready = nil
+		return true
 	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads == maxReads && !s.request.Partial:
 		s.stop(err)
 		return false

@@ -21,11 +21,11 @@ type steps struct {
 }
 
 // begin readies the steps for a read, and has its request carry them.
-func (s *steps) begin(request *route.Request) {
+func (s *steps) begin(request *route.Request) (err error) {
 	shared, pushed := s.share(request)
 	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
 	if s.retake = nil; !pushed {
-		return
+		return nil
 	}
 	spec := digest.Spec{Kind: digest.Stepped}
 	if request.Digest != nil {
@@ -33,8 +33,9 @@ func (s *steps) begin(request *route.Request) {
 	}
 	spec.Steps, request.Digest, request.Stepped = s.merger.ForKeepers(), &spec, s.merger.AddEntries
 	if s.source.relied != nil && s.plan.Source == plan.Readings && !request.Partial {
-		s.retake, s.source.err = newRetake(s, request)
+		s.retake, err = newRetake(s, request)
 	}
+	return err
 }
 
 // share reports whether keepers can take steps, and returns the meters that may then be on several of the feeders that are read.

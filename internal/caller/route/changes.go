@@ -21,7 +21,7 @@ func (q *Query) inquire(inquiry *Inquiry) {
 	for i, mark := range inquiry.Marks {
 		spans[i] = mark.Span
 	}
-	q.inquiry, q.draining = inquiry, true // its frames have no blocks
+	q.inquiry, q.spans, q.draining = inquiry, union(spans), true // its frames have no blocks
 	q.all = &cursor{scan: newScan(q, q.selection, nil, spans...)}
 	q.all.scan.admit = func(f *frame) bool {
 		mark, report := inquiry.markAt(f.selection.Span.Start), new(changes.Report)

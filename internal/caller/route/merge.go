@@ -60,14 +60,9 @@ func (rule copyRule) compareFeeders(a, b string) int {
 // merge moves the next run of one meter's answer into out. The cursors are the
 // meter's feeders in order, and each holds a point.
 //
-// The answer is sorted by channel, time and feeder. If wary, the run ends before any reading that two feeders have, and so may be empty.
-func merge(cursors []*cursor, rule copyRule, wary bool, out *Columns) {
-	lead := 0
-	for i, c := range cursors {
-		if best := cursors[lead]; c.Channel < best.Channel || c.Channel == best.Channel && c.Times[0] < best.Times[0] {
-			lead = i
-		}
-	}
+// The answer is sorted by channel, time and feeder. The run may be empty if it is wary of the next reading.
+func merge(cursors []*cursor, rule copyRule, wary wariness, out *Columns) {
+	lead := leaderOf(cursors)
 	run := cursors[lead]
 	// Feeders seldom overlap, so most runs are settled by one search.
 	n := len(run.Times)
@@ -76,11 +71,37 @@ func merge(cursors []*cursor, rule copyRule, wary bool, out *Columns) {
 			n, _ = slices.BinarySearch(run.Times[:n], other.Times[0])
 		}
 	}
-	for !wary && n < len(run.Times) && comesNext(cursors, lead, n) {
+	for wary != ofCopies && n < len(run.Times) && comesNext(cursors, lead, n) && (wary != ofClashes || !clashes(cursors[lead+1:], run, n)) {
 		rule.dropCopies(cursors[lead+1:], run, n)
 		n++
 	}
 	run.take(n, out)
+}
+
+// wariness says before which readings a merged run ends.
+type wariness uint8
+
+const (
+	ofNothing wariness = iota
+	// ofClashes is for those that named feeders have with two values, and ofCopies for any that two feeders have.
+	ofClashes
+	ofCopies
+)
+
+func leaderOf(cursors []*cursor) (lead int) {
+	for i, c := range cursors {
+		if best := cursors[lead]; c.Channel < best.Channel || c.Channel == best.Channel && c.Times[0] < best.Times[0] {
+			lead = i
+		}
+	}
+	return lead
+}
+
+// clashes reports whether a named feeder's next point has another value for point n of a run.
+func clashes(others []*cursor, run *cursor, n int) bool {
+	return slices.ContainsFunc(others, func(other *cursor) bool {
+		return other.Channel == run.Channel && other.Times[0] == run.Times[n] && other.Feeder != "" && math.Float64bits(other.Values[0]) != math.Float64bits(run.Values[n])
+	})
 }
 
 // comesNext reports whether point n of the leading cursor surely precedes all that the others have left.

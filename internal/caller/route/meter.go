@@ -59,6 +59,7 @@ func (w *word) hear(head *protocol.ScanFrame) {
 
 func newMeterRead(query *Query, meter string) *meterRead {
 	m := &meterRead{query: query, meter: meter, guess: query.router.guess(meter)}
+	m.began = query.router.deletions.moment.Load()
 	for _, feeder := range m.guess.feeders {
 		m.fetch(feeder)
 	}
@@ -150,10 +151,10 @@ func (m *meterRead) step() {
 	if m.held > 0 {
 		return
 	}
-	if m.stale {
+	if m.stepInquiry(); m.stale {
 		m.reread()
 	}
-	if m.fetchMore(); m.settled {
+	if m.fetchMore(); m.settled && m.inquiry == nil && len(m.probes) == 0 {
 		m.noteHeld()
 	}
 }
@@ -185,6 +186,9 @@ func (m *meterRead) stepCursors() {
 	for _, c := range m.cursors {
 		c.scan.step()
 	}
+	for _, probe := range m.probes {
+		probe.step()
+	}
 }
 
 func (m *meterRead) readDirectory() {
@@ -215,7 +219,10 @@ func listedFeeder(entry []byte) string {
 func (m *meterRead) settle(feeders []string) {
 	m.endPeek()
 	for _, feeder := range feeders {
-		m.fetch(feeder)
+		if m.fetch(feeder); m.clash != nil && !slices.Contains(m.feeders, feeder) {
+			m.probe(feeder)
+			m.query.stepAgain()
+		}
 	}
 	switch {
 	case len(m.cursors) == 0:
@@ -263,7 +270,7 @@ func (m *meterRead) fill() progress {
 }
 
 func (m *meterRead) next(out *Columns) progress {
-	if !m.settled || m.stale {
+	if !m.settled || m.stale || !m.probed() {
 		return waiting
 	}
 	if m.finishReading(out) {
@@ -280,12 +287,24 @@ func (m *meterRead) next(out *Columns) progress {
 			q.fail(errIDsChanged)
 			return waiting
 		}
-		merge(m.cursors[:1], everyPoint, false, out) // each feeder has rows of its own
+		merge(m.cursors[:1], everyPoint, ofNothing, out) // each feeder has rows of its own
+	case m.settlesClashes() && !m.passClash():
+		return waiting
 	default:
-		merge(m.cursors, m.copyRule(), m.changed, out)
+		merge(m.cursors, m.copyRule(), m.wariness(), out)
 		return m.give(out)
 	}
 	return state
+}
+
+func (m *meterRead) wariness() wariness {
+	switch {
+	case m.changed:
+		return ofCopies
+	case m.settlesClashes():
+		return ofClashes
+	}
+	return ofNothing
 }
 
 func (m *meterRead) copyRule() copyRule {
@@ -312,6 +331,9 @@ func (m *meterRead) nextPart(out *Part) progress {
 		}
 		return state
 	}
+	if m.query.copies == everyName && m.heedsMoves() {
+		return m.nextOfNames(out)
+	}
 	for len(m.cursors) > 0 {
 		if state := m.cursors[0].nextPart(out); state != finished {
 			m.gaveParts = m.gaveParts || state == ready
@@ -328,5 +350,12 @@ func (m *meterRead) close() {
 	}
 	for _, c := range m.cursors {
 		c.close()
+	}
+	for _, probe := range m.probes {
+		probe.close()
+	}
+	if m.probes = nil; m.inquiry != nil {
+		m.inquiry.close()
+		m.inquiry = nil
 	}
 }

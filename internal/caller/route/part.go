@@ -141,6 +141,9 @@ func (q *Query) Spec() *digest.Spec {
 // HasUniqueIDs goes by the frames so far.
 func (q *Query) HasUniqueIDs() bool { return q.idRule.ids == declared.IDsUnique }
 
+// SharesIDs reports whether an id on several feeders may be one meter, by the frames so far.
+func (q *Query) SharesIDs() bool { return q.idRule.shares() }
+
 // FollowsMeters reports whether a digest's series goes on from one feeder to the next.
 func (q *Query) FollowsMeters() bool { return q.byMeter && q.idRule.joins() }
 

@@ -48,7 +48,7 @@ type Request struct {
 	Recent bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
-	// Outages, if set, is shared by partial queries that run one after another.
+	// Outages, if set, is shared by queries that run one after another, so that they wait only once for a range that is down.
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.NextPart or Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
@@ -156,10 +156,8 @@ func (r *Router) Query(net Network, request Request) *Query {
 		done:      request.From >= request.To,
 		followed:  newFollowed(r, net, &request),
 	}
-	if q.partial {
-		if q.outages = request.Outages; q.outages == nil {
-			q.outages = Outages{}
-		}
+	if q.outages = request.Outages; q.outages == nil && q.partial {
+		q.outages = Outages{}
 	}
 	if q.digest != nil && q.digest.Absences {
 		surveyed := *q.digest
@@ -481,6 +479,15 @@ func (q *Query) Ahead() bool { return q.ahead }
 // Gaps lists the keys that a partial answer has passed over so far.
 func (q *Query) Gaps() []Gap { return q.gaps }
 
+// Conclude reads no further, and ends as if the keys had. The query is Done once its watch, if any, has vouched for what was given.
+func (q *Query) Conclude() {
+	if !q.done && !q.watch.looking() {
+		q.closeReads()
+		q.all, q.survey, q.mender, q.census, q.reads, q.meters = nil, nil, nil, nil, nil, nil
+		q.settle(finished)
+	}
+}
+
 // Close ends the query and gives back its frames.
 func (q *Query) Close(cause error) {
 	if q.done {
@@ -488,12 +495,17 @@ func (q *Query) Close(cause error) {
 	}
 	q.followed.close(q)
 	q.done, q.err, q.columns = true, cause, Columns{}
-	if q.leave(); q.census != nil {
-		q.census.close()
-	}
-	if q.closeSpans(); q.watch.looking() {
+	if q.leave(); q.watch.looking() {
 		q.watch.look.close()
 	}
+	q.closeReads()
+}
+
+func (q *Query) closeReads() {
+	if q.census != nil {
+		q.census.close()
+	}
+	q.closeSpans()
 	for _, m := range q.reads {
 		m.close()
 	}

@@ -1,19 +1,34 @@
 package route
 
 import (
+	"slices"
+
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A meter's feeders are read side by side. A reading may meanwhile leave the empty one, or be written under one feeder after it was read on another.
 // Each frame says when that last happened. If it is news, the meter is read again from where the answer has got to: at once for the
 // empty feeder, since a reading may be missing, and otherwise only on coming to a reading that two feeders have.
+//
+// A reading may also be sent under one feeder and deleted under another. A frame names its range's last deletion. If the client
+// had not heard of that before the scans began, it asks what was deleted, and reads again if that was this meter's.
 
 // rereading is a meterRead's part in that.
 type rereading struct {
 	// known is what had been heard before the present scans began.
 	known map[feederIn]whereabouts.Stamp
+	// began is the router's moment of deletions then. Those through inquired have been asked about, by inquiry if that is set.
+	began    uint64
+	inquired map[feederIn]uint64
+	inquiry  *scan
+	// clash, if set, has probes on the feeders that are not read. clashesMarked says that a partial answer has a gap for them.
+	clash         *clash
+	probes        []*scan
+	clashesMarked bool
 	// stale means that they are to be made again, and changed that a named feeder has had news.
 	stale, changed bool
 	// last is the latest point that has been given, if its Meter is set. gaveParts is for a digest.
@@ -23,6 +38,8 @@ type rereading struct {
 	// resumed means that the present scans begin after that point's reading.
 	resumed bool
 	lasts   lastsApart
+	// names are the parts of a digest that merges nothing. They come by feeder, so none is given until all are known.
+	names []Part
 }
 
 type feederIn struct {
@@ -30,13 +47,19 @@ type feederIn struct {
 	in     cluster.RangeID
 }
 
+// heedsMoves is false if the query has a watch, or wants the points as they are stored.
+func (m *meterRead) heedsMoves() bool {
+	return !m.told && (m.query.copies != everyName || m.query.view != protocol.AsStored)
+}
+
 // admitFrom returns what lets a feeder's frames be read.
 func (m *meterRead) admitFrom(feeder string) func(*frame) bool {
-	if m.told || m.query.copies == everyName {
-		return nil // the query has a watch, or merges nothing
+	if !m.heedsMoves() {
+		return nil
 	}
 	return func(f *frame) bool {
-		if at := (feederIn{feeder, f.in}); f.moved > m.known[at] {
+		at := feederIn{feeder, f.in}
+		if f.moved > m.known[at] {
 			if m.known == nil {
 				m.known = map[feederIn]whereabouts.Stamp{}
 			}
@@ -44,7 +67,46 @@ func (m *meterRead) admitFrom(feeder string) func(*frame) bool {
 				m.spoil()
 			}
 		}
-		return !m.stale
+		if q := m.query; feeder != "" && !m.stale && m.inquiry == nil && q.view != protocol.AsStored && q.idRule.shares() {
+			if since := max(q.router.deletions.hear(f.in, f.at.Era, m.began), m.inquired[at]); f.at.Era.Deletion > since {
+				m.inquire(at, f, since)
+			}
+		}
+		return !m.stale && m.inquiry == nil
+	}
+}
+
+// inquire asks a frame's range whether its deletions after an index took any of the meter's readings.
+func (m *meterRead) inquire(at feederIn, f *frame, since uint64) {
+	q, within := m.query, f.selection
+	within.Span = within.Span.Hull(keys.Meter(at.feeder, m.meter).Intersect(q.router.lookup(within.Span.Start).span))
+	if m.inquired == nil {
+		m.inquired = map[feederIn]uint64{}
+	}
+	m.inquired[at] = f.at.Era.Deletion
+	own := q.aside()
+	own.selection = within
+	own.inquire(&Inquiry{Marks: []changes.Mark{{Span: within.Span, Index: max(since, 1)}}, Heard: func(mark changes.Mark, report *changes.Report) error {
+		if len(report.Record.DeletedSince(mark.Index, within)) > 0 {
+			m.spoil()
+		}
+		return nil
+	}})
+	m.inquiry, m.held = own.all.scan, 0
+	q.stepAgain()
+}
+
+// stepInquiry takes no answer for a yes.
+func (m *meterRead) stepInquiry() {
+	if m.inquiry == nil {
+		return
+	}
+	if _, ended := m.query.stepAside(m.inquiry); ended {
+		if slices.ContainsFunc(m.inquiry.query.gaps, func(gap Gap) bool { return !gap.Lost }) {
+			m.spoil()
+		}
+		m.inquiry = nil
+		m.query.stepAgain()
 	}
 }
 
@@ -58,15 +120,38 @@ func (m *meterRead) spoil() progress {
 // reread also asks again which feeders there are. A digest of the only one can go on, as long as it stays the only one.
 func (m *meterRead) reread() {
 	m.stale, m.changed, m.settled, m.listed, m.word, m.resumed = false, false, false, nil, word{}, m.last.Meter != ""
+	m.began = m.query.router.deletions.moment.Load()
 	if m.query.rereads = true; m.gaveParts {
+		if len(m.feeders) > 1 {
+			m.query.fail(ErrMoved)
+		}
 		return
 	}
 	feeders := m.feeders
 	m.close()
-	m.cursors, m.feeders, m.lasts.list = nil, nil, nil
+	m.cursors, m.feeders, m.lasts.list, m.names = nil, nil, nil, nil
 	for _, feeder := range feeders {
 		m.read(feeder)
 	}
+}
+
+func (m *meterRead) nextOfNames(out *Part) progress {
+	for len(m.cursors) > 0 {
+		var part Part
+		switch m.cursors[0].nextPart(&part) {
+		case waiting:
+			return waiting
+		case finished:
+			m.cursors = m.cursors[1:]
+		default:
+			m.names = append(m.names, part)
+		}
+	}
+	if len(m.names) == 0 {
+		return m.end()
+	}
+	*out, m.names = m.names[0], m.names[1:]
+	return ready
 }
 
 // unread returns the keys of a feeder that the answer has yet to get past.

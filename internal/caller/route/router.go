@@ -64,6 +64,8 @@ type Router struct {
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
 	slowRead, usualWrite wait
 
+	deletions deletions
+
 	// routesMu may be taken while mu is held.
 	routesMu sync.Mutex
 	cache    cache

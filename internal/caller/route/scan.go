@@ -105,8 +105,8 @@ func (s *scan) step() {
 
 func (s *scan) begun() []*leg {
 	legs := s.legs[:min(len(s.legs), legsAhead+s.wider)]
-	// A reading may be deleted from its feeder and sent again with none, so the empty feeder goes first.
-	if watched, _ := s.query.Watched(); watched {
+	// The empty feeder goes first, since a reading leaves it only once it is on another.
+	if watched, _ := s.query.Watched(); watched || s.query.view == protocol.Listed {
 		if named := slices.IndexFunc(legs, func(l *leg) bool { return keys.NamedFeeders.Contains(l.start) }); named > 0 {
 			return legs[:named]
 		}

@@ -78,15 +78,42 @@ func (w *watch) begin(q *Query) {
 
 func (w *watch) looking() bool { return w != nil && w.look != nil }
 
-func (w *watch) beginLook(q *Query) {
-	times := q.selection
-	if q.digest != nil && q.digest.Increase {
-		times.From, times.To = keys.MinTime, keys.MaxTime // it reaches over outages of any length
-	} else if q.digest != nil && q.digest.Kind == digest.Totals {
-		times.From, times.To = q.digest.Horizon()
+// Reach returns the times and channels of the readings that can bear on the answer.
+func (r *Request) Reach() keys.Selection {
+	reach := keys.Selection{From: r.From, To: r.To, Channels: r.Channels}
+	if r.Digest != nil && r.Digest.Increase {
+		reach.From, reach.To = keys.MinTime, keys.MaxTime // it reaches over outages of any length
+	} else if digest.KindOf(r.Digest) == digest.Totals {
+		reach.From, reach.To = r.Digest.Horizon()
 	}
-	own := &Query{env: env{router: q.router, net: q.net, outages: q.outages, background: q.background, aheadOf: q.aheadOf}, partial: true}
-	w.look = newScan(own, times, &digest.Spec{Kind: digest.Feeders}, w.spans...)
+	return reach
+}
+
+// aside returns a query for calls that are made on the side of this one. It is never let in by itself.
+func (q *Query) aside() *Query {
+	return &Query{env: env{router: q.router, net: q.net, outages: q.outages, background: q.background, aheadOf: q.aheadOf}, partial: true}
+}
+
+// stepAside steps a scan of such a query. It reports whether that has found anything, and whether it has ended.
+func (q *Query) stepAside(s *scan) (found, ended bool) {
+	own := s.query
+	own.begin(q.now)
+	s.step()
+	state := s.next()
+	for ; state == ready; state = s.next() {
+		found = true
+	}
+	if q.wake = min(q.wake, own.wake); own.err != nil {
+		q.fail(own.err)
+	}
+	if state == finished {
+		q.trace.Add(own.trace)
+	}
+	return found, state == finished
+}
+
+func (w *watch) beginLook(q *Query) {
+	w.look = newScan(q.aside(), w.request.Reach(), &digest.Spec{Kind: digest.Feeders}, w.spans...)
 	w.look.admit, w.looks = w.note, w.looks+1
 	q.stepAgain()
 }
@@ -107,20 +134,11 @@ func (w *watch) note(f *frame) bool {
 
 func (w *watch) step(q *Query) {
 	own := w.look.query
-	own.begin(q.now)
-	w.look.step()
-	state := w.look.next()
-	for ; state == ready; state = w.look.next() {
-		w.inUse = true
-	}
-	if q.wake = min(q.wake, own.wake); own.err != nil {
-		q.fail(own.err)
-	}
-	if state != finished {
+	found, ended := q.stepAside(w.look)
+	if w.inUse = w.inUse || found; !ended {
 		return
 	}
 	w.look, q.ahead = nil, q.ahead || own.ahead
-	q.trace.Add(own.trace)
 	for _, gap := range own.gaps {
 		if gap.Lost {
 			w.inUse = true // the query must meet the mark

@@ -10,14 +10,34 @@ import (
 // Deletions returns the record's removals within a selection. Their spans are of whole series.
 func (r *Record) Deletions(within keys.Selection) (deletions []keys.Selection) {
 	for _, removal := range r.Removed {
-		if s, ok := intersect(removal.Selection, within); ok {
+		if s, ok := Intersect(removal.Selection, within); ok {
 			deletions = appendWhole(deletions, s)
 		}
 	}
 	return deletions
 }
 
-func intersect(s, other keys.Selection) (both keys.Selection, ok bool) {
+// DeletedSince is Deletions for the Part after an index, without the steps of retention. If that cannot tell, it returns the whole selection.
+func (r *Record) DeletedSince(index uint64, within keys.Selection) []keys.Selection {
+	if r.Since > index && !within.Span.Empty() {
+		return []keys.Selection{within}
+	}
+	deletes := Record{Removed: slices.DeleteFunc(slices.Clone(r.Removed), func(removal Removal) bool {
+		return removal.Selection.Span == keys.Space(keys.SpacePoints)
+	})}
+	return deletes.Deletions(within)
+}
+
+// WrittenSince is Reads in the same way.
+func (r *Record) WrittenSince(index uint64, within keys.Selection) []keys.Selection {
+	if r.Since > index {
+		return []keys.Selection{within}
+	}
+	return r.Reads(within)
+}
+
+// Intersect returns the points that two selections share, if there can be any.
+func Intersect(s, other keys.Selection) (both keys.Selection, ok bool) {
 	both = keys.Selection{Span: s.Span.Intersect(other.Span), From: max(s.From, other.From), To: min(s.To, other.To), Channels: s.Channels}
 	if len(s.Channels) == 0 {
 		both.Channels = other.Channels
@@ -62,7 +82,7 @@ func (r *Record) Reads(within keys.Selection) []keys.Selection {
 	for boxes := joinLive(r.Written); ; boxes = squeeze(boxes, 0, sizeOf(boxes)/2) {
 		var wanted []keys.Selection
 		for i := range boxes {
-			if s, ok := intersect(boxes[i].Selection(), within); ok {
+			if s, ok := Intersect(boxes[i].Selection(), within); ok {
 				wanted = append(wanted, s)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meterline/internal/points/keys"
@@ -15,6 +16,8 @@ type Select struct {
 	Meters  []string
 	Feeders []FeederSpan
 	All     bool
+	// Near, if set, says that only the rows of these meters are wanted. Feeders that never had them may then be left out.
+	Near []string
 	// Apart keeps the series of Meters on each feeder by themselves, as a selection of feeders does.
 	// Otherwise a reading that is stored under two comes once.
 	Apart bool
@@ -52,7 +55,7 @@ func (s *Select) Check() (err error) {
 	case len(s.Channels) > MaxChannels:
 		return fmt.Errorf("%d channels are listed; the limit is %d", len(s.Channels), MaxChannels)
 	}
-	for _, meter := range s.Meters {
+	for _, meter := range slices.Concat(s.Meters, s.Near) {
 		err = cmp.Or(err, keys.CheckMeter(meter))
 	}
 	for _, channel := range s.Channels {

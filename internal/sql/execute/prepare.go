@@ -17,7 +17,7 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 	switch source := q.Source.(type) {
 	case algebra.Scan:
 		source.Args = algebra.Map(source.Args, r.fold)
-		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone, r.feedersOf)
+		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone)
 	case algebra.Values:
 		ready.Source = algebra.Values(algebra.Map(source, func(list []*expr) []*expr { return algebra.Map(list, r.fold) }))
 	case algebra.Unnest:

@@ -5,7 +5,6 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
-	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
@@ -42,6 +41,7 @@ func (r *Run) remote(p *plan.Plan) rows {
 					r.Env.Budget.Charge(readAheadBytes)
 				}
 				if r.tick(); !yield(out) {
+					r.endEarly(answer)
 					return
 				}
 			}
@@ -50,14 +50,12 @@ func (r *Run) remote(p *plan.Plan) rows {
 	}
 }
 
-func (r *Run) feedersOf(meters []string) (feeders []string) {
-	answer := r.Engine(r.Context, &plan.Plan{Source: plan.MeterNames, Select: plan.Select{Meters: meters, From: keys.MinTime, To: keys.MaxTime}})
-	defer answer.Close()
-	for answer.Next() {
-		feeders = append(feeders, answer.Rows().Feeder)
+// endEarly is for a LIMIT or an EXISTS that wants no more rows. Those that it has had must still be vouched for, unless the statement has been given up.
+func (r *Run) endEarly(answer Answer) {
+	if r.Context.Err() == nil {
+		answer.End()
+		r.checkWhole(answer)
 	}
-	r.checkWhole(answer)
-	return feeders
 }
 
 func (r *Run) checkWhole(answer Answer) {

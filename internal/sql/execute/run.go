@@ -20,6 +20,7 @@ type Answer interface {
 	Rows() *plan.Rows
 	Err() error
 	Explain() query.Explanation
+	End()
 	Close()
 }
 

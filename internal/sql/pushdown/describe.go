@@ -54,6 +54,9 @@ func describeSelection(s *plan.Select) (text string) {
 	}
 	list("feeder", algebra.Map(s.Feeders, func(span plan.FeederSpan) string { return span.First }))
 	list("meter", s.Meters)
+	if len(s.Near) > 0 {
+		text += ", if it has had a meter of the condition"
+	}
 	list("channel", s.Channels)
 	if s.From != keys.MinTime {
 		text += ", from " + time.Unix(0, s.From).UTC().Format(time.RFC3339Nano)

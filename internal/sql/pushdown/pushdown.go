@@ -37,8 +37,7 @@ type pusher struct {
 }
 
 // Plan returns the source that stands for a scan, and the steps that are left. Constants must have been folded.
-// feedersOf looks up where some meters have points.
-func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, feedersOf func(meters []string) []string) (algebra.Source, []algebra.Step) {
+func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location) (algebra.Source, []algebra.Step) {
 	all := scan.Columns()
 	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
@@ -46,7 +45,7 @@ func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, feedersO
 		p.takeArguments(scan.Args)
 	}
 	if steps = p.take(steps); p.Source == plan.Increases && p.Per == plan.PerMeter && p.selectable&plan.Feeder != 0 {
-		p.narrowToFeeders(feedersOf)
+		p.narrowToFeeders()
 	}
 	var left []algebra.Step
 	if len(p.unchecked) > 0 {

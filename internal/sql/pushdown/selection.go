@@ -171,11 +171,9 @@ func (s nameSet) storable(column int) []string {
 }
 
 // narrowToFeeders is for a condition on meters that cannot be a selection.
-func (p *pusher) narrowToFeeders(feedersOf func(meters []string) []string) {
+func (p *pusher) narrowToFeeders() {
 	meters, _ := namesIn(allOf(p.unchecked), plan.Meter)
-	if list := meters.storable(algebra.MeterColumn); len(list) > 0 {
-		p.only[algebra.FeederColumn] = p.only[algebra.FeederColumn].and(setOf(algebra.Map(feedersOf(list), value.OfText)...))
-	}
+	p.Select.Near = meters.storable(algebra.MeterColumn)
 }
 
 // selectNames completes the selection, and reports whether it can have any points.

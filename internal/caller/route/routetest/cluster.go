@@ -196,6 +196,9 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(&protocol.WriteResult{})}
 	case protocol.MethodScan, protocol.MethodLookUp:
 		scan := Decode[protocol.ScanRequest](request)
+		if scan.ChangesSince != 0 {
+			return c.changes(addr, scan)
+		}
 		if scan.Digest != nil {
 			return bounded(digestFrames(scan, c.scan(addr, scan)), scan)
 		}

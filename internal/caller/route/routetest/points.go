@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/block"
@@ -221,7 +222,7 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 		return [][]byte{Encode(&protocol.ScanFrame{Last: true, Fault: fault})}
 	}
 	selection.Span = selection.Span.Intersect(s.route.Span)
-	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: uint64(len(c.removed))}}
+	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: c.lastRemoval()}}
 	var moved whereabouts.Stamp
 	for i, row := range c.removed {
 		if from, to := selection.Window([]byte(row.Key())); row.Feeder == "" && from <= row.Time && row.Time < to && len(c.namedFeeders(row.Meter)) > 0 {
@@ -258,6 +259,26 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	}
 	return append(frames, append(Encode(&last), body...))
 }
+
+// changes reports each removed point, by its place among them. It has no model of the boxes that were written.
+func (c *Cluster) changes(addr string, request *protocol.ScanRequest) [][]byte {
+	frames := c.scan(addr, request)
+	var head protocol.ScanFrame
+	if _, _ = head.UnmarshalMsg(frames[len(frames)-1]); head.Fault.Code != protocol.OK {
+		return frames
+	}
+	report := changes.Report{Index: max(c.lastRemoval(), 1)}
+	for i, row := range c.removed {
+		if index := uint64(i + 2); index > request.ChangesSince {
+			report.Record.Removed = append(report.Record.Removed, changes.Removal{Selection: keys.Selection{Span: row.Span(), From: row.Time, To: row.Time + 1}, Index: index})
+		}
+	}
+	head.Covered.Start = request.Selection.Span.Start
+	return [][]byte{append(Encode(&head), Encode(&report)...)}
+}
+
+// lastRemoval counts from two, since a range's first entry is never one.
+func (c *Cluster) lastRemoval() uint64 { return uint64(len(c.removed) + min(len(c.removed), 1)) }
 
 func (c *Cluster) idsAt(key keys.Key) declared.IDs {
 	if c.IDsAt == nil {

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/changes"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// A reading is refiled if it is sent under one feeder and deleted under another, in either order. A read that passes
+// the two feeders meanwhile may meet it on both or on neither. So it notes each range's index first, and at its end asks what has changed since.
+
+// errRefiled ends a read that may have missed a refiled reading, or had it twice.
+var errRefiled = fmt.Errorf("%w: readings were filed under another feeder during the query, so it cannot be sure of giving each once; ask again", route.ErrUnavailable)
+
+// maxArrivals bounds the places in which refiled readings are sought. Past it, some are taken to be there.
+const maxArrivals = 1 << 16
+
+// filing is how far the ranges of some feeders had come before a read.
+type filing struct {
+	run *run
+	// within has the times and channels that bear on the answer, and feeders its keys, or none for all.
+	within  keys.Selection
+	feeders keys.Spans
+	partial bool
+	// marks have no Index for the keys that gave no answer.
+	marks []changes.Mark
+}
+
+// noteFiling is for a read of some spans, which have all that a request's feeders hold of its meters.
+func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
+	f := &filing{run: r, within: of.Reach(), feeders: keys.Spans(of.Spans).Disjoint(), partial: of.Partial}
+	if r.outages == nil {
+		r.outages = route.Outages{}
+	}
+	var asked []changes.Mark
+	for _, span := range spans.Disjoint() {
+		asked = append(asked, changes.Mark{Span: span})
+	}
+	// A range that is down fails the read only once that gets there.
+	down, err := f.ask(asked, true, func(mark changes.Mark, report *changes.Report) {
+		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
+	})
+	_, unheard := f.spans().Divide(spans.Disjoint())
+	silent, _ := spansOf(down).Divide(unheard)
+	for _, span := range silent {
+		f.marks = append(f.marks, changes.Mark{Span: span})
+	}
+	slices.SortFunc(f.marks, func(a, b changes.Mark) int { return a.Span.Start.Compare(b.Span.Start) })
+	return f, err
+}
+
+func (f *filing) spans() (spans keys.Spans) {
+	for _, mark := range f.marks {
+		spans = append(spans, mark.Span)
+	}
+	return spans.Disjoint()
+}
+
+// spansOf returns the keys that could not be read.
+func spansOf(gaps []route.Gap) (spans keys.Spans) {
+	for _, gap := range gaps {
+		if !gap.Lost {
+			spans = append(spans, gap.Span)
+		}
+	}
+	return spans.Disjoint()
+}
+
+// ask returns the keys that gave no report.
+func (f *filing) ask(marks []changes.Mark, partial bool, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
+	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: partial, Inquiry: &route.Inquiry{
+		Marks: marks, Heard: func(mark changes.Mark, report *changes.Report) error { hear(mark, report); return nil },
+	}})
+	_ = rows.Drain() // its error and its gaps are taken apart
+	return slices.DeleteFunc(rows.Gaps(), func(gap route.Gap) bool { return gap.Lost }), rows.Query.Err()
+}
+
+// leaveOut is for keys of which the answer has nothing.
+func (f *filing) leaveOut(holes keys.Spans) {
+	var kept []changes.Mark
+	for _, mark := range f.marks {
+		_, rest := holes.Divide([]keys.Span{mark.Span})
+		for _, span := range rest {
+			kept = append(kept, changes.Mark{Span: span, Index: mark.Index})
+		}
+	}
+	f.marks = kept
+}
+
+// leaveOutSilent is for a read that has stopped short of any range that is down.
+func (f *filing) leaveOutSilent() {
+	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 })
+}
+
+// confirm fails with errRefiled if a reading may have been refiled since. For a partial answer, it returns the keys that cannot tell.
+func (f *filing) confirm() (down []route.Gap, err error) {
+	since := slices.Clone(f.marks)
+	for i := range since {
+		since[i].Index = max(since[i].Index, 1)
+	}
+	var removed, written []keys.Selection
+	down, err = f.ask(since, f.partial, func(mark changes.Mark, report *changes.Report) {
+		within := f.within
+		within.Span = mark.Span
+		written = append(written, report.Record.WrittenSince(mark.Index, within)...)
+		// The read's own watch sees to what leaves the empty feeder.
+		within.Span = mark.Span.Intersect(keys.NamedFeeders)
+		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
+	})
+	if err != nil || len(removed) == 0 {
+		return down, err
+	}
+	arrivals, known := f.arrivals(removed, written)
+	if !known {
+		return down, errRefiled
+	}
+	if len(arrivals) == 0 {
+		return down, nil
+	}
+	rows := f.run.read(route.Request{Selections: arrivals, From: f.within.From, To: f.within.To})
+	defer rows.Close()
+	if rows.Next() || rows.Err() != nil {
+		return down, errRefiled
+	}
+	return down, nil
+}
+
+// arrivals returns where removed readings may have been written instead, unless the directory cannot tell.
+func (f *filing) arrivals(removed, written []keys.Selection) (places []keys.Selection, known bool) {
+	// Any other keys are of a feeder that a meter has come to since.
+	_, others := f.spans().Divide([]keys.Span{keys.Space(keys.SpacePoints)})
+	for _, span := range others {
+		written = append(written, keys.All(span))
+	}
+	known = f.run.eachMeter(entriesOf(removed), func(names []keys.Series, _ bool) bool {
+		on := keysWithin(names, f.feeders)
+		for _, from := range on {
+			for _, gone := range partsIn(removed, keys.All(keys.Under(from))) {
+				for _, to := range on {
+					if gone.Span = keys.Under(to); to != from {
+						places = append(places, partsIn(written, gone)...)
+					}
+				}
+			}
+		}
+		return len(places) <= maxArrivals
+	})
+	return places, known
+}
+
+func partsIn(selections []keys.Selection, within keys.Selection) (parts []keys.Selection) {
+	for _, each := range selections {
+		if part, some := changes.Intersect(each, within); some {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// entriesOf returns a digest of the directory that has those of some selections' meters which are on several feeders.
+func entriesOf(selections []keys.Selection) *digest.Spec {
+	var meters []string
+	for _, each := range selections {
+		name, err := keys.ParseSeries(each.Span.Start.Series)
+		if err != nil || !keys.OneMeter(each.Span) || len(meters) == digest.MaxNames {
+			return &digest.Spec{Kind: digest.SharedEntries}
+		}
+		meters = append(meters, name.Meter)
+	}
+	return entriesOfMeters(meters)
+}

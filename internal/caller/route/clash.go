@@ -1,0 +1,69 @@
+package route
+
+import (
+	"fmt"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// With unique ids a reading has one value. Two feeders can still show two while a third, which was not asked for, is paying its debt.
+// So the meter is read again, with a probe of that reading on each of its other feeders, which waits for any debt.
+// Values that differ even then are stored so, and the answer cannot choose between them.
+
+// clash is a reading that a meter's read has met with two values.
+type clash struct {
+	channel string
+	time    int64
+}
+
+// settlesClashes is false for summaries and totals, which mark them.
+func (m *meterRead) settlesClashes() bool {
+	q := m.query
+	return q.HasUniqueIDs() && !m.clashesMarked && q.idRule.joins() && q.view == protocol.Settled && !q.exchanges && (q.digest == nil || q.last != nil)
+}
+
+// passClash reports whether the next reading may be given.
+func (m *meterRead) passClash() bool {
+	lead := leaderOf(m.cursors)
+	met := clash{m.cursors[lead].Channel, m.cursors[lead].Times[0]}
+	switch {
+	case !clashes(m.cursors[lead+1:], m.cursors[lead], 0):
+		return true
+	case m.changed || m.clash == nil || *m.clash != met:
+		m.clash = new(met)
+		m.spoil()
+		return false
+	}
+	q := m.query
+	why := fmt.Sprintf("ids are unique, but meter %q has two values of %q at %s, under two feeders; ask by feeder to see them, and send the right one again",
+		m.meter, met.channel, keys.TimeText(met.time))
+	if !q.partial {
+		q.fail(fmt.Errorf("%w: %s", ErrInvalid, why))
+		return false
+	}
+	q.gaps, m.clashesMarked = AddGap(q.gaps, Gap{Span: keys.Directory(m.meter), Reason: why}, true), true
+	return true
+}
+
+// probe waits for a feeder's debt of the clashing reading, and hears if one has been paid.
+func (m *meterRead) probe(feeder string) {
+	q := m.query
+	at := keys.Key{Series: keys.Series{Feeder: feeder, Meter: m.meter, Channel: m.clash.channel}.Key(), Time: m.clash.time}
+	s := newMeterScan(q, q.selection, nil, true, without([]keys.Span{{Start: at, End: at.Next()}}, q.holes)...)
+	s.admit = m.admitFrom(feeder)
+	m.probes = append(m.probes, s)
+}
+
+// probed reports whether all probes have ended.
+func (m *meterRead) probed() bool {
+	for len(m.probes) > 0 {
+		switch m.probes[0].next() {
+		case waiting:
+			return false
+		case finished:
+			m.probes = m.probes[1:]
+		}
+	}
+	return true
+}
