@@ -48,6 +48,10 @@ func (l *firstLooks) has(fact string) bool {
 // unsure says that there may have been a first look of which it knows nothing.
 func (l *firstLooks) recall(own keys.Series, key string, others []string, q *Query, sifted *sifting) (claimants []string, owed, unsure bool) {
 	isRead := func(feeder string) bool { return q.admits(keys.Meter(feeder, own.Meter)) }
+	// A feeder before the first was passed over, so it must not take the steps of a unique id.
+	passedOver := func(first, other string) bool {
+		return q.digest.HasUniqueIDs() && keys.CompareIDs(other, first) < 0 && isRead(other)
+	}
 	for _, feeder := range append([]string{""}, others...) {
 		// Facts ascend, so those of the empty feeder come first.
 		if feeder == "" && !bytes.HasPrefix(l.facts, []byte(keys.EmptyFeeder.Start.Series)) {
@@ -55,7 +59,7 @@ func (l *firstLooks) recall(own keys.Series, key string, others []string, q *Que
 		}
 		if first := (keys.Series{Feeder: feeder, Meter: own.Meter}); l.has(first.Key()) {
 			isNew := func(other string) bool {
-				return keys.CompareIDs(other, feeder) > 0 && isRead(other) && !l.has(factOf(first, other, hadReadings))
+				return passedOver(feeder, other) || keys.CompareIDs(other, feeder) > 0 && isRead(other) && !l.has(factOf(first, other, hadReadings))
 			}
 			return slices.DeleteFunc(others, isNew), l.has(factOf(first, own.Feeder, hadSteps)), false
 		}
@@ -74,5 +78,5 @@ func (l *firstLooks) recall(own keys.Series, key string, others []string, q *Que
 			l.add(factOf(own, feeder, hadSteps))
 		}
 	}
-	return others, true, false
+	return slices.DeleteFunc(others, func(other string) bool { return passedOver(own.Feeder, other) }), true, false
 }

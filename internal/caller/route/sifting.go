@@ -70,7 +70,8 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 	others := s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}]
 	spec := s.scan.query.digest
 	// Readings with no feeder give way to those at the same times, whatever their values.
-	if own.Feeder == "" && !spec.HasUniqueIDs() {
+	// A unique id's may be sent again under either of two feeders while those are read, so both must go by one sighting.
+	if unique := spec.HasUniqueIDs(); own.Feeder == "" && !unique || unique && s.scan.query.admits(keys.Meter(feeder, own.Meter)) {
 		return len(others) == 0
 	}
 	for channel, course := range s.courses[own] {

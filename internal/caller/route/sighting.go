@@ -160,7 +160,7 @@ func (s *sightings) join(r *surveyRead, q *Query, sifted *sifting) {
 	case !slices.ContainsFunc(r.others, isLater):
 	case s.series+len(s.heeded) >= maxSighted:
 		s.full = true
-	case r.owed && sifted.mayGrow(r.meter, r.others):
+	case r.owed && (q.digest.HasUniqueIDs() || sifted.mayGrow(r.meter, r.others)):
 		if seen == nil {
 			seen = &sighting{tracks: map[track]extent{}}
 			s.of[strings.Clone(meter)] = seen

@@ -3,6 +3,8 @@ package route_test
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,12 +19,14 @@ import (
 // tenthOfDay is the time between the readings of a filing, which begin five before the day.
 const tenthOfDay = dayLength / 10 * second
 
-// refile changes meter 0's register. Each character stores a reading on that feeder, where - is none, or deletes it from feeder 1 if it is x. A + begins again.
+// refile changes meter 0's register. Each character stores a reading on that feeder, where - is none, or deletes it from feeder 1 if it is x. A v stores another channel there. A + begins again.
 func (w *world) refile(filing string) {
 	for line := range strings.SplitSeq(filing, "+") {
 		for i, feeder := range line {
 			switch at := int64(i-5) * tenthOfDay; feeder {
 			case ' ':
+			case 'v':
+				w.cluster.Load(keys.Series{Feeder: "1", Meter: "0", Channel: "v"}, []int64{at}, []float64{230})
 			case 'x':
 				w.cluster.Remove(func(row routetest.Row) bool { return row.Feeder == "1" && row.Time == at })
 			default:
@@ -32,10 +36,9 @@ func (w *world) refile(filing string) {
 	}
 }
 
-// growthWithChange asks for a day's growth by feeder again and again, with a change before each scan of meter 0 in turn.
+// eachGrowthWithChange asks for a day's growth by feeder again and again, with a change before each scan of meter 0 in turn.
 // Other meters lie between its feeders, so that feeder 9 is looked up after the first has been read.
-// It returns how many queries failed for a delete, and the first answer with more than the 10 that were used, in rows that are not excused.
-func growthWithChange(t *testing.T, ids declared.IDs, filed, change string, excused func(routetest.Summary) bool) (failed int, symptom error) {
+func eachGrowthWithChange(t *testing.T, ids declared.IDs, filed, change string, judge func(turn int, rows []routetest.Summary, err error)) {
 	t.Helper()
 	for turn, scans := 0, 1; scans > turn; turn++ {
 		w := newWorld(t, 1, 5)
@@ -61,11 +64,18 @@ func growthWithChange(t *testing.T, ids declared.IDs, filed, change string, excu
 			return w.honest(call)
 		}
 		rows, err := w.feedersIncrease(digest.EachFeeder, 1, nil, "", "1", "5", "6", "7", "9")
+		judge(turn, slices.DeleteFunc(rows, func(row routetest.Summary) bool {
+			return ids == declared.IDsUnique && row.Feeder == "6" && row.Sum == 40 // each of the other meters has the step of its move
+		}), err)
+	}
+}
+
+// growthWithChange returns how many such queries failed for a delete, and an answer with more than the 10 that were used, in rows that are not excused.
+func growthWithChange(t *testing.T, ids declared.IDs, filed, change string, excused func(routetest.Summary) bool) (failed int, symptom error) {
+	t.Helper()
+	eachGrowthWithChange(t, ids, filed, change, func(turn int, rows []routetest.Summary, err error) {
 		each, sum := map[string]float64{}, 0.0
 		for _, row := range rows {
-			if ids == declared.IDsUnique && row.Feeder == "6" && row.Sum == 40 {
-				continue // each of the other meters has the step of its move
-			}
 			if each[row.Feeder] = row.Sum; excused == nil || !excused(row) {
 				sum += row.Sum
 			}
@@ -76,10 +86,10 @@ func growthWithChange(t *testing.T, ids declared.IDs, filed, change string, excu
 			t.Fatal(err)
 		}
 		if sum > 10+1e-9 {
-			return failed, fmt.Errorf("with the change before scan %d, a growth of 10 is given as %v", turn, each)
+			symptom = fmt.Errorf("with the change before scan %d, a growth of 10 is given as %v", turn, each)
 		}
-	}
-	return failed, nil
+	})
+	return failed, symptom
 }
 
 func expectEachStepOnce(t *testing.T, filed, change string, excused func(routetest.Summary) bool) {
@@ -135,5 +145,34 @@ func TestADayThatIsFiledAnewIsEstimatedAmongMoreMetersThanAreRemembered(t *testi
 func TestAnIncreaseIsServedWhileAStayExpires(t *testing.T) {
 	for filed, change := range map[string]string{"     911199999999": "xxxxxxxxx", "91111111111111199": "xxx"} {
 		expectEachStepOnce(t, filed, change, nil)
+	}
+}
+
+// Nothing is deleted, so no step may be lost either.
+func TestWithUniqueIDsReadingsThatAreSentUnderAnotherFeederMeanwhileCountOnce(t *testing.T) {
+	for name, c := range map[string]struct{ filed, change string }{
+		"under the former feeder":   {"11111199999999999", "      11111111111"},
+		"under the one before that": {"11117799999999999", "      11111111111"},
+		"under one that lies amid":  {"77771199999999999", "      77777777777"},
+		"under a later feeder":      {"99999911111111111", "      99999999999"},
+		"under one that is listed":  {"77777777777777777", "99999999999999999"},
+		"under a new, earlier one":  {"99999999999999999", "11111111111111111"},
+		"under the next feeder":     {"9999999999999999111", "1111111111111111"},
+		"under two feeders at once": {"11111199999999999", "      11111777777"},
+		"beside its other channel":  {"v+99999999999999999", "11111111111111111"},
+		"a silence is filled":       {"1111111      9999", "       777777"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachGrowthWithChange(t, declared.IDsUnique, c.filed, c.change, func(turn int, rows []routetest.Summary, err error) {
+				sum := 0.0
+				for _, row := range rows {
+					sum += row.Sum
+				}
+				if err != nil || math.Abs(sum-10) > 1e-9 {
+					t.Errorf("with the change before scan %d, a growth of 10 is given as %v, %v", turn, sum, err)
+				}
+			})
+		})
 	}
 }

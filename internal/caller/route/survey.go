@@ -57,6 +57,8 @@ type survey struct {
 	known   Known
 	all     *Known
 	listed  bool
+	// promised are the keys of meters that later batches must have, whatever the listing says.
+	promised []string
 	// batch is in key order, and names has its keys. While entries is set, the directory is adding to feeders. Then sifting is set.
 	batch   []keys.Series
 	names   []string
@@ -155,6 +157,7 @@ func (s *survey) list() {
 	} else if !s.fillFromListing() {
 		return
 	}
+	s.addPromised()
 	wanted := make([]string, 0, len(s.batch))
 	for i, name := range s.batch {
 		if !s.crowded[name.Meter] {
@@ -321,16 +324,39 @@ func (s *survey) plan() {
 // decide sets which of a meter's other feeders are read with its own, and what that read goes by.
 func (s *survey) decide(r *surveyRead, key string, others []string, crowded bool, unlisted func(keys.Series) bool) {
 	name, unsure := r.meter, false
+	others = slices.DeleteFunc(others, func(feeder string) bool { return unlisted(keys.Series{Feeder: feeder, Meter: name.Meter}) })
 	if r.owed = true; !crowded && !s.known.counted && s.inDirectory(name) {
 		others, r.owed, unsure = s.looks.recall(name, key, others, s.query, s.sifting)
 	}
-	r.others = slices.DeleteFunc(others, func(feeder string) bool {
-		return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
-	})
-	if !crowded {
+	r.others = slices.DeleteFunc(others, func(feeder string) bool { return s.sifting.rulesOut(name, feeder) })
+	if s.promise(r); !crowded {
 		s.sightings.join(r, s.query, s.sifting)
 	}
 	r.forgotten = (unsure || s.sightings.full && !r.follows) && s.comesAgain(name)
+}
+
+// promise notes the later feeders to which a read may leave steps. The listing may have passed them before the meter came.
+func (s *survey) promise(r *surveyRead) {
+	if s.listing == nil || s.listed || !s.query.digest.HasUniqueIDs() {
+		return
+	}
+	for _, feeder := range r.others {
+		key := keys.Series{Feeder: feeder, Meter: r.meter.Meter}.Key()
+		if key > s.names[len(s.names)-1] && s.query.admits(keys.Under(key)) && len(s.promised) < maxSighted {
+			s.promised = append(s.promised, key)
+		}
+	}
+}
+
+func (s *survey) addPromised() {
+	s.promised = slices.DeleteFunc(s.promised, func(key string) bool {
+		at, found := slices.BinarySearch(s.names, key)
+		due := at < len(s.names) || s.listed
+		if due && !found {
+			s.batch, s.names = slices.Insert(s.batch, at, nameOf(key)), slices.Insert(s.names, at, key)
+		}
+		return due
+	})
 }
 
 // take removes the keys before end from the rest, and returns them.
