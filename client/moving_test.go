@@ -28,7 +28,9 @@ func (f *fake) beforeScans(meanwhile func(*protocol.ScanRequest)) (stop func()) 
 		mu.Lock()
 		defer mu.Unlock()
 		scan := routetest.Decode[protocol.ScanRequest](c.request)
-		meanwhile(scan)
+		if scan.ChangesSince == 0 { // or else it reads no points
+			meanwhile(scan)
+		}
 		return f.honest(c)
 	})
 	return func() {

@@ -35,6 +35,11 @@ type Pull struct {
 	// scanned has the marks to ask about again: those of the keys that are read, where the reader may have older points.
 	scanned []changes.Mark
 
+	// moves is set if it has the empty feeder and others. feeders are its keys, until filing has been noted for several.
+	moves   *pullMoves
+	feeders keys.Spans
+	filing  *filing
+
 	deletions, reads []keys.Selection
 	deletion         *keys.Selection
 	rows             *Reader
@@ -54,7 +59,14 @@ func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pul
 		return FailedPull(route.Invalid(err))
 	}
 	within := keys.Selection{From: of.From, To: of.To, Channels: slices.Compact(slices.Sorted(slices.Values(of.Channels)))}
-	return newPull(ctx, host, keys.Spans(Request(&of).Spans).Disjoint(), within, cursor)
+	spans := keys.Spans(Request(&of).Spans).Disjoint()
+	p := newPull(ctx, host, spans, within, cursor)
+	if of.HasManyFeeders() && of.From < of.To {
+		if p.feeders = spans; spans.Overlaps(keys.EmptyFeeder) {
+			p.moves = new(pullMoves)
+		}
+	}
+	return p
 }
 
 // FailedPull returns one that has only an error.
@@ -114,7 +126,7 @@ func (p *Pull) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report
 		}
 		return hear(mark, report)
 	}
-	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &route.Inquiry{Marks: marks, Heard: heard}}).Drain()
+	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Nested: p.rows != nil, Inquiry: &route.Inquiry{Marks: marks, Heard: heard}}).Drain()
 }
 
 // nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only
@@ -151,6 +163,9 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	if old.Index != 0 && len(p.reads) > readsBefore {
 		p.scanned = append(p.scanned, after)
 	}
+	if m := p.moves; m != nil && old.Span.Overlaps(keys.EmptyFeeder) {
+		m.marks, m.hadSome = append(m.marks, after), m.hadSome || old.Index > 0
+	}
 	if old.Index == 0 {
 		// A reader who stops halfway must still hear of the deletion of what it was given.
 		old = after
@@ -172,8 +187,55 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 	}
 	within := p.within
 	within.Span = mark.Span
-	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
+	for _, deletion := range report.Record.Deletions(within) {
+		p.deletions = append(p.deletions, p.moves.spare(deletion)...)
+	}
 	return nil
+}
+
+// passRun reports whether any of the read's current points are to be given.
+func (p *Pull) passRun() bool {
+	p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
+	if !p.rows.SharesIDs() {
+		p.moves, p.filing = nil, nil
+	}
+	if p.moves != nil && p.moves.pass(p.rows.Columns()) {
+		p.parts[0].after = p.parts[0].during
+	}
+	return len(p.rows.Columns().Times) > 0
+}
+
+// followMoves finds the deletions that go with the points which have been given under feeders.
+func (p *Pull) followMoves() (err error) {
+	var left []keys.Selection
+	if err = p.ask(p.moves.marks, func(mark changes.Mark, report *changes.Report) error {
+		within := p.within
+		within.Span = mark.Span
+		left = append(left, report.Record.DeletedSince(mark.Index, within)...)
+		return nil
+	}); err == nil {
+		p.deletions, err = p.moves.lateDeletions(left)
+	}
+	return err
+}
+
+// goOn takes the next step once all that was asked for has been given.
+func (p *Pull) goOn() {
+	switch m := p.moves; {
+	case p.feeders != nil:
+		of := route.Request{Spans: p.feeders, From: p.within.From, To: p.within.To, Channels: p.within.Channels}
+		p.filing, p.err = p.run.noteFiling(&of, p.feeders)
+		p.feeders = nil
+	case m != nil && m.bytes > 0 && len(p.ahead) == 0:
+		p.err = p.followMoves()
+	case len(p.ahead) > 0:
+		p.inquire()
+	case p.filing != nil:
+		_, p.err = p.filing.confirm()
+		p.filing = nil
+	default:
+		p.closed = true
+	}
 }
 
 func (p *Pull) finishParts(n int) {
@@ -194,20 +256,20 @@ func (p *Pull) Next() bool {
 			}
 		case len(p.reads) > 0:
 			p.rows, p.reads = p.run.read(route.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
+		case p.moves != nil && p.moves.bytes >= namedBytes:
+			p.err = p.followMoves()
 		case p.rows != nil && p.rows.Next():
-			p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
-			return true
+			if p.passRun() {
+				return true
+			}
 		case p.rows != nil:
 			p.rows, p.err = nil, p.rows.Err()
 		case len(p.scanned) > 0:
 			p.finishParts(len(p.parts))
 			p.scanned, p.err = nil, p.ask(p.scanned, p.hearAgain)
 		default:
-			if p.finishParts(len(p.parts)); len(p.ahead) == 0 {
-				p.closed = true
-			} else {
-				p.inquire()
-			}
+			p.finishParts(len(p.parts))
+			p.goOn()
 		}
 	}
 	return false
@@ -215,7 +277,7 @@ func (p *Pull) Next() bool {
 
 // ofReadings leaves out the channels that hold exchanges, which no pull gives. It returns nil if there are no others.
 func ofReadings(deletion *keys.Selection) *keys.Selection {
-	if span := deletion.Span; keys.HoldsExchanges(span.Start.Series) && span.End.Series == span.Start.Series+"\x00" {
+	if span := deletion.Span; keys.HoldsExchanges(span.Start.Series) && isOneSeries(span) {
 		return nil
 	}
 	if slices.ContainsFunc(deletion.Channels, keys.IsExchangeChannel) {

@@ -59,6 +59,7 @@ func (s *source) confirmFiling() (err error) {
 		return nil
 	}
 	s.filing.leaveOut(spansOf(s.rows.Gaps()))
+	s.filing.heedsCopies = s.rows.Forgot() && s.rows.HasUniqueIDs()
 	s.doubted, err = s.filing.confirm()
 	return err
 }

@@ -16,8 +16,10 @@ import (
 // errRefiled ends a read that may have missed a refiled reading, or had it twice.
 var errRefiled = fmt.Errorf("%w: readings were filed under another feeder during the query, so it cannot be sure of giving each once; ask again", route.ErrUnavailable)
 
-// maxArrivals bounds the places in which refiled readings are sought. Past it, some are taken to be there.
-const maxArrivals = 1 << 16
+// maxCounterparts bounds the places in which refiled readings are sought. Past it, some are taken to be there.
+const maxCounterparts = 1 << 16
+
+var allPoints = keys.Space(keys.SpacePoints)
 
 // filing is how far the ranges of some feeders had come before a read.
 type filing struct {
@@ -26,6 +28,8 @@ type filing struct {
 	within  keys.Selection
 	feeders keys.Spans
 	partial bool
+	// heedsCopies is for a read that is upset even if nothing is deleted.
+	heedsCopies bool
 	// marks have no Index for the keys that gave no answer.
 	marks []changes.Mark
 }
@@ -111,43 +115,46 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 		within.Span = mark.Span.Intersect(keys.NamedFeeders)
 		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
 	})
-	if err != nil || len(removed) == 0 {
-		return down, err
+	// Any other keys are of a feeder that a meter has come to since.
+	_, others := f.spans().Divide([]keys.Span{allPoints})
+	arrived := slices.Clone(written)
+	for _, span := range others {
+		arrived = append(arrived, keys.All(span))
 	}
-	arrivals, known := f.arrivals(removed, written)
-	if !known {
-		return down, errRefiled
+	if err == nil && (f.areAlsoIn(removed, arrived) || f.heedsCopies && f.areAlsoIn(written, []keys.Selection{keys.All(allPoints)})) {
+		err = errRefiled
 	}
-	if len(arrivals) == 0 {
-		return down, nil
-	}
-	rows := f.run.read(route.Request{Selections: arrivals, From: f.within.From, To: f.within.To})
-	defer rows.Close()
-	if rows.Next() || rows.Err() != nil {
-		return down, errRefiled
-	}
-	return down, nil
+	return down, err
 }
 
-// arrivals returns where removed readings may have been written instead, unless the directory cannot tell.
-func (f *filing) arrivals(removed, written []keys.Selection) (places []keys.Selection, known bool) {
-	// Any other keys are of a feeder that a meter has come to since.
-	_, others := f.spans().Divide([]keys.Span{keys.Space(keys.SpacePoints)})
-	for _, span := range others {
-		written = append(written, keys.All(span))
+// areAlsoIn reports whether the meters, channels and times of some selections may have points on another feeder, within others.
+func (f *filing) areAlsoIn(some, others []keys.Selection) bool {
+	if len(some) == 0 {
+		return false
 	}
-	known = f.run.eachMeter(entriesOf(removed), func(names []keys.Series, _ bool) bool {
+	places, known := f.counterparts(some, others)
+	if !known || len(places) == 0 {
+		return !known
+	}
+	rows := f.run.read(route.Request{Selections: places, From: f.within.From, To: f.within.To})
+	defer rows.Close()
+	return rows.Next() || rows.Err() != nil
+}
+
+// counterparts returns where to look for those, unless the directory cannot tell.
+func (f *filing) counterparts(some, others []keys.Selection) (places []keys.Selection, known bool) {
+	known = f.run.eachMeter(entriesOf(some), func(names []keys.Series, _ bool) bool {
 		on := keysWithin(names, f.feeders)
 		for _, from := range on {
-			for _, gone := range partsIn(removed, keys.All(keys.Under(from))) {
+			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
 				for _, to := range on {
-					if gone.Span = keys.Under(to); to != from {
-						places = append(places, partsIn(written, gone)...)
+					if part.Span = keys.Under(to); to != from {
+						places = append(places, partsIn(others, part)...)
 					}
 				}
 			}
 		}
-		return len(places) <= maxArrivals
+		return len(places) <= maxCounterparts
 	})
 	return places, known
 }

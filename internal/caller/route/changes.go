@@ -1,7 +1,6 @@
 package route
 
 import (
-	"fmt"
 	"sort"
 
 	"meterline/internal/cluster/changes"
@@ -24,13 +23,9 @@ func (q *Query) inquire(inquiry *Inquiry) {
 	q.inquiry, q.spans, q.draining = inquiry, union(spans), true // its frames have no blocks
 	q.all = &cursor{scan: newScan(q, q.selection, nil, spans...)}
 	q.all.scan.admit = func(f *frame) bool {
-		mark, report := inquiry.markAt(f.selection.Span.Start), new(changes.Report)
+		mark := inquiry.markAt(f.selection.Span.Start)
 		mark.Span = f.selection.Span
-		if _, err := report.UnmarshalMsg(f.body); err != nil {
-			q.fail(fmt.Errorf("%w: cannot decode the changes of %s: %w", ErrUnavailable, mark.Span, err))
-		} else {
-			q.fail(inquiry.Heard(mark, report))
-		}
+		q.fail(inquiry.Heard(mark, f.report))
 		return q.err == nil
 	}
 }

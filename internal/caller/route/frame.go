@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
@@ -21,6 +22,8 @@ type frame struct {
 	body   []byte
 	// entries is what a digest's Steps have made of it.
 	entries []byte
+	// report is the body of an inquiry's frame.
+	report *changes.Report
 	// selection is the query's, narrowed to the keys that this frame answers for.
 	selection keys.Selection
 	// tight means that check found no block to pass over, as is usual.
@@ -110,6 +113,12 @@ func (f *frame) check(spec *digest.Spec) error {
 		f.even = false
 	}
 	_, _, err := f.checkBlocks()
+	return err
+}
+
+func (f *frame) readReport() error {
+	f.report = new(changes.Report)
+	_, err := f.report.UnmarshalMsg(f.body)
 	return err
 }
 

@@ -484,7 +484,11 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 	} else {
 		f.selection = l.selection
 		f.selection.Span = covered.Intersect(span)
-		if !l.env.draining {
+		if l.env.inquiry != nil {
+			if err := f.readReport(); err != nil {
+				return err
+			}
+		} else if !l.env.draining {
 			if err := f.check(l.digest); err != nil {
 				return err
 			}

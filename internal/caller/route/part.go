@@ -144,6 +144,9 @@ func (q *Query) HasUniqueIDs() bool { return q.idRule.ids == declared.IDsUnique 
 // SharesIDs reports whether an id on several feeders may be one meter, by the frames so far.
 func (q *Query) SharesIDs() bool { return q.idRule.shares() }
 
+// Forgot reports whether an increase has had too many meters to keep all of their reads in step with each other.
+func (q *Query) Forgot() bool { return q.forgot }
+
 // FollowsMeters reports whether a digest's series goes on from one feeder to the next.
 func (q *Query) FollowsMeters() bool { return q.byMeter && q.idRule.joins() }
 

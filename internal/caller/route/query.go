@@ -100,6 +100,8 @@ type Query struct {
 	hasStepped bool
 	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
 	unsurveyed *digest.Spec
+	// forgot says that it has had more meters than it can remember.
+	forgot bool
 	// record is the current one of a digest that Next reads. lastName is that of the one before, once one has been listed.
 	record     *Part
 	lastName   keys.Series

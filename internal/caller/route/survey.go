@@ -332,6 +332,7 @@ func (s *survey) decide(r *surveyRead, key string, others []string, crowded bool
 	if s.promise(r); !crowded {
 		s.sightings.join(r, s.query, s.sifting)
 	}
+	s.query.forgot = s.query.forgot || unsure && len(s.query.gaps) == 0 || s.sightings.full
 	r.forgotten = (unsure || s.sightings.full && !r.follows) && s.comesAgain(name)
 }
 

@@ -90,7 +90,7 @@ var turnBugs = []plantedBug{
 		new: "case !BUG && w.moved:", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
 	},
 	{
-		name: "give a reading again that moves during a query", file: "caller/route/given.go", old: "at); !repeats {",
+		name: "give a reading again that moves during a query", file: "caller/route/seen.go", old: "at); !repeats {",
 		new: "at); BUG || !repeats {", seeds: joiningSeeds,
 	},
 	{

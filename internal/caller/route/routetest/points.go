@@ -260,7 +260,7 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	return append(frames, append(Encode(&last), body...))
 }
 
-// changes reports each removed point, by its place among them. It has no model of the boxes that were written.
+// changes reports each removed point, by its place among them. It counts everything as written.
 func (c *Cluster) changes(addr string, request *protocol.ScanRequest) [][]byte {
 	frames := c.scan(addr, request)
 	var head protocol.ScanFrame
@@ -268,6 +268,7 @@ func (c *Cluster) changes(addr string, request *protocol.ScanRequest) [][]byte {
 		return frames
 	}
 	report := changes.Report{Index: max(c.lastRemoval(), 1)}
+	report.Record.Written = []changes.Box{{First: string(rune(keys.SpacePoints)), Last: string(rune(keys.SpacePoints)), Oldest: keys.MinTime, Newest: keys.MaxTime, Index: report.Index}}
 	for i, row := range c.removed {
 		if index := uint64(i + 2); index > request.ChangesSince {
 			report.Record.Removed = append(report.Record.Removed, changes.Removal{Selection: keys.Selection{Span: row.Span(), From: row.Time, To: row.Time + 1}, Index: index})
