@@ -12,7 +12,6 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
-	"meterline/internal/cluster"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
