@@ -298,15 +298,63 @@ func TestOrdinaryWritesAndDeletesFailNoIncrease(t *testing.T) {
 	must(t, err)
 }
 
+// Before every scan that reads values, another meter's readings get their feeder.
+func TestTotalsAndGroupsAreServedWhileReadingsKeepGettingTheirFeeders(t *testing.T) {
+	const meters = 1000
+	every := plan.Bucket{Every: 10 * time.Minute}
+	sum := []plan.Group{{Measures: []plan.Measure{{Op: plan.Sum, Of: plan.Figure(plan.FigureSum)}}}}
+	for name, c := range map[string]struct {
+		plan.Plan
+		figure int
+		each   float64
+	}{
+		"a total":               {plan.Plan{Source: plan.Loads, Bucket: every}, plan.FigureCount, 1},
+		"a total by feeder":     {plan.Plan{Source: plan.Loads, Per: plan.PerFeeder, Bucket: every}, plan.FigureCount, 1},
+		"an increase":           {plan.Plan{Source: plan.Increases, Bucket: every}, plan.FigureSum, 10},
+		"an increase by feeder": {plan.Plan{Source: plan.Increases, Per: plan.PerFeeder, Bucket: every}, plan.FigureSum, 10},
+		"an increase by meter":  {plan.Plan{Source: plan.Increases, Per: plan.PerMeter, Bucket: every}, plan.FigureSum, 10},
+		"a sum of those":        {plan.Plan{Source: plan.Increases, Per: plan.PerMeter, Bucket: every, Groups: sum}, 0, 10},
+		"a count of readings":   {plan.Plan{Groups: []plan.Group{{Measures: []plan.Measure{{Op: plan.Count}}}}}, 0, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, db := start(t, 5)
+			f.Split(keys.EmptyFeeder.End)
+			for meter := range meters {
+				f.register("", fmt.Sprint(meter))
+			}
+			moves := 0
+			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+				if kind := digest.KindOf(scan.Digest); kind == 0 || kind == digest.Totals || kind == digest.Stepped {
+					f.register(fmt.Sprint(8+moves%2), fmt.Sprint(moves*997%meters))
+					moves++
+				}
+			})
+			c.Select = plan.Select{All: true, From: minute(0).UnixNano(), To: minute(10).UnixNano()}
+			rows, _, err := runPlan(t, db, &c.Plan)
+			must(t, err)
+			got := 0.0
+			for i, row := range rows {
+				if got += row.Figures[c.figure]; i > 0 && row.Key() <= rows[i-1].Key() {
+					t.Errorf("%v follows %v", row, rows[i-1])
+				}
+			}
+			if stop(); got != c.each*meters || moves >= meters {
+				t.Errorf("got %v for %v, beside %d moves", got, c.each*meters, moves)
+			}
+		})
+	}
+}
+
 func TestATotalThatIsOvertakenEveryTimeFailsOrGoesWithoutTheEmptyFeeder(t *testing.T) {
 	for _, partial := range []bool{false, true} {
 		f, c := start(t, 5)
-		for meter := range 20 {
-			f.put("", fmt.Sprint(meter), "kw", 0, 1)
+		for channel := range 200 {
+			f.put("", "1", fmt.Sprint(channel), 0, 1)
 		}
 		replaced := 0
-		f.beforeTotalsOf(nine, func() {
-			f.put("9", fmt.Sprint(replaced), "kw", 0, 1)
+		f.put("9", "1", "kw", 0, 1)
+		f.beforeTotalsOf(keys.Meter("9", "1"), func() {
+			f.put("9", "1", fmt.Sprint(replaced), 0, 1)
 			replaced++
 		})
 		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true})

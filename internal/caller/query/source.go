@@ -49,6 +49,8 @@ type source struct {
 	fleet *fleet
 	// untrusted says that no later read is to rely on the directory.
 	untrusted bool
+	// banded says that it is a band of a total, or has tried those.
+	banded bool
 	// mayYield says that the first read may end with route.ErrManyMeters, and manyMeters that it has.
 	mayYield, manyMeters bool
 	// charged is the memory that it has taken beyond heldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
@@ -113,6 +115,7 @@ func (s *source) allAsGaps(cause error) (gaps []route.Gap) {
 // begin starts the first read.
 func (s *source) begin() {
 	if s.read(); s.rows == nil {
+		s.stopped = s.run.ctx.Err
 		return
 	}
 	watched, known := s.rows.Watched()
@@ -204,6 +207,8 @@ func (s *source) mayReadAgain(err error) bool {
 	switch s.untrusted = s.untrusted || s.distrusts(err); {
 	case errors.Is(err, route.ErrManyMeters):
 		s.manyMeters = true
+	case s.wantsBands(err) && s.readInBands():
+		return false
 	case errors.Is(err, errRefiled) && !s.streaming && s.reads < maxReads:
 		s.ready = nil
 		return true
@@ -215,6 +220,12 @@ func (s *source) mayReadAgain(err error) bool {
 	}
 	s.ready, s.request.Mended = nil, s.request.Mended || !errors.Is(err, errMeterMoved) && !s.distrusts(err)
 	return true
+}
+
+// wantsBands reports whether a total has been overtaken twice, the last time by readings that got their feeders.
+func (s *source) wantsBands(err error) bool {
+	overtaken := errors.Is(err, route.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
+	return overtaken && s.reads > 1 && !s.streaming && !s.banded && len(s.request.Meters) == 0 && digest.KindOf(s.request.Digest) == digest.Totals
 }
 
 func (s *source) next() bool {
@@ -245,15 +256,20 @@ func (s *source) holdBack() (ended bool) {
 		return true
 	}
 	for held := 0; s.rows.Next(); {
-		c, d := *s.columns(), *s.digested()
-		c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
-		s.ready = append(s.ready, piece{c, d})
-		held += pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
+		run, bytes := s.copy()
+		s.ready, held = append(s.ready, run), held+bytes
 		if s.streaming = held > heldBytes && s.mayStream(); s.streaming {
 			return false
 		}
 	}
 	return true
+}
+
+// copy returns the current run for keeping, and the memory that it takes.
+func (s *source) copy() (run piece, bytes int) {
+	c, d := *s.columns(), *s.digested()
+	c.Times, c.Values, d.Rows, d.Loads = slices.Clone(c.Times), slices.Clone(c.Values), slices.Clone(d.Rows), slices.Clone(d.Loads)
+	return piece{c, d}, pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
 }
 
 // mayStream ends the read instead, while that can still be made again, if a move is likely to fail it and would not fail the next.

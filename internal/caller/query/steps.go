@@ -48,7 +48,7 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 			return all, false
 		}
 		return s.source.run.findMeters(request)
-	case p.Source == plan.Latest && request.Mended:
+	case request.Mended && (p.Source == plan.Latest || p.Source == plan.Readings && s.source.reads > 2):
 		return all, false // keepers cannot know which readings have been given with no feeder
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
 		return all, false
@@ -131,13 +131,26 @@ func (s *steps) fetch() {
 	}
 }
 
+// takeReady begins the steps anew, with a source that holds all of its rows.
+func (s *steps) takeReady() error {
+	s.merger, s.retake = plan.NewMerger(s.plan, *s.steps, digest.SeriesSet{All: true}, false), nil
+	err := s.addReady()
+	s.merger.Finish()
+	return err
+}
+
 // takeSums gives the merger all the rows of a fleet that has to add them up first. That ends the read.
 func (s *steps) takeSums() error {
 	src := s.source
 	if src.fleet == nil || src.fleet.steps != nil {
 		return nil
 	}
-	for src.fleet.finish(); len(src.ready) > 0; src.ready = src.ready[1:] {
+	src.fleet.finish()
+	return s.addReady()
+}
+
+func (s *steps) addReady() error {
+	for src := s.source; len(src.ready) > 0; src.ready = src.ready[1:] {
 		d := &src.ready[0].digested
 		if err := s.merger.AddBuckets(d.Series, nil, d.Loads); err != nil {
 			return err
