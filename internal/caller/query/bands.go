@@ -9,7 +9,7 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// A total stands only if no reading got its feeder while it was read, and that can go on for hours. But it is a sum over meters.
+// A total stands only if no reading got or changed its feeder while it was read, and that can go on for hours. But it is a sum over meters.
 // So one that keeps being overtaken is made a band of meter ids at a time, each on all of its feeders and with a watch of its own.
 // A band that is overtaken is cut into narrower ones, which take less time and have fewer meters to move.
 
@@ -84,19 +84,21 @@ func (b *bands) add(of band) error {
 	}
 }
 
-// survey returns a band's keys on the total's feeders, and some ids that part its meters with no feeder from each other.
+// survey returns a band's keys on the total's feeders, and some ids that part those of its meters which have had no feeder, or several.
 func (b *bands) survey(of band) (spans keys.Spans, cuts []string, err error) {
 	rows := b.run.read(route.Request{Spans: []keys.Span{of.under(directory.Start.Series)}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Meters}})
-	feeders, unnamed, stride := map[string]bool{"": true}, 0, 1
+	feeders, movers, stride := map[string]bool{"": true}, 0, 1
+	var meter, mover string
 	for rows.Next() {
 		entry := rows.Digested() // its two ids are the other way round
-		if feeders[entry.Meter] = true; entry.Meter != "" {
+		moves := entry.Meter == "" || entry.Feeder == meter
+		if feeders[entry.Meter], meter = true, entry.Feeder; !moves || meter == mover {
 			continue
 		}
-		if unnamed > 0 && unnamed%stride == 0 {
-			cuts = append(cuts, string(keys.AppendID(nil, entry.Feeder)))
+		if mover = meter; movers > 0 && movers%stride == 0 {
+			cuts = append(cuts, string(keys.AppendID(nil, meter)))
 		}
-		if unnamed++; len(cuts) == maxBandCuts {
+		if movers++; len(cuts) == maxBandCuts {
 			for i := range len(cuts) / 2 {
 				cuts[i] = cuts[2*i+1]
 			}

@@ -32,6 +32,9 @@ type filing struct {
 	heedsCopies bool
 	// marks have no Index for the keys that gave no answer.
 	marks []changes.Mark
+	// written is what earlier confirmations have found. followed has the keys of meters whose refiling until now does no harm.
+	written  []keys.Selection
+	followed digest.SeriesSet
 }
 
 // noteFiling is for a read of some spans, which have all that a request's feeders hold of its meters.
@@ -106,25 +109,35 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	for i := range since {
 		since[i].Index = max(since[i].Index, 1)
 	}
-	var removed, written []keys.Selection
+	var removed []keys.Selection
+	f.marks = nil
 	down, err = f.ask(since, f.partial, func(mark changes.Mark, report *changes.Report) {
 		within := f.within
 		within.Span = mark.Span
-		written = append(written, report.Record.WrittenSince(mark.Index, within)...)
+		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
+		f.written = append(f.written, report.Record.WrittenSince(mark.Index, within)...)
 		// The read's own watch sees to what leaves the empty feeder.
 		within.Span = mark.Span.Intersect(keys.NamedFeeders)
 		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
 	})
 	// Any other keys are of a feeder that a meter has come to since.
 	_, others := f.spans().Divide([]keys.Span{allPoints})
-	arrived := slices.Clone(written)
+	arrived := slices.Clone(f.written)
 	for _, span := range others {
 		arrived = append(arrived, keys.All(span))
 	}
-	if err == nil && (f.areAlsoIn(removed, arrived) || f.heedsCopies && f.areAlsoIn(written, []keys.Selection{keys.All(allPoints)})) {
+	if err == nil && (f.areAlsoIn(removed, arrived) || f.heedsCopies && f.areAlsoIn(f.written, []keys.Selection{keys.All(allPoints)})) {
 		err = errRefiled
 	}
 	return down, err
+}
+
+// confirmAllBut is for the middle of a read that is not partial, and has yet to begin on some meters' keys.
+func (f *filing) confirmAllBut(unread digest.SeriesSet) error {
+	f.followed = unread
+	_, err := f.confirm()
+	f.followed = digest.SeriesSet{}
+	return err
 }
 
 // areAlsoIn reports whether the meters, channels and times of some selections may have points on another feeder, within others.
@@ -148,7 +161,7 @@ func (f *filing) counterparts(some, others []keys.Selection) (places []keys.Sele
 		for _, from := range on {
 			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
 				for _, to := range on {
-					if part.Span = keys.Under(to); to != from {
+					if part.Span = keys.Under(to); to != from && (!f.followed.Has(from) || !f.followed.Has(to)) {
 						places = append(places, partsIn(others, part)...)
 					}
 				}

@@ -44,6 +44,9 @@ func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
 	if err == nil {
 		err = f.mend()
 	}
+	if err == nil && len(f.takenBack) > 0 && f.filing != nil {
+		err = f.filing.confirmAllBut(f.named)
+	}
 	if err == nil && f.steps != nil {
 		err = f.redoSteps()
 	}

@@ -222,9 +222,9 @@ func (s *source) mayReadAgain(err error) bool {
 	return true
 }
 
-// wantsBands reports whether a total has been overtaken twice, the last time by readings that got their feeders.
+// wantsBands reports whether a total has been overtaken twice, the last time by readings that got or changed their feeders.
 func (s *source) wantsBands(err error) bool {
-	overtaken := errors.Is(err, route.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
+	overtaken := errors.Is(err, errRefiled) || errors.Is(err, route.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
 	return overtaken && s.reads > 1 && !s.streaming && !s.banded && len(s.request.Meters) == 0 && digest.KindOf(s.request.Digest) == digest.Totals
 }
 

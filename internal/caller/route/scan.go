@@ -115,7 +115,7 @@ func (s *scan) begun() []*leg {
 }
 
 func (s *scan) widest() int {
-	if s.digest == nil || legsAhead+s.wider+widenBy <= mostAhead {
+	if s.digest == nil && s.query.inquiry == nil || legsAhead+s.wider+widenBy <= mostAhead {
 		return mostAhead
 	}
 	r := s.query.router

@@ -33,7 +33,7 @@ func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func
 			return false
 		}
 		scan := routetest.Decode[protocol.ScanRequest](call.Request)
-		detained := late.Overlaps(scan.Selection.Span) && slices.Contains(kindsWithValues, digest.KindOf(scan.Digest))
+		detained := scan.ChangesSince == 0 && late.Overlaps(scan.Selection.Span) && slices.Contains(kindsWithValues, digest.KindOf(scan.Digest))
 		held = held || detained
 		return detained
 	}

@@ -55,7 +55,7 @@ func describeSelection(s *plan.Select) (text string) {
 	list("feeder", algebra.Map(s.Feeders, func(span plan.FeederSpan) string { return span.First }))
 	list("meter", s.Meters)
 	if len(s.Near) > 0 {
-		text += ", if it has had a meter of the condition"
+		text += " of the condition's meters"
 	}
 	list("channel", s.Channels)
 	if s.From != keys.MinTime {
