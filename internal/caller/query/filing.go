@@ -32,9 +32,10 @@ type filing struct {
 	heedsCopies bool
 	// marks have no Index for the keys that gave no answer.
 	marks []changes.Mark
-	// written is what earlier confirmations have found. followed has the keys of meters whose refiling until now does no harm.
-	written  []keys.Selection
-	followed digest.SeriesSet
+	// written is what earlier confirmations have found.
+	written []keys.Selection
+	// harmless, if set, says that a refiling among a meter's keys cannot upset the read.
+	harmless func(on []string) bool
 }
 
 // noteFiling is for a read of some spans, which have all that a request's feeders hold of its meters.
@@ -103,7 +104,7 @@ func (f *filing) leaveOutSilent() {
 	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 })
 }
 
-// confirm fails with errRefiled if a reading may have been refiled since. For a partial answer, it returns the keys that cannot tell.
+// confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm() (down []route.Gap, err error) {
 	since := slices.Clone(f.marks)
 	for i := range since {
@@ -132,14 +133,6 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	return down, err
 }
 
-// confirmAllBut is for the middle of a read that is not partial, and has yet to begin on some meters' keys.
-func (f *filing) confirmAllBut(unread digest.SeriesSet) error {
-	f.followed = unread
-	_, err := f.confirm()
-	f.followed = digest.SeriesSet{}
-	return err
-}
-
 // areAlsoIn reports whether the meters, channels and times of some selections may have points on another feeder, within others.
 func (f *filing) areAlsoIn(some, others []keys.Selection) bool {
 	if len(some) == 0 {
@@ -158,10 +151,13 @@ func (f *filing) areAlsoIn(some, others []keys.Selection) bool {
 func (f *filing) counterparts(some, others []keys.Selection) (places []keys.Selection, known bool) {
 	known = f.run.eachMeter(entriesOf(some), func(names []keys.Series, _ bool) bool {
 		on := keysWithin(names, f.feeders)
+		if f.harmless != nil && f.harmless(on) {
+			return true
+		}
 		for _, from := range on {
 			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
 				for _, to := range on {
-					if part.Span = keys.Under(to); to != from && (!f.followed.Has(from) || !f.followed.Has(to)) {
+					if part.Span = keys.Under(to); to != from {
 						places = append(places, partsIn(others, part)...)
 					}
 				}

@@ -44,9 +44,6 @@ func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
 	if err == nil {
 		err = f.mend()
 	}
-	if err == nil && len(f.takenBack) > 0 && f.filing != nil {
-		err = f.filing.confirmAllBut(f.named)
-	}
 	if err == nil && f.steps != nil {
 		err = f.redoSteps()
 	}
@@ -163,9 +160,10 @@ func (f *fleet) mend() (err error) {
 		// A meter that was named earlier may have been filed anew since the sweep, and is followed there.
 		followed := slices.DeleteFunc(keysOfMetersWith(now.Keys, f.named.Has), f.relied.Has)
 		f.name(listed.Keys, leaving, followed)
+		sweepConfirmed := len(f.takenBack) > 0
 		spans := f.takeBack(leaving)
-		if len(spans) == 0 {
-			return nil
+		if err := f.confirmSoFar(sweepConfirmed); err != nil || len(spans) == 0 {
+			return err
 		}
 		if listed.Keys, err = f.list(spans, digest.SeriesSet{All: true}); err != nil {
 			return err
@@ -174,6 +172,21 @@ func (f *fleet) mend() (err error) {
 			return listed.Has(key) || len(spans.Near(keys.Under(key))) > 0 && !f.aside.Has(key)
 		}
 	}
+}
+
+// confirmSoFar passes over the refilings of meters that have been named since, and have yet to be read.
+// Once the sweep has been confirmed, those of unnamed meters can do no harm either.
+func (f *fleet) confirmSoFar(sweepConfirmed bool) error {
+	if f.filing == nil || len(f.takenBack) == 0 {
+		return nil
+	}
+	unnamed := func(on []string) bool { return !slices.ContainsFunc(on, f.named.Has) }
+	f.filing.harmless = func(on []string) bool {
+		return sweepConfirmed && unnamed(on) || !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) })
+	}
+	_, err := f.filing.confirm()
+	f.filing.harmless = unnamed
+	return err
 }
 
 // takeBack removes some meters from the sweep, with all else in their stretches. It returns the keys that were still in it.

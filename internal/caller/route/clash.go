@@ -30,8 +30,9 @@ func (m *meterRead) passClash() bool {
 	switch {
 	case !clashes(m.cursors[lead+1:], m.cursors[lead], 0):
 		return true
-	case m.changed || m.clash == nil || *m.clash != met:
-		m.clash = new(met)
+	case m.changed || m.clash == nil || *m.clash != met || !m.clashProbed:
+		// The values may have been read before the probes ended, so those must have been made once already.
+		m.clash, m.clashProbed = new(met), m.clash != nil && *m.clash == met
 		m.spoil()
 		return false
 	}

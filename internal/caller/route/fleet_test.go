@@ -54,11 +54,15 @@ func (h *engineHost) Advance(op route.Operation) {
 	}
 }
 
-func (w *world) runPlan(p plan.Plan) (rows []naive.Row, spent engine.Explanation) {
-	w.t.Helper()
+func (w *world) startPlan(p plan.Plan) *engine.Answer {
 	h := &engineHost{task: &task{world: w}}
 	h.read = func() bool { h.awake = true; return false }
-	answer := engine.Run(context.Background(), h, &p)
+	return engine.Run(context.Background(), h, &p)
+}
+
+func (w *world) runPlan(p plan.Plan) (rows []naive.Row, spent engine.Explanation) {
+	w.t.Helper()
+	answer := w.startPlan(p)
 	for answer.Next() {
 		rows = naive.Append(rows, answer.Rows())
 	}
@@ -138,7 +142,8 @@ func TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork(t *testing.T) {
 		if got := sumOfFigure(rows, job.figure); math.Abs(got-job.want) > 1e-6 {
 			t.Errorf("%s: the rows add up to %v, want %v", job.name, got, job.want)
 		}
-		if trips > 2*job.passes*ranges/nodes || w.mostHeld > 4<<20 {
+		const inquiries = 2 // of each range, whether readings have been refiled
+		if trips > (2*job.passes+inquiries)*ranges/nodes || w.mostHeld > 4<<20 {
 			t.Errorf("%s took %d round trips, and held %d bytes", job.name, trips, w.mostHeld)
 		}
 	}

@@ -230,3 +230,39 @@ func TestStepsTakeEachRowOfAFleetsTotalWhole(t *testing.T) {
 		}
 	})
 }
+
+// Other meters lie between the two feeders, so that the second is looked up after the first has been read.
+func TestARefiledDayCountsOnceAmongMoreMetersThanAreRemembered(t *testing.T) {
+	route.SetFirstLookBytes(t, 0)
+	route.SetKnownPerBatch(t, 1)
+	for _, c := range []struct {
+		ids           declared.IDs
+		filed, change string
+	}{
+		{declared.IDsUndeclared, "11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999"},
+		{declared.IDsUnique, "11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999"},
+		{declared.IDsUnique, "99999999999999999", "11111111111111111"},
+	} {
+		for turn, scans := 0, 1; scans > turn; turn++ {
+			w := newWorld(t, 1, 5)
+			w.cluster.FrameBytes, w.cluster.IDs = 1<<16, c.ids
+			w.refile(c.filed)
+			w.cluster.Load(keys.Series{Feeder: "9", Meter: "0", Channel: "v"}, []int64{-dayLength * second}, []float64{230})
+			for meter := range 2100 {
+				w.loadHours("5", fmt.Sprint(1+meter), 1, 2, steadily)
+			}
+			scans = 0
+			w.serve = func(call *route.Call) reply {
+				if kindOf(call) != 0 {
+					if scans++; scans == turn+1 {
+						w.refile(c.change)
+					}
+				}
+				return w.honest(call)
+			}
+			if rows, _ := w.runPlan(ofTheDay(plan.Increases, plan.PerMeter)); math.Abs(sumOfFigure(rows, plan.FigureSum)-10) > 1e-9 {
+				t.Errorf("%+v, before scan %d: a growth of 10 is given as %v", c, turn, rows)
+			}
+		}
+	}
+}

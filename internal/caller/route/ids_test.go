@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -41,5 +42,30 @@ func TestNoPointIsDroppedWhileTheRangesRulesDiffer(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The empty feeder's second range has yet to hear of the declaration, and tells of an old move.
+func TestAMetersRowsComeOnceWhileIDsPerFeederAreSpread(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for _, channel := range []string{"a", "b", "c"} {
+		w.cluster.Load(keys.Series{Meter: "1", Channel: channel}, []int64{1, 2}, []float64{1, 2})
+		w.cluster.Load(keys.Series{Feeder: "7", Meter: "1", Channel: channel}, []int64{3}, []float64{3})
+	}
+	untold := keys.Span{Start: keys.Series{Meter: "1", Channel: "c"}.Span().Start, End: keys.EmptyFeeder.End}
+	w.cluster.Split(untold.Start)
+	w.cluster.Split(untold.End)
+	w.cluster.Remove(func(row routetest.Row) bool { return row.Channel == "c" && row.Time == 1 })
+	w.cluster.IDsAt = func(key keys.Key) declared.IDs {
+		if untold.Contains(key) {
+			return declared.IDsUndeclared
+		}
+		return declared.IDsPerFeeder
+	}
+	request := meters("1")
+	request.Digest = &digest.Spec{Kind: digest.Latest}
+	k := w.startQuery(request)
+	if w.run(); k.op.Err() != nil || len(k.rows) != 6 {
+		t.Errorf("got %v and %v", k.rows, k.op.Err())
 	}
 }

@@ -279,7 +279,7 @@ func (m *meterRead) next(out *Columns) progress {
 	state, q := m.fill(), m.query
 	switch {
 	case state == waiting:
-	case q.last != nil && q.idRule.apart && q.idRule.shares():
+	case q.last != nil && q.idRule.apart && q.idRule.shares() || len(m.lasts.list) > 0:
 		return m.nextOfLasts(out)
 	case state == finished:
 	case q.digest != nil && !q.idRule.joins():
@@ -287,6 +287,7 @@ func (m *meterRead) next(out *Columns) progress {
 			q.fail(errIDsChanged)
 			return waiting
 		}
+		m.gaveParts = true
 		merge(m.cursors[:1], everyPoint, ofNothing, out) // each feeder has rows of its own
 	case m.settlesClashes() && !m.passClash():
 		return waiting

@@ -26,9 +26,9 @@ type rereading struct {
 	inquired map[feederIn]uint64
 	inquiry  *scan
 	// clash, if set, has probes on the feeders that are not read. clashesMarked says that a partial answer has a gap for them.
-	clash         *clash
-	probes        []*scan
-	clashesMarked bool
+	clash                      *clash
+	probes                     []*scan
+	clashProbed, clashesMarked bool
 	// stale means that they are to be made again, and changed that a named feeder has had news.
 	stale, changed bool
 	// last is the latest point that has been given, if its Meter is set. gaveParts is for a digest.
@@ -58,6 +58,9 @@ func (m *meterRead) admitFrom(feeder string) func(*frame) bool {
 		return nil
 	}
 	return func(f *frame) bool {
+		if m.gaveParts && !m.query.idRule.shares() {
+			return true // the answer goes by ids per feeder, under which nothing moves
+		}
 		at := feederIn{feeder, f.in}
 		if f.moved > m.known[at] {
 			if m.known == nil {

@@ -9,6 +9,8 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 // Readings get their feeders before some calls of the query. The first to do so gives its meter a feeder that the directory did not list.
@@ -57,5 +59,28 @@ func TestAMetersAnswerHasEachReadingOnceWhileTheyGetTheirFeeders(t *testing.T) {
 		}) {
 			t.Fatalf("seed %d: %v, with\n%v, want\n%v", seed, err, k.rows, want)
 		}
+	}
+}
+
+// The empty feeder's range is slow to be read, and the other is not.
+func TestAListingHasAMeterThatGetsItsFeederMeanwhile(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.cluster.Split(keys.EmptyFeeder.End)
+	w.cluster.Send(keys.Series{Meter: "1", Channel: "kw"}, 0, 1)
+	request := route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime}
+	w.expect(request) // so that it knows the ranges
+	w.serve = func(call *route.Call) reply {
+		if call.Method != protocol.MethodScan || !scanOf(call).Selection.Span.Overlaps(keys.EmptyFeeder) {
+			return w.honest(call)
+		}
+		return reply{cut: true}
+	}
+	w.after(100*ms, func() {
+		w.cluster.Send(keys.Series{Feeder: "3", Meter: "1", Channel: "kw"}, 0, 1)
+		w.serve = w.honest
+	})
+	answer := w.startPlan(plan.Plan{Select: plan.Select{All: true, To: 1}, Source: plan.MeterNames})
+	if listed := answer.Next(); !listed || answer.Drain() != nil {
+		t.Errorf("the meter is listed: %v, %v", listed, answer.Err())
 	}
 }

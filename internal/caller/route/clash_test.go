@@ -1,0 +1,59 @@
+package route_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// clashingWorld has a unique id whose last reading is 7 on feeders 1 and 3, and 5 on feeder 9.
+func clashingWorld(t *testing.T) (w *world, set func(feeder string, value float64), request route.Request) {
+	w = newWorld(t, 1, 5)
+	w.cluster.IDs = declared.IDsUnique
+	set = func(feeder string, value float64) {
+		w.cluster.Load(keys.Series{Feeder: feeder, Meter: "m", Channel: "kw"}, []int64{1, 2}, []float64{1, value})
+	}
+	set("1", 7)
+	set("3", 7)
+	set("9", 5)
+	request = meters("m")
+	request.Spans = []keys.Span{keys.Feeders("1", "1"), keys.Feeders("9", "9")}
+	return w, set, request
+}
+
+// Feeder 3 answers only once it has paid its debt.
+func TestAMetersQueryWaitsForTheDebtOfAFeederThatItDoesNotName(t *testing.T) {
+	w, set, request := clashingWorld(t)
+	w.serve = func(call *route.Call) reply {
+		if call.Method == protocol.MethodScan && scanOf(call).Selection.Span.Overlaps(keys.Feeders("3", "3")) {
+			set("9", 7)
+		}
+		return w.honest(call)
+	}
+	k := w.startQuery(request)
+	if w.run(); k.op.Err() != nil || len(k.rows) != 2 || k.rows[1].Value != 7 {
+		t.Errorf("got %v and %v", k.rows, k.op.Err())
+	}
+}
+
+func TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer(t *testing.T) {
+	for _, spec := range []*digest.Spec{nil, {Kind: digest.Latest}} {
+		w, _, request := clashingWorld(t)
+		request.Digest = spec
+		k := w.startQuery(request)
+		if w.run(); !errors.Is(k.op.Err(), route.ErrInvalid) || !strings.Contains(k.op.Err().Error(), `meter "m" has two values of "kw"`) {
+			t.Errorf("got %v and %v", k.rows, k.op.Err())
+		}
+		request.Partial = true
+		k = w.startQuery(request)
+		if w.run(); k.op.Err() != nil || len(k.rows) == 0 || len(k.op.(*route.Query).Gaps()) != 1 {
+			t.Errorf("a partial answer has %v, %v and %v", k.rows, k.op.(*route.Query).Gaps(), k.op.Err())
+		}
+	}
+}
