@@ -14,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -43,6 +44,7 @@ type Cluster struct {
 	faults []string
 	// removed has the deleted points. Each begins a new era in every range.
 	removed []Row
+	record  changes.Record
 }
 
 // shard is a range.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"meterline/internal/cluster/changes"
@@ -30,6 +31,9 @@ func (c *Cluster) put(key string, times []int64, values []float64) {
 	at, found := c.find(key)
 	if !found {
 		c.series = slices.Insert(c.series, at, &series{key: key})
+	}
+	if len(times) > 0 {
+		c.record.Written = append(c.record.Written, changes.Box{First: key, Last: key, Oldest: slices.Min(times), Newest: slices.Max(times), Index: c.lastChange() + 1})
 	}
 	s := c.series[at]
 	for i, time := range times {
@@ -65,7 +69,7 @@ func (c *Cluster) Send(name keys.Series, time int64, value float64) {
 	unnamed, i := holding("")
 	if unnamed != nil && slices.ContainsFunc(c.namedFeeders(name.Meter), func(feeder string) bool { s, _ := holding(feeder); return s != nil }) {
 		unnamed.times, unnamed.values = slices.Delete(unnamed.times, i, i+1), slices.Delete(unnamed.values, i, i+1)
-		c.removed = append(c.removed, Row{Series: keys.Series{Meter: name.Meter, Channel: name.Channel}, Time: time})
+		c.noteRemoved(Row{Series: keys.Series{Meter: name.Meter, Channel: name.Channel}, Time: time})
 	}
 }
 
@@ -98,7 +102,7 @@ func (c *Cluster) Remove(gone func(Row) bool) {
 			s := c.series[at]
 			i, _ := slices.BinarySearch(s.times, row.Time)
 			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
-			c.removed = append(c.removed, row)
+			c.noteRemoved(row)
 			c.mu.Unlock()
 		}
 	}
@@ -260,26 +264,40 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	return append(frames, append(Encode(&last), body...))
 }
 
-// changes reports each removed point, by its place among them. It counts everything as written.
+// changes answers from one record for all ranges.
 func (c *Cluster) changes(addr string, request *protocol.ScanRequest) [][]byte {
 	frames := c.scan(addr, request)
 	var head protocol.ScanFrame
 	if _, _ = head.UnmarshalMsg(frames[len(frames)-1]); head.Fault.Code != protocol.OK {
 		return frames
 	}
-	report := changes.Report{Index: max(c.lastRemoval(), 1)}
-	report.Record.Written = []changes.Box{{First: string(rune(keys.SpacePoints)), Last: string(rune(keys.SpacePoints)), Oldest: keys.MinTime, Newest: keys.MaxTime, Index: report.Index}}
-	for i, row := range c.removed {
-		if index := uint64(i + 2); index > request.ChangesSince {
-			report.Record.Removed = append(report.Record.Removed, changes.Removal{Selection: keys.Selection{Span: row.Span(), From: row.Time, To: row.Time + 1}, Index: index})
-		}
+	later := func(index uint64) bool { return index > request.ChangesSince }
+	written, removed := c.record.Written, c.record.Removed
+	since := changes.Record{
+		Written: written[sort.Search(len(written), func(i int) bool { return later(written[i].Index) }):],
+		Removed: removed[sort.Search(len(removed), func(i int) bool { return later(removed[i].Index) }):],
 	}
+	report := changes.Report{Index: c.lastChange(), Record: *since.Part(request.Selection.Span, request.ChangesSince)}
 	head.Covered.Start = request.Selection.Span.Start
 	return [][]byte{append(Encode(&head), Encode(&report)...)}
 }
 
-// lastRemoval counts from two, since a range's first entry is never one.
-func (c *Cluster) lastRemoval() uint64 { return uint64(len(c.removed) + min(len(c.removed), 1)) }
+// lastChange is one before any, since a range's first entry is none.
+func (c *Cluster) lastChange() uint64 {
+	return uint64(1 + len(c.record.Written) + len(c.record.Removed))
+}
+
+func (c *Cluster) lastRemoval() uint64 {
+	if len(c.removed) == 0 {
+		return 0
+	}
+	return c.record.Removed[len(c.removed)-1].Index
+}
+
+func (c *Cluster) noteRemoved(row Row) {
+	selection := keys.Selection{Span: row.Span(), From: row.Time, To: row.Time + 1}
+	c.removed, c.record.Removed = append(c.removed, row), append(c.record.Removed, changes.Removal{Selection: selection, Index: c.lastChange() + 1})
+}
 
 func (c *Cluster) idsAt(key keys.Key) declared.IDs {
 	if c.IDsAt == nil {
