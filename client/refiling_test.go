@@ -8,16 +8,13 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
 
 // beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
-func beginLongAnswer(t *testing.T, p plan.Plan) (*fake, interface {
-	Next() bool
-	End()
-	Err() error
-}) {
+func beginLongAnswer(t *testing.T, p plan.Plan) (*fake, *client.Answer) {
 	f, db := start(t, 5)
 	f.register("", "bare")
 	f.register("9", "m")
@@ -51,9 +48,7 @@ func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
 			if c.meanwhile(f); early {
 				answer.End()
 			}
-			for answer.Next() {
-			}
-			if err := answer.Err(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
+			if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
 				t.Errorf("%s, ended early %v: %v", name, early, err)
 			}
 		}
@@ -63,9 +58,14 @@ func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
 func TestALongPartialAnswerIsMarkedIfAReadingWasRefiled(t *testing.T) {
 	f, answer := beginLongAnswer(t, plan.Plan{Select: plan.Select{Partial: true}})
 	f.register("1", "m")
-	for f.unfile("9", "m"); answer.Next(); {
-	}
-	if _, marked := errors.AsType[*client.PartialError](answer.Err()); !marked {
+	f.unfile("9", "m")
+	if _, marked := errors.AsType[*client.PartialError](answer.Drain()); !marked {
 		t.Errorf("it ends with %v", answer.Err())
 	}
+}
+
+func TestKnownBugALongFilteredAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
+	f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
+	f.register("9", "bare")
+	knownbug.Shows(t, answer.Drain())
 }
