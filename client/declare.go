@@ -40,11 +40,23 @@ const MaxExchanges = query.MaxExchanges
 
 // Exchanges returns those that are declared for a query's series and times, in the order of a listing of channels.
 func (c *Client) Exchanges(ctx context.Context, q Query) ([]Exchange, error) {
-	if err := q.Validate(); err != nil {
+	if err := q.validateForExchanges(); err != nil {
 		return nil, err
 	}
-	if q.Latest || q.Partial {
-		return nil, fmt.Errorf("%w: a list of exchanges cannot be partial, or of the latest readings", ErrInvalid)
-	}
 	return c.administration.Exchanges(ctx, q.selection())
+}
+
+// EachExchange is Exchanges for any number. It holds no list, and stops if take fails.
+func (c *Client) EachExchange(ctx context.Context, q Query, take func(Exchange) error) error {
+	if err := q.validateForExchanges(); err != nil {
+		return err
+	}
+	return c.administration.EachExchange(ctx, q.selection(), take)
+}
+
+func (q *Query) validateForExchanges() error {
+	if q.Latest || q.Partial {
+		return fmt.Errorf("%w: a list of exchanges cannot be partial, or of the latest readings", ErrInvalid)
+	}
+	return q.Validate()
 }

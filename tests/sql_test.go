@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"meterline/client"
 )
 
 func failsWith(err error, phrase string) error {
@@ -137,4 +139,27 @@ func TestOneTokensSessionsLeaveRoomForOthers(t *testing.T) {
 		return err
 	}), "53300"))
 	check(t, prepare(secret(t, c.secrets, "read", "token"), 50))
+}
+
+func TestAFewRowsAreSortedOutOfVeryManyEqualValues(t *testing.T) {
+	c := newCluster(t, setup{}).found()
+	const meters, readings = 60, 10_000
+	for meter := range meters {
+		points := make([]client.Point, readings)
+		for i := range points { // a long name makes them 350 MB to hold
+			points[i] = client.Point{Feeder: "1", Meter: fmt.Sprint("m", meter), Channel: strings.Repeat("w", 450), Time: (epoch + int64(i-meter)) * 1e9}
+		}
+		eventually(t, "a write", func() error { return c.db.Write(t.Context(), points) })
+	}
+	check(t, c.command("sql", "--format", "csv", "select meter from readings order by value, time, meter limit 3").is(0, "meter\nm59\nm58\nm59\n"))
+}
+
+func TestTheNewestLiveReadingIsGivenDuringARestore(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		check(t, c.nodes[0].post(kw("2", "20", 101, 8)+kw("2", "20", 102, 9)).is(http.StatusNoContent))
+		newest := "select value from readings where meter = '20' and time >= '" + atSecond(101) + "' order by time desc limit 1"
+		check(t, c.command("sql", "--format", "csv", newest).is(0, "value\n9\n"))
+	}))
 }

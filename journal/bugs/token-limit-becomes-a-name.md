@@ -8,7 +8,9 @@
 
 **Fix.** A limit counts anywhere after the right, and on any of a token's lines. What only looks like one is refused, with its line.
 
-**Rejected.** Refusing every `=` in a name is simpler and catches more, but a released file with `CN=alice` or `uid=1000` would stop its node from starting.
-So a word that resembles no limit, such as `slots=4`, is still a name after the digest. Before the digest it is refused.
+At first a word that resembled no limit, such as `slots=4`, stayed a name, so that a released file with `uid=1000` would not stop its node. That left the token with no limit.
+Now any word that sets a number is refused, unless the name is in quotes. It costs such files an edit before the upgrade.
 
-**Tests.** `TestALimitHoldsWhereverItFollowsTheRight`, `TestALimitThatCannotBeAppliedIsRefusedByItsLine` and `TestANameThatIsLikeNoLimitIsKept`.
+**Rejected.** Refusing every `=`: `CN=alice` cannot be meant as a limit.
+
+**Tests.** `TestALimitHoldsWhereverItFollowsTheRight`, `TestALimitThatCannotBeAppliedIsRefusedByItsLine`, `TestANameInQuotesMaySetANumber` and `TestANameThatIsLikeNoLimitIsKept`.

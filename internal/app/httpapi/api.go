@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,10 +43,12 @@ type Config struct {
 
 // API serves the gateway's routes.
 type API struct {
-	config  Config
-	mux     *http.ServeMux
-	metrics *metrics
-	limits  limits
+	config Config
+	mux    *http.ServeMux
+	// patterns are those of mux.
+	patterns []string
+	metrics  *metrics
+	limits   limits
 	// Writes and queries have separate pools, so that neither starves the other.
 	writes, queries *pool
 	// unread holds the last bytes of answers whose readers have stalled.
@@ -97,11 +98,11 @@ func newAPI(config Config, l limits) *API {
 	a.route("/health", "GET", auth.None, a.health)
 	a.route("/ready", "GET", auth.None, a.ready)
 	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.whileSenderWaits(a.deletePoints))
-	a.route("/v1/points", "GET, POST, DELETE", auth.Read, a.read(a.points))
-	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
-	a.route("/v1/changes", "GET, POST", auth.Read, a.changes)
+	a.routeQuery("/v1/points", "GET, POST, DELETE", a.read(a.points))
+	a.routeQuery("/v1/summary", "GET, POST", a.read(a.summary))
+	a.routeQuery("/v1/changes", "GET, POST", a.changes)
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
-		a.route("/v1/"+string(level), "GET", auth.Read, a.read(a.list(level)))
+		a.routeQuery("/v1/"+string(level), "GET", a.read(a.list(level)))
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
@@ -128,23 +129,6 @@ func newAPI(config Config, l limits) *API {
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
 	a.mux.Handle("/", a.metrics.observe("other", inLine(false, http.HandlerFunc(notFound))))
 	return a
-}
-
-// route checks the method itself, so that a wrong one gets a JSON error too.
-func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFunc) {
-	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for method := range strings.SplitSeq(methods, ", ") {
-			if r.Method == method || r.Method == http.MethodHead && method == http.MethodGet {
-				serve(w, r)
-				return
-			}
-		}
-		w.Header().Set("Allow", methods)
-		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
-	})
-	hasDoor := right == auth.Write || path == "/v1/points" || path == "/v1/summary" || path == "/v1/changes"
-	handler = a.config.Guard.Require(right, handler)
-	a.mux.Handle(path, a.metrics.observe(path, inLine(hasDoor, handler)))
 }
 
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -15,7 +15,7 @@ import (
 const cursorGrowth = 16
 
 // changes takes the cursor from the address or, since it grows with the ranges, from the body of a POST.
-func (a *API) changes(w http.ResponseWriter, r *http.Request) {
+func (a *API) changes(w http.ResponseWriter, r *http.Request, lease *lease) (plan, bool) {
 	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "cursor", "format")
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow, export.Parquet)
 	selection := form.selection()
@@ -23,19 +23,17 @@ func (a *API) changes(w http.ResponseWriter, r *http.Request) {
 	query, err := selection.Changes(time.Now())
 	if err = cmp.Or(formErr, formatErr, flagErr, err); err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
-		return
+		return plan{}, false
 	}
-	lease := a.queries.lease()
-	defer lease.release()
 	cursor := form.Get("cursor")
 	if r.Method == http.MethodPost || r.ContentLength != 0 {
 		body, ok := a.takeList(w, r, lease)
 		if !ok {
-			return
+			return plan{}, false
 		}
 		if cursor = string(bytes.TrimSpace(body)); cursor == "" || form.Has("cursor") || r.Method != http.MethodPost {
 			refuse(w, http.StatusBadRequest, "give the cursor either in the address of a GET, or as the body of a POST")
-			return
+			return plan{}, false
 		}
 	}
 	// Nothing tells beforehand how much has changed.
@@ -45,5 +43,5 @@ func (a *API) changes(w http.ResponseWriter, r *http.Request) {
 	if format == export.Parquet {
 		p.memory += parquetMemory
 	}
-	a.serveAnswer(w, r, p, lease)
+	return p, true
 }

@@ -18,7 +18,7 @@ func (a *API) routeDeclarations() {
 	a.route(path+"/channel", "PUT, DELETE", auth.Admin,
 		a.declare(channelChange, "channel", "meter", "kind", "top", "reset", "reset_offset", "tz", "interval", "max_rate"))
 	a.route("DELETE "+path+"/channel", "DELETE", auth.Admin, a.declare(channelWithdrawal, "channel", "meter"))
-	a.route(path+"/exchanges", "GET, POST", auth.Read, a.getExchanges)
+	a.routeQuery(path+"/exchanges", "GET, POST", a.read(a.exchanges))
 	a.route("POST "+path+"/exchanges", "POST", auth.Admin, a.whileSenderWaits(a.postExchanges))
 	a.route(path+"/confirm", "POST", auth.Admin, a.declare(func(form) (declared.Change, error) { return declared.Change{Unsure: new(false)}, nil }))
 }

@@ -8,30 +8,24 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/flow"
+	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/params"
 )
 
 // maxExchangesBody has room for some 60,000.
 const maxExchangesBody = 4 << 20
 
-func (a *API) getExchanges(w http.ResponseWriter, r *http.Request) {
-	f, err := parseForm(r.URL.RawQuery, listParameters, "from", "to", "last", "tz")
+func (a *API) exchanges(rawQuery string, _ []string) (plan, error) {
+	f, err := parseForm(rawQuery, listParameters, "from", "to", "last", "tz")
 	var q client.Query
 	if selection := f.selection(); err == nil {
 		selection.All = len(selection.Meters)+len(selection.Feeders) == 0
 		q, err = selection.Query(time.Now())
 	}
-	if err != nil {
-		refuse(w, http.StatusBadRequest, err.Error())
-		return
-	}
-	exchanges, err := a.config.Client.Exchanges(r.Context(), q)
-	if err != nil {
-		failRead(w, err)
-		return
-	}
-	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = params.WriteExchanges(w, exchanges) // it fails only if the reader has gone
+	return plan{format: export.CSV, class: flow.Scan, write: func(ctx context.Context, out *answer) (int64, error) {
+		return export.CopyExchanges(out, func(take func(client.Exchange) error) error { return a.config.Client.EachExchange(ctx, q, take) })
+	}}, err
 }
 
 func (a *API) postExchanges(w http.ResponseWriter, r *http.Request) {

@@ -68,33 +68,30 @@ func classOf(q *client.Query) flow.Class {
 }
 
 // read serves the requests that parse understands. A POST lists meters in its body.
-func (a *API) read(parse planner) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		lease := a.queries.lease()
-		defer lease.release()
+func (a *API) read(parse planner) queryHandler {
+	return func(w http.ResponseWriter, r *http.Request, lease *lease) (plan, bool) {
 		var p plan
 		var err error
 		switch posted := r.Method == http.MethodPost; {
 		case !posted && r.ContentLength != 0:
 			refuse(w, http.StatusBadRequest, "a list of meters in the body needs POST")
-			return
+			return plan{}, false
 		case posted && !listsMeters(r):
 			refuse(w, http.StatusUnsupportedMediaType, "the body must be one meter a line, as from curl -H 'Content-Type: text/plain' --data-binary @FILE; other parameters go in the address")
-			return
+			return plan{}, false
 		case !posted && len(r.URL.RawQuery) <= shortRequest:
 			p, err = parse(r.URL.RawQuery, nil)
 		default:
 			body, ok := a.takeList(w, r, lease)
 			if !ok {
-				return
+				return plan{}, false
 			}
 			a.inTurn(r.Context(), lease, func(context.Context, *admission.Turn) { p, err = parseWithList(parse, r, body) })
 		}
 		if err != nil {
 			refuse(w, http.StatusBadRequest, err.Error())
-		} else {
-			a.serveAnswer(w, r, p, lease)
 		}
+		return p, err == nil
 	}
 }
 

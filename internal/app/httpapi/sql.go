@@ -10,30 +10,27 @@ import (
 	"meterline/internal/dataio/export"
 	"meterline/internal/sql/render"
 	"meterline/internal/sql/syntax"
-	"meterline/internal/wire/auth"
 )
 
 // parquetMemory is for a row group on its way out.
 const parquetMemory = 32 << 20
 
 // AddSQL adds POST /v1/sql, before the API serves. Nodes do without, so that they never load the parser.
-func (a *API) AddSQL() { a.route("/v1/sql", "POST", auth.Read, a.sql) }
+func (a *API) AddSQL() { a.routeQuery("/v1/sql", "POST", a.sql) }
 
-func (a *API) sql(w http.ResponseWriter, r *http.Request) {
+func (a *API) sql(w http.ResponseWriter, r *http.Request, lease *lease) (plan, bool) {
 	form, formErr := parseForm(r.URL.RawQuery, nil, "format")
 	format, err := form.format(export.Formats...)
 	if err = cmp.Or(formErr, err); err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
-		return
+		return plan{}, false
 	} else if r.ContentLength > syntax.MaxBytes {
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the statement is longer than the limit of %d KiB", syntax.MaxBytes>>10))
-		return
+		return plan{}, false
 	}
-	lease := a.queries.lease()
-	defer lease.release()
 	body, ok := a.takeList(w, r, lease)
 	if !ok {
-		return
+		return plan{}, false
 	}
 	p := plan{format: format, class: flow.Scan, statement: string(body), write: func(ctx context.Context, out *answer) (int64, error) {
 		return render.Write(ctx, render.Engine(a.config.Client), string(body), out, out.format)
@@ -41,5 +38,5 @@ func (a *API) sql(w http.ResponseWriter, r *http.Request) {
 	if format == export.Parquet {
 		p.memory = parquetMemory
 	}
-	a.serveAnswer(w, r, p, lease)
+	return p, true
 }

@@ -20,8 +20,7 @@ type following struct {
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 	f := &following{runner: r, reply: reply}
-	_, err := f.request.UnmarshalMsg(reply.Request)
-	return f, err
+	return f, protocol.Decode(reply.Request, &f.request)
 }
 
 func (f *following) begin(now time.Duration) {

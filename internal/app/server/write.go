@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"meterline/internal/base/admission"
@@ -54,7 +55,7 @@ func (w *write) submit() error {
 		return errStopped
 	}
 	defer r.calls.RUnlock()
-	_, err := w.request.UnmarshalMsg(w.reply.Request)
+	err := cmp.Or(protocol.Decode(w.reply.Request, &w.request), w.request.Check())
 	if transport.Release(w.reply.Request); err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +55,31 @@ func TestASeatRelaysAWriteOnlyIfAsked(t *testing.T) {
 			} else {
 				relayed = 0
 			}
+		}
+	}
+}
+
+func TestANodeChecksTheLimitsThatWritersKeep(t *testing.T) {
+	addrs := freeAddrs(t, cluster.Voters)
+	startNodes(t, t.TempDir(), addrs)
+	c, err := client.New(client.Config{Addrs: addrs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if err := c.Init(t.Context(), client.InitOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	for count, piece := range map[int]protocol.WritePiece{
+		protocol.MaxPieces + 1: {Asks: true},
+		1000:                   {Joined: make([]string, 2000)},
+		9:                      {Batch: make([]byte, protocol.MaxPieceBytes)},
+	} {
+		request := &protocol.WriteRequest{Pieces: slices.Repeat([]protocol.WritePiece{piece}, count)}
+		if err := pool.Ask(t.Context(), addrs[0], protocol.MethodWrite, request, new(protocol.WriteReply)); err == nil || !strings.Contains(err.Error(), "limit") {
+			t.Errorf("%d pieces: got %v", count, err)
 		}
 	}
 }

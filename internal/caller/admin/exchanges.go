@@ -191,6 +191,20 @@ func (c *Client) Exchanges(ctx context.Context, of plan.Select) ([]declared.Exch
 	return asDeclared(stored), nil
 }
 
+// EachExchange is Exchanges, one at a time.
+func (c *Client) EachExchange(ctx context.Context, of plan.Select, take func(declared.Exchange) error) error {
+	rows := query.ReadExchanges(ctx, c.remote, query.Request(&of))
+	defer rows.Close()
+	for rows.Next() {
+		for _, each := range asDeclared(digest.AppendExchanges(nil, rows.Digested().Series, rows.Digested().Rows)) {
+			if err := take(each); err != nil {
+				return err
+			}
+		}
+	}
+	return rows.Err()
+}
+
 // asDeclared leaves out those that are withdrawn.
 func asDeclared(stored []digest.Exchange) []declared.Exchange {
 	list := []declared.Exchange{}

@@ -62,7 +62,9 @@ func compile(p *plan.Plan) (request route.Request, err error) {
 	}
 	switch p.Source {
 	case plan.Latest:
-		request.From = keys.MinTime
+		if !p.Windowed {
+			request.From = keys.MinTime
+		}
 	case plan.Summaries:
 		err = addBuckets(&request, p.Bucket)
 	case plan.Loads, plan.Increases:

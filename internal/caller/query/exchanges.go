@@ -15,9 +15,14 @@ const MaxExchanges = 1_000_000
 
 var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
 
+// ReadExchanges starts the read of Exchanges.
+func ReadExchanges(ctx context.Context, host Host, of route.Request) *Reader {
+	return Read(ctx, host, exchangesOf(of))
+}
+
 // Exchanges returns those that are stored for a request's series and times.
 func Exchanges(ctx context.Context, host Host, of route.Request) (stored []digest.Exchange, err error) {
-	rows := Read(ctx, host, exchangesOf(of))
+	rows := ReadExchanges(ctx, host, of)
 	defer rows.Close()
 	if stored = appendExchanges(nil, rows, digest.SeriesSet{All: true}); len(stored) > MaxExchanges {
 		return nil, errManyExchanges

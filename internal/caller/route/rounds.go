@@ -175,7 +175,7 @@ func (r *rounds) send() {
 		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
 			continue
 		}
-		if a == nil || a.bytes+len(p.batch) > protocol.MaxRequestBytes/2 {
+		if a == nil || a.bytes+len(p.batch) > protocol.MaxRequestBytes/2 || len(a.pieces) == protocol.MaxPieces {
 			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence, Tries: r.tries, Relay: to.relay}}
 			filling[to], due = a, append(due, a)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/safetext"
+	"meterline/internal/dataio/export"
 )
 
 // maxExchangeBytes bounds a file of exchanges.
@@ -100,14 +101,13 @@ func (e *Exchange) cellsOf(rows *csv.Reader) (cells []*string, err error) {
 
 // WriteExchanges writes what File reads.
 func WriteExchanges(file io.Writer, exchanges []client.Exchange) error {
-	rows := csv.NewWriter(file)
-	_ = rows.Write(ExchangeColumns) // Error has it
-	for _, e := range exchanges {
-		_ = rows.Write([]string{ // likewise
-			safetext.Cell(e.Feeder), safetext.Cell(e.Meter), safetext.Cell(e.Channel), e.Time.Format(time.RFC3339Nano),
-			strconv.FormatFloat(e.Final, 'f', -1, 64), strconv.FormatFloat(e.Initial, 'f', -1, 64),
-		})
-	}
-	rows.Flush()
-	return rows.Error()
+	_, err := export.CopyExchanges(file, func(take func(client.Exchange) error) error {
+		for _, e := range exchanges {
+			if err := take(e); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
 }

@@ -16,6 +16,12 @@ const DefaultMaxBytes = 256 << 20
 // ErrTooLarge ends a plan that would hold more than its MaxBytes.
 var ErrTooLarge = errors.New("the query's groups take too much memory")
 
+// maxTies bounds the rows of a Top with Ties.
+const maxTies = 5 * MaxTop
+
+// ErrManyTies is the ErrTooLarge of a Top. No row has been given.
+var ErrManyTies = fmt.Errorf("%w: over %d rows rank alike", ErrTooLarge, maxTies)
+
 // ErrOutOfRange ends a Strict plan.
 var ErrOutOfRange = errors.New("value out of range: overflow or underflow")
 
@@ -192,6 +198,9 @@ func (m *Merger) addTally(e *entries, t *tally) {
 }
 
 func (m *Merger) checkSize() error {
+	if m.top.trimmed > maxTies {
+		return ErrManyTies
+	}
 	if m.Bytes() > m.maxBytes {
 		return fmt.Errorf("%w: over %d MiB; group by feeder too, round the values of a percentile, or use longer buckets or a shorter window", ErrTooLarge, m.maxBytes>>20)
 	}

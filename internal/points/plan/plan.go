@@ -15,6 +15,8 @@ import (
 type Plan struct {
 	Select Select
 	Source Source
+	// Windowed has Latest read nothing from before From. It takes no further step.
+	Windowed bool
 	// Bucket is for Summaries, Loads and Increases, and Per for the last two.
 	Bucket Bucket
 	Per    Per
@@ -39,7 +41,7 @@ type Source uint8
 const (
 	// Readings has a row for each point, whose one figure is its value.
 	Readings Source = iota
-	// Latest has each series' last reading before To, whatever From is.
+	// Latest has each series' last reading before To, whatever From is unless the plan is Windowed.
 	Latest
 	// Summaries has a row for each series and bucket, with the figures from FigureCount on.
 	Summaries

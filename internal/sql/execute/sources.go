@@ -1,10 +1,12 @@
 package execute
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
+	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
@@ -16,6 +18,9 @@ const MaxMadeRows = 10_000_000
 func (r *Run) source(source algebra.Source) rows {
 	switch source := source.(type) {
 	case algebra.Remote:
+		if source.Plan.Top.Ties {
+			return r.topOrAll(source.Plan)
+		}
 		return r.remote(source.Plan)
 	case algebra.Table:
 		return r.paced(slices.Values(source))
@@ -48,6 +53,22 @@ func (r *Run) source(source algebra.Source) rows {
 		}
 	}
 	panic(fmt.Sprintf("a %T was not prepared", source))
+}
+
+// topOrAll leaves all rows to the sort that follows, if too many have the same first key. That keeps only what its limit reaches.
+func (r *Run) topOrAll(p *plan.Plan) rows {
+	return func(yield func(row) bool) {
+		given := false
+		failure := sqlerr.Try(func() { each(r.remote(p), func(lent row) row { given = true; return lent })(yield) })
+		if failure == nil {
+			return
+		} else if given || !errors.Is(failure, plan.ErrManyTies) {
+			panic(failure)
+		}
+		all := *p
+		all.Top = plan.Top{}
+		r.remote(&all)(yield)
+	}
 }
 
 func each[T any](in iter.Seq[T], compute func(T) row) rows {

@@ -127,7 +127,7 @@ func (p *pusher) top(order algebra.Sort, later []algebra.Step) {
 		})
 	} else if p.plain() && isTime(column) && first.Descending && reach == 1 && len(order) == 1 && p.Select.From < p.Select.To {
 		from := algebra.NewConstant(value.TimestampTZ, value.OfInt(value.FloorDiv(p.Select.From, 1000)))
-		p.Source, p.unchecked = plan.Latest, []*expr{call(">=", column, from)}
+		p.Source, p.Windowed, p.unchecked = plan.Latest, true, []*expr{call(">=", column, from)}
 	}
 }
 

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -68,7 +69,7 @@ const pollPause = 5 * time.Second
 // Audit passes every call that needs the admin right through AdminAct.
 func (g *Guard) Audit(next transport.Handler) transport.Handler {
 	return func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
-		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method) {
+		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method, request) {
 			var detail strings.Builder
 			// What follows a request's first value may be secret, and a long request is cut short.
 			secret, err := msgp.Skip(request)
@@ -86,18 +87,26 @@ func (g *Guard) Audit(next transport.Handler) transport.Handler {
 
 // poll is a call that its client repeats until it is done.
 type poll struct {
-	method protocol.Method
-	grant  *grant
-	at     time.Time
+	method  protocol.Method
+	grant   *grant
+	request [sha256.Size]byte
+	at      time.Time
 }
 
-func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool {
+func (g *Guard) continuesPoll(by transport.Access, method protocol.Method, request []byte) bool {
 	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge && method != protocol.MethodUpgrade {
 		return false
 	}
 	c, _ := by.(caller)
-	last := g.lastPoll.Swap(&poll{method, c.grant, time.Now()})
-	return last != nil && last.method == method && last.grant == c.grant && time.Since(last.at) < pollPause
+	if leave := new(protocol.LeaveRequest); method == protocol.MethodLeave {
+		if _, err := leave.UnmarshalMsg(request); err == nil {
+			leave.Cancels = nil                // which only the first call lacks
+			request, _ = leave.MarshalMsg(nil) // cannot fail: all fields are plain
+		}
+	}
+	sum := sha256.Sum256(request)
+	last := g.lastPoll.Swap(&poll{method, c.grant, sum, time.Now()})
+	return last != nil && last.method == method && last.grant == c.grant && last.request == sum && time.Since(last.at) < pollPause
 }
 
 // adminRequest is AdminAct for HTTP. It leaves out the parameters that may hold a token.

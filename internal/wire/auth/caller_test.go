@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"meterline/internal/wire/protocol"
 )
 
 func TestEveryAdminCallIsLogged(t *testing.T) {
@@ -24,5 +26,17 @@ func TestAnAdminActLogsNoToken(t *testing.T) {
 	guard.Require(Admin, http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/v1/purge?u=mtl_a&p=mtl_b&feeder=7", nil))
 	if strings.Contains(log.String(), "mtl_") || !strings.Contains(log.String(), "feeder=7") {
 		t.Error(log.String())
+	}
+}
+
+func TestOnlyARepeatedRequestGoesUnlogged(t *testing.T) {
+	guard := new(Guard)
+	for i, step := range []struct {
+		protocol.LeaveRequest
+		repeats bool
+	}{{}, {protocol.LeaveRequest{Cancels: new(0)}, true}, {protocol.LeaveRequest{Cancel: true}, false}, {}} {
+		if request, _ := step.MarshalMsg(nil); guard.continuesPoll(caller{}, protocol.MethodLeave, request) != step.repeats {
+			t.Errorf("call %d is logged: %v", i, step.repeats)
+		}
 	}
 }

@@ -30,7 +30,7 @@ func TestALimitHoldsWhereverItFollowsTheRight(t *testing.T) {
 func TestALimitThatCannotBeAppliedIsRefusedByItsLine(t *testing.T) {
 	files := []string{"queries=4 read SUM", "queries=4"}
 	for _, limit := range []string{
-		"querys=4", "query=4", "qeuries=4", "quries=4", "max_queries=4", "tmie=30", "tme=30", "timeout=30", "duration=30s", "limit=4", "max=4",
+		"slots=4", "uid=1000", "parallel = 2", "querys=4", "query=4", "qeuries=4", "quries=4", "max_queries=4", "tmie=30", "tme=30", "timeout=30", "duration=30s", "limit=4", "max=4",
 		"Queries=4", "TIME=30s", "--queries=4", `"queries=4"`, "queries:4", "time: 30s", "queries = 4", "queries =4", "queries= 4", "queries 4", "time 30s",
 		"queries=4,time=30s", "bob,queries=4", "queries=four", "queries=", "queries=0", "queries=-1", "time=30", "time=1d", "queries=4 queries=5",
 	} {
@@ -46,9 +46,15 @@ func TestALimitThatCannotBeAppliedIsRefusedByItsLine(t *testing.T) {
 	}
 }
 
+func TestANameInQuotesMaySetANumber(t *testing.T) {
+	if g, err := parseLines(`read SUM "uid=1000" queries=2`); err != nil || g.name != "uid=1000" || g.quota.Load().queries != 2 {
+		t.Errorf("got %v, %v", g, err)
+	}
+}
+
 // Before there were limits, all that followed the digest was the name.
 func TestANameThatIsLikeNoLimitIsKept(t *testing.T) {
-	for _, name := range []string{"grafana", "Alice Smith", "CN=alice,OU=grid", "uid=1000", "team=7", "site=0", "env=prod", "timezone=UTC", "host:8420", "real time queries", "max 2", "time series 2", "bob # until 12:30"} {
+	for _, name := range []string{"grafana", "Alice Smith", "CN=alice,OU=grid", "env=prod", "timezone=UTC", "host:8420", "real time queries", "max 2", "time series 2", "bob # until 12:30"} {
 		if g, err := parseLines("read SUM " + name); err != nil || g.name != name || g.quota.Load() != nil {
 			t.Errorf("%q gives %v, %v", name, g, err)
 		}

@@ -68,11 +68,20 @@ func parseToken(words []string) (token tokenLine, err error) {
 		return token, errors.New("want a SHA-256 of 64 hex digits")
 	}
 	token.sum, token.Right = digest(sum), tokenRights[right]
-	token.name = cmp.Or(strings.Join(rest[1:], " "), fmt.Sprintf("%s-%x", token.Right, sum[:4]))
+	name := strings.Join(rest[1:], " ")
+	if unquoted, err := strconv.Unquote(name); err == nil {
+		name = unquoted
+	} else if slip := setsANumber.FindString(name); slip != "" {
+		return token, fmt.Errorf("%.32q is no limit; want queries=4 or time=30s, or else put the token's whole name in double quotes", slip)
+	}
+	token.name = cmp.Or(name, fmt.Sprintf("%s-%x", token.Right, sum[:4]))
 	return token, nil
 }
 
-// likeALimit finds a limit that is miswritten. A name is free text, such as "uid=1000", so not every "=" is one.
+// setsANumber finds what may be meant as a limit, by whatever word.
+var setsANumber = regexp.MustCompile(`\S* ?= ?["']?\d\S*`)
+
+// likeALimit finds a limit that is miswritten.
 var likeALimit = regexp.MustCompile(`(?i)` + strings.Join([]string{
 	`\b(queries|time)( ?=|[ :]+\d)\S*`,                                           // another case or separator
 	`(\w*(quer|time|limit|max)\w*|\b[queris]{5,8}|\b[time]{3,5}) ?= ?["']?\d\S*`, // another word, or its letters jumbled

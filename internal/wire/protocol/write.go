@@ -25,6 +25,9 @@ const (
 	MaxRequestBytes = 8 << 20
 )
 
+// MaxPieces bounds those of one write call. The tag of Pieces repeats it.
+const MaxPieces = 8192
+
 // WideNodes is how many nodes a write must be waiting on to count as wide.
 const WideNodes = 8
 
@@ -42,7 +45,7 @@ type WriteRequest struct {
 	Tries uint32
 	// Relay asks a seat that does not lead to pass its pieces to the leader, which the sender cannot reach.
 	Relay  bool
-	Pieces []WritePiece
+	Pieces []WritePiece `msg:",limit=8192"`
 }
 
 // WritePiece is the part of a write that falls in one range. It is saved whole or not at all.

@@ -1,0 +1,16 @@
+# Shortcuts failed statements that the plain plan answers
+
+**Found by** a model testing SQL, on real processes.
+
+**How it showed.** `ORDER BY value, time, meter LIMIT 3` failed with `54000` when two million readings were zero.
+While a restore held last January, `ORDER BY time DESC LIMIT 1` of today failed with `58000`.
+
+**Cause.** Keepers rank by the first key alone, and the gateway held every tie. The second statement was turned into last readings, which have no start.
+
+**Fix.** Past 50,000 ties, the statement reads again with no ranking, and its sort keeps only what the limit reaches. Those last readings keep the window's start.
+
+**Rejected.** Streaming ties as they come: an answer that has begun cannot be read again when a meter moves.
+
+**Tests.** `TestAFewRowsAreSortedOutOfVeryManyEqualValues` and `TestTheNewestLiveReadingIsGivenDuringARestore`.
+
+**Cost.** With that many ties, all selected rows travel to the gateway.
