@@ -11,4 +11,5 @@
 **Rejected.** Making status, settings and the console's view of ranges count as queries. They scan nothing, and are needed most during an overload.
 
 **Cost.** A long list of exchanges can now fail after its first rows, with the usual ending.
+A client of version 4 does not split a call by its pieces, so it would be refused by a node that led over 8,192 of its ranges.
 A node still pays for a write by its bytes on the wire. 300 connections that each sent 8,192 empty pieces took one of 512 MiB to 490.

@@ -20,7 +20,7 @@ type following struct {
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 	f := &following{runner: r, reply: reply}
-	return f, protocol.Decode(reply.Request, &f.request)
+	return f, protocol.Decode(reply.Request, &f.request, protocol.MaxFollowAsks)
 }
 
 func (f *following) begin(now time.Duration) {

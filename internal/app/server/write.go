@@ -55,7 +55,7 @@ func (w *write) submit() error {
 		return errStopped
 	}
 	defer r.calls.RUnlock()
-	err := cmp.Or(protocol.Decode(w.reply.Request, &w.request), w.request.Check())
+	err := cmp.Or(protocol.Decode(w.reply.Request, &w.request, protocol.MaxPieces), w.request.Check())
 	if transport.Release(w.reply.Request); err != nil {
 		return err
 	}

@@ -10,13 +10,17 @@ import (
 const MaxValues = 1 << 20
 
 // Decode is UnmarshalMsg for a request with lists in lists, where the limits of each do not bound the whole.
-func Decode(data []byte, request msgp.Unmarshaler) error {
-	rest := data
+// The request is a tuple, whose first list may have maxItems.
+func Decode(data []byte, request msgp.Unmarshaler, maxItems uint32) error {
+	rest, lists := data, 0
 	for read, values := 0, 1; read < values; read++ {
 		var count uint32
 		var err error
 		if msgp.NextType(rest) == msgp.ArrayType {
 			count, rest, err = msgp.ReadArrayHeaderBytes(rest)
+			if lists++; lists == 2 && count > maxItems {
+				return fmt.Errorf("the request has %d parts, and the limit is %d", count, maxItems)
+			}
 		} else {
 			rest, err = msgp.Skip(rest)
 		}

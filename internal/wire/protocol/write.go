@@ -25,7 +25,7 @@ const (
 	MaxRequestBytes = 8 << 20
 )
 
-// MaxPieces bounds those of one write call. The tag of Pieces repeats it.
+// MaxPieces bounds those of one write call. Senders of version 4 do not know it, but no node can lead so many ranges.
 const MaxPieces = 8192
 
 // WideNodes is how many nodes a write must be waiting on to count as wide.
@@ -45,7 +45,7 @@ type WriteRequest struct {
 	Tries uint32
 	// Relay asks a seat that does not lead to pass its pieces to the leader, which the sender cannot reach.
 	Relay  bool
-	Pieces []WritePiece `msg:",limit=8192"`
+	Pieces []WritePiece
 }
 
 // WritePiece is the part of a write that falls in one range. It is saved whole or not at all.

@@ -343,7 +343,7 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pieces")
 		return
 	}
-	if zb0002 > 8192 {
+	if zb0002 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
