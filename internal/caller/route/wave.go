@@ -144,7 +144,8 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
 		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p); {
 		case p.settled:
-		case p.returning && (!p.maybeSaved() || p.inDoubt() || impatient && w.due(p.heardAt+flow.Silence)):
+		// Once a new leader has turned a piece back, its silent predecessor would only use up the time that carried writes have left.
+		case p.returning && (!p.maybeSaved() || p.inDoubt() || (impatient || w.carried && p.turnedBack) && w.due(p.heardAt+flow.Silence)):
 			w.giveBack(p, protocol.Again)
 		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)

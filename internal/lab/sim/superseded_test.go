@@ -18,6 +18,8 @@ import (
 // freezeAndReplace freezes a machine's process, and leaves an empty disk in its place. The
 // function that it returns ends whatever runs there by then, and wakes the first process.
 func (w *world) freezeAndReplace(m *machine) (wake func()) {
+	// A first write would need the directory too, which these stories may leave with no majority.
+	w.complain(w.write(w.clients[0], w.spread()))
 	m.paused = true
 	w.runFor(5 * time.Second) // until all its timers wait in the backlog
 	frozen, disk := m.process, m.disk
