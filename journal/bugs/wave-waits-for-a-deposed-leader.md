@@ -10,4 +10,4 @@
 
 **Test.** `TestACourierThatFailsIsPassedOver`, which now passes on all 100.
 
-**A story that was wrong.** The same draws left one meter unwritten before a story of woken processes cut the directory's majority off. Its first write was rightly refused. Those stories now write every meter first.
+**A story that was wrong.** The same draws left one meter unwritten before a story of woken processes cut the directory's majority off. Its first write was rightly refused. That story now writes every meter first.

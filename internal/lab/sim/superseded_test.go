@@ -18,8 +18,6 @@ import (
 // freezeAndReplace freezes a machine's process, and leaves an empty disk in its place. The
 // function that it returns ends whatever runs there by then, and wakes the first process.
 func (w *world) freezeAndReplace(m *machine) (wake func()) {
-	// A first write would need the directory too, which these stories may leave with no majority.
-	w.complain(w.write(w.clients[0], w.spread()))
 	m.paused = true
 	w.runFor(5 * time.Second) // until all its timers wait in the backlog
 	frozen, disk := m.process, m.disk
@@ -148,6 +146,8 @@ func TestAWokenProcessAndTwoForgottenNodesLoseNoWrite(t *testing.T) {
 func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedJustAfterAPartition(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
+		// A first write would need the directory too, which the cut may leave with no majority.
+		w.complain(w.write(w.clients[0], w.spread()))
 		r := w.settled(pointsRange)
 		first, two := r.keepers[0], r.witnesses
 		others := []*machine{r.leader, r.keepers[1]}
