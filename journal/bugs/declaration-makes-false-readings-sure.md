@@ -12,6 +12,6 @@ A lone step was compared with the reading before it, which no fall to zero can p
 
 **Rejected.** Marking every step of ten times the median would mark each car that is charged.
 
-**Limit.** The usual step is the upper quartile of those near. Where leaps are over a quarter of them, they still set the pace, unless `--max-rate` is declared.
+**Limit.** The usual step is the upper quartile of those near. Where leaps are over a quarter of them, they still set the pace. That [has been mended](run-of-false-readings-sets-its-own-pace.md).
 
 **Tests.** `TestATrueDeclarationMakesNoFalseReadingsMeasuredUse`, `TestANetRegistersOnlyStepIsInDoubtIfItMoreThanHalvesIt`.

@@ -104,6 +104,7 @@ func (a *account) sizes() *levels {
 		}
 	}
 	l.findRises()
+	a.discountFits(l)
 	for k := range l.count() - 1 {
 		if i := l.last(k); a.Values[i+1] > a.Values[i] && a.verdicts[i].kind != rolledOver {
 			continue

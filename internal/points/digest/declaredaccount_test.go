@@ -1,0 +1,123 @@
+package digest
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+const meteredDays = 5
+
+// falsehoods give the nth false reading in a row.
+var falsehoods = map[string]func(r *rand.Rand, n int, truth float64) float64{
+	"garbage":          func(r *rand.Rand, _ int, _ float64) float64 { return float64(r.IntN(65536)) },
+	"all ones":         func(*rand.Rand, int, float64) float64 { return 65535 },
+	"zeros":            func(*rand.Rand, int, float64) float64 { return 0 },
+	"ones and zeros":   func(_ *rand.Rand, n int, _ float64) float64 { return float64(65535 * (1 - n%2)) },
+	"a ramp":           func(_ *rand.Rand, n int, truth float64) float64 { return truth + float64(1+n%12)*2000 },
+	"ten times":        func(_ *rand.Rand, _ int, truth float64) float64 { return 10*truth + 500 },
+	"a wrong bit":      func(_ *rand.Rand, _ int, truth float64) float64 { return truth + 4096 },
+	"a flickering bit": func(r *rand.Rand, _ int, truth float64) float64 { return truth + float64(4096*r.IntN(2)) },
+}
+
+var trueRules = []Rule{
+	{Kind: declared.Register}, {Kind: declared.Register, Top: 1e5}, {Kind: declared.Register, Top: 1e5, MaxRate: 25},
+	{Kind: declared.Net}, {Kind: declared.Net, Top: 1e5}, {Kind: declared.Net, MaxRate: 25}, {Kind: declared.Counter}, {Kind: declared.Counter, MaxRate: 25},
+}
+
+func daysBy(rule Rule, every time.Duration, values []float64) []Load {
+	spec := &Spec{Increase: true, Buckets: Buckets{Seconds: day, Zone: []Shift{{}}}, Window: Window{To: meteredDays * day * 1e9, Now: keys.MaxTime}}
+	r, s := register{declared: declaration{Rule: rule}}, shares{spec: spec}
+	if rule.Kind == declared.Counter {
+		r.declared.resets = &spec.Buckets
+	}
+	for i, value := range values {
+		r.add(int64(i)*int64(every), value)
+	}
+	r.book(&s, keys.MaxTime)
+	var total Total
+	total.AddShares(spec, nil, s.list)
+	return total.Take()[0].Loads
+}
+
+// metered returns what a sound meter reads under a load, and what it uses each day.
+func metered(rule Rule, every time.Duration, first float64, kw func(hour float64) float64) (values []float64, used [meteredDays]float64) {
+	perDay := int(24 * time.Hour / every)
+	if values = []float64{first}; rule.Kind == declared.Counter {
+		values[0] = 0
+	}
+	for i := range meteredDays * perDay {
+		last, use := values[i], kw(float64(i)*every.Hours())*every.Hours()
+		if rule.Kind == declared.Counter && i%perDay == 0 {
+			last = 0
+		}
+		values, used[i/perDay] = append(values, last+use), used[i/perDay]+use
+	}
+	return values, used
+}
+
+var meterIntervals = []time.Duration{time.Minute, 15 * time.Minute, 15 * time.Minute, time.Hour, time.Hour}
+
+func TestATrueDeclarationNeverMakesARightFigureWrongAndSure(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(falsehoods)) {
+		for _, rule := range trueRules {
+			wrong := 0
+			for seed := range uint64(60) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				every := meterIntervals[r.IntN(len(meterIntervals))]
+				values, used := metered(rule, every, []float64{700, 5000, 40000}[r.IntN(3)], func(float64) float64 { return 0.5 + r.Float64() })
+				length, midnight := []int{1, 2, 3, 6, 12, 30}[r.IntN(6)], int(48*time.Hour/every)
+				if every == time.Minute {
+					length *= 1 + 20*r.IntN(2)
+				}
+				first := []int{midnight - length + 1, midnight - length/2, midnight, midnight + 1, midnight + r.IntN(midnight/2)}[r.IntN(5)]
+				for n := range length {
+					values[first+n] = falsehoods[name](r, n, values[first+n])
+				}
+				guessed := daysBy(Rule{}, every, values)
+				for d, got := range daysBy(rule, every, values) {
+					if rule.Kind == declared.Counter && slices.Max(values[d*midnight/2+1:][:midnight/2]) == 0 {
+						continue // an unused counter reads the same
+					}
+					if off := math.Abs(got.Sum - used[d]); got.Estimated == 0 && off > math.Abs(guessed[d].Sum-used[d])+1e-6 {
+						if wrong++; wrong == 1 {
+							t.Logf("seed %d, every %v, %d from %d on: day %d used %.1f, and is %.1f, or undeclared %.1f", seed, every, length, first-midnight, d, used[d], got.Sum, guessed[d].Sum)
+						}
+					}
+				}
+			}
+			if wrong > 0 {
+				t.Errorf("%s, for a %s up to %v at %v: %d days are wrong and sure", name, rule.Kind, rule.Top, rule.MaxRate, wrong)
+			}
+		}
+	}
+}
+
+func TestASoundDeclaredMeterIsMeasured(t *testing.T) {
+	for _, rule := range trueRules {
+		for seed := range uint64(100) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			every := meterIntervals[r.IntN(len(meterIntervals))]
+			values, used := metered(rule, every, 5000, func(hour float64) float64 {
+				kw := 0.2 + 0.2*r.Float64()
+				if h := math.Mod(hour, 24); seed%2 == 0 && (h >= 21 || h < float64(seed%4)) {
+					kw += 11 // a car
+				} else if rule.isNet() && 7 <= h && h < 19 {
+					kw -= (1 + 5*r.Float64()) * math.Sin((h-7)/12*math.Pi) // the sun between clouds
+				}
+				return kw
+			})
+			for d, got := range daysBy(rule, every, values) {
+				if got.Estimated > 0 || math.Abs(got.Sum-used[d]) > 1e-6 {
+					t.Errorf("%+v, seed %d, every %v: day %d used %v, and is %+v", rule, seed, every, d, used[d], got)
+				}
+			}
+		}
+	}
+}
