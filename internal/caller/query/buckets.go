@@ -24,7 +24,7 @@ type Buckets struct {
 // NewBuckets takes a query that has just been made for a request.
 func NewBuckets(q *route.Query, request *route.Request) *Buckets {
 	if request.Digest.Kind == digest.Totals {
-		return &Buckets{query: q, next: newTotals(q, request.Interrupted).next}
+		return &Buckets{query: q, next: newTotals(q, request).next}
 	}
 	return &Buckets{query: q, next: newSummaries(q, request).next}
 }

@@ -26,6 +26,8 @@ type fleet struct {
 	steps  *steps
 	total  route.Request
 	ledger ledger
+	// unseen are marked once both reads have been added up.
+	unseen []digest.Unseen
 	// aside are left out of the sweep, and named are for the second read. Each is the start of a meter's keys under a feeder.
 	aside, named digest.SeriesSet
 	namedBytes   int
@@ -37,6 +39,8 @@ type fleet struct {
 func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
 	if f.total = total; total.Digest.Group == digest.EachMeter {
 		f.steps = f.source.steps
+	} else {
+		f.unseen, f.total.Unseen, total.Unseen = total.Unseen, nil, nil
 	}
 	if err = f.setAside(); err == nil {
 		err = f.readUnnamed()
@@ -63,6 +67,13 @@ func (f *fleet) setAside() (err error) {
 		}
 	}
 	feeders := map[string]int{}
+	// The second read marks these, so it must have all of their meters' rows.
+	var unseen []string
+	for _, u := range f.total.Unseen {
+		key := keys.Series{Feeder: u.Feeder, Meter: u.Meter}.Key()
+		unseen = append(unseen, key)
+		feeders[meterOf(key)]++
+	}
 	for _, key := range active {
 		feeders[meterOf(key)]++
 	}
@@ -72,6 +83,10 @@ func (f *fleet) setAside() (err error) {
 		} else if feeders[meterOf(key)] > 1 {
 			f.aside.Keys, f.named.Keys = append(f.aside.Keys, key), append(f.named.Keys, key)
 		}
+	}
+	if len(unseen) > 0 {
+		f.aside.Keys = union(f.aside.Keys, unseen)
+		f.name(unseen)
 	}
 	return nil
 }
@@ -113,7 +128,7 @@ func (f *fleet) chargeAll() error {
 func (f *fleet) readUnnamed() error {
 	request := f.total
 	request.Digest, request.ManyFeeders, request.Known, request.Stretched = new(*request.Digest), false, nil, f.ledger.begin
-	request.Digest.Absences, request.Digest.Aside = false, f.aside.Keys
+	request.Digest.Absences, request.Digest.Aside, request.Unseen = false, f.aside.Keys, nil
 	if f.steps != nil {
 		f.steps.merger.KeepTop(f.steps.steps.Top.K + spareRows)
 		f.ledger.keepEntriesOf(&request)
@@ -216,10 +231,12 @@ func keysOfMetersWith(all []string, test func(key string) bool) (some []string) 
 	return some
 }
 
-func (f *fleet) name(more ...[]string) {
-	all := slices.Concat(append(more, f.named.Keys)...)
+func (f *fleet) name(more ...[]string) { f.named.Keys = union(append(more, f.named.Keys)...) }
+
+func union(lists ...[]string) []string {
+	all := slices.Concat(lists...)
 	slices.Sort(all)
-	f.named.Keys = slices.Compact(all)
+	return slices.Compact(all)
 }
 
 // redoSteps takes them again without what has been taken back.
@@ -239,6 +256,9 @@ func (f *fleet) finish() {
 	err := f.ledger.join(len(f.ledger.pages))
 	if err == nil {
 		err = f.takeAll(f.rows)
+	}
+	if err == nil {
+		err = f.ledger.pages[0].markUnseen(f.total.Digest, f.unseen)
 	}
 	if f.rows.Close(); err != nil {
 		f.rows.Fail(err)

@@ -52,15 +52,34 @@ func (l *ledger) add(d *route.Digested) error {
 	return err
 }
 
-func (l *ledger) addTo(p *page, feeder string, more digest.ChannelLoads) error {
+func (p *page) sumOf(feeder string) *digest.Total {
 	if p.sums == nil {
 		p.sums = map[string]*digest.Total{}
 	}
-	sum := p.sums[feeder]
-	if sum == nil {
-		sum = new(digest.Total)
-		p.sums[feeder] = sum
+	if p.sums[feeder] == nil {
+		p.sums[feeder] = new(digest.Total)
 	}
+	return p.sums[feeder]
+}
+
+// markUnseen is for a page that has all of a total.
+func (p *page) markUnseen(spec *digest.Spec, all []digest.Unseen) error {
+	groups := map[string][]digest.Unseen{}
+	for _, u := range all {
+		feeder := spec.Group.Of(u.Series).Feeder
+		groups[feeder] = append(groups[feeder], u)
+	}
+	for feeder, unseen := range groups {
+		sum := p.sumOf(feeder)
+		if sum.MarkUnseen(spec, unseen); sum.Len() > digest.MaxRows {
+			return route.ErrTotalTooLarge
+		}
+	}
+	return nil
+}
+
+func (l *ledger) addTo(p *page, feeder string, more digest.ChannelLoads) error {
+	sum := p.sumOf(feeder)
 	before := sum.Len()
 	sum.AddLoads([]byte(more.Channel), more.Loads)
 	if l.bytes += rowBytes * (sum.Len() - before); sum.Len()-before == len(more.Loads) {

@@ -33,6 +33,8 @@ type outageSearch struct {
 	bytes   map[*digest.SeriesSet]int
 	// directoryDown spares a partial answer a second wait for it.
 	directoryDown bool
+	// suspects have yet to be looked into for unseen steps.
+	suspects []suspect
 }
 
 // openSeries says whether a series' first and last readings within the margins lie inside the window.
@@ -50,7 +52,26 @@ const (
 	beyondMargin
 )
 
-// findOutages sets the Outages and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
+// sighting is a series' first and last reading in the nearest stretch that has any.
+type sighting struct {
+	distance
+	first, last int64
+}
+
+// with takes the edges of the series' next part.
+func (s sighting) with(d distance, edges digest.Edges) sighting {
+	for _, at := range edges {
+		if s.last = at; s.distance == nowhere {
+			s.distance, s.first = d, at
+		}
+	}
+	return s
+}
+
+// hidden stands for readings that may be at any distance.
+var hidden = sighting{beyondMargin, keys.MaxTime, keys.MinTime}
+
+// findOutages sets the Outages, Unseen and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
 func (r *run) findOutages(increase *route.Request) error {
 	if increase.From >= increase.To {
 		return nil
@@ -69,7 +90,15 @@ func (r *run) findOutages(increase *route.Request) error {
 	const near = int64(3 * 7 * 24 * time.Hour)
 	earlier, later := stretch{max(from, keys.MinTime+near) - near, from}, stretch{to, min(to, all.to-near) + near}
 	s.earlier, s.later = append(s.earlier, earlier, stretch{all.from, earlier.from}), append(s.later, later, stretch{later.to, all.to})
-	err := s.scout()
+	// In this order, a series that is filled in meanwhile is found twice, and never missed.
+	err := s.scoutBeyond()
+	if err == nil {
+		err = s.scout()
+	}
+	if err == nil {
+		err = s.findUnseen()
+	}
+	orderUnseen(increase)
 	for set := range s.bytes {
 		slices.Sort(set.Keys)
 	}
@@ -121,6 +150,11 @@ func (s *outageSearch) scout() error {
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
 		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
 			batch = append(batch, open)
+		}
+		if !times.empty() && (back && times.from >= r.To || ahead && times.to <= r.From) {
+			if err := s.suspect(suspect{Series: series}); err != nil {
+				return err
+			}
 		}
 		if len(batch) == seriesPerLook || len(batch) > 0 && !more && rows.Query.Err() == nil {
 			if err := s.lookInto(batch); err != nil {
@@ -207,7 +241,9 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 	if err != nil {
 		return err
 	}
-	reachesBeyond := func(lane keys.Series) bool { return earlier[lane] == beyondMargin || later[lane] == beyondMargin }
+	reachesBeyond := func(lane keys.Series) bool {
+		return earlier[lane].distance == beyondMargin || later[lane].distance == beyondMargin
+	}
 	within = slices.DeleteFunc(within, func(lane keys.Series) bool { return !reachesBeyond(lane) })
 	inside, err := s.nearest(within, []stretch{{s.increase.From, s.increase.To}}, nil)
 	if err != nil {
@@ -216,15 +252,15 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 	found := &s.increase.Digest.Outages
 	for i, open := range batch {
 		unknown := len(lanes[i]) == 0
-		goesOn := func(side map[keys.Series]distance) bool {
+		goesOn := func(side map[keys.Series]sighting) bool {
 			has := func(d distance) bool {
-				return slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane] == d && s.merged(open.Series, lane.Feeder) })
+				return slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane].distance == d && s.merged(open.Series, lane.Feeder) })
 			}
 			// A feeder that reports in the margin may have a namesake. Readings with no feeder are never a meter of their own.
 			return unknown || has(beyondMargin) && (open.Feeder != "" || !has(inMargin))
 		}
 		spans := func(lane keys.Series) bool {
-			hasStep := inside[lane] != nowhere || earlier[lane] != nowhere && later[lane] != nowhere
+			hasStep := inside[lane].distance != nowhere || earlier[lane].distance != nowhere && later[lane].distance != nowhere
 			return reachesBeyond(lane) && hasStep && !s.merged(open.Series, lane.Feeder)
 		}
 		if open.begins && goesOn(earlier) {
@@ -239,6 +275,11 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 		}
 		if s.mayBeSpanned(open.Series) && (unknown || slices.ContainsFunc(lanes[i], spans)) {
 			s.add(&found.Around, open.Series)
+		}
+		if (open.begins || open.ends) && (unknown || slices.ContainsFunc(lanes[i], reachesBeyond)) {
+			if err := s.suspect(suspect{Series: open.Series}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -311,8 +352,8 @@ func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, e
 
 // nearest seeks a finite reading of each series in one stretch after another. Those in lackFirst are known to have none in the first.
 // Keys that cannot be read may hide one at any distance.
-func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFirst map[keys.Series]bool) (map[keys.Series]distance, error) {
-	found, d := map[keys.Series]distance{}, inMargin
+func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFirst map[keys.Series]bool) (map[keys.Series]sighting, error) {
+	found, d := map[keys.Series]sighting{}, inMargin
 	sought = inKeyOrder(sought)
 	for _, times := range stretches {
 		if times.empty() {
@@ -326,7 +367,7 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFi
 			rows := s.run.readWhatIsLeft(s.edgesOf(some, times))
 			for rows.Next() {
 				if at, wanted := slices.BinarySearchFunc(some, rows.Digested().Series, compareSeries); wanted {
-					found[some[at]] = d
+					found[some[at]] = found[some[at]].with(d, rows.Digested().Edges)
 				}
 			}
 			if err := s.endRead(rows); err != nil {
@@ -334,13 +375,13 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFi
 			}
 			for _, gap := range rows.Gaps() {
 				for _, series := range some {
-					if found[series] == nowhere && gap.Span.Overlaps(series.Span()) {
-						found[series] = beyondMargin
+					if found[series].distance == nowhere && gap.Span.Overlaps(series.Span()) {
+						found[series] = hidden
 					}
 				}
 			}
 		}
-		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series] != nowhere }), beyondMargin
+		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].distance != nowhere }), beyondMargin
 	}
 	return found, nil
 }

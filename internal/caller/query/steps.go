@@ -52,6 +52,8 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 		return all, false // keepers cannot know which readings have been given with no feeder
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
 		return all, false
+	case len(request.Unseen) > 0 && s.source.fleet == nil:
+		return all, false // their rows are marked here, before any step
 	case !p.Select.HasManyFeeders():
 		return shared, true
 	case !s.steps.JudgesMeters():

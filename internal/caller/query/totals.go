@@ -11,8 +11,11 @@ import (
 
 // totals adds the keepers' loads together, and finishes the series that no one frame held whole.
 type totals struct {
-	query *route.Query
-	spec  *digest.Spec
+	query   *route.Query
+	request *route.Request
+	spec    *digest.Spec
+	// unseen are those of the request that are not yet marked.
+	unseen []digest.Unseen
 	// part is the next to be added, if state is ready.
 	part  route.Part
 	state progress
@@ -32,10 +35,10 @@ type totals struct {
 	ended              bool
 }
 
-func newTotals(q *route.Query, interrupted func() error) *totals {
-	t := &totals{query: q, spec: q.Spec(), state: waiting}
+func newTotals(q *route.Query, request *route.Request) *totals {
+	t := &totals{query: q, request: request, spec: q.Spec(), unseen: request.Unseen, state: waiting}
 	t.integrator, t.lanes = digest.NewIntegrator(t.spec), digest.NewLanes(t.spec, &t.total, q.FollowsMeters())
-	t.lanes.Interrupted = interrupted
+	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t
 }
@@ -50,7 +53,11 @@ func (t *totals) next(out *route.Digested) progress {
 		group := t.spec.Group.Of(t.part.Series)
 		if t.state == finished || t.leaves(group) || t.part.InStretch != t.stretch {
 			t.endSeries()
+			t.markUnseen()
 			t.summed, t.summedGroup, t.summedStretch, t.summedStays, t.stays = t.total.Take(), t.group, t.stretch, t.stays, nil
+			if t.query.Err() == nil && t.entersUnseen(group) {
+				continue
+			}
 		}
 		if t.ended = t.state == finished; !t.ended {
 			t.group, t.stretch, t.state = group, t.part.InStretch, waiting
@@ -65,6 +72,35 @@ func (t *totals) next(out *route.Digested) progress {
 	}
 	t.giveOut(out)
 	return ready
+}
+
+// markUnseen takes those of the group that has ended.
+func (t *totals) markUnseen() {
+	n := 0
+	for n < len(t.unseen) && !t.leaves(t.spec.Group.Of(t.unseen[n].Series)) {
+		n++
+	}
+	if n > 0 {
+		t.total.MarkUnseen(t.spec, t.unseen[:n])
+		t.unseen = t.unseen[n:]
+		t.check()
+	}
+}
+
+// entersUnseen begins a group of which keepers have nothing, if one comes before that of the next part.
+func (t *totals) entersUnseen(next keys.Series) bool {
+	if len(t.unseen) == 0 {
+		return false
+	}
+	group := t.spec.Group.Of(t.unseen[0].Series)
+	if t.query.FollowsMeters() {
+		next.Feeder = group.Feeder
+	}
+	if t.state != finished && compareGroups(t.request, group, next) >= 0 {
+		return false
+	}
+	t.group = group
+	return true
 }
 
 // giveOut takes the next channel's loads, as far as they are under one feeder.

@@ -68,6 +68,8 @@ type Request struct {
 	ManyFeeders bool
 	// Far is for a total of loads.
 	Far Far
+	// Unseen are marked in a total, and are in the order of its answer.
+	Unseen []digest.Unseen
 	// Known, if set, spares a total of spans the listing of their meters.
 	Known *Known
 	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.

@@ -144,7 +144,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	}
 	if b.kind == Ends {
 		b.work += bytesPerRun
-		return nil, b.ender.addRun(r, b.from, b.to, b.spec.Window.To)
+		return b.addToEnds(r)
 	}
 	if b.kind == Latest {
 		b.work += bytesPerRun + len(r.Block)

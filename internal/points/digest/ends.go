@@ -15,11 +15,8 @@ type ender struct {
 	named []byte
 }
 
-// addRun takes those points of the series' next run with from <= time < to. Any reading from enough on is as good as the last.
-func (e *ender) addRun(r *run.Run, from, to, enough int64) error {
-	if e.found && e.last >= enough {
-		return nil
-	}
+// addRun takes those points of the series' next run with from <= time < to.
+func (e *ender) addRun(r *run.Run, from, to int64) error {
 	if from <= r.First && r.Last < to && (r.Hours != nil || r.Block != nil && r.Block.HasOnlyDecimals()) {
 		e.extend(r.First, r.Last)
 		return nil
@@ -38,6 +35,15 @@ func (e *ender) extend(first, last int64) {
 		e.found, e.first = true, first
 	}
 	e.last = last
+}
+
+// addToEnds is Builder.Add for that kind. Any reading from the window's end on is as good as the last, so years may be skipped.
+func (b *Builder) addToEnds(r *run.Run) (skipTo []byte, err error) {
+	if err := b.ender.addRun(r, b.from, b.to); err != nil || !b.ender.found || b.ender.last < b.spec.Window.To {
+		return nil, err
+	}
+	b.key = append(append(b.key[:0], r.Series...), 0)
+	return b.key, nil
 }
 
 // sendEnds leaves out those of a series that the frame has whole, if it is in none of Spec.Outages.
