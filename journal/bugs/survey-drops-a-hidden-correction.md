@@ -13,4 +13,7 @@
 **Tests.** `tests/disputes_test.go`, on folders that a8378ce3 damaged. In [a trial](../../experiments/hidden-corrections) with that program, its own survey deleted two corrections of two.
 A cluster that rolled forward, back and forward again kept five of five, through a survey before `finish` and two after it.
 
+**A mistake on the way,** found by a model testing this fix. Disputing a named key voided the survey of its range. Where that was the empty feeder's range too, the survey voided itself for ever.
+In the tests that range had soon split. Disputes now have their own stamp: `TestASurveyOutlastsItsOwnDisputeOfANamedKey`.
+
 **Left.** A leader that still runs a8378ce3 surveys as it always did.

@@ -33,8 +33,23 @@ func (r *Record) DisputedIn(selection keys.Selection) (hull keys.Span) {
 }
 
 func (r *Record) setDisputed(spans keys.Spans) {
-	if r.Disputes = (format.Field[format.V5, Disputes]{}); len(spans) > 0 {
-		_ = r.Disputes.Set(format.V5{}, Disputes{}.With(spans)) // only that version's entries bring any
+	old, _ := r.Disputes.Get()
+	r.setDisputes(Disputes{Added: old.Added}.With(spans))
+}
+
+func (r *Record) setDisputes(disputes Disputes) {
+	if r.Disputes = (format.Field[format.V5, Disputes]{}); len(disputes.Spans) > 0 {
+		_ = r.Disputes.Set(format.V5{}, disputes) // only that version's entries bring any
+	}
+}
+
+// review is for a job that began after the last survey was ordered. Named keys may have been disputed since, even by that job.
+func (r *Record) review(review Review, began whereabouts.Stamp) {
+	if disputes, _ := r.Disputes.Get(); began < disputes.Added {
+		review.Span = review.Span.Intersect(keys.EmptyFeeder)
+	}
+	if still, _ := r.Disputed().Divide(review.Still.Spans); !review.Span.Empty() {
+		r.setDisputed(slices.Concat(r.Disputed().Without(review.Span), still))
 	}
 }
 
@@ -43,8 +58,7 @@ func (r *Record) disputing(at whereabouts.Stamp, spans keys.Spans) *Record {
 		return r
 	}
 	next := r.Resurveying(at, spans.Hull()).edit()
-	next.Resurveyed = at
-	next.setDisputed(slices.Concat(r.Disputed(), spans))
+	next.setDisputes(Disputes{r.Disputed(), at}.With(spans))
 	return next
 }
 
@@ -63,5 +77,5 @@ func (d Disputes) With(more keys.Spans) Disputes {
 			before, spans = len(spans), mergePairs(spans, keys.Span.Hull, func(a, b *keys.Span) bool { return anySeries || a.Start.Series == b.End.Series })
 		}
 	}
-	return Disputes{spans}
+	return Disputes{spans, d.Added}
 }

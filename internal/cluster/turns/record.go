@@ -31,7 +31,7 @@ type Record struct {
 	// Debts are in the order of the log.
 	Debts []Debt
 	// Unsurveyed is the part of the empty feeder that may hold replaced copies for which no range owes. It cannot be read.
-	// Resurveyed is the latest entry that added to it, or to Disputes.
+	// Resurveyed is the latest entry that added to it.
 	Unsurveyed keys.Span
 	Resurveyed whereabouts.Stamp
 	// Upgraded means that the range is an earlier release's, and has yet to see the whole empty feeder surveyed.
@@ -135,7 +135,11 @@ type Survey struct {
 }
 
 // Disputes are ascending spans, in which a reading may have one value on the empty feeder and another on a named one. Either may be the newer.
-type Disputes struct{ Spans []keys.Span }
+type Disputes struct {
+	Spans []keys.Span
+	// Added is the latest entry that added to those of a Record.
+	Added whereabouts.Stamp
+}
 
 // Review says which of the disputed keys in a span still have two values.
 type Review struct {
@@ -217,8 +221,7 @@ func (r *Record) surveying(s *Survey) *Record {
 	if next.Upgraded = r.Upgraded && !s.Everywhere; s.Began >= r.Resurveyed {
 		next.Unsurveyed = r.Unsurveyed.Intersect(keys.Span{Start: s.Until, End: keys.Everything.End})
 		if review, isSet := s.Review.Get(); isSet {
-			still, _ := r.Disputed().Divide(review.Still.Spans)
-			next.setDisputed(slices.Concat(r.Disputed().Without(review.Span), still))
+			next.review(review, s.Began)
 		}
 	}
 	return next

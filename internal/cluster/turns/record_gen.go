@@ -144,8 +144,8 @@ func (z *Debt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Disputes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		o, err = z.Spans[za0001].MarshalMsg(o)
@@ -154,6 +154,7 @@ func (z *Disputes) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Added))
 	return
 }
 
@@ -191,6 +192,18 @@ func (z *Disputes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Added")
+				return
+			}
+			z.Added = whereabouts.Stamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -209,6 +222,7 @@ func (z *Disputes) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -504,8 +518,8 @@ func (z *Review) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Span")
 		return
 	}
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Still.Spans)))
 	for za0001 := range z.Still.Spans {
 		o, err = z.Still.Spans[za0001].MarshalMsg(o)
@@ -514,6 +528,7 @@ func (z *Review) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Still.Added))
 	return
 }
 
@@ -566,6 +581,18 @@ func (z *Review) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Still", "Added")
+					return
+				}
+				z.Still.Added = whereabouts.Stamp(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -595,6 +622,7 @@ func (z *Review) Msgsize() (s int) {
 	for za0001 := range z.Still.Spans {
 		s += z.Still.Spans[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
