@@ -41,6 +41,8 @@ type piece struct {
 	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
 	overtakenIn                       cluster.RangeID
 	turnedBackAt                      time.Duration
+	// shrinkBy, unless zero, means that it is to be cut if its attempts end by then.
+	shrinkBy time.Duration
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
 	// evicted means that a leader has refused it because it no longer knows the writer.

@@ -226,7 +226,7 @@ func (r *rounds) send() {
 // place finds the range of pieces[i], and cuts the piece if it reaches beyond.
 func (r *rounds) place(i int) (place, bool) {
 	p := r.pieces[i]
-	if p.unregistered != nil || p.returning {
+	if p.unregistered != nil || p.returning || r.awaitsShrinking(p) {
 		return place{}, false
 	}
 	r.fail(p.search.collect())
