@@ -20,6 +20,7 @@ const (
 	identityFile = "identity.json"
 	hintsFile    = "hints"
 	lineageFile  = "lineage"
+	countFile    = "count"
 	leavingFile  = "leaving"
 	logDir       = "log"
 	storeDir     = "points"

@@ -186,7 +186,7 @@ func (r *runner) tidy(ctx context.Context) error {
 		}
 		if now := r.clock(); now >= hintsAt && r.ready.Load() {
 			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
-			if r.ballast.restore() {
+			if r.saveCount(ctx); r.ballast.restore() {
 				_ = r.node.Log.Stock() // it is tried again
 			}
 		}

@@ -69,6 +69,9 @@ func (r *runner) erase(ctx context.Context, method protocol.Method, data []byte)
 	result, err := await(ctx, r, func(now time.Duration, deliver func(protocol.WriteResult)) {
 		r.node.Erase(now, method, request, deliver)
 	})
+	if set := request.Retention; set != nil && result.Fault.Code == protocol.OK && r.count.version.Swap(set.Version) != set.Version {
+		r.saveCount(ctx)
+	}
 	if addr, ok := r.leaderNamedIn(&result); ok && request.Relay {
 		result = r.relayErase(ctx, addr, *request, result)
 	}

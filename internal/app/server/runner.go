@@ -49,6 +49,7 @@ type runner struct {
 	longestSync atomic.Int64
 	ballast     ballast
 	shortage    rate.Sometimes // paces its warning
+	count       storedCount
 	hintsLock   sync.Mutex
 }
 
@@ -77,8 +78,8 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
-		Log:        wal.Options{Reserves: logReserves},
-		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
+		Log:  wal.Options{Reserves: logReserves},
+		Boot: r.thisBoot(), KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {
 		r.node.FollowPause(r.askForPause)

@@ -30,7 +30,9 @@ const (
 // admin corrects and deletes points and changes the retention, one act after another, and repeats each until it succeeds.
 type admin struct {
 	*client
-	idle bool
+	// settingIsDown keeps nodes from reading the retention.
+	settingIsDown bool
+	idle          bool
 	// skews are the errors of at most two machines' clocks.
 	skews map[*machine]int64
 	// gain is the error that all clocks share, and leeway how early it has let points go.
@@ -106,7 +108,7 @@ func (w *world) hireAdmin() *admin {
 // followRetention does as package server does. The admin's memory stands in for the stored setting.
 func (m *machine) followRetention() {
 	w := m.w
-	if due := m.node.Seats.DueSteps(m.clock()); len(due) > 0 {
+	if due := m.node.Seats.DueSteps(m.clock()); len(due) > 0 && !w.admin.settingIsDown {
 		setting := w.admin.retention
 		m.after(w.latency(), func() { m.node.Seats.NoteRetention(m.clock(), setting, due) })
 	}

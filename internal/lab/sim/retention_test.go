@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/wire/protocol"
 )
@@ -215,6 +216,48 @@ func TestClocksThatCreepAheadRemoveNothingEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARangeThatCannotStepServesNoExpiredPointAndRemovesNone(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(10*time.Second, then) }))
+		at, r := w.writeNow(), w.settled(pointsRange)
+		a.settingIsDown = true
+		w.runFor(30 * time.Second)
+		frames, _ := r.leader.openScan(r)
+		if parts, _ := frames.Next(false); !strings.Contains(string(parts[0]), "expired points") {
+			w.failf("a scan of expired points gets %q", parts)
+		}
+		frames.Close()
+		a.settingIsDown, a.retention = false, protocol.Retention{Version: w.timeOfDay(w.now)}
+		w.runFor(5 * time.Second)
+		w.requireHeld(at, metersEach)
+	})
+}
+
+func TestKnownBugPointsExpireLateAfterEveryMachineWasOff(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		w.stage(func(w *world) {
+			calm(w)
+			w.shape.clockRates, w.shape.tuning.Clocks = []float64{1}, usualClocks
+		})
+		w.shape.think = 5 * time.Minute
+		w.runFor(time.Minute)
+		w.complain(w.await(func(then func(error)) { w.hireAdmin().retain(50*time.Second, then) }))
+		at := w.writeNow()
+		w.blackout()
+		w.runFor(90 * time.Second)
+		w.startAll()
+		w.runFor(12 * time.Second)
+		r := w.settled(pointsRange)
+		if points, _ := r.leader.held(r, at); points > 0 {
+			symptom = fmt.Errorf("%d points of twice the period's age are served", points)
+		}
+	})
+	must(t, err)
+	knownbug.Shows(t, symptom)
 }
 
 // No step falls in this story, so the count can only have come from the other machines.

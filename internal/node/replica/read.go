@@ -33,6 +33,8 @@ type ReadGrant struct {
 	// Changes is set for a scan that asks for them. It is of the keys in Recorded.
 	Changes  *changes.Report
 	Recorded keys.Span
+	// UnexpiredFrom, unless zero, is the time before which points should have been removed.
+	UnexpiredFrom int64
 	// Counter takes what the read cost, for the balancer.
 	Counter *ReadCounter
 	record  *whereabouts.Record
@@ -126,7 +128,7 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 func (s *seat) grant(start keys.Key) ReadGrant {
 	grant := ReadGrant{
 		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
-		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest,
+		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest, UnexpiredFrom: s.unexpiredFrom(),
 	}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes

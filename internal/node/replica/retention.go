@@ -144,6 +144,21 @@ func (s *seat) stepIsOverdue() bool {
 	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
 }
 
+// unexpiredFrom is zero unless a step is stuck. Points before it have then expired, by the count and the clock alike, and no answer may have them.
+// They are not hidden either, since the setting that cannot be read may have changed.
+func (s *seat) unexpiredFrom() int64 {
+	period := time.Duration(s.state.Erased.Retention.Period)
+	if period == 0 {
+		return 0
+	}
+	const patience = 3 // times the wait of reads, which outlasts an election in the first range
+	overdue := time.Duration(min(s.host.WallClock(), s.countedTime())-s.believedTime()) - retentionStep(period)
+	if late := s.host.Tuning.Clocks.Late; overdue/patience > late {
+		return s.state.Erased.Retention.Horizon + int64(overdue-patience*late)
+	}
+	return 0
+}
+
 // expiryWait holds reads back for an overdue step.
 type expiryWait struct {
 	// heldUntil is when they stop waiting, or zero.

@@ -8,9 +8,9 @@ import (
 	"meterline/internal/points/run"
 )
 
-// HasFrom reports whether the scan's series have a reading at a time or later. Unless a file or the head reaches so far, it reads nothing.
-func (sc *Scan) HasFrom(time int64) (bool, error) {
-	later, err := sc.store.Scan(keys.Selection{Span: sc.span, From: time, To: keys.MaxTime, Channels: sc.reader.sel.Channels})
+// HasBetween reports whether the scan's series have a reading with from <= time < to. Unless a file or the head has such times, it reads nothing.
+func (sc *Scan) HasBetween(from, to int64) (bool, error) {
+	later, err := sc.store.Scan(keys.Selection{Span: sc.span, From: from, To: to, Channels: sc.reader.sel.Channels})
 	if err != nil {
 		return false, err
 	}
