@@ -24,7 +24,7 @@ func countLine(boot string, version, atBoot int64) string {
 
 // Count returns what SaveCount stores, which is empty if no retention was ever set.
 func (n *Node) Count(now time.Duration) string {
-	count := n.Seats.Count(now)
+	count := n.Seats.FreshCount(now)
 	if count.Version == 0 || n.boot.ID == "" {
 		return ""
 	}

@@ -48,6 +48,21 @@ func (h *Host) Count(now time.Duration) Count {
 	return Count{h.counter.version, min(h.counter.offset+int64(now), h.WallClock())}
 }
 
+// FreshCount is Count, with any setting that a range has adopted since the last tick.
+func (h *Host) FreshCount(now time.Duration) Count {
+	h.now = now
+	for _, s := range h.ordered {
+		s.keepCounting()
+	}
+	return h.Count(now)
+}
+
+func (s *seat) keepCounting() {
+	if s.state != nil && s.state.Erased.Retention.Period != 0 {
+		s.countedTime()
+	}
+}
+
 // believedTime is the time of day by which the horizon was last set.
 func (s *seat) believedTime() int64 {
 	held := s.state.Erased.Retention

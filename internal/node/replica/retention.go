@@ -187,9 +187,7 @@ func (s *seat) awaitsExpiry() bool {
 }
 
 func (s *seat) tickExpiryWait() {
-	if s.state != nil && s.state.Erased.Retention.Period != 0 {
-		s.countedTime() // also while the range is out of service
-	}
+	s.keepCounting() // also while the range is out of service
 	switch r := &s.expiryWait; {
 	case s.recovery != nil || !s.hasLiveMajority():
 		r.heldUntil = 0
