@@ -7,5 +7,6 @@
 **Cause.** Free space was counted in blocks alone.
 
 **Fix.** No greater share of a disk counts as free than of its inodes.
+The first fix overflowed where the count of free inodes is -1, as on CephFS, and every node was full. A model testing the fix found that.
 
 **Test.** `TestADiskIsNoFreerThanItsInodes`.

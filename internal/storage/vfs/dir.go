@@ -207,7 +207,7 @@ func (d *Dir) Space() (free, total int64, err error) {
 
 func spaceIn(s *unix.Statfs_t) (free, total int64) {
 	block := blockBytes(s)
-	if free, total = int64(s.Bavail*block), int64(s.Blocks*block); s.Files > 0 {
+	if free, total = int64(s.Bavail*block), int64(s.Blocks*block); s.Ffree < s.Files { // some file systems give 0 of 0, or -1
 		free = min(free, int64(float64(total)*float64(s.Ffree)/float64(s.Files)))
 	}
 	return free, total
