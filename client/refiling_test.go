@@ -11,6 +11,7 @@ import (
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 // beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
@@ -68,4 +69,25 @@ func TestKnownBugALongFilteredAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
 	f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
 	f.register("9", "bare")
 	knownbug.Shows(t, answer.Drain())
+}
+
+// Its closing check is of all times, and so meets the mark.
+func TestAnIncreaseOfSeveralFeedersIsServedWhileAnotherYearIsRestored(t *testing.T) {
+	f, c := start(t, 5)
+	f.register("1", "m")
+	held := keys.Selection{Span: keys.Feeders("1", "1"), From: 0, To: 1}
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		frames, err := f.honest(c)
+		asked := routetest.Decode[protocol.ScanRequest](c.request).Selection
+		for i := 0; i < len(frames) && asked.From < held.To && asked.Span.Overlaps(held.Span); i++ {
+			var head protocol.ScanFrame
+			body, _ := head.UnmarshalMsg(frames[i])
+			head.Unfilled = &held
+			frames[i] = append(routetest.Encode(&head), body...)
+		}
+		return frames, err
+	})
+	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, ByFeeder: true, Increase: true}); each["1"] != 10 {
+		t.Errorf("got %v", each)
+	}
 }

@@ -49,7 +49,7 @@ func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
 		asked = append(asked, changes.Mark{Span: span})
 	}
 	// A range that is down fails the read only once that gets there.
-	down, err := f.ask(asked, true, func(mark changes.Mark, report *changes.Report) {
+	down, err := f.ask(asked, func(mark changes.Mark, report *changes.Report) {
 		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
 	})
 	_, unheard := f.spans().Divide(spans.Disjoint())
@@ -78,9 +78,9 @@ func spansOf(gaps []route.Gap) (spans keys.Spans) {
 	return spans.Disjoint()
 }
 
-// ask returns the keys that gave no report.
-func (f *filing) ask(marks []changes.Mark, partial bool, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
-	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: partial, Inquiry: &route.Inquiry{
+// ask returns the keys that gave no report. Marks of loss are left to the read, whose times they may spare.
+func (f *filing) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
+	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: true, Inquiry: &route.Inquiry{
 		Marks: marks, Heard: func(mark changes.Mark, report *changes.Report) error { hear(mark, report); return nil },
 	}})
 	_ = rows.Drain() // its error and its gaps are taken apart
@@ -112,7 +112,7 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	}
 	var removed []keys.Selection
 	f.marks = nil
-	down, err = f.ask(since, f.partial, func(mark changes.Mark, report *changes.Report) {
+	down, err = f.ask(since, func(mark changes.Mark, report *changes.Report) {
 		within := f.within
 		within.Span = mark.Span
 		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
@@ -121,6 +121,9 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 		within.Span = mark.Span.Intersect(keys.NamedFeeders)
 		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
 	})
+	if err == nil && len(down) > 0 && !f.partial {
+		return nil, fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, down[0].Span, down[0].Reason)
+	}
 	// Any other keys are of a feeder that a meter has come to since.
 	_, others := f.spans().Divide([]keys.Span{allPoints})
 	arrived := slices.Clone(f.written)
