@@ -31,6 +31,8 @@ func TestResentLiftsNoMarkWhileTheFirstRangeIsDown(t *testing.T) {
 			case c.method == protocol.MethodResent:
 				lifted.Store(true)
 				return answer(&protocol.Fault{})
+			case c.method == protocol.MethodMark:
+				return answer(&protocol.WriteResult{})
 			case down && c.method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](c.request).Selection.Span.Start.Less(points.Start):
 				return answer(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Unavailable}})
 			}
@@ -42,6 +44,38 @@ func TestResentLiftsNoMarkWhileTheFirstRangeIsDown(t *testing.T) {
 		}
 		if err := f.client(t, config).Resent(t.Context()); lifted.Load() == down || (err != nil) != down {
 			t.Errorf("with down = %t, lifted = %t, and it gave %v", down, lifted.Load(), err)
+		}
+	}
+}
+
+// Only the marks keep a copy whose drop was lost out of whole answers.
+func TestResentSurveysTheEmptyFeederBeforeItLiftsItsMark(t *testing.T) {
+	for _, ranges := range [][]string{{"r2"}, nil} {
+		f := newFake(t, 5, plain)
+		var ordered, awaited, lifted atomic.Bool
+		f.handle(func(c call) ([][]byte, error) {
+			switch c.method {
+			case protocol.MethodRoster:
+				reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}}
+				if !lifted.Load() {
+					reply.Losses = []protocol.Loss{{Range: 2, Span: keys.EmptyFeeder, Epoch: 1}, {Range: 3, Span: keys.NamedFeeders, Epoch: 1}}
+				}
+				return answer(reply)
+			case protocol.MethodMark, protocol.MethodJoin:
+				ordered.CompareAndSwap(false, routetest.Decode[protocol.EraseRequest](c.request).Resurvey)
+				return answer(&protocol.WriteResult{})
+			case protocol.MethodResent:
+				if lifted.Store(true); !awaited.Load() {
+					t.Errorf("for ranges %q, a mark was lifted before the survey had ended", ranges)
+				}
+				return answer(&protocol.Fault{})
+			default:
+				awaited.CompareAndSwap(false, c.method == protocol.MethodScan && ordered.Load()) // unsurveyed keys serve no scan
+				return f.honest(c)
+			}
+		})
+		if err := f.client(t, client.Config{}).Resent(t.Context(), ranges...); err != nil || !lifted.Load() {
+			t.Errorf("for ranges %q, lifted = %t, and it gave %v", ranges, lifted.Load(), err)
 		}
 	}
 }

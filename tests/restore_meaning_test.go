@@ -2,6 +2,7 @@ package tests
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,4 +55,13 @@ func TestARestoreNeitherRevivesNorCountsAReplacedCopy(t *testing.T) {
 	check(t, err)
 	held := len(c.values(client.Query{All: true}))
 	check(t, expect(report.Points == int64(held), "it counts %d points, and the cluster holds %d", report.Points, held))
+}
+
+func TestAGivenUpRestoreKeepsItsMarksUntilItsCopiesAreDropped(t *testing.T) {
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(backupWithACopy(t), client.RestoreOptions{}, "load")
+	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+	check(t, expect(c.logged("survey the empty feeder") > 0, "no survey was ordered under the marks"))
+	c.send("m", "-5")
+	check(t, expect(!slices.Contains(c.values(client.Query{All: true}), 999), "the delete has uncovered the replaced value"))
 }

@@ -123,6 +123,10 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
 		return err
 	}
+	last := len(chosen) == len(slices.DeleteFunc(slices.Clone(marked), inDirectory))
+	if chosen, err = c.dropCopiesUnder(ctx, chosen, marked, last); err != nil {
+		return err
+	}
 	if err := c.lift(ctx, chosen, false); err != nil {
 		return err
 	}
@@ -130,11 +134,11 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if err = c.shutOutChanges(ctx); err == nil && slices.ContainsFunc(marked, inDirectory) {
 		err = persist(ctx, func() error { return c.mendDirectory(ctx, nil) })
 	}
-	wasLost := slices.ContainsFunc(marked, func(loss protocol.Loss) bool { return loss.Epoch > 0 })
-	if err != nil || !wasLost || len(chosen) < len(slices.DeleteFunc(marked, inDirectory)) {
+	if err != nil || !last || !slices.ContainsFunc(marked, wasLost) {
 		return err
 	}
-	return persist(ctx, func() error { return c.settleAfterLoss(ctx) })
+	// The first survey went by a directory that was still marked.
+	return persist(ctx, func() error { return c.orderSurvey(ctx, keys.Spans{keys.EmptyFeeder}, nil) })
 }
 
 // lossPatience is how long ranges get to come back after a loss is accepted, or to lift their marks.

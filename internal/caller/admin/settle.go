@@ -68,14 +68,6 @@ func (d declarations) Pass(version int64) error {
 	return setting.Pass(ctx, d.remote.Setting(remote.DeclarationsSetting), version)
 }
 
-// settleAfterLoss makes up for the turns that an accepted loss may have taken.
-func (c *Client) settleAfterLoss(ctx context.Context) error {
-	if err := c.SpreadIDs(ctx); err != nil {
-		return err
-	}
-	return settle.Resurvey(c.remote.Operations(ctx))
-}
-
 // awaitSurvey returns once the empty feeder can be read again.
 func (c *Client) awaitSurvey(ctx context.Context) error {
 	return remote.KeepLooking(ctx, func() error { return settle.AwaitSurvey(c.remote.Operations(ctx)) })
