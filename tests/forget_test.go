@@ -56,7 +56,8 @@ func TestBlackoutWaitsForAMissingNodeUntilItIsForgotten(t *testing.T) {
 		check(t, os.RemoveAll(n.dir))
 		check(t, rest[0].get("/v1/points?feeder=0").is(http.StatusServiceUnavailable, n.name, "meterline node forget"))
 	}
-	check(t, c.command("node", "forget", "--missing").is(0, lost[0].name, lost[1].name, "are forgotten"))
+	check(t, c.command("node", "forget", "--missing").is(1, "--disks-are-current"))
+	check(t, c.command("node", "forget", "--missing", "--disks-are-current").is(0, lost[0].name, lost[1].name, "are forgotten"))
 	f.finish()
 }
 

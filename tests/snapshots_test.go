@@ -38,6 +38,43 @@ func TestForgetRefusesADiskThatWasRolledBack(t *testing.T) {
 	live.verify()
 }
 
+// The last two nodes are down whenever the first runs past its snapshot, so neither has seen a later state of it.
+func TestForgetTrustsNoDiskThatCouldUndoAWrite(t *testing.T) {
+	live := &diary{c: startCluster(t, setup{})}
+	c, old, away := live.c, live.c.nodes[0], live.c.nodes[1:3]
+	live.write("before")
+	kill(c.nodes[3:]...)
+	c.awaitSilent(c.nodes[3:]...)
+	old.pause()
+	snapshot := old.dir + ".snapshot"
+	check(t, os.CopyFS(snapshot, os.DirFS(old.dir)))
+	old.resume()
+	check(t, meterline(t, "node", "moved", "--current", "--dir", snapshot).is(0))
+	live.write("later")
+	kill(c.nodes[:3]...)
+	old.dir = snapshot
+	start(without(c.nodes, away...)...)
+	awaitRecovering := func() { // the command deals only with nodes that are listening
+		for _, n := range c.running() {
+			eventually(t, n.name+" to wait for the others", func() error {
+				return n.get("/v1/points?feeder=diary").is(http.StatusServiceUnavailable, "recovery needs an answer from")
+			})
+		}
+	}
+	awaitRecovering()
+	forget := []string{"node", "forget", away[0].name, away[1].name}
+	check(t, c.command(forget...).is(1, "nothing is forgotten", old.name, "--disks-are-current", "node moved --old"))
+
+	kill(old)
+	check(t, meterline(t, "node", "moved", "--old", "--dir", snapshot).is(0))
+	old.start()
+	awaitRecovering()
+	check(t, c.command(forget...).is(0))
+	c.awaitProblem("UNAVAILABLE", old.name, "--accept-loss")
+	start(away...)
+	live.verify()
+}
+
 func TestACloneOfANodeThatRanOnServesNobodyUnlessJoinLeadsToItsCluster(t *testing.T) {
 	live := &diary{c: startCluster(t, setup{})}
 	c, clone := live.c, live.c.nodes[0]

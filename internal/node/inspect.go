@@ -56,6 +56,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 		reply.Disk = protocol.DiskState{
 			Odometer: n.Seats.Odometer(), Old: n.Seats.IsOld(), Partners: len(reply.Heard) + len(n.peers.Missing()), Seen: n.listSightings(),
 		}
+		_ = reply.Disk.Logs.Set(n, n.Seats.RecoveringLogs()) // before version 5, the command trusts every disk as it used to
 	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil

@@ -89,6 +89,7 @@ func forgetCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&options.Missing, "missing", false, "forget every node that has a seat, and answers no one")
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "restart their ranges from what is left, and mark what may be lost as partial")
+	cmd.Flags().BoolVar(&options.DisksAreCurrent, "disks-are-current", false, "say that no remaining disk was rolled back to a snapshot, where too few partners can vouch for that")
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
 		if options.AcceptLoss {
 			sayf(cmd.ErrOrStderr(), "warning: %s", cutOffWarning)

@@ -22,6 +22,9 @@ type ForgetOptions struct {
 	// may be lost. A named node may then be one that runs with an empty disk. Any other must be
 	// switched off: three seats that are only cut off go on serving, and the writes that they take are lost.
 	AcceptLoss bool
+	// DisksAreCurrent says that no remaining disk was rolled back. Without it, nothing is forgotten if a range
+	// would be left with three disks, one of which has restarted and has too few partners to vouch for it.
+	DisksAreCurrent bool
 	// OnVouching, if set, is told what is known of the disks that remain, before anything is forgotten.
 	OnVouching func(Vouching)
 }
@@ -50,11 +53,14 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		return nil, err
 	}
 	if len(forgotten) > 0 {
-		vouching, err := c.vouch(ctx, nodes)
+		compared, err := c.exposeOldDisks(ctx, nodes)
+		if err == nil && !options.DisksAreCurrent {
+			err = compared.requireVouched(nodes.rangesOf(forgotten))
+		}
 		if err != nil {
 			return nil, err
 		} else if options.OnVouching != nil {
-			options.OnVouching(vouching)
+			options.OnVouching(compared.vouching())
 		}
 	}
 	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
@@ -87,7 +93,7 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 	if options.AcceptLoss {
 		nodes, err = c.undividedRoster(ctx, options.Names)
 	} else {
-		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Disk: true})
+		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
 	}
 	if err != nil {
 		return nil, nil, err

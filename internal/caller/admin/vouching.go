@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -23,8 +26,8 @@ type Vouching struct {
 	Unvouched []string
 }
 
-// vouch has every old disk count as lost. Its partners tell it so themselves, but one may be unable to reach it.
-func (c *Client) vouch(ctx context.Context, nodes roster) (Vouching, error) {
+// exposeOldDisks has every old disk count as lost, and returns the nodes as they then are. Its partners tell it so themselves, but one may be unable to reach it.
+func (c *Client) exposeOldDisks(ctx context.Context, nodes roster) (roster, error) {
 	seen, _ := nodes.sightings()
 	// A busy node's reply is older than some of its partners', so only the node itself can compare.
 	behind := map[string]*protocol.ForgetRequest{}
@@ -34,21 +37,21 @@ func (c *Client) vouch(ctx context.Context, nodes roster) (Vouching, error) {
 		}
 	}
 	if len(behind) == 0 {
-		return nodes.vouching(), nil
+		return nodes, nil
 	}
 	if err := tell(ctx, c, protocol.MethodForget, behind); err != nil {
-		return Vouching{}, err
+		return nil, err
 	}
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Disk: true})
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true, Disk: true})
 	if err != nil {
-		return Vouching{}, err
+		return nil, err
 	}
 	for addr, request := range behind {
 		if reply := nodes[addr]; reply != nil && reply.Disk.Odometer < request.Seen {
-			return Vouching{}, fmt.Errorf("%w: node %s has an old disk, and could not be told so; nothing is forgotten, so run this again", route.ErrUnavailable, reply.Node.Name)
+			return nil, fmt.Errorf("%w: node %s has an old disk, and could not be told so; nothing is forgotten, so run this again", route.ErrUnavailable, reply.Node.Name)
 		}
 	}
-	return nodes.vouching(), nil
+	return nodes, nil
 }
 
 // byName drops the second reply of a node that answered at two addresses.
@@ -88,4 +91,71 @@ func (r roster) vouching() (v Vouching) {
 		}
 	}
 	return v
+}
+
+// rangesOf returns those in which some nodes have seats, in order.
+func (r roster) rangesOf(names []string) (ids []cluster.RangeID) {
+	for _, reply := range r {
+		for _, seat := range reply.Seats {
+			if seat.Seat != 0 && slices.Contains(names, seat.Node.Name) {
+				ids = append(ids, seat.Range)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// soundLog is a range's log on a disk that does not count as lost.
+type soundLog struct {
+	protocol.Extent
+	node string
+	// onTrust means that nothing would show it if the disk had been rolled back.
+	onTrust bool
+}
+
+func (a soundLog) compare(b soundLog) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Changed, b.Changed))
+}
+
+func (r roster) soundLogs() map[cluster.RangeID][]soundLog {
+	logs, unvouched := map[cluster.RangeID][]soundLog{}, r.vouching().Unvouched
+	for name, reply := range r.byName() {
+		recovering, _ := reply.Disk.Logs.Get()
+		for _, e := range reply.Extents {
+			if !slices.Contains(recovering.Lost, e.Range) {
+				logs[e.Range] = append(logs[e.Range], soundLog{e, name, slices.Contains(recovering.Trusted, e.Range) && slices.Contains(unvouched, name)})
+			}
+		}
+	}
+	return logs
+}
+
+// requireVouched fails if one rolled-back disk could cost any of some ranges a write with no mark.
+// With more than three logs left, another has that write. With fewer, the range stays down or is marked.
+func (r roster) requireVouched(ranges []cluster.RangeID) error {
+	var doubted []string
+	all := r.soundLogs()
+	for _, id := range ranges {
+		logs := all[id]
+		if len(logs) < cluster.Quorum || slices.ContainsFunc(logs, func(l soundLog) bool { return l.Led }) {
+			continue
+		}
+		// A log with an earlier descriptor may be that of a seat which has been replaced.
+		slices.SortFunc(logs, func(a, b soundLog) int { return b.compare(a) })
+		if len(logs) > cluster.Quorum && logs[cluster.Quorum].compare(logs[0]) == 0 {
+			continue
+		}
+		for _, l := range logs {
+			if l.onTrust {
+				doubted = append(doubted, l.node)
+			}
+		}
+	}
+	if slices.Sort(doubted); len(doubted) == 0 {
+		return nil
+	}
+	return route.Invalid(fmt.Errorf("nothing is forgotten, since a range would rest on three disks, and too few partners answer to vouch for %s. "+
+		"If none of those was rolled back to a snapshot, add --disks-are-current. Otherwise saved writes could be missing with no mark: "+
+		"stop each such node, run `meterline node moved --old --dir DIR`, and start it again", strings.Join(slices.Compact(doubted), ", ")))
 }

@@ -90,5 +90,19 @@ func (h *Host) Naming(chosen func(name string) bool) (named []protocol.NamedSeat
 	return named
 }
 
+// RecoveringLogs says how a survey would count each seat that has yet to run in this start.
+func (h *Host) RecoveringLogs() (logs protocol.Logs) {
+	for _, s := range h.ordered {
+		switch {
+		case s.clearedAt != 0:
+		case s.isSuspect():
+			logs.Lost = append(logs.Lost, s.rangeID)
+		default:
+			logs.Trusted = append(logs.Trusted, s.rangeID)
+		}
+	}
+	return logs
+}
+
 // NewSeatID draws a seat id that Raft does not reserve.
 func (h *Host) NewSeatID() cluster.SeatID { return cluster.SeatID(h.Rand.Uint64()>>1 | 1) }

@@ -55,9 +55,12 @@ func (v *survey) restart(round uint64) {
 	}
 }
 
+// isSuspect reports whether the seat's disk counts as lost.
+func (s *seat) isSuspect() bool { return s.meta.Intact.Empty() || s.isCopy() }
+
 func (s *seat) holding() *Holding {
 	hard := s.log.HardState()
-	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty() || s.isCopy(), Copied: s.holdsCopy(), ReplacesRoot: s.branching.replacesRoot}
+	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.isSuspect(), Copied: s.holdsCopy(), ReplacesRoot: s.branching.replacesRoot}
 	if held.Filed = s.host.filed(s.rangeID); s.state == nil {
 		return held
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
@@ -164,6 +165,13 @@ type DiskState struct {
 	// Partners counts the nodes that share a range with this one, whether they answer or not.
 	Partners int
 	Seen     []Sighting
+	Logs     format.Field[format.V5, Logs]
+}
+
+// Logs lists the ranges whose seats on a node are still recovering.
+type Logs struct {
+	// Lost count as lost disks. Trusted count as current, though no peer has confirmed that since the node started.
+	Lost, Trusted []cluster.RangeID
 }
 
 // Sighting is the highest reading that a partner's odometer has shown.

@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 
@@ -260,143 +261,6 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
 	s = 1 + 8 + msgp.StringPrefixSize + len(z.Version) + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.IntSize + 7 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Unsound)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DiskState) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Odometer"
-	o = append(o, 0x84, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Odometer)
-	// string "Old"
-	o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
-	o = msgp.AppendBool(o, z.Old)
-	// string "Partners"
-	o = append(o, 0xa8, 0x50, 0x61, 0x72, 0x74, 0x6e, 0x65, 0x72, 0x73)
-	o = msgp.AppendInt(o, z.Partners)
-	// string "Seen"
-	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Seen)))
-	for za0001 := range z.Seen {
-		// map header, size 2
-		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Seen[za0001].Name)
-		// string "Odometer"
-		o = append(o, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
-		o = msgp.AppendUint64(o, z.Seen[za0001].Odometer)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Odometer":
-			z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Odometer")
-				return
-			}
-		case "Old":
-			z.Old, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Old")
-				return
-			}
-		case "Partners":
-			z.Partners, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Partners")
-				return
-			}
-		case "Seen":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen")
-				return
-			}
-			if zb0002 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Seen) >= int(zb0002) {
-				z.Seen = (z.Seen)[:zb0002]
-			} else {
-				z.Seen = make([]Sighting, zb0002)
-			}
-			for za0001 := range z.Seen {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Seen", za0001)
-					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Seen", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Seen[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seen", za0001, "Name")
-							return
-						}
-					case "Odometer":
-						z.Seen[za0001].Odometer, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seen", za0001, "Odometer")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seen", za0001)
-							return
-						}
-					}
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DiskState) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint64Size + 4 + msgp.BoolSize + 9 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0001 := range z.Seen {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Seen[za0001].Name) + 9 + msgp.Uint64Size
-	}
 	return
 }
 
@@ -1124,6 +988,122 @@ func (z *LeaveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.IntSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Logs) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Lost"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0001 := range z.Lost {
+		o, err = z.Lost[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0001)
+			return
+		}
+	}
+	// string "Trusted"
+	o = append(o, 0xa7, 0x54, 0x72, 0x75, 0x73, 0x74, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trusted)))
+	for za0002 := range z.Trusted {
+		o, err = z.Trusted[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trusted", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Logs) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lost":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0002) {
+				z.Lost = (z.Lost)[:zb0002]
+			} else {
+				z.Lost = make([]cluster.RangeID, zb0002)
+			}
+			for za0001 := range z.Lost {
+				bts, err = z.Lost[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0001)
+					return
+				}
+			}
+		case "Trusted":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trusted")
+				return
+			}
+			if zb0003 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Trusted) >= int(zb0003) {
+				z.Trusted = (z.Trusted)[:zb0003]
+			} else {
+				z.Trusted = make([]cluster.RangeID, zb0003)
+			}
+			for za0002 := range z.Trusted {
+				bts, err = z.Trusted[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trusted", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Logs) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Lost {
+		s += z.Lost[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Trusted {
+		s += z.Trusted[za0002].Msgsize()
 	}
 	return
 }
@@ -2691,4 +2671,166 @@ func (z *StatusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *StatusReply) Msgsize() (s int) {
 	s = 1 + 6 + z.Fault.Msgsize() + 7 + z.Status.Msgsize()
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainDiskState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Odometer"
+	o = append(o, 0x84, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Odometer)
+	// string "Old"
+	o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
+	o = msgp.AppendBool(o, z.Old)
+	// string "Partners"
+	o = append(o, 0xa8, 0x50, 0x61, 0x72, 0x74, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendInt(o, z.Partners)
+	// string "Seen"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seen)))
+	for za0001 := range z.Seen {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Seen[za0001].Name)
+		// string "Odometer"
+		o = append(o, 0xa8, 0x4f, 0x64, 0x6f, 0x6d, 0x65, 0x74, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Seen[za0001].Odometer)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainDiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Odometer":
+			z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Odometer")
+				return
+			}
+		case "Old":
+			z.Old, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old")
+				return
+			}
+		case "Partners":
+			z.Partners, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partners")
+				return
+			}
+		case "Seen":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seen) >= int(zb0002) {
+				z.Seen = (z.Seen)[:zb0002]
+			} else {
+				z.Seen = make([]Sighting, zb0002)
+			}
+			for za0001 := range z.Seen {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seen", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Seen", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Seen[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001, "Name")
+							return
+						}
+					case "Odometer":
+						z.Seen[za0001].Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001, "Odometer")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seen", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainDiskState) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size + 4 + msgp.BoolSize + 9 + msgp.IntSize + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Seen {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Seen[za0001].Name) + 9 + msgp.Uint64Size
+	}
+	return
+}
+
+type plainDiskState DiskState
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DiskState) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Logs.IsZero() {
+		return (*plainDiskState)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainDiskState)(z), format.SlotOf(&z.Logs))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiskState) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset DiskState
+	z.Logs = unset.Logs
+	if !format.IsExtended(b) {
+		return (*plainDiskState)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainDiskState)(z), format.SlotOf(&z.Logs))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiskState) Msgsize() int {
+	return format.SizeExtended((*plainDiskState)(z), format.SlotOf(&z.Logs))
 }
