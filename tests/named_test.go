@@ -48,6 +48,8 @@ func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
 	const line = "power,feeder=1,meter=1 kw=1 1767225600"
 	id, writeFolder, token := c.id(), filepath.Join(c.secrets, "write"), secret(t, c.secrets, "write", "token")
 	check(t, collector.post(line, "Authorization", "Token "+token).is(http.StatusNoContent))
+	early, _ := auth.SplitToken(token) // as it was before init
+	check(t, collector.post(line, "Authorization", "Token "+early).is(http.StatusNoContent))
 
 	kill(c.nodes...)
 	alike := c.setup
@@ -71,13 +73,15 @@ func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
 	lines.write("lines", line+"\n")
 	write := []string{"write", filepath.Join(lines.path, "lines"), "--precision", "s", "--timeout", "1s", "--addr", collector.addr, "--credentials", writeFolder}
 	check(t, meterline(t, write...).is(1))
+	check(t, collector.post(line, "Authorization", "Token "+early).is(http.StatusServiceUnavailable, ".cluster-ID"))
+	write = append(write, "--token", early)
+	check(t, meterline(t, write...).is(1, ".cluster-ID"))
 	check(t, expect(!strings.Contains(stranger.nodes[0].get("/v1/points?feeder=1").text, "power.kw"), "the stranger has saved the point"))
 
-	// A token of an earlier release names no cluster.
-	earlier, _ := auth.SplitToken(token)
-	for _, token := range []string{earlier, auth.Named(earlier, stranger.id())} {
-		check(t, collector.post(line, "Authorization", "Token "+token).is(http.StatusNoContent))
-	}
+	check(t, collector.post(line, "Authorization", "Token "+auth.Named(early, stranger.id())).is(http.StatusNoContent))
+	check(t, collector.post(line, "Authorization", "Token "+early, "Meterline-Cluster", stranger.id()).is(http.StatusNoContent))
+	check(t, meterline(t, append(write, "--cluster", stranger.id(), "--timeout", "30s")...).is(0))
+	check(t, meterline(t, "credentials", t.TempDir(), "--cluster", stranger.id()).is(0))
 }
 
 func TestNewCredentialsOfAFoundedClusterNameIt(t *testing.T) {

@@ -58,6 +58,10 @@ type RangeStats struct {
 	Problem string
 }
 
+// SharedSuffix ends the id of a cluster that was founded with another's credentials.
+// It is part of the id because gateways know no more than that when they check a token.
+const SharedSuffix = "-shared"
+
 // Settings are fixed when a cluster is founded.
 type Settings struct {
 	// ID is random, and tells clusters apart. It is empty on a node that belongs to none.

@@ -327,7 +327,8 @@ func (n *Node) remindSeeds() {
 func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(protocol.Fault)) {
 	n.now = now
 	nodes := append(n.peers.Partners(), n.Self)
-	settings := cluster.Settings{ID: fmt.Sprintf("%016x", n.rand.Uint64()), FeederTag: request.FeederTag, MeterTag: request.MeterTag, GuardsBuckets: true, GuardsOrgs: true}
+	suffix, _ := request.IDSuffix.Get()
+	settings := cluster.Settings{ID: fmt.Sprintf("%016x%s", n.rand.Uint64(), suffix), FeederTag: request.FeederTag, MeterTag: request.MeterTag, GuardsBuckets: true, GuardsOrgs: true}
 	settings.SkipsDirectory = request.SkipsDirectory
 	if settings.FeederTag == "" {
 		settings.FeederTag = "feeder"

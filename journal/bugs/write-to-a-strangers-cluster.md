@@ -14,3 +14,10 @@ Only an id or separate credentials tell them apart.
 **Second fix.** The header was an option, so the default was unsafe. `init` now adds the id to the write token. The digest leaves that ending out, so no node's file changes.
 Drawing the id with the credentials was rejected, as two clusters founded from them would share it. So was refusing a new token with no id, which breaks set-ups that hand it out before `init`.
 `TestCollectorThatNamesNoClusterWritesToNoStranger`.
+
+**Third fix.** A token that was handed out before `init` still wrote to the stranger. But the second `init` can see that the write token names another cluster.
+It then founds one that refuses write tokens which name none. That costs a first cluster nothing, and the collectors of a later one need the ending, as the manual already said.
+The rule is in the id's suffix, since a gateway knows only the id when it checks a token. The same test shows it, and now demands 503 where it allowed the write.
+
+**What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first. A separated copy takes such tokens too.
+Demanding the ending everywhere would close that, and stop every set-up that hands out its secrets before `init`.

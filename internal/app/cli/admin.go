@@ -3,11 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -15,6 +15,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/safetext"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/auth"
 )
 
@@ -45,10 +46,11 @@ func initCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.SkipDirectory, "skip-directory", false, "make queries by meter cheaper; a moved meter's first write then needs its earlier feeders to be up")
 	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
+		dir, _ := cmd.Flags().GetString("credentials") // the flags exist
+		options.SharedCredentials = dir != "" && auth.HaveFounded(dir)
 		if err := c.Init(ctx, options); err != nil {
 			return "", err
 		}
-		dir, _ := cmd.Flags().GetString("credentials") // the flags exist
 		if token, _ := cmd.Flags().GetString("token"); dir == "" && token == "" {
 			return "the cluster is founded", nil
 		}
@@ -151,6 +153,8 @@ func printUnavailable(ctx context.Context, out io.Writer, c *client.Client, verd
 	}
 }
 
+var clusterID = regexp.MustCompile("^[0-9a-f]{16}(" + cluster.SharedSuffix + ")?$")
+
 func credentialsCommand() *cobra.Command {
 	var hosts []string
 	var cluster string
@@ -160,7 +164,7 @@ func credentialsCommand() *cobra.Command {
 		Example: "  meterline credentials ./secrets --host meterline.example.com,10.0.0.1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if id, err := hex.DecodeString(cluster); cluster != "" && (err != nil || len(id) != 8 || cluster != strings.ToLower(cluster)) {
+			if cluster != "" && !clusterID.MatchString(cluster) {
 				return usagef("--cluster: want the 16 hex digits that `meterline status` shows")
 			}
 			if err := auth.Create(args[0], hosts...); err != nil {

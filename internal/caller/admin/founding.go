@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -19,6 +21,8 @@ type InitOptions struct {
 	// It is off because a meter's first write under a new feeder then needs the ranges of its earlier feeders too, and meters
 	// move most in an outage. Turn it on where they seldom move. See journal/skipping-the-directory.md.
 	SkipDirectory bool
+	// SharedCredentials says that another cluster has the same credentials. This one then refuses a write token that names no cluster.
+	SharedCredentials bool
 	// Waiting, if set, is told whenever the reason for waiting changes.
 	Waiting func(reason string)
 }
@@ -30,6 +34,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 	request := &protocol.InitRequest{FeederTag: cmp.Or(options.FeederTag, "feeder"), MeterTag: cmp.Or(options.MeterTag, "meter"), SkipsDirectory: options.SkipDirectory}
 	if request.FeederTag == request.MeterTag {
 		return fmt.Errorf("%w: the feeder and meter tags are both %q", route.ErrInvalid, request.MeterTag)
+	}
+	if options.SharedCredentials {
+		_ = request.IDSuffix.Set(format.V5{}, cluster.SharedSuffix) // a founder with an earlier program refuses the request
 	}
 	// One node gets every request, so that two never set about founding at once.
 	var founder string

@@ -73,7 +73,7 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		case err == nil:
 			held.serveWhileValid(next, w, r)
-		case errors.Is(err, errOtherCluster):
+		case errors.Is(err, errOtherCluster), errors.Is(err, errUnnamed):
 			w.Header().Set(transport.CauseHeader, transport.CauseCluster)
 			transport.Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
 		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
@@ -141,7 +141,11 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 	if err := g.screen(r); err != nil {
 		return nil, err
 	}
-	return g.grantOf(tokenOf(r), r.TLS)
+	held, err := g.grantOf(tokenOf(r), r.TLS)
+	if err != nil {
+		return nil, err
+	}
+	return held, g.checkMeant(r, held)
 }
 
 // Login checks a token that came by another protocol than HTTP. It returns the

@@ -3,9 +3,13 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"meterline/internal/cluster"
+	"meterline/internal/wire/transport"
 )
 
 // Two clusters can share credentials, and an address can pass from one to the other. So a token may end
@@ -13,6 +17,19 @@ import (
 const clusterMark = ".cluster-"
 
 var errOtherCluster = errors.New("this node does not belong to it")
+
+var errUnnamed = errors.New("this cluster has another's credentials, so a write token must name the one that it is for; add " + clusterMark + "ID to it, with the id that `meterline status` shows")
+
+// checkMeant keeps a collector whose token was handed out before the first cluster's init from writing to a later one.
+func (g *Guard) checkMeant(r *http.Request, held *grant) error {
+	if held.Right != Write || !strings.HasSuffix(g.Member.Cluster(), cluster.SharedSuffix) || transport.NamesCluster(r.Header) {
+		return nil
+	}
+	if _, named := SplitToken(tokenOf(r)); named == "" {
+		return errUnnamed
+	}
+	return nil
+}
 
 // Named returns a token that only the given cluster takes.
 func Named(token, cluster string) string { return token + clusterMark + cluster }
@@ -34,6 +51,13 @@ func WriteTokenBeside(dir string) string {
 		return ""
 	}
 	return filepath.Join(write, tokenFile)
+}
+
+// HaveFounded reports whether the write token beside some credentials names a cluster.
+func HaveFounded(dir string) bool {
+	text, _ := os.ReadFile(WriteTokenBeside(dir)) // init says so if it cannot use that file
+	_, named := SplitToken(string(text))
+	return named != ""
 }
 
 // NameCluster has the token in a file name a cluster. It refuses one that names another, whose collectors may be reading the file.

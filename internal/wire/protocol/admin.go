@@ -17,7 +17,11 @@ import (
 type InitRequest struct {
 	FeederTag, MeterTag string
 	SkipsDirectory      bool
+	IDSuffix            format.Field[format.V5, IDSuffix]
 }
+
+// IDSuffix ends a new cluster's id.
+type IDSuffix string
 
 // StatusReply is the cluster's health as one node knows it.
 type StatusReply struct {

@@ -671,72 +671,30 @@ func (z *ForgottenSeat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z InitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z IDSuffix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "FeederTag"
-	o = append(o, 0x83, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
-	o = msgp.AppendString(o, z.FeederTag)
-	// string "MeterTag"
-	o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
-	o = msgp.AppendString(o, z.MeterTag)
-	// string "SkipsDirectory"
-	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
-	o = msgp.AppendBool(o, z.SkipsDirectory)
+	o = msgp.AppendString(o, string(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *InitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+func (z *IDSuffix) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "FeederTag":
-			z.FeederTag, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FeederTag")
-				return
-			}
-		case "MeterTag":
-			z.MeterTag, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MeterTag")
-				return
-			}
-		case "SkipsDirectory":
-			z.SkipsDirectory, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SkipsDirectory")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		(*z) = IDSuffix(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z InitRequest) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 15 + msgp.BoolSize
+func (z IDSuffix) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -2810,6 +2768,76 @@ func (z *plainDiskState) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z plainInitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "FeederTag"
+	o = append(o, 0x83, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
+	o = msgp.AppendString(o, z.FeederTag)
+	// string "MeterTag"
+	o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
+	o = msgp.AppendString(o, z.MeterTag)
+	// string "SkipsDirectory"
+	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
+	o = msgp.AppendBool(o, z.SkipsDirectory)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainInitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "FeederTag":
+			z.FeederTag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FeederTag")
+				return
+			}
+		case "MeterTag":
+			z.MeterTag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MeterTag")
+				return
+			}
+		case "SkipsDirectory":
+			z.SkipsDirectory, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsDirectory")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z plainInitRequest) Msgsize() (s int) {
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 15 + msgp.BoolSize
+	return
+}
+
 type plainDiskState DiskState
 
 // MarshalMsg implements msgp.Marshaler
@@ -2833,4 +2861,29 @@ func (z *DiskState) UnmarshalMsg(b []byte) ([]byte, error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiskState) Msgsize() int {
 	return format.SizeExtended((*plainDiskState)(z), format.SlotOf(&z.Logs))
+}
+
+type plainInitRequest InitRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InitRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.IDSuffix.IsZero() {
+		return (*plainInitRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainInitRequest)(z), format.SlotOf(&z.IDSuffix))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset InitRequest
+	z.IDSuffix = unset.IDSuffix
+	if !format.IsExtended(b) {
+		return (*plainInitRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainInitRequest)(z), format.SlotOf(&z.IDSuffix))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InitRequest) Msgsize() int {
+	return format.SizeExtended((*plainInitRequest)(z), format.SlotOf(&z.IDSuffix))
 }

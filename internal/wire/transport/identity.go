@@ -136,6 +136,9 @@ func (m *Member) isAheadOf(other identity) bool {
 	return line.At != 0 && line.Head() != theirs.Head() && line.Judge(theirs.Mark()) == lineage.Kin
 }
 
+// NamesCluster reports whether a request says which cluster it is for. The server refuses one that names another.
+func NamesCluster(h http.Header) bool { return h.Get(clusterHeader) != "" }
+
 // checkNamed fails if an HTTP request names a cluster, and that is not the node's.
 func (m *Member) checkNamed(h http.Header) error {
 	if named := h.Get(clusterHeader); named != "" && named != m.Cluster() {
