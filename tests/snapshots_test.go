@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"os"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 // leaveSnapshot has the first node save writes that the returned folder lacks. That folder has stamps of its own, like
@@ -73,6 +75,19 @@ func TestForgetTrustsNoDiskThatCouldUndoAWrite(t *testing.T) {
 	c.awaitProblem("UNAVAILABLE", old.name, "--accept-loss")
 	start(away...)
 	live.verify()
+}
+
+// Stamps of their own make the copies pass for clones of whole devices.
+func TestACloneAtItsOriginalsAddressesPrunesNoneOfItsBackups(t *testing.T) {
+	c, dest := smallBackup(t)
+	kill(c.nodes...)
+	swapForCopy(c.nodes...)
+	sayMoved(c.nodes...)
+	start(c.nodes...)
+	c.awaitHealthy()
+	check(t, c.command("backup", "verify", dest, "--number", "1").is(0))
+	c.command("backup", dest, "--keep", "1")
+	knownbug.Shows(t, c.command("backup", "verify", dest, "--number", "1").is(0))
 }
 
 func TestACloneOfANodeThatRanOnServesNobodyUnlessJoinLeadsToItsCluster(t *testing.T) {
