@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/auth"
 )
 
@@ -52,13 +53,7 @@ func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
 	check(t, collector.post(line, "Authorization", "Token "+early).is(http.StatusNoContent))
 
 	kill(c.nodes...)
-	alike := c.setup
-	alike.prepare = func(n *node) {
-		if c.prepare(n); n.name == collector.name {
-			n.addr = collector.addr
-		}
-	}
-	stranger := newCluster(t, alike)
+	stranger := c.strangerAt(collector)
 	check(t, stranger.command("init").is(0, "is for cluster "+id, "mtl_SECRET.cluster-"))
 	stranger.awaitHealthy()
 	check(t, expect(secret(t, c.secrets, "write", "token") == token, "the second init has changed the first cluster's token"))
@@ -91,4 +86,24 @@ func TestNewCredentialsOfAFoundedClusterNameIt(t *testing.T) {
 	check(t, meterline(t, "credentials", dir, "--cluster", "live").is(2, "16 hex digits"))
 	check(t, meterline(t, "credentials", dir, "--cluster", id).is(0))
 	check(t, expect(strings.HasSuffix(secret(t, dir, "write", "token"), ".cluster-"+id), "the write token does not name the cluster"))
+}
+
+func TestAStrangerFoundedFromUnusedCredentialsTakesNoUnnamedToken(t *testing.T) {
+	c, collector := startSecured(t)
+	early, _ := auth.SplitToken(secret(t, c.secrets, "write", "token"))
+	kill(c.nodes...)
+	folder{t, filepath.Join(c.secrets, "write")}.write("token", early+"\n")
+	c.strangerAt(collector).found()
+	knownbug.Shows(t, collector.post("power,feeder=1,meter=1 kw=1 1767225600", "Authorization", "Token "+early).is(http.StatusServiceUnavailable))
+}
+
+// strangerAt starts new nodes with the same credentials, one of them at the address of a stopped node.
+func (c *cluster) strangerAt(stopped *node) *cluster {
+	alike := c.setup
+	alike.prepare = func(n *node) {
+		if c.prepare(n); n.name == stopped.name {
+			n.addr = stopped.addr
+		}
+	}
+	return newCluster(c.t, alike)
 }

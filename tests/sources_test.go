@@ -3,6 +3,8 @@ package tests
 import (
 	"net/http"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 // wantSources requires a status from every node for each source, which is a write's parameters.
@@ -48,4 +50,12 @@ func TestNamesListedBeforeAnyWriteStillTakeOneOrgAndKeepItInABackup(t *testing.T
 		each.wantSources(http.StatusServiceUnavailable, wrong, "org=test&bucket=raw", "org=grid")
 		each.wantCopies("1", "9@0=1")
 	}
+}
+
+func TestAClusterOfTheFirstReleaseKeepsItsBucketsApart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{prepare: unzip("testdata/releases/0.1.0.zip")})
+	c.awaitHealthy()
+	check(t, c.nodes[0].postTo("raw", copyLines("new", "9@0=1")).is(http.StatusNoContent))
+	knownbug.Shows(t, c.nodes[0].postTo("staging", copyLines("new", "9@0=999")).is(http.StatusServiceUnavailable))
 }

@@ -21,3 +21,4 @@ The rule is in the id's suffix, since a gateway knows only the id when it checks
 
 **What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first. A separated copy takes such tokens too.
 Demanding the ending everywhere would close that, and stop every set-up that hands out its secrets before `init`.
+`TestAStrangerFoundedFromUnusedCredentialsTakesNoUnnamedToken` shows it.
