@@ -36,6 +36,9 @@ func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {
 	exchange := client.Exchange{Feeder: "3", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch, 0)}
 	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
 	check(t, c.command("restore", dest).is(1, "an exchange of meter"))
+	check(t, c.db.WithdrawExchanges(t.Context(), []client.Exchange{exchange}))
+	check(t, c.command("restore", dest).is(0))
+	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
 	check(t, c.command("restore", dest, "--overwrite").is(0))
 }
 

@@ -8,6 +8,8 @@
 
 **Fix.** `loss resent` stops any restore of those keys, orders the survey, awaits it, and only then lifts. So it now takes as long as the survey, and needs the empty feeder's ranges.
 
+A survey cannot drop a copy whose replacement the restore had yet to write. So if a backup has copies, their feeders are loaded first. That reads those files once more.
+
 **Wrong guess.** The first version looked for restores in all marked keys. The last range reaches beyond the points, so nodes refused that, and every accepted loss there stayed marked.
 
 **Test.** `TestResentSurveysTheEmptyFeederBeforeItLiftsItsMark`, `TestAGivenUpRestoreKeepsItsMarksUntilItsCopiesAreDropped`.

@@ -6,4 +6,6 @@
 
 **Fix.** It refuses, and names the declaration. It counts no copy. For both, the command itself reads the files of the times that have readings with no feeder.
 
+**Wrong guess.** At first a withdrawn exchange barred the restore too, which a model testing the fix found.
+
 **Test.** `TestARestoreJoinsNoMetersThatItsBackupKeptApart`, `TestARestoreNeitherRevivesNorCountsAReplacedCopy`, `TestARestoreReplacesAnExchangeOnlyIfAskedTo`.

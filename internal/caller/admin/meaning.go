@@ -48,11 +48,34 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 		return nil
 	}
 	switch copies, err := r.archive.Copies(ctx, r.manifest, keys.MinTime); {
-	case err != nil || copies == 0:
+	case err != nil || copies.Count == 0:
 		return err
 	case r.ids == declared.IDsPerFeeder:
-		return refuse(fmt.Sprintf("%d readings with no feeder that were replaced under one would come back", copies))
+		return refuse(fmt.Sprintf("%d readings with no feeder that were replaced under one would come back", copies.Count))
 	default:
-		return refuse(fmt.Sprintf("%d readings with no feeder would give way to other meters' readings", copies))
+		return refuse(fmt.Sprintf("%d readings with no feeder would give way to other meters' readings", copies.Count))
 	}
+}
+
+// copies are those that the restore writes and its survey then drops, from a time on.
+func (r *restore) copies(ctx context.Context, oldest int64) (backup.Copies, error) {
+	if r.ids == declared.IDsPerFeeder || !r.restores("") {
+		return backup.Copies{}, nil
+	}
+	return r.archive.Copies(ctx, r.manifest, oldest)
+}
+
+// loadReplacements comes first, so that a restore which is given up leaves no copy without the reading that replaced it.
+func (r *restore) loadReplacements(ctx context.Context) error {
+	copies, err := r.copies(ctx, keys.MinTime)
+	if err != nil || copies.Count == 0 {
+		return err
+	}
+	task := r.task
+	task.Action, task.Only = backup.Load, nil
+	for _, span := range keys.Spans(r.scope()).Disjoint().Within(copies.ReplacedIn) {
+		task.Only = append(task.Only, backup.Span(span))
+	}
+	_, err = r.crew.Run(ctx, task, slices.DeleteFunc(slices.Clone(r.parts), func(p backup.Part) bool { return !backup.Wanted(task.Only, keys.Span(p.Span)) }))
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -341,6 +342,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
+	if err := r.loadReplacements(ctx); err != nil {
+		return BackupReport{}, err
+	}
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
 	if err == nil && r.options.Overwrite {
 		err = r.correctHidden(ctx)
@@ -392,14 +396,12 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		}
 		report.Points, report.Expired = kept.Points, report.Points-kept.Points
 	}
-	if r.ids != declared.IDsPerFeeder && r.restores("") {
-		dropped, err := r.archive.Copies(ctx, r.manifest, r.horizon)
-		if err != nil {
-			return err
-		}
-		report.Points -= dropped
+	dropped, err := r.copies(ctx, r.horizon)
+	if err != nil {
+		return err
 	}
-	_, err := r.step(ctx, restoring.Lift)
+	report.Points -= dropped.Count
+	_, err = r.step(ctx, restoring.Lift)
 	return err
 }
 
@@ -448,9 +450,12 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 	request.Exchanges = true
 	rows := query.ReadWhatIsLeft(ctx, c.remote, request)
 	defer rows.Close()
-	if rows.Next() {
+	for rows.Next() {
 		at := rows.Columns()
 		if keys.IsExchangeChannel(at.Channel) {
+			if !slices.ContainsFunc(at.Values, func(v float64) bool { return !math.IsNaN(v) }) {
+				continue // it has been withdrawn
+			}
 			return route.Invalid(fmt.Errorf("an exchange of meter %q is already declared on feeder %q; withdraw it, and declare it again after the restore, or ask to overwrite", at.Meter, at.Feeder))
 		}
 		return route.Invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))

@@ -54,11 +54,18 @@ func (a *Archive) overlapping(ctx context.Context, m *Manifest, only []Span, sur
 // copiesAtOnce bounds the readings with no feeder that share one look through the other feeders' files of their times.
 const copiesAtOnce = 1 << 22
 
-// Copies counts the readings with no feeder, from a time on, that the backup has under a feeder too.
-func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies int64, err error) {
+// Copies are the readings with no feeder that a backup has under a feeder too.
+type Copies struct {
+	Count int64
+	// ReplacedIn covers those feeders.
+	ReplacedIn keys.Span
+}
+
+// Copies finds those from a time on.
+func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies Copies, err error) {
 	feeders, err := a.overlapping(ctx, m, []Span{Span(keys.EmptyFeeder)}, false)
 	if err != nil || len(feeders) == 0 {
-		return 0, err
+		return copies, err
 	}
 	var spans keys.Spans
 	for _, feeder := range feeders {
@@ -79,12 +86,15 @@ func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies
 			if matched[bare] == nil {
 				matched[bare] = make([]bool, len(own))
 			}
-			seen := matched[bare]
+			seen, before := matched[bare], copies.Count
 			for _, t := range times {
 				if at, found := slices.BinarySearch(own, t); found && !seen[at] {
 					seen[at] = true
-					copies++
+					copies.Count++
 				}
+			}
+			if copies.Count > before {
+				copies.ReplacedIn = copies.ReplacedIn.Hull(keys.Feeders(name.Feeder, name.Feeder))
 			}
 			return nil
 		})

@@ -54,8 +54,8 @@ func TestOnlyAReadingThatIsUnderAFeederTooIsACopy(t *testing.T) {
 	live.put(keys.Series{Feeder: "2", Meter: "m", Channel: "volts"}.Key(), start+3*step, 1)
 	m, _ := backUp(t, a, live)
 	for oldest, want := range map[int64]int64{keys.MinTime: 2, start + 2*step: 1, start + 6*step: 0} {
-		if got, err := a.Copies(t.Context(), m, oldest); err != nil || got != want {
-			t.Errorf("from %d on there are %d copies, want %d: %v", oldest, got, want, err)
+		if got, err := a.Copies(t.Context(), m, oldest); err != nil || got.Count != want {
+			t.Errorf("from %d on there are %d copies, want %d: %v", oldest, got.Count, want, err)
 		}
 	}
 }
