@@ -68,3 +68,16 @@ func TestAGivenUpRestoreKeepsItsMarksUntilItsCopiesAreDropped(t *testing.T) {
 	c.send("m", "-5")
 	check(t, expect(!slices.Contains(c.values(client.Query{All: true}), 999), "the delete has uncovered the replaced value"))
 }
+
+// Until the upgrade is finished, a survey spares every copy whose value differs.
+func TestAnOverwriteDropsWhatItReplacesThoughSurveysAreWary(t *testing.T) {
+	t.Parallel()
+	c, dest := newCluster(t, setup{prepare: unzip("testdata/releases/a8378ce3.zip")}), t.TempDir()
+	c.awaitHealthy()
+	c.send("new", "77@0=1")
+	c.backUp(dest)
+	c.send("new", "-77 | @0=999 @10=2")
+	check(t, c.command("restore", dest, "--feeder", "77", "--overwrite").is(0))
+	check(t, c.command("query", "--meter", "new").is(0))
+	c.wantCopies("new", "@10=2 77@0=1")
+}

@@ -73,7 +73,7 @@ func (r *restore) loadReplacements(ctx context.Context) error {
 	}
 	task := r.task
 	task.Action, task.Only = backup.Load, nil
-	for _, span := range keys.Spans(r.scope()).Disjoint().Within(copies.ReplacedIn) {
+	for _, span := range r.scope().Disjoint().Within(copies.ReplacedIn) {
 		task.Only = append(task.Only, backup.Span(span))
 	}
 	_, err = r.crew.Run(ctx, task, slices.DeleteFunc(slices.Clone(r.parts), func(p backup.Part) bool { return !backup.Wanted(task.Only, keys.Span(p.Span)) }))

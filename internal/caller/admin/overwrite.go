@@ -173,3 +173,48 @@ func (r *restore) leaveOutReplaced(ctx context.Context, hidden hiddenReadings) e
 		return nil
 	})
 }
+
+// dropOverwritten removes the cluster's own readings with no feeder that the backup has under one. The survey might take them for hidden corrections.
+func (r *restore) dropOverwritten(ctx context.Context) error {
+	within := keys.Selection{From: keys.MaxTime, To: keys.MinTime}
+	for _, h := range r.order.Holds {
+		if h.Guard && keys.EmptyFeeder.Covers(h.Span) {
+			within.Span, within.From, within.To = within.Span.Hull(h.Span), min(within.From, h.From), max(within.To, h.To)
+		}
+	}
+	return persist(ctx, func() error {
+		return settle.DropOverwritten(r.client.remote.Operations(ctx), within, func(rivals map[settle.Reading][]string) ([]settle.Reading, error) {
+			return r.restoredOnlyNamed(ctx, rivals)
+		})
+	})
+}
+
+// restoredOnlyNamed returns, in order, the readings that the restore writes on one of their given feeders, and not on the empty one.
+func (r *restore) restoredOnlyNamed(ctx context.Context, feeders map[settle.Reading][]string) ([]settle.Reading, error) {
+	spans, first, last := keys.Spans{keys.EmptyFeeder}, int64(keys.MaxTime), int64(keys.MinTime)
+	for reading, named := range feeders {
+		first, last = min(first, reading.Time), max(last, reading.Time)
+		for _, feeder := range named {
+			spans = append(spans, keys.Feeders(feeder, feeder))
+		}
+	}
+	spans = spans.Disjoint()
+	wanted := func(span keys.Span, from, to int64) bool {
+		return from <= last && first < to && len(spans.Near(span)) > 0
+	}
+	named, unnamed := map[settle.Reading]bool{}, map[settle.Reading]bool{}
+	err := r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, times []int64, _ []float64) error {
+		for _, at := range times {
+			switch reading := (settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: at}); {
+			case feeders[reading] == nil || !r.restores(name.Feeder):
+			case name.Feeder == "":
+				unnamed[reading] = true
+			case slices.Contains(feeders[reading], name.Feeder):
+				named[reading] = true
+			}
+		}
+		return nil
+	})
+	maps.DeleteFunc(named, func(reading settle.Reading, _ bool) bool { return unnamed[reading] })
+	return slices.SortedFunc(maps.Keys(named), settle.Reading.Compare), err
+}

@@ -347,7 +347,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	}
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
 	if err == nil && r.options.Overwrite {
-		err = r.correctHidden(ctx)
+		if err = r.correctHidden(ctx); err == nil {
+			err = r.dropOverwritten(ctx)
+		}
 	}
 	if err == nil {
 		err = r.spareCorrections(ctx)
