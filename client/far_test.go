@@ -115,7 +115,14 @@ func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 					q.To = end.Add(-time.Duration(r.IntN(4)*r.IntN(8*days)) * time.Hour)
 					q.From = q.To.Add(-time.Duration([]int{1, 1, 2, 7, 30}[r.IntN(5)]) * time.Hour)
 					want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
-					if err := routetest.Differ(totalRows(t, c, q), want, true); err != nil {
+					got := totalRows(t, c, q)
+					err := routetest.Differ(got, want, true)
+					for k := 0; err == nil && k < len(got); k++ {
+						if (got[k].Estimated == 0) != (want[k].Estimated == 0) {
+							err = fmt.Errorf("got %+v, want %+v", got[k], want[k])
+						}
+					}
+					if err != nil {
 						t.Fatalf("query %d, from %s to %s before the end: %v", i, end.Sub(q.From), end.Sub(q.To), err)
 					}
 				}
@@ -215,7 +222,7 @@ func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
 	}
 	q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if keys.Space(keys.SpaceSettings).Covers(scan.Selection.Span) {
+		if span := scan.Selection.Span; keys.Space(keys.SpaceSettings).Covers(span) || keys.Space(keys.SpaceDirectory).Covers(span) {
 			return
 		}
 		if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {

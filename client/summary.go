@@ -79,7 +79,12 @@ type Summary struct {
 }
 
 // Mean returns Sum over Count, or in a total over Held.
-func (s Summary) Mean() float64 { return s.Sum / cmp.Or(s.Held, float64(s.Count)) }
+func (s Summary) Mean() float64 {
+	if weight := cmp.Or(s.Held, float64(s.Count)); weight != 0 {
+		return s.Sum / weight
+	}
+	return math.NaN() // that of a division has bits which CSV would spell out
+}
 
 // SummaryRun is consecutive summaries of one series, of which there is at least one.
 type SummaryRun struct {

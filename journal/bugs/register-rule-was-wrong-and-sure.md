@@ -27,4 +27,7 @@ or that lie between zeros can no longer be false. A steep step now looks four da
 **What remains.** A counter whose first step or two after a reset reach the day before's total looked like a dip, which is [now in doubt](counter-resets-taken-for-a-dip.md). Most of the 70 report four times a day or less. A used meter that reads a little higher, two swaps in a row, and a new meter just below a rollover give the very readings of a sound meter
 under a heavy load, so no fix exists. A register that sticks for over four days reads as idle in a window that does not reach its leap.
 
+**Wrong and measured.** "Sure" above means that the meter is in `count`. In 1,000 seeds of each mishap, only swaps for a higher meter gave a wrong day with `estimated` 0: eight sites, and two more in an outage.
+The test now forbids that after any other mishap, and `TestKnownBugASwapForAHigherMeterCanPassForUse` shows one of the eight.
+
 **Test.** `TestADaysIncreaseIsRightOrInDoubt`. A swap for a meter that reads a little higher is a limit in the manual, and a declared exchange makes it right: `TestAPlausibleRiseIsUseUnlessAnExchangeIsDeclared`.

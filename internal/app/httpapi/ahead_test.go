@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/dataio/export"
+	"meterline/internal/lab/knownbug"
 )
 
 // aheadAtTheEnd hears of a reading that is dated ahead only from its last range.
@@ -44,4 +46,21 @@ func TestLastReadingsAreMarkedIfLaterOnesAreLeftOut(t *testing.T) {
 			t.Errorf("%+v: got %v, then %v and %v", c, response.Header, response.Trailer, err)
 		}
 	}
+}
+
+func TestKnownBugOnlyAHeaderSaysThatLaterReadingsAreLeftOut(t *testing.T) {
+	var bodies [2]string
+	for i, ahead := range []bool{false, true} {
+		var out strings.Builder
+		rows := &heldRows{ctx: t.Context(), runs: []client.Columns{{Meter: "1", Channel: "kw", Times: []int64{1}, Values: []float64{1}}}, ahead: ahead}
+		if _, err := export.Copy(&out, export.CSV, rows, false); err != nil {
+			t.Fatal(err)
+		}
+		bodies[i] = out.String()
+	}
+	var symptom error
+	if bodies[0] == bodies[1] {
+		symptom = fmt.Errorf("with later readings or none, the answer is %q", bodies[0])
+	}
+	knownbug.Shows(t, symptom)
 }

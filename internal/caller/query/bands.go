@@ -50,7 +50,7 @@ func (s *source) readInBands() bool {
 		return false
 	}
 	slices.SortStableFunc(b.ofMeters, func(a, b piece) int { return keys.CompareIDs(a.digested.Feeder, b.digested.Feeder) })
-	s.ready, s.gaps, s.relied, s.fleet = append(b.ofMeters, b.sums.pages[0].pieces()...), nil, nil, nil
+	s.ready, s.gaps, s.relied, s.fleet = append(b.ofMeters, b.sums.pages[0].pieces(&s.request)...), nil, nil, nil
 	if s.steps != nil {
 		s.stop(s.steps.takeReady())
 	}
@@ -116,7 +116,7 @@ func (b *bands) survey(of band) (spans keys.Spans, cuts []string, err error) {
 // try reads a band once, and keeps its rows if they stand.
 func (b *bands) try(of band, spans keys.Spans) error {
 	part := source{run: b.run, request: b.request, search: b.search, reads: maxReads - 1, banded: true}
-	part.request.Spans, part.request.Partial = spans, false
+	part.request.Spans, part.request.Partial, part.request.Summand = spans, false, b.request.Digest.Group != digest.EachMeter
 	defer part.stop(nil)
 	var rows []piece
 	bytes := 0

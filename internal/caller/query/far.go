@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -29,11 +30,25 @@ type farSearch struct {
 	held int
 	// strays are the misfits of the last look that have few readings.
 	strays []keys.Series
+	// merges says that an id may be on several of the feeders that are added up. silent then has the series that may only have moved.
+	merges bool
+	silent []keys.Series
+}
+
+// clockSlack is how far apart sound clocks may seem, with all that Host.Present allows for timers.
+const clockSlack = int64(3 * time.Second)
+
+// setPresent ends a total of loads at the time that most clocks tell. They may be the wrong ones.
+func (r *run) setPresent(total *route.Request) error {
+	own := r.host.TimeOfDay()
+	now, latest, err := r.host.Present(r.ctx)
+	total.Digest.Window.Now, total.PresentInDoubt = now, max(own, latest)-now > clockSlack
+	return err
 }
 
 // findFar sets the Far of a total of loads.
 func (r *run) findFar(total *route.Request) error {
-	s := farSearch{lookUp: lookUp{run: r}, total: total}
+	s := farSearch{lookUp: lookUp{run: r}, total: total, merges: merges(total) && (len(total.Meters) > 0 || total.ManyFeeders)}
 	var near, first, horizon stretch
 	near.from, near.to = total.Digest.Margins()
 	first.from, first.to = total.Digest.LookOut()
@@ -41,7 +56,7 @@ func (r *run) findFar(total *route.Request) error {
 		return nil
 	}
 	far, err := s.misfits(total.Meters, total.Spans, first)
-	strays, merges := s.strays, merges(total) && (len(total.Meters) > 0 || total.ManyFeeders)
+	strays, merges := s.strays, s.merges
 	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
 		far, err = s.misfits(nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
@@ -52,7 +67,7 @@ func (r *run) findFar(total *route.Request) error {
 		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
 	if err == nil && !s.unsure && merges {
-		far.Series, err = s.withStrays(inKeyOrder(far.Series), strays, first, horizon)
+		far.Series, err = s.withStrays(inKeyOrder(far.Series), inKeyOrder(append(strays, s.silent...)), first, horizon)
 	}
 	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(far.Series, horizon)
@@ -77,7 +92,12 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	// adjoins says that little lies between the series and the last misfit, and inRun that a run ends with that.
 	adjoins, inRun := false, false
 	endSeries := func() (misfit bool) {
-		if edges.FitMargins(spec, series.Key(), times.from, times.to) {
+		silent := !edges.SilencesFit(spec, series.Key(), times.to)
+		if silent && s.merges {
+			s.silent = append(s.silent, series)
+			s.unsure = s.unsure || len(s.silent) > 2*MaxFar // each look may add it
+		}
+		if (!silent || s.merges) && edges.HoldsFit(spec, series.Key(), times.from, times.to) {
 			return false
 		}
 		if adjoins && inRun {
@@ -104,13 +124,13 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	return far, err
 }
 
-// withStrays adds those that take their interval from their id's other feeders, if its readings on all of them do not fit the margins.
+// withStrays adds those that take their interval from their id's other feeders, or are silent, if its readings on all of them do not fit the margins.
 func (s *farSearch) withStrays(found, strays []keys.Series, looks ...stretch) ([]keys.Series, error) {
 	strays = slices.DeleteFunc(strays, func(stray keys.Series) bool {
 		_, named := slices.BinarySearchFunc(found, stray, compareSeries)
 		return named
 	})
-	held := s.held
+	held, silent := s.held, inKeyOrder(s.silent)
 	for some := range slices.Chunk(strays, MetersPerLook) {
 		s.held = 0
 		lanes, err := s.onOtherFeeders(some)
@@ -120,6 +140,11 @@ func (s *farSearch) withStrays(found, strays []keys.Series, looks ...stretch) ([
 		ids, seen := map[keys.Series]bool{}, map[keys.Series]bool{}
 		for _, lane := range slices.Concat(lanes, some) {
 			ids[idOf(lane)], seen[idOf(lane)] = seen[idOf(lane)], true
+		}
+		for _, stray := range some {
+			if _, is := slices.BinarySearchFunc(silent, stray, compareSeries); is {
+				ids[idOf(stray)] = true
+			}
 		}
 		lanes = inKeyOrder(append(lanes, some...))
 		for _, times := range looks {

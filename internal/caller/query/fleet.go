@@ -37,6 +37,7 @@ type fleet struct {
 
 // sweep makes the first read of a searched request, and returns the second.
 func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
+	total.Summand = true
 	if f.total = total; total.Digest.Group == digest.EachMeter {
 		f.steps = f.source.steps
 	} else {
@@ -263,6 +264,6 @@ func (f *fleet) finish() {
 	if f.rows.Close(); err != nil {
 		f.rows.Fail(err)
 	} else {
-		f.ready = f.ledger.pages[0].pieces()
+		f.ready = f.ledger.pages[0].pieces(&f.request)
 	}
 }

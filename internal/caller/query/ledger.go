@@ -99,7 +99,7 @@ func (l *ledger) join(pages int) error {
 		if old[i] = nil; i%pages == 0 {
 			l.pages = append(l.pages, &page{start: p.start})
 		}
-		for _, each := range p.pieces() {
+		for _, each := range p.pieces(&route.Request{Summand: true}) {
 			d := &each.digested
 			if err := l.addTo(l.pages[i/pages], d.Feeder, digest.ChannelLoads{Channel: d.Channel, Loads: d.Loads}); err != nil {
 				return err
@@ -109,10 +109,10 @@ func (l *ledger) join(pages int) error {
 	return nil
 }
 
-// pieces takes its sums, in key order.
-func (p *page) pieces() (all []piece) {
+// pieces takes its sums, in key order, as a request wants them.
+func (p *page) pieces(r *route.Request) (all []piece) {
 	for _, feeder := range slices.SortedFunc(maps.Keys(p.sums), keys.CompareIDs) {
-		for _, c := range p.sums[feeder].Take() {
+		for _, c := range finish(r, p.sums[feeder].Take()) {
 			all = append(all, piece{digested: route.Digested{Series: keys.Series{Feeder: feeder, Channel: c.Channel}, Loads: c.Loads}})
 		}
 	}

@@ -86,7 +86,7 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 		request.Digest.Declare(facts, request.Channels)
 		if r.outages, s.search = (route.Outages{}), r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar
-			request.Digest.Window.Now, _, err = r.host.Present(r.ctx)
+			err = r.setPresent(request)
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"meterline/internal/caller/route"
@@ -55,6 +56,7 @@ func (t *totals) next(out *route.Digested) progress {
 			t.endSeries()
 			t.markUnseen()
 			t.summed, t.summedGroup, t.summedStretch, t.summedStays, t.stays = t.total.Take(), t.group, t.stretch, t.stays, nil
+			t.summed = finish(t.request, t.summed)
 			if t.query.Err() == nil && t.entersUnseen(group) {
 				continue
 			}
@@ -72,6 +74,17 @@ func (t *totals) next(out *route.Digested) progress {
 	}
 	t.giveOut(out)
 	return ready
+}
+
+// finish is digest.Spec.Finish for a group's channels, unless more is to be added to them.
+func finish(r *route.Request, all []digest.ChannelLoads) []digest.ChannelLoads {
+	if r.Summand {
+		return all
+	}
+	for i := range all {
+		all[i].Loads = r.Digest.Finish(all[i].Loads, r.PresentInDoubt)
+	}
+	return slices.DeleteFunc(all, func(c digest.ChannelLoads) bool { return len(c.Loads) == 0 })
 }
 
 // markUnseen takes those of the group that has ended.

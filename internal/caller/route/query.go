@@ -70,6 +70,10 @@ type Request struct {
 	Far Far
 	// Unseen are marked in a total, and are in the order of its answer.
 	Unseen []digest.Unseen
+	// PresentInDoubt says that a clock which may be right is well ahead of a total's Now.
+	PresentInDoubt bool
+	// Summand says that a total's loads are to be added to others, and only then finished.
+	Summand bool
 	// Known, if set, spares a total of spans the listing of their meters.
 	Known *Known
 	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.

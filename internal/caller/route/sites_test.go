@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sort"
 	"testing"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -230,6 +232,22 @@ func (s *site) owed(day int) (least, most float64) {
 var unclearMishaps = []string{"a daily reset", "a new meter", "a new meter, a zero", "a new meter in an outage", "zeros now and then",
 	"a higher meter", "a higher meter after zeros", "a higher meter in an outage"}
 
+// plausibleMishaps are those of them that can pass for use. After any other, no wrong day is measured.
+var plausibleMishaps = []string{"a higher meter", "a higher meter in an outage"}
+
+func TestKnownBugASwapForAHigherMeterCanPassForUse(t *testing.T) {
+	s := newSite(744, "charger", mishaps["a higher meter"])
+	w := newWorld(t, 1, 5)
+	w.loadRegister(int64(s.minutes)*60, s.shown)
+	day := s.at / s.perDay()
+	row := w.increase(digest.EachMeter, dayLength, int64(day)*dayLength, int64(day+1)*dayLength)[0]
+	var symptom error
+	if _, most := s.owed(day); row.Estimated == 0 && row.Sum > most {
+		symptom = fmt.Errorf("%v is measured, and at most %v were used", row.Sum, most)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 // Each day is asked for with the others, and alone. The sites report at least once an hour.
 func TestADaysIncreaseIsRightOrInDoubt(t *testing.T) {
 	const firstDay, lastDay = 7, 16
@@ -249,6 +267,9 @@ func TestADaysIncreaseIsRightOrInDoubt(t *testing.T) {
 				sites++
 				for _, row := range rows {
 					least, most := s.owed(int(row.Time / second / dayLength))
+					if row.Estimated == 0 && (row.Sum < least || row.Sum > most) && !slices.Contains(plausibleMishaps, name) {
+						t.Errorf("seed %d: %+v is measured, and %v to %v were used", seed, row, least, most)
+					}
 					if row.Count == 0 && name == "none" || row.Count > 0 && (row.Sum < least || row.Sum > most) {
 						t.Logf("seed %d: got %+v, and %v to %v were used", seed, row, least, most)
 						wrong++

@@ -90,8 +90,9 @@ func TestUnevenReadingsTotalRightly(t *testing.T) {
 // Each meter is dark from 04:00 until 04:30, and some again soon after.
 func TestAMeterThatGoesDarkCausesADip(t *testing.T) {
 	for name, c := range map[string]struct {
-		gap      func(int, *rand.Rand) float64
-		outages  int64
+		gap     func(int, *rand.Rand) float64
+		outages int64
+		// measured is for the buckets that do not dip.
 		measured bool
 	}{
 		"even":               {bursts(1, 10, 10), 1, true},
@@ -109,7 +110,12 @@ func TestAMeterThatGoesDarkCausesADip(t *testing.T) {
 		}
 		rows := m.stored(t, 1, m.kw).digested(totalOfAll(300, 3*hour, 7*hour))
 		// Only the first bucket of each outage has the end of a hold.
-		if len(rows) != 48-5*int(c.outages) || c.measured == slices.ContainsFunc(rows, func(row routetest.Summary) bool { return row.Estimated > 0 }) {
+		if len(rows) != 48-5*int(c.outages) || slices.ContainsFunc(rows, func(row routetest.Summary) bool {
+			if row.Sum < 1-1e-9 {
+				return row.Estimated == 0
+			}
+			return c.measured && row.Estimated > 0
+		}) {
 			t.Errorf("%s: got %d rows: %+v", name, len(rows), rows)
 		}
 	}
@@ -123,7 +129,7 @@ func TestAnUnevenRegistersIncreaseIsMeasured(t *testing.T) {
 	}
 }
 
-// No gap of this household is over 16 s, but for two outages of 13 minutes.
+// No gap of this household is over 16 s, but for two outages of 13 minutes, which touch three hours.
 func TestARealHouseholdTotalsRightly(t *testing.T) {
 	file, err := os.Open(filepath.Join(os.Getenv("METERLINE_TEST_DATA"), "refit_house4_8s.csv"))
 	if err != nil {
@@ -153,7 +159,7 @@ func TestARealHouseholdTotalsRightly(t *testing.T) {
 		}
 		measured += int(when(row.Measured(), 1))
 	}
-	if len(rows) < 16 || measured < len(rows)-2 {
+	if len(rows) < 16 || measured != len(rows)-3 {
 		t.Errorf("%d of %d hours are measured", measured, len(rows))
 	}
 }

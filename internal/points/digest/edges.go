@@ -44,8 +44,13 @@ func (e Edges) inside(w Window) (first, end int) {
 	return first, end
 }
 
-// FitMargins reports whether the margins give the series its true holds in the window, whatever readings it has outside the times that were read.
+// FitMargins reports whether the margins give the series its true holds and silences in the window, whatever readings it has outside the times that were read.
 func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
+	return e.HoldsFit(s, series, from, to) && e.SilencesFit(s, series, to)
+}
+
+// HoldsFit is FitMargins for the holds alone.
+func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 	w := s.Window
 	nearFrom, nearTo := s.Margins()
 	nearFirst, nearEnd := e.inside(Window{From: nearFrom, To: nearTo})

@@ -46,7 +46,7 @@ func TestTheEstimatorIsFrozen(t *testing.T) {
 			troubledID(rand.New(rand.NewPCG(seed, 0)), lanes)
 			lanes.Finish()
 			var sum, count float64
-			for i, load := range total.Take()[0].Loads {
+			for i, load := range spec.Finish(total.Take()[0].Loads, false) {
 				sum, count = sum+load.Sum/float64(i+7), count+float64(load.Count*(i+1))
 			}
 			_, _ = fmt.Fprintf(figures, "%.7g %v;", sum, count) // a hash takes everything

@@ -229,7 +229,9 @@ func (g *Integrator) addHolds(limit int) {
 			}
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
-			g.add(times[i], values[i], rule.hold(times, i))
+			h := rule.hold(times, i)
+			g.add(times[i], values[i], h)
+			g.markSilence(rule, times[i], h, nextAfter(times, i))
 		}
 	}
 }

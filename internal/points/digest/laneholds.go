@@ -27,7 +27,14 @@ func (l *Lanes) giveHold(i int) {
 	r := &l.readings[i]
 	m := l.freeMeter(r)
 	r.lane.meter, m.hold = m, l.holdOf(i)
-	l.lend(m, func(s *shares) { s.add(r.time, r.value, m.hold) })
+	next := int64(keys.MaxTime)
+	if n, _ := slices.BinarySearchFunc(l.readings[i:], r.time+1, compareTime); i+n < len(l.readings) {
+		next = l.readings[i+n].time
+	}
+	l.lend(m, func(s *shares) {
+		s.add(r.time, r.value, m.hold)
+		s.markSilence(&r.lane.declared.Rule, r.time, m.hold, next)
+	})
 }
 
 // holdOf ends a reading's hold at the id's next reading, if that is of the same meter.

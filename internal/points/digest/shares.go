@@ -108,7 +108,10 @@ func (s *shares) add(time int64, value float64, h hold) {
 			share.Estimated = share.Estimated || min(end, b.to) > h.guessedFrom(time)
 		}
 		if min(marked, b.end) > w.Now {
-			s.of(b).Estimated = true
+			share := s.of(b)
+			if share.Estimated = true; share.Covered == 0 {
+				share.Area = 0 // in place of any onlySilence
+			}
 		}
 		t = b.end
 	}

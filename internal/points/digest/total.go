@@ -118,7 +118,7 @@ func (t *Total) find(c *channelTotal, start int64) int {
 		}
 		c.index[start] = n
 	}
-	c.loads, t.rows = append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
+	c.loads, t.rows = append(c.loads, Load{Start: start, Sum: onlySilence, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
 	return n
 }
 

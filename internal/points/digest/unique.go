@@ -39,11 +39,15 @@ func (l *Lanes) addToSeries(own *lane, r reading) {
 func (l *Lanes) giveToSeries(i int) {
 	r, m := &l.readings[i], l.nearestMeter(0)
 	if !l.spec.Increase {
-		h := r.lane.declared.hold(l.series.times, r.place-l.series.spent)
+		at := r.place - l.series.spent
+		h := r.lane.declared.hold(l.series.times, at)
 		if r.clashes {
 			h.estimated, h.measured = true, 0
 		}
-		l.lend(m, func(s *shares) { s.add(r.time, r.value, h) })
+		l.lend(m, func(s *shares) {
+			s.add(r.time, r.value, h)
+			s.markSilence(&r.lane.declared.Rule, r.time, h, nextAfter(l.series.times, at))
+		})
 		return
 	}
 	if m.source != r.lane {

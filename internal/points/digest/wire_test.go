@@ -16,7 +16,7 @@ import (
 
 // sampleBody is a total of two meters, the second of which goes on in the next frame.
 func sampleBody(t testing.TB) []byte {
-	b := NewBuilder(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window: Window{0, 1e12, 1e12}}, keys.All(keys.Everything))
+	b := NewBuilder(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window: Window{0, 1e12, 1e12}, Rules: []Rule{{Channel: "w", Interval: 1e9}}}, keys.All(keys.Everything))
 	defer b.Close()
 	b.Begin(keys.Everything.Start)
 	var series []byte

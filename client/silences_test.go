@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+)
+
+func TestAQuietMeterIsEstimatedWhileItsReadingMightHold(t *testing.T) {
+	longAgo, lately := dayNumber(10), time.Now().Truncate(time.Hour).Add(-4*oneDay)
+	for name, c := range map[string]struct {
+		// The meter falls silent at a time, and is back so many hours later on a feeder, or never.
+		at     time.Time
+		back   int
+		feeder string
+		// marked is for how many hours it is estimated.
+		marked int
+	}{
+		"for hours":                  {longAgo, 5, "1", 5},
+		"for days":                   {longAgo, 100, "1", 60},
+		"until it is on another one": {longAgo, 30, "2", 30},
+		"so far":                     {lately, -1, "", 60},
+		"for good":                   {longAgo, -1, "", 0},
+		"it has only moved":          {lately, 0, "2", 0},
+		"it is steady":               {lately, 0, "1", 0},
+	} {
+		for _, ids := range []client.IDs{client.IDsUndeclared, client.IDsUnique} {
+			f, cl := startWithIDs(t, ids)
+			f.BlockPoints, f.FrameBytes = 100, 1<<16
+			load := func(feeder, meter string, from, hours int) {
+				first := c.at.Add(time.Duration(from) * time.Hour).UnixNano()
+				f.loadEvery(keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, first, 10*time.Minute, 6*hours, func(int) float64 { return 1 })
+			}
+			load("1", "6", -3, 99)
+			if load("1", "7", -3, 3); c.back >= 0 {
+				load(c.feeder, "7", c.back, 96)
+			}
+			total := func(from, to int) client.SummaryQuery {
+				q := client.Query{All: true, From: c.at.Add(time.Duration(from) * time.Hour), To: c.at.Add(time.Duration(to) * time.Hour)}
+				return client.SummaryQuery{Query: q, Every: time.Hour, Total: true}
+			}
+			whole := totalRows(t, cl, total(-1, 70))
+			for _, h := range []int{-1, 0, 3, 5, 20, 29, 30, 59, 60} {
+				want := int64(0)
+				if 0 <= h && h < c.marked {
+					want = 1
+				}
+				if alone := totalRows(t, cl, total(h, h+1))[0]; alone.Estimated != want || whole[h+1].Estimated != want {
+					t.Errorf("%s, ids %v: hour %d is %+v, and alone %+v", name, ids, h, whole[h+1], alone)
+				}
+			}
+		}
+	}
+}
+
+func TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer(t *testing.T) {
+	all, three := func(int) bool { return true }, func(node int) bool { return node < 3 }
+	for name, c := range map[string]struct {
+		first     int
+		lead      time.Duration
+		tells     func(int) bool
+		estimated int64
+	}{
+		"all agree":                     {0, 0, all, 0},
+		"one of five is fast":           {4, time.Hour, all, 0},
+		"the nodes are behind the user": {0, -30 * time.Minute, all, 1},
+		"two of three are slow":         {2, time.Hour, three, 1},
+	} {
+		if row := openTotal(t, c.first, c.lead, c.tells); row.Estimated != c.estimated {
+			t.Errorf("%s: got %+v", name, row)
+		}
+	}
+}
+
+func TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked(t *testing.T) {
+	var symptom error
+	if row := openTotal(t, 3, time.Hour, func(int) bool { return true }); row.Estimated == 0 {
+		symptom = fmt.Errorf("two nodes know that another hour has passed, and the total is %+v", row)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// openTotal is that of a meter with no reading after any clock's time. Its arguments are those of withClocksFrom.
+func openTotal(t *testing.T, first int, lead time.Duration, tells func(int) bool) routetest.Summary {
+	f, from := withClocksFrom(t, first, lead, tells)
+	f.loadEvery(keys.Series{Feeder: "2", Meter: "2", Channel: "kw"}, from.UnixNano(), time.Hour, 12, func(i int) float64 { return float64(i) })
+	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}, From: from}
+	return totalRows(t, f.client(t, client.Config{Addrs: f.addrs}), client.SummaryQuery{Query: q, Months: 1200, Total: true})[0]
+}

@@ -1,0 +1,82 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// With no declared interval, it is a guess that a silent meter draws nothing, since it may report only on a change.
+// So it is estimated for as long as any interval would have let its reading hold, unless it has turned out to be gone.
+
+// onlySilence is the area and sum of a bucket that has nothing else. It is the one zero that any other, added to it, replaces.
+var onlySilence = math.Copysign(0, -1)
+
+// silentUntil returns when that ends for a reading, given the time of its meter's next, or keys.MaxTime.
+func (w *Window) silentUntil(time, next int64) int64 {
+	if !inSight(time, min(next, w.Now)) {
+		return keys.MinTime
+	}
+	return min(next, after(time, longestHold), w.Now, w.To)
+}
+
+func nextAfter(times []int64, i int) int64 {
+	if i+1 < len(times) {
+		return times[i+1]
+	}
+	return keys.MaxTime
+}
+
+// markSilence follows add.
+func (s *shares) markSilence(rule *Rule, time int64, h hold, next int64) {
+	if rule.Interval != 0 || h.end >= next {
+		return
+	}
+	w := &s.spec.Window
+	for t, until := max(h.end, w.From), w.silentUntil(time, next); t < until && len(s.list) <= MaxRows; {
+		b := s.bucketOf(t)
+		share := s.of(b)
+		if share.Covered == 0 && !share.Estimated {
+			share.Area = onlySilence
+		}
+		share.Estimated, t = true, b.end
+	}
+}
+
+// SilencesFit is FitMargins for the silences alone. Only those after the last reading before each end of the window can be wrong.
+func (e Edges) SilencesFit(s *Spec, series string, to int64) bool {
+	w := s.Window
+	nearFrom, nearTo := s.Margins()
+	first, end := e.inside(w)
+	for _, i := range [...]int{first - 1, end - 1} {
+		if i < 0 || e[i] >= nearFrom && (nextAfter(e, i) < nearTo || inSight(e[i], w.Now)) {
+			continue
+		}
+		// Any gaps that have not been seen are taken to be short.
+		var room [context]uint64
+		unseen := max(reach-i, 0) + max(i+1+lead-len(e), 0)
+		held := after(e[i], usualHold(appendNearGaps(room[:unseen], e, i)))
+		if w.silentUntil(e[i], min(nextAfter(e, i), to)) > max(held, w.From) {
+			return s.declarationOf(series).Interval != 0
+		}
+	}
+	return true
+}
+
+// Finish takes a channel's loads once all meters have been added, and drops the buckets in which all are silent.
+// If the present is in doubt, so are the holds that it has cut.
+func (s *Spec) Finish(loads []Load, presentInDoubt bool) []Load {
+	w := &s.Window
+	present := int64(keys.MaxTime)
+	if w.Now < w.To {
+		present, _ = s.Buckets.Around(before(w.Now, 1))
+	}
+	loads = slices.DeleteFunc(loads, func(l Load) bool { return l.Held == 0 && math.Signbit(l.Sum) })
+	for i := range loads {
+		if l := &loads[i]; presentInDoubt && l.Start == present {
+			l.Estimated = max(l.Estimated, l.Count)
+		}
+	}
+	return loads
+}
