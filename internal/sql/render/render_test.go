@@ -29,8 +29,8 @@ var (
 const (
 	// A statement is lent lentBytes, and may take slackBytes more within one call.
 	lentBytes, slackBytes = 128 << 20, 128 << 20
-	// It may have a core for timeLimit, and must end within lateness more.
-	timeLimit, lateness = 500 * time.Millisecond, 3 * time.Second
+	// It is cancelled soon, or once it has had time to fill the memory, and must end within lateness more.
+	soon, timeToFill, lateness = 500 * time.Millisecond, 8 * time.Second, 3 * time.Second
 )
 
 type account struct {
@@ -54,7 +54,7 @@ func cpuTime() time.Duration {
 	return time.Duration(used.Utime.Nano())
 }
 
-func checkCost(t *testing.T, name, text string) {
+func checkCost(t *testing.T, name, text string, timeLimit time.Duration) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(50))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
@@ -108,11 +108,15 @@ func TestKnownWaysRoundTheBudgetAreClosed(t *testing.T) {
 	const cheap = "x || (select lpad('', 1000000))"
 	for name, text := range map[string]string{
 		"shared subqueries":  "select " + nest("(select nullif(@, ''))", "x", 30) + " from " + someRows,
-		"parts of texts":     "select split_part(x || ',' || (select lpad('', 1000000)), ',', 1) from " + someRows + " order by 1",
+		"parts of texts":     "select split_part(x || ',' || (select lpad('', 1000000)), ',', 1) from " + someRows + " where length(x) < 4 order by 1",
 		"a literal in WITH":  "with t as (select '{" + strings.Repeat("1,", 100_000) + "1}'::int[]) select " + list("(table t)", 400),
 		"waiting arguments":  "select " + nest("greatest("+list(cheap, 15)+", @)", "x", 40) + " from " + someRows,
 		"a row in each step": "select x from " + nest("(select x, "+list(cheap+" c#", 15)+" from @) s", someRows, 40),
 		"nested unnest":      "select " + nest("(select @ from unnest(array["+list(cheap, 20)+"]) limit 1)", "x", 20) + " from " + someRows,
+	} {
+		t.Run(name, func(t *testing.T) { checkCost(t, "it", text, timeToFill) })
+	}
+	for name, text := range map[string]string{
 		"rows in a list":     "select (" + strings.Repeat("1,", 20_000) + "1) in (" + "(" + strings.Repeat("1,", 20_000) + "1))",
 		"a named window":     "select greatest(" + list("rank() over w", 4000) + ") from " + someRows + " window w as (order by " + list("x", 20_000) + ")",
 		"a wide IN":          "select greatest(" + list("x", 5000) + ") in (" + list("x", 10_000) + ") from " + someRows,
@@ -123,13 +127,13 @@ func TestKnownWaysRoundTheBudgetAreClosed(t *testing.T) {
 		"a printed constant": "explain select " + nest("nullif(@, x)", "x || (select lpad('', 1000000))", 8) + " from " + someRows,
 		"long numbers":       "select array(select 1e1999 from generate_series(1, 100000))",
 	} {
-		t.Run(name, func(t *testing.T) { checkCost(t, "it", text) })
+		t.Run(name, func(t *testing.T) { checkCost(t, "it", text, soon) })
 	}
 }
 
 func TestCostlyStatementsKeepToTheirTimeAndMemory(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*statements; seed++ {
-		checkCost(t, fmt.Sprint("-seed ", seed), costlyStatement(rand.New(rand.NewPCG(seed, 0))))
+		checkCost(t, fmt.Sprint("-seed ", seed), costlyStatement(rand.New(rand.NewPCG(seed, 0))), soon)
 	}
 }
 
