@@ -154,12 +154,17 @@ func TestAFewRowsAreSortedOutOfVeryManyEqualValues(t *testing.T) {
 	check(t, c.command("sql", "--format", "csv", "select meter from readings order by value, time, meter limit 3").is(0, "meter\nm59\nm58\nm59\n"))
 }
 
-func TestTheNewestLiveReadingIsGivenDuringARestore(t *testing.T) {
+func TestLiveStatementsAreAnsweredDuringARestore(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()
 	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
 		check(t, c.nodes[0].post(kw("2", "20", 101, 8)+kw("2", "20", 102, 9)).is(http.StatusNoContent))
 		newest := "select value from readings where meter = '20' and time >= '" + atSecond(101) + "' order by time desc limit 1"
 		check(t, c.command("sql", "--format", "csv", newest).is(0, "value\n9\n"))
+
+		const later = 100 * 24 * 3600
+		check(t, c.nodes[0].post(kw("2", "20", later, 10)+kw("2", "20", later+60, 17)).is(http.StatusNoContent))
+		grown := "select sum(sum) from increases('1 hour', '" + atSecond(later) + "') where meter = '20'"
+		check(t, c.command("sql", "--format", "csv", grown).is(0, "sum\n7\n"))
 	}))
 }

@@ -6,11 +6,12 @@
 
 **Cause.** The ending was one cell with an open quote. These readers refused it only for its count of cells.
 
-**Fix.** A row comes first that has a cell too many, and in each cell a byte that is not UTF-8.
+**Fix.** A row comes first that has a cell too many, text after its closing quotes, and CR LF.
 
-**Tried.** A wide row alone, and stray quotes in each cell. Polars took the first in a column of text. DuckDB took both in a file of few, long rows, as it then guesses another format.
+**Tried.** A wide row alone, and the quotes without the CR. Polars took the first in a column of text. DuckDB took both in a file of few, long rows, as it then guesses another format.
+A byte that is not UTF-8 in each cell failed them all, but also programs that only decode the file to show its last line.
 No ending that was tried fails Polars' lazy count of rows, which parses no cell.
 
 **Test.** `TestUsersProgramsRejectAFailedCSV`.
 
-**Cost.** A reader may now complain of the encoding. The file's last line still has the reason.
+**Cost.** A reader may now complain of the format. The file's last line still has the reason.

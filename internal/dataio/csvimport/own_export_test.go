@@ -16,6 +16,12 @@ func TestAFailedExportIsNoBadRowToSkip(t *testing.T) {
 	if report, err := readExport(rows, Options{SkipBadRows: true}); err == nil {
 		t.Errorf("a failed export was imported with no error: %+v", report)
 	}
+	rows = strings.Replace(rows, `"`, failureMark+strings.Repeat(`,"ERROR"!`, 5)+"\r\n\"", 1)
+	for _, skip := range []bool{false, true} {
+		if _, err := readExport(rows, Options{SkipBadRows: skip}); err == nil || !strings.Contains(err.Error(), errFailedExport.Error()) {
+			t.Errorf("with the wide row, it ended with %v", err)
+		}
+	}
 }
 
 func TestAnExportWhoseFirstChannelIsNamedLikeATimeCanBeImported(t *testing.T) {

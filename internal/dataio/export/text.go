@@ -222,12 +222,12 @@ func (c csvSyntax) failure(reason error) []byte {
 	return failedCSV(reason, strings.Count(c.opening(), ",")+1)
 }
 
-// failedCSV has a fault for each kind of reader. A row has a cell too many and, for those that parse only chosen
-// columns, a byte in each that is not UTF-8. Then a quote never closes, on a cell too long for Python's csv module.
-// The words come on both sides of that, for whoever looks at either end.
+// failedCSV has a fault for each kind of reader. A row has a cell too many, text after a closing quote for those that parse
+// only chosen columns, and another line end for those that guess the format. Then a quote never closes, on a cell
+// too long for Python's csv module. The words come on both sides of that, for whoever looks at either end.
 func failedCSV(reason error, columns int) []byte {
 	const mark, pythonCellLimit = "ERROR: this answer is cut short", 128 << 10
-	row := mark + " \xff" + strings.Repeat(",ERROR \xff", columns) + "\n"
+	row := mark + strings.Repeat(`,"ERROR"!`, columns) + "\r\n"
 	words := mark + ": " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
 	return []byte(row + `"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
 }

@@ -105,14 +105,14 @@ const large, someRows = "lpad(x, 1000000, 'a,')", "(select n::text x from genera
 
 func TestKnownWaysRoundTheBudgetAreClosed(t *testing.T) {
 	twice := nest("nullif(@, '{}')", "'{"+strings.Repeat("1,", 50_000)+"1}'::int[]", 12)
-	const cheap = "x || (select lpad('', 1000000))"
+	const cheap, filled = "x || filler", "(select x, lpad('', 1000000) filler from " + someRows + ") s"
 	for name, text := range map[string]string{
 		"shared subqueries":  "select " + nest("(select nullif(@, ''))", "x", 30) + " from " + someRows,
 		"parts of texts":     "select split_part(x || ',' || (select lpad('', 1000000)), ',', 1) from " + someRows + " where length(x) < 4 order by 1",
 		"a literal in WITH":  "with t as (select '{" + strings.Repeat("1,", 100_000) + "1}'::int[]) select " + list("(table t)", 400),
-		"waiting arguments":  "select " + nest("greatest("+list(cheap, 15)+", @)", "x", 40) + " from " + someRows,
-		"a row in each step": "select x from " + nest("(select x, "+list(cheap+" c#", 15)+" from @) s", someRows, 40),
-		"nested unnest":      "select " + nest("(select @ from unnest(array["+list(cheap, 20)+"]) limit 1)", "x", 20) + " from " + someRows,
+		"waiting arguments":  "select " + nest("greatest("+list(cheap, 15)+", @)", "x", 40) + " from " + filled,
+		"a row in each step": "select x from " + nest("(select x, filler, "+list(cheap+" c#", 15)+" from @) s", filled, 40),
+		"nested unnest":      "select " + nest("(select @ from unnest(array["+list(cheap, 20)+"]) limit 1)", "x", 20) + " from " + filled,
 	} {
 		t.Run(name, func(t *testing.T) { checkCost(t, "it", text, timeToFill) })
 	}
