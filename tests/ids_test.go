@@ -20,14 +20,8 @@ func TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder(t *testing.T) {
 	c := startCluster(t, setup{})
 	c.send("m", "1@0=5 1@10=5 1@20=5 2@0=6 2@10=6 2@20=6")
 	check(t, c.nodes[0].post(copyLines("m", "@0=8")).is(http.StatusBadRequest, "name the feeder"))
-	check(t, c.command("declare", "ids", "unique").is(1, `meter "m"`, "different values"))
-	dest := t.TempDir()
-	c.backUp(dest)
-	check(t, c.command("delete", "--meter", "m", "--yes").is(0))
-	c.send("moved", "1@0=5 1@10=6 2@10=6 2@20=7")
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
-	check(t, c.command("restore", dest, "--overwrite").is(0))
-	// The two values that a backup brings have no order, and stay until one is sent again.
+	// The two values that were stored before have no order, and stay until one is sent again.
 	check(t, c.command("query", "--meter", "m").is(1, "two values"))
 	c.send("m", "2@0=7 2@20=7")
 	c.wantCopies("m", "1@0=7 1@10=5 1@20=7 2@0=7 2@10=6 2@20=7")
@@ -124,7 +118,6 @@ func TestWithUniqueIDsABackupBringsNoSecondValue(t *testing.T) {
 	c, dest := startCluster(t, setup{}), t.TempDir()
 	c.send("m", "1@0=5 2@0=6")
 	c.backUp(dest)
-	c.send("m", "2@0=5")
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
 	c.send("m", "2@0=7")
 	c.wantCopies("m", "1@0=7 2@0=7")

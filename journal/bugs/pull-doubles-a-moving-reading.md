@@ -10,6 +10,8 @@
 
 **Rejected.** Giving all late deletions would leave other readings in neither place. Failing at any move would refuse ordinary pulls. A mark for each such meter would make cursors grow for good.
 
-**What it costs.** The next pull repeats that range's changes, or all its points after a first pull. A pull holds up to 40 MiB more. It fails if one question finds over 65,536 such deletions, or any once its memory of the empty feeder is full.
+**Wrong at first.** A model testing the fix found that a drop of many series was not cut around the given points, so a reader who took a pull in order lost them. A bound on the deletions also failed pulls once the record blurred. Now only meters that have had no feeder get any.
 
-**Tests.** `TestAWholePullLeavesEachReadingOnceWithAMoveBeforeAnyScan`.
+**What it costs.** The next pull repeats that range's changes, or all its points after a first pull. A pull holds up to about 50 MiB more. It fails at such a deletion once its memory of the empty feeder is full.
+
+**Tests.** `TestAWholePullLeavesEachReadingOnceWithAMoveBeforeAnyScan` and `TestAWideDeletionSparesThePointsThatWereGiven`.

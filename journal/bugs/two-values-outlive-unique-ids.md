@@ -4,13 +4,14 @@
 
 **How it showed.** With ids undeclared, a correction under another feeder is a second point. After the declaration, the meter's query still gave both, and `latest` gave the older.
 
-**Cause.** The declaration compared only readings with no feeder.
+**Cause.** The merge passed on any values that differed, whatever the ids.
 
-**Fix.** It is refused while two named feeders differ, and names ten such readings. Keepers outline each stay of an id that is on several feeders, and only stays that overlap are fetched.
-An earlier release, a backup, a racing write, or a NaN at the very end of a stay can still leave two values. [A query by meter then fails](unique-reading-twice-by-meter.md), or is partial.
-
+**Fix.** [A query by meter fails](unique-reading-twice-by-meter.md) at such a reading, and names it, or is partial. Sending the reading again mends it.
 With ids undeclared, both points still come, each with its feeder. They may be two meters' readings, so neither can be dropped or refused.
 
-**What it costs.** The keepers decode the whole history of every moved meter, once for the declaration. Wrong values must be deleted before it, and can no longer be overwritten after it.
+**Tried, and undone.** The declaration compared all moved meters, and was refused while values differed. With 30,000 of them it never ended within an HTTP request's time.
+It could not keep out a backup's values or a racing write's anyway.
 
-**Tests.** `TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder`, which now gets its two values from a backup.
+**What it costs.** Such a meter's points can be read only by feeder, or as a partial answer, until it is mended.
+
+**Tests.** `TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder` and `TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer`.

@@ -75,9 +75,6 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	if err != nil {
 		return err
 	}
-	if err := c.requireOneValue(ctx, read, change); err != nil {
-		return err
-	}
 	if err := c.declarer(ctx).Prepare(read, change); errors.Is(err, route.ErrInvalid) || errors.Is(err, route.ErrDenied) {
 		return err
 	} else if err != nil {

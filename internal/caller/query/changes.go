@@ -214,6 +214,9 @@ func (p *Pull) followMoves() (err error) {
 		left = append(left, report.Record.DeletedSince(mark.Index, within)...)
 		return nil
 	}); err == nil {
+		if len(left) > 0 {
+			p.moves.forgetAlwaysNamed(&p.run)
+		}
 		p.deletions, err = p.moves.lateDeletions(left)
 	}
 	return err

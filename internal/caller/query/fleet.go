@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -190,7 +191,7 @@ func (f *fleet) mend() (err error) {
 	}
 }
 
-// confirmSoFar passes over the refilings of meters that have been named since, and have yet to be read.
+// confirmSoFar passes over the refilings of meters that have been named since, and have yet to be read. The empty feeder is not read if it had no point at first.
 // Once the sweep has been confirmed, those of unnamed meters can do no harm either.
 func (f *fleet) confirmSoFar(sweepConfirmed bool) error {
 	if f.filing == nil || len(f.takenBack) == 0 {
@@ -198,7 +199,7 @@ func (f *fleet) confirmSoFar(sweepConfirmed bool) error {
 	}
 	unnamed := func(on []string) bool { return !slices.ContainsFunc(on, f.named.Has) }
 	f.filing.harmless = func(on []string) bool {
-		return sweepConfirmed && unnamed(on) || !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) })
+		return sweepConfirmed && unnamed(on) || !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) || turns.Unnamed(key) })
 	}
 	_, err := f.filing.confirm()
 	f.filing.harmless = unnamed

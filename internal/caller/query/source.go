@@ -152,8 +152,8 @@ func (s *source) nextRequest() (request route.Request, err error) {
 	if err == nil && s.steps != nil {
 		err = s.steps.begin(&request)
 	}
-	if err == nil {
-		err = s.noteFiling(&request) // the steps may have turned meters into spans
+	if err == nil && len(request.Meters) < len(s.request.Meters) {
+		err = s.noteFilingOfMeters(&request)
 	}
 	if err == nil && s.fleet != nil {
 		return s.fleet.sweep(request)
@@ -163,13 +163,25 @@ func (s *source) nextRequest() (request route.Request, err error) {
 
 // noteFiling is for a read in key order of several feeders. A read by meter follows its readings by itself.
 func (s *source) noteFiling(request *route.Request) (err error) {
-	if s.filing != nil || len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
+	if len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
 		return nil
 	}
 	if _, one := keys.OneFeeder(keys.Spans(s.request.Spans).Hull()); !one {
 		s.filing, err = s.run.noteFiling(&s.request, request.Spans)
 	}
 	return err
+}
+
+// noteFilingOfMeters is for meters that the steps have turned into their keys. They may have been refiled since those were listed.
+func (s *source) noteFilingOfMeters(request *route.Request) error {
+	if err := s.noteFiling(request); err != nil || s.filing == nil {
+		return err
+	}
+	again := s.request
+	if _, found := s.run.findMeters(&again); !found || !slices.Equal(again.Spans, request.Spans) {
+		return errRefiled
+	}
+	return nil
 }
 
 // complete makes the search, after the first look of any watch.

@@ -43,8 +43,8 @@ func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed b
 	p, all := s.plan, digest.SeriesSet{All: true}
 	switch {
 	case p.Source == plan.Readings && len(request.Meters) > 0:
-		// Unless they are apart, a meter's feeders are merged first. One meter's day is not worth the look-up.
-		if !request.Apart || request.Short && len(request.Meters) == 1 {
+		// Unless they are apart, a meter's feeders are merged first. One meter's day is not worth the look-up, and no move upsets a read by meter.
+		if !request.Apart || s.source.reads > 1 || request.Short && len(request.Meters) == 1 {
 			return all, false
 		}
 		return s.source.run.findMeters(request)

@@ -17,6 +17,9 @@ type clash struct {
 	time    int64
 }
 
+// Most clashes are gone by the next read, which so needs no probe. The values of the first probed read may be from before its probes ended.
+const firstProbedRead, lastClashRead = 2, 3
+
 // settlesClashes is false for summaries and totals, which mark them.
 func (m *meterRead) settlesClashes() bool {
 	q := m.query
@@ -30,9 +33,11 @@ func (m *meterRead) passClash() bool {
 	switch {
 	case !clashes(m.cursors[lead+1:], m.cursors[lead], 0):
 		return true
-	case m.changed || m.clash == nil || *m.clash != met || !m.clashProbed:
-		// The values may have been read before the probes ended, so those must have been made once already.
-		m.clash, m.clashProbed = new(met), m.clash != nil && *m.clash == met
+	case m.changed || m.clash != met:
+		m.clash, m.clashReads = met, 0
+		fallthrough
+	case m.clashReads < lastClashRead:
+		m.clashReads++
 		m.spoil()
 		return false
 	}

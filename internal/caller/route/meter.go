@@ -219,7 +219,7 @@ func listedFeeder(entry []byte) string {
 func (m *meterRead) settle(feeders []string) {
 	m.endPeek()
 	for _, feeder := range feeders {
-		if m.fetch(feeder); m.clash != nil && !slices.Contains(m.feeders, feeder) {
+		if m.fetch(feeder); m.clashReads >= firstProbedRead && !slices.Contains(m.feeders, feeder) {
 			m.probe(feeder)
 			m.query.stepAgain()
 		}

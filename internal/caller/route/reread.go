@@ -25,10 +25,11 @@ type rereading struct {
 	began    uint64
 	inquired map[feederIn]uint64
 	inquiry  *scan
-	// clash, if set, has probes on the feeders that are not read. clashesMarked says that a partial answer has a gap for them.
-	clash                      *clash
-	probes                     []*scan
-	clashProbed, clashesMarked bool
+	// clash has had clashReads, which may have probes on the feeders that are not read. clashesMarked says that a partial answer has a gap for it.
+	clash         clash
+	clashReads    int
+	probes        []*scan
+	clashesMarked bool
 	// stale means that they are to be made again, and changed that a named feeder has had news.
 	stale, changed bool
 	// last is the latest point that has been given, if its Meter is set. gaveParts is for a digest.

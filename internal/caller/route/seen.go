@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
 )
 
 // maxSeenBytes bounds a Seen. A series takes about 60 bytes, and a point up to two more unless its times are even.
@@ -74,6 +75,18 @@ func (s *Seen) Within(name []byte, from, to int64) (first, last int64, found boo
 	return first, last, first < to
 }
 
+// Names returns, in order, those from one up to another.
+func (s *Seen) Names(from, to string) (names []string) {
+	for _, start := range s.starts[s.search([]byte(from), keys.MinTime):] {
+		name, _ := s.record(start)
+		if string(name) >= to {
+			break
+		}
+		names = append(names, string(name))
+	}
+	return slices.Compact(names)
+}
+
 func (s *Seen) record(start uint32) (name []byte, times block.Block) {
 	record := s.records[start:]
 	nameEnd := 2 + binary.LittleEndian.Uint16(record)
@@ -88,18 +101,22 @@ func (s *Seen) compare(a, b uint32) int {
 	return cmp.Or(bytes.Compare(name, otherName), cmp.Compare(first, otherFirst))
 }
 
-// each visits those ascending times of a name that may lie from first to last.
-func (s *Seen) each(name []byte, first, last int64, visit func(times []int64)) {
+// search returns the place of the first run that ends no earlier than a name's time.
+func (s *Seen) search(name []byte, first int64) int {
 	if s.unsorted {
 		slices.SortFunc(s.starts, s.compare)
 		s.unsorted = false
 	}
-	from := sort.Search(len(s.starts), func(i int) bool {
+	return sort.Search(len(s.starts), func(i int) bool {
 		other, times := s.record(s.starts[i])
 		_, end := times.Times()
 		return cmp.Or(bytes.Compare(other, name), cmp.Compare(end, first)) >= 0
 	})
-	for _, at := range s.starts[from:] {
+}
+
+// each visits those ascending times of a name that may lie from first to last.
+func (s *Seen) each(name []byte, first, last int64, visit func(times []int64)) {
+	for _, at := range s.starts[s.search(name, first):] {
 		other, times := s.record(at)
 		if start, _ := times.Times(); start > last || !bytes.Equal(other, name) {
 			return

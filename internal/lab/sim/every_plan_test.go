@@ -135,7 +135,8 @@ func everyPlan(name keys.Series) map[string]plan.Plan {
 	for kind, p := range kinds {
 		for of, s := range map[string]plan.Select{
 			"all": {All: true}, "a span": {Feeders: []plan.FeederSpan{{Last: "30"}}},
-			"the meter": {Meters: meter}, "the meter apart": {Meters: meter, Apart: true}, "the meter's feeders": {All: true, Near: meter},
+			"the meter": {Meters: meter}, "the meter apart": {Meters: meter, Apart: true},
+			"two meters apart": {Meters: []string{name.Meter, "none"}, Apart: true}, "the meter's feeders": {All: true, Near: meter},
 		} {
 			if s.Meters != nil && p.Per == plan.PerFeeder || s.Apart && p.Source > plan.Latest || s.Near != nil && p.Per != plan.PerMeter {
 				continue
