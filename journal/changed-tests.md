@@ -478,3 +478,8 @@ A model that wrote none of these read every test that lost a line. The verdicts 
 | `TestRepairDuringAZonesOutageLeavesFiveZones`, which is new | Its paused machines are cut off too, so it does not try a copy from a paused one. `five-zones` pauses a zone on processes. |
 
 That reviewer changed one itself: `TestEveryPlantedBugHasItsSite` is skipped without Python, except under `.ci/run`. Nobody else has read that, or its changes to the independent checks.
+
+## Planted bugs that the readers' ending hid
+
+Four planted bugs were no longer caught once readers checked again what they relied on, since the read was made again. Each now switches those checks off too, and is caught as before.
+A fifth was missed because the analyst moves a meter before a counted read, and one more read now comes first. Its count is 4.

@@ -204,7 +204,7 @@ func (a *analyst) drawPlan() *plan.Plan {
 func (a *analyst) ask() bool {
 	p := a.drawPlan()
 	if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
-		a.writesBefore = 3 // after the watch's look and the directory's list, so that the answer is still of all that is stored
+		a.writesBefore = 4 // after the ranges' indexes, the watch's look and the directory's list, so that the answer is still of all that is stored
 	}
 	got, err := a.answer(p)
 	a.writesBefore = 0

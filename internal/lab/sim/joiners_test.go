@@ -26,11 +26,11 @@ var turnBugs = []plantedBug{
 		new: "&& !BUG && !span.Empty() {", story: "TestAScanGetsPastDebtsThatFollowEachOtherWithNoBreak",
 	},
 	{
-		name: "tell no query of a reading that was deleted elsewhere", file: "cluster/turns/debts.go", old: "if p.Outcomes[i].Rivalled {",
+		name: "tell no query of a reading that was deleted elsewhere", unchecked: true, file: "cluster/turns/debts.go", old: "if p.Outcomes[i].Rivalled {",
 		new: "if !BUG && p.Outcomes[i].Rivalled {", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
 	},
 	{
-		name: "count a unique id on each of its feeders", file: "caller/query/directory.go", old: "|| unique &&",
+		name: "count a unique id on each of its feeders", unchecked: true, file: "caller/query/directory.go", old: "|| unique &&",
 		new: "|| !BUG && unique &&", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
 	},
 	{
@@ -38,7 +38,7 @@ var turnBugs = []plantedBug{
 		new: "return r.ids != declared.IDsPerFeeder && !(BUG && r.apart)", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
 	},
 	{
-		name: "give a meter's last reading on two feeders", file: "caller/route/latest.go", old: "&& l.mayRepeat(",
+		name: "give a meter's last reading on two feeders", unchecked: true, file: "caller/route/latest.go", old: "&& l.mayRepeat(",
 		new: "&& !BUG && l.mayRepeat(", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
 	},
 	{
@@ -54,7 +54,7 @@ var turnBugs = []plantedBug{
 		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
 	},
 	{
-		name: "scan beside a debt", file: "node/frames.go", old: "&& f.settled.Turns()",
+		name: "scan beside a debt", unchecked: true, file: "node/frames.go", old: "&& f.settled.Turns()",
 		new: "&& !BUG && f.settled.Turns()", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
 	},
 	{

@@ -29,6 +29,8 @@ type plantedBug struct {
 	sign string
 	// beside means that story is a test of the file's own package, which the simulator does not run.
 	beside bool
+	// unchecked also switches off the checks for refiled readings and clashing values, which would mend the answer by reading it again.
+	unchecked bool
 }
 
 var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, gatheringBugs, courierBugs, planBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
@@ -506,8 +508,16 @@ func plantAll(t *testing.T) map[string]string {
 	t.Helper()
 	internal, err := filepath.Abs("../..")
 	must(t, err)
-	sources := map[string]string{}
+	sources, sites := map[string]string{}, slices.Clone(plantedBugs)
 	for _, bug := range plantedBugs {
+		if bug.unchecked {
+			sites = append(sites,
+				plantedBug{name: bug.name, file: "caller/query/ending.go", old: "if s.filing == nil ||", new: "if s.filing == nil || BUG ||"},
+				plantedBug{name: bug.name, file: "caller/route/reread.go", old: "&& !m.stale &&", new: "&& !m.stale && !BUG &&"},
+				plantedBug{name: bug.name, file: "caller/route/clash.go", old: "&& !m.clashesMarked &&", new: "&& !m.clashesMarked && !BUG &&"})
+		}
+	}
+	for _, bug := range sites {
 		path := filepath.Join(internal, bug.file)
 		if sources[path] == "" {
 			source, err := os.ReadFile(path)
