@@ -162,6 +162,11 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
 	}
+	if err == nil {
+		var moved int64
+		moved, err = c.giveOneValue(ctx, archive, m)
+		report.Moved += moved
+	}
 	if m.Lineage = crew.lineage(); err == nil {
 		err = archive.Finish(ctx, m)
 	}

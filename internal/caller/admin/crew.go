@@ -155,7 +155,7 @@ func (w *crew) lineage() string {
 	return w.line.String()
 }
 
-// BackupPoints is used only by a node, for its part in backups and restores. near is its address.
+// BackupPoints is no part of the public interface. near is the address of the node that works on a backup or a restore, if one does.
 func (c *Client) BackupPoints(near string) backup.Points {
 	return backupPoints{BackupSource{c.remote, near}, c}
 }

@@ -147,8 +147,8 @@ func (r *restore) giveDeclarations(ctx context.Context) error {
 	return err
 }
 
-func (r *restore) savedDeclarations() (saved declared.Facts, err error) {
-	if value, held := r.manifest.Settings[remote.DeclarationsSetting]; held {
+func (b *chosen) savedDeclarations() (saved declared.Facts, err error) {
+	if value, held := b.manifest.Settings[remote.DeclarationsSetting]; held {
 		err = json.Unmarshal([]byte(value), &saved)
 	}
 	return saved, err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/keys"
@@ -18,10 +19,23 @@ import (
 // Delete removes the points of a checked selection, for good.
 func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	request, err := c.deleteRequest(ctx, q)
+	if err == nil {
+		err = c.uncoverNoCopy(ctx, &request)
+	}
 	if err != nil {
 		return err
 	}
 	return deleteOutcome(c.tellRanges(ctx, request).Err())
+}
+
+// uncoverNoCopy waits for any survey that needs the readings which are to be deleted.
+func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseRequest) error {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	if err := remote.KeepLooking(ctx, func() error { return settle.MayDelete(c.remote.Operations(ctx), request) }); err != nil {
+		return NothingDeleted(fmt.Errorf("looking for replaced copies with no feeder: %w", err))
+	}
+	return nil
 }
 
 func (c *Client) deleteRequest(ctx context.Context, q plan.Select) (request protocol.EraseRequest, err error) {

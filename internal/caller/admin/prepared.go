@@ -44,6 +44,9 @@ func (c *Client) PrepareDelete(ctx context.Context, q plan.Select) (Prepared, er
 		return Prepared{}, NothingDeleted(err)
 	}
 	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
+		if err := c.uncoverNoCopy(ctx, &request); err != nil {
+			return err
+		}
 		return deleteOutcome(c.useTickets(ctx, request, tickets))
 	}}, nil
 }

@@ -39,16 +39,23 @@ func (j *job) copy() error {
 	if len(c.lost) == 0 {
 		fresh.Cursor = cursor
 	}
-	data := encode(fresh)
-	part := Part{Span: j.Part.Span, Bytes: int64(len(data)), Lost: c.lost, Holds: Join(c.held.extents)}
-	for _, b := range fresh.Bands {
-		for _, p := range b.Pieces {
-			part.Points, part.Bytes = part.Points+p.Points, part.Bytes+p.Bytes
-		}
-	}
-	part.Index, err = c.put(data, indexSuffix)
+	part := Part{Span: j.Part.Span, Lost: c.lost, Holds: Join(c.held.extents)}
+	err = c.putIndex(&part, fresh)
 	j.result.Part, j.result.Points, j.result.Unread = part, part.Points, j.Unread
 	return err
+}
+
+func (c *copier) putIndex(part *Part, x *index) error {
+	data := encode(x)
+	name, err := c.put(data, indexSuffix)
+	if err != nil {
+		return err
+	}
+	part.Index, part.Points, part.Bytes = name, 0, int64(len(data))
+	for p := range x.pieces {
+		part.Points, part.Bytes = part.Points+p.Points, part.Bytes+p.Bytes
+	}
+	return nil
 }
 
 // takeStock returns the newest sound index that may be built on, or nil.
@@ -197,7 +204,8 @@ func (c *copier) rewrite(from, to, others int64) ([]band, error) {
 // noteLost takes the outcome of a scan.
 func (c *copier) noteLost(lost []keys.Span, err error) error {
 	if err == nil && len(lost) > 0 && !c.Partial {
-		return invalidf("%s may lack acknowledged points, since a loss was accepted or a restore is incomplete; finish the restore, or send the data again and run `meterline loss resent`, or ask for a partial backup", lost[0])
+		return invalidf("%s may lack acknowledged points, since a loss was accepted or a restore is incomplete; finish the restore, or send the data again and run `meterline loss resent`, or ask for a partial backup; "+
+			"if `meterline status` names readings with two values, write those again", lost[0])
 	}
 	for _, span := range lost {
 		if !slices.ContainsFunc(c.lost, func(known Span) bool { return keys.Span(known).Covers(span) }) {

@@ -120,7 +120,11 @@ func (l *LookUp) EachMeter(found func(feeder, meter string)) error {
 }
 
 func (l *LookUp) list(span keys.Span, each func(keys.Series) (goOn bool)) error {
-	request := allTimes(span)
+	return l.listEach(keys.Spans{span}, each)
+}
+
+func (l *LookUp) listEach(spans keys.Spans, each func(keys.Series) (goOn bool)) error {
+	request := allTimes(spans...)
 	request.Digest = &digest.Spec{Kind: digest.Meters}
 	_, err := l.read(request, func(q *route.Query) bool { return each(q.Digested().Series) })
 	return err

@@ -23,7 +23,7 @@ func Dispute(c Cluster, at format.Speaker, spans ...keys.Span) error {
 func review(c Cluster, job *turns.Job) (*turns.Survey, error) {
 	l := LookUp{Cluster: c}
 	var still turns.Disputes
-	err := l.eachLook(job.Disputed, func(points []stored) error {
+	err := l.eachLook(job.Disputed, turns.AllTimes, func(points []stored) error {
 		var unnamed, named []string
 		for _, p := range points {
 			if p.feeder == "" {

@@ -46,14 +46,14 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 		return nil, err
 	}
 	var spared turns.Disputes
-	err = l.eachLook(part.shared.Within(job.Unsurveyed), func(points []stored) error {
+	err = l.eachLook(part.shared.Within(job.Unsurveyed), job.Times, func(points []stored) error {
 		disputed, err := l.dropUndisputed(job, points, feeders)
 		spared = spared.With(disputed)
 		return err
 	})
 	if job.Wary {
 		done.Doubted = keys.Spans(spared.Spans).Hull()
-	} else if len(job.Disputed) > 0 {
+	} else if len(job.Disputed) > 0 && job.Times == turns.AllTimes {
 		setReview(done, keys.Span{Start: job.Unsurveyed.Start, End: part.until}, spared)
 	}
 	for _, meter := range meters {
@@ -121,10 +121,10 @@ type stored struct {
 func (s stored) span() keys.Span { return spanOf(s.on(s.feeder)) }
 
 // eachLook visits the points in ascending spans, some at a time.
-func (l *LookUp) eachLook(spans keys.Spans, visit func([]stored) error) error {
+func (l *LookUp) eachLook(spans keys.Spans, times turns.Times, visit func([]stored) error) error {
 	for len(spans) > 0 {
 		var points []stored
-		if _, err := l.read(allTimes(spans...), func(q *route.Query) bool {
+		if _, err := l.read(route.Request{Spans: spans, From: times.From, To: times.To}, func(q *route.Query) bool {
 			run := q.Columns()
 			for i, at := range run.Times {
 				points = append(points, stored{Reading{run.Meter, run.Channel, at}, run.Feeder, run.Values[i]})
@@ -186,7 +186,7 @@ func FirstClash(c Cluster) (clash *Reading, err error) {
 	for rest := keys.EmptyFeeder; !rest.Empty() && clash == nil; {
 		part, err := l.firstPart(rest)
 		if err == nil {
-			err = l.eachLook(part.shared, func(points []stored) error {
+			err = l.eachLook(part.shared, turns.AllTimes, func(points []stored) error {
 				return l.eachClash(points, part.feeders, func(own, _ stored) { clash = cmp.Or(clash, &own.Reading) })
 			})
 		}
@@ -207,7 +207,18 @@ func (l *LookUp) replacedAmong(readings []Reading, feeders map[string][]string) 
 
 // AwaitSurvey returns nil once the whole empty feeder can be read. It waits as long as any query.
 func AwaitSurvey(c Cluster) error {
-	request := allTimes(keys.EmptyFeeder)
-	request.Digest, request.Partial = &digest.Spec{Kind: digest.Feeders}, true
-	return unread(c.Read(request, func(*route.Query) bool { return true }))
+	_, err := awaitSurveyOf(c, turns.AllTimes, keys.EmptyFeeder)
+	return err
+}
+
+// awaitSurveyOf returns the keys there that are lost or disputed.
+func awaitSurveyOf(c Cluster, times turns.Times, spans ...keys.Span) (marked keys.Spans, err error) {
+	request := route.Request{Spans: spans, From: times.From, To: times.To, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true}
+	query := c.Read(request, func(*route.Query) bool { return true })
+	for _, gap := range query.Gaps() {
+		if gap.WrittenOff() {
+			marked = append(marked, gap.Span)
+		}
+	}
+	return marked.Disjoint(), unread(query)
 }

@@ -132,6 +132,8 @@ type Job struct {
 	// Owed is the range's own part of those.
 	Owed       []Owed
 	Unsurveyed keys.Span
+	// Times are those to survey.
+	Times Times
 	// Upgraded and Disputed are the record's.
 	Upgraded bool
 	Disputed keys.Spans

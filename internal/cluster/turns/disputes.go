@@ -57,7 +57,7 @@ func (r *Record) disputing(at whereabouts.Stamp, spans keys.Spans) *Record {
 	if len(spans) == 0 || r.Rule.IDs == declared.IDsPerFeeder {
 		return r
 	}
-	next := r.Resurveying(at, spans.Hull()).edit()
+	next := r.Resurveying(at, keys.All(spans.Hull())).edit()
 	next.setDisputes(Disputes{r.Disputed(), at}.With(spans))
 	return next
 }

@@ -18,7 +18,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room Disputes Review
+//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room Disputes Review Times
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:4194304
@@ -45,7 +45,12 @@ type Record struct {
 	Room format.Field[format.V5, Room]
 	// Disputes is read through Disputed.
 	Disputes format.Field[format.V5, Disputes]
+	// UnsurveyedTimes is read through TimesToSurvey.
+	UnsurveyedTimes format.Field[format.V5, Times]
 }
+
+// Times are those with From <= t < To.
+type Times struct{ From, To int64 }
 
 // Room is the bytes that rows may take. They are part of every snapshot of the range.
 type Room struct {
@@ -177,7 +182,7 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 		disputes, _ := c.Dispute.Get()
 		return r.disputing(at, keys.Spans(disputes.Spans).Within(span))
 	case c.Resurvey:
-		next := r.Resurveying(at, span).edit()
+		next := r.Resurveying(at, keys.All(span)).edit()
 		next.Forgetful = false
 		return next
 	case c.Paid != nil:
@@ -197,18 +202,20 @@ func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Rec
 		next.Rows, next.Unsurveyed = nil, keys.Span{}
 		next.setDisputed(nil)
 	} else if r.Rule.IDs == declared.IDsPerFeeder {
-		return next.Resurveying(at, span)
+		return next.Resurveying(at, keys.All(span))
 	}
 	return next
 }
 
-// Resurveying is for keys that may have been written out of turn.
-func (r *Record) Resurveying(at whereabouts.Stamp, span keys.Span) *Record {
-	if span = span.Intersect(keys.EmptyFeeder); span.Empty() || r.Rule.IDs == declared.IDsPerFeeder {
+// Resurveying is for points that may have been written out of turn.
+func (r *Record) Resurveying(at whereabouts.Stamp, points keys.Selection) *Record {
+	span := points.Span.Intersect(keys.EmptyFeeder)
+	if span.Empty() || r.Rule.IDs == declared.IDsPerFeeder {
 		return r
 	}
 	next := r.edit()
-	next.Unsurveyed, next.Resurveyed, next.Rows = r.Unsurveyed.Hull(span), at, slices.Clone(r.Rows)
+	next.addUnsurveyed(span, Times{points.From, points.To})
+	next.Resurveyed, next.Rows = at, slices.Clone(r.Rows)
 	rows := next.rowsIn(span)
 	for i := range rows {
 		rows[i].Yielded, rows[i].Turn = true, at

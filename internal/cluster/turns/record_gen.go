@@ -861,6 +861,59 @@ func (z Rule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Times) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Times) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Times) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1504,10 +1557,10 @@ type plainRecord Record
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Room.IsZero() && z.Disputes.IsZero() {
+	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() {
 		return (*plainRecord)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1515,15 +1568,16 @@ func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Record
 	z.Room = unset.Room
 	z.Disputes = unset.Disputes
+	z.UnsurveyedTimes = unset.UnsurveyedTimes
 	if !format.IsExtended(b) {
 		return (*plainRecord)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() int {
-	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes))
+	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
 }
 
 type plainSurvey Survey

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
@@ -28,6 +29,14 @@ func (r *Record) room() Room {
 		return room
 	}
 	return roomOfVersion4
+}
+
+// WithRoomFor is for the simulator, and a new record. It has version 5's rules with other room for settled rows.
+func (r *Record) WithRoomFor(bytes int) *Record {
+	next, room := r.edit(), roomOfVersion5
+	room.Rows = bytes
+	_ = next.Room.Set(format.V5{}, room) // which that version allows
+	return next
 }
 
 // fit merges neighbours until the rows fit. A merged row also covers the keys between its meters, where no write ever takes the turn

@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror bool
+	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror, polls bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -32,6 +32,8 @@ func Command() *cobra.Command {
 				run, flags = RunDeclaring, " --ids"
 			} else if plans {
 				run, flags = RunAnalysing, " --plans"
+			} else if polls {
+				run, flags = RunPolling, " --polls"
 			} else if upgrade {
 				run, flags = RunUpgrading, " --upgrade"
 			} else if mirror {
@@ -61,7 +63,8 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
 	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
 	command.Flags().BoolVar(&mirror, "mirror", false, "as --erase or --join, with a copy of all points that is fed only by changes")
-	command.MarkFlagsMutuallyExclusive("erase", "join", "ids", "plans", "upgrade", "mirror")
+	command.Flags().BoolVar(&polls, "polls", false, "add whole polls of meters that lose their feeder, with little room for rows of turns")
+	command.MarkFlagsMutuallyExclusive("erase", "join", "ids", "plans", "upgrade", "mirror", "polls")
 	return command
 }
 

@@ -18,9 +18,13 @@ import (
 var restoredFeeder = keys.Feeders("20", "20")
 
 func (j *joiners) stepRestore(step restoring.Step) error {
+	return j.stepRestoreOf(step, keys.MinTime, keys.MaxTime)
+}
+
+func (j *joiners) stepRestoreOf(step restoring.Step, from, to int64) error {
 	c := j.clients[3]
 	order := restoring.Order{Step: step, Name: restoring.Name{Backup: "b"}, Run: 1, Strict: true, Holds: []restoring.Hold{
-		{Span: restoredFeeder, From: keys.MinTime, To: keys.MaxTime}, {Span: keys.EmptyFeeder, From: keys.MinTime, To: keys.MaxTime, Guard: true},
+		{Span: restoredFeeder, From: from, To: to}, {Span: keys.EmptyFeeder, From: from, To: to, Guard: true},
 	}}
 	return j.w.finish(c, c.router.Erase(c, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder, restoredFeeder}, Mark: &order}, queryPatience))
 }

@@ -45,6 +45,9 @@ func (h *Host) Found(descriptor cluster.Descriptor, vouching bool) {
 		state.Whereabouts = whereabouts.New(state.Stamp(), descriptor.Span)
 	}
 	state.Changes.Limit = cmp.Or(h.Tuning.ChangeBytes, state.Changes.Limit)
+	if h.Tuning.RowBytes != 0 {
+		state.Turns = state.Turns.WithRoomFor(h.Tuning.RowBytes)
+	}
 	// Every cluster has the same first ranges, but not the same seats.
 	state.Branches = []lineage.Branch{{ID: uint64(descriptor.Seats[0].ID), From: Genesis.Index}}
 	s.install(state)

@@ -6,6 +6,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/keys"
 )
 
 // refound returns an empty, marked range on this one's seats, for keys that have no log left.
@@ -16,7 +17,7 @@ func (s *State) refound(c *Change) *State {
 	}
 	made := Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
 	// The entry may be an earlier release's, whose range the other seats have stored as unsurveyed.
-	made.Turns = (&turns.Record{Rule: s.Turns.Rule, Room: s.Turns.Room}).Resurveying(0, c.Span)
+	made.Turns = (&turns.Record{Rule: s.Turns.Rule, Room: s.Turns.Room}).Resurveying(0, keys.All(c.Span))
 	return made
 }
 

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
 )
 
 // takesTurns is false of a restore's writes, which put back each feeder as it was. A survey follows them.
@@ -70,7 +71,7 @@ func (s *State) setRestores(marks restoring.Marks) {
 		goesOn := func(m restoring.Mark) bool { return m.Name == old.Name && m.Phase == restoring.Loading }
 		if old.Phase == restoring.Loading && !slices.ContainsFunc(marks, goesOn) {
 			for _, hold := range old.Holds {
-				s.Turns = s.Turns.Resurveying(s.Stamp(), hold.Span)
+				s.Turns = s.Turns.Resurveying(s.Stamp(), keys.Selection{Span: hold.Span, From: hold.From, To: hold.To})
 			}
 		}
 	}

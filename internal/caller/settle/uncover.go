@@ -1,0 +1,65 @@
+package settle
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// MayDelete fails if a delete could uncover a copy on the empty feeder. Only its replacement shows a survey that it is one.
+// A survey that is ordered later finds no older copy, unless the marks of a restore refuse the delete.
+func MayDelete(c Cluster, request *protocol.EraseRequest) error {
+	deleted, times := keys.Spans(slices.Clone(request.Spans)).Disjoint(), turns.Times{From: request.From, To: request.To}
+	named := deleted.Within(keys.NamedFeeders)
+	if len(named) == 0 {
+		return nil
+	}
+	if marked, err := awaitSurveyOf(c, times, keys.EmptyFeeder); err == nil && len(marked) == 0 {
+		return nil
+	}
+	l := LookUp{Cluster: c}
+	feeders, unnamed, err := l.alsoUnnamed(named)
+	if err != nil || len(unnamed) == 0 {
+		return err
+	}
+	marked, err := awaitSurveyOf(c, times, unnamed...)
+	if err != nil {
+		return err
+	}
+	unnamed, _ = unnamed.Divide(marked)
+	_, unnamed = deleted.Divide(unnamed)
+	return l.eachLook(unnamed, times, func(points []stored) error {
+		points = slices.DeleteFunc(points, func(p stored) bool { return len(request.Channels) > 0 && !slices.Contains(request.Channels, p.Channel) })
+		holders, err := l.HoldersAmong(readingsOf(points), feeders)
+		if err != nil || len(holders) == 0 {
+			return err
+		}
+		r := slices.MinFunc(slices.Collect(maps.Keys(holders)), Reading.Compare)
+		return route.Invalid(fmt.Errorf("meter %q has its reading of %q at %s with no feeder too, and that copy would come back; "+
+			"delete it as well, or first end the marks that `meterline status` names", r.Meter, r.Channel, keys.TimeText(r.Time)))
+	})
+}
+
+// alsoUnnamed returns the feeders that each meter has in some spans, and the keys of those meters that are joined to the empty feeder.
+func (l *LookUp) alsoUnnamed(named keys.Spans) (feeders map[string][]string, unnamed keys.Spans, err error) {
+	feeders = map[string][]string{}
+	if err := l.listEach(named, func(name keys.Series) bool {
+		feeders[name.Meter] = append(feeders[name.Meter], name.Feeder)
+		return true
+	}); err != nil || len(feeders) == 0 || l.Standing.IDs == declared.IDsPerFeeder {
+		return nil, nil, err
+	}
+	all, err := l.FeedersOfMeters(slices.Sorted(maps.Keys(feeders)))
+	for meter, listed := range all {
+		if slices.Contains(listed, "") {
+			unnamed = append(unnamed, keys.Meter("", meter))
+		}
+	}
+	return feeders, unnamed.Disjoint(), err
+}
