@@ -1,9 +1,12 @@
 package tests
 
 import (
+	"errors"
 	"net/http"
 	"path/filepath"
 	"testing"
+
+	"meterline/client"
 )
 
 // hiddenCorrections has the folders and a backup of release a8378ce3. Its 12,000 meters were on feeder 7, and went on with none.
@@ -34,6 +37,8 @@ func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
 		check(t, c.command("query", "--meter", "100007").is(1, "another under none"))
 		check(t, c.command("query", "--feeder", "7").is(1, "another under none"))
 		check(t, c.command("query", "--meter", "100008").is(0))
+		err := c.db.Delete(t.Context(), client.Query{Meters: []string{"100007"}, Feeders: []client.FeederSpan{{First: "7", Last: "7"}}})
+		check(t, expect(errors.Is(err, client.ErrInvalid), "a delete of one of the two values ends with %v", err))
 
 		check(t, c.nodes[0].post(copyLines("100007", "@60=9")).is(http.StatusNoContent))
 		check(t, c.nodes[0].post(copyLines("100107", "7@60=2")).is(http.StatusNoContent))

@@ -11,3 +11,17 @@
 **Cost.** Snapshots may be 4 MiB larger. Meters under the rows that yield at the upgrade may have to register at every write. Neither was measured. The bug stays until `upgrade finish`, since rows decide verdicts.
 
 **Tests.** `internal/cluster/turns/merged_test.go`.
+`meterlab sim --polls` has room for two to six rows in most runs. Without the first fix, @@L1 fail.
+A first draft of it found nothing in 60 seeds: it corrected meters before they left, which gave each a row of its own.
+
+**Elsewhere.** We read the other records that get coarser or forget, and found no such mistake.
+
+| record | what it does when full |
+|---|---|
+| The trail and its legacy | Takes the latest mark and the hull of the times, and only turns more writes back. It vouches for no write past a forgotten delete. |
+| Receipts | Answers that a dropped ticket is forgotten, and never that it is open. |
+| The retry table | Refuses an unknown writer's piece from before the last eviction. |
+| Whereabouts | Drops its proof with its rows, so queries ask the directory. |
+| Changes | Widens a box, counts a blurred removal as written again, or refuses the cursor. |
+
+Each of these only ever makes a caller do more. A row of turns also granted something, the turn and its time.

@@ -17,6 +17,8 @@ type pollers struct {
 	*joiners
 	// leaves has each meter's first slot with no feeder.
 	leaves []int
+	// returns says that some go back to a feeder, which leaves few rows settled.
+	returns bool
 }
 
 const polledMeters, pollGap = 16, 700 * time.Millisecond
@@ -27,11 +29,11 @@ func RunPolling(seed uint64, trace io.Writer) (Counts, error) {
 		w.shape.tuning.RowBytes = pick(w, 150, 150, 400, 0)
 		w.scaleIndexLife()
 		w.found()
-		p := pollers{joiners: w.newJoiners(pick(w, declared.IDsUndeclared, declared.IDsUnique))}
+		p := pollers{joiners: w.newJoiners(pick(w, declared.IDsUndeclared, declared.IDsUnique)), returns: w.chance(0.3)}
 		p.leaveCopies()
 		w.after(w.upTo(2*time.Second), func() { w.holdsUpJobs = nil })
 		for range polledMeters {
-			p.leaves = append(p.leaves, p.slot()+1+pick(w, 0, w.rand.IntN(16)))
+			p.leaves = append(p.leaves, p.slot()+4+pick(w, 0, w.rand.IntN(12)))
 		}
 		for _, c := range p.clients {
 			p.work(c)
@@ -57,8 +59,8 @@ func (p *pollers) work(c *client) {
 		// A meter that is corrected before it leaves would have a row of its own.
 		case draw < 6 || draw < 16 && p.slot() <= p.leaves[meter]:
 			p.writeUnwarily(c, p.poll(w.chance(0.5)), next)
-		case draw < 15:
-			p.writeUnwarily(c, []point{p.point("", meter, p.leaves[meter]-w.rand.IntN(3))}, next)
+		case draw < 15 || draw == 15 && !p.returns:
+			p.writeUnwarily(c, []point{p.point("", meter, p.leaves[meter]-pick(w, 0, 1, 1, 2))}, next)
 		case draw == 15:
 			p.write(c, []point{p.point(pick(w, "20", "30"), meter, p.slot()-w.rand.IntN(3))}, next)
 		case draw == 16:

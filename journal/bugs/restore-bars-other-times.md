@@ -1,0 +1,13 @@
+# Restoring one feeder failed queries of live readings on others
+
+**Found by** a model testing upkeep.
+
+**How it showed.** The meters' early history had no feeder. After 40,000 points of feeder 9 were restored, live readings of a meter on feeder 1 got 503 for 21 s.
+
+**Cause.** The survey that follows a restore had keys but no times. It read all history of every meter between the feeder's lowest and highest, and barred all scans of them.
+
+**Fix,** from version 5. The record keeps the times too. A survey reads only those, and bars only those. It still has every meter yield, and ends no dispute unless it has read all times.
+
+**Left.** At the restored times, the empty feeder's keys of those meters are barred until the survey has passed them. Before `upgrade finish` so are all times.
+
+**Test.** `TestTheSurveyOfARestoreBarsOnlyItsTimes`.
