@@ -30,9 +30,9 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 
 // uncoverNoCopy waits for any survey that needs the readings which are to be deleted.
 func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseRequest) error {
-	ctx, cancel := c.remote.Bounded(ctx)
+	waiting, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	if err := remote.KeepLooking(ctx, func() error { return settle.MayDelete(c.remote.Operations(ctx), request) }); err != nil {
+	if err := remote.KeepLooking(waiting, func() error { return settle.MayDelete(c.remote.Operations(ctx), request) }); err != nil {
 		return NothingDeleted(fmt.Errorf("looking for replaced copies with no feeder: %w", err))
 	}
 	return nil

@@ -1,6 +1,8 @@
 package settle
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +10,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -20,16 +23,20 @@ func MayDelete(c Cluster, request *protocol.EraseRequest) error {
 	if len(named) == 0 {
 		return nil
 	}
-	if marked, err := awaitSurveyOf(c, times, keys.EmptyFeeder); err == nil && len(marked) == 0 {
+	marked, unreadable := awaitSurveyOf(c, times, keys.EmptyFeeder)
+	if unreadable == nil && len(marked) == 0 {
 		return nil
 	}
 	l := LookUp{Cluster: c}
 	feeders, unnamed, err := l.alsoUnnamed(named)
+	// Two dead ranges must not stop the deletes of all others, so it goes by the meters that it could learn of.
+	if errors.Is(err, route.ErrUnavailable) && unreadable != nil && l.emptyFeederIsDown() {
+		err = nil
+	}
 	if err != nil || len(unnamed) == 0 {
 		return err
 	}
-	marked, err := awaitSurveyOf(c, times, unnamed...)
-	if err != nil {
+	if marked, err = awaitSurveyOf(c, times, unnamed...); err != nil {
 		return err
 	}
 	unnamed, _ = unnamed.Divide(marked)
@@ -47,13 +54,15 @@ func MayDelete(c Cluster, request *protocol.EraseRequest) error {
 }
 
 // alsoUnnamed returns the feeders that each meter has in some spans, and the keys of those meters that are joined to the empty feeder.
+// With an error, it returns those that it has found.
 func (l *LookUp) alsoUnnamed(named keys.Spans) (feeders map[string][]string, unnamed keys.Spans, err error) {
 	feeders = map[string][]string{}
-	if err := l.listEach(named, func(name keys.Series) bool {
+	unlisted := l.listEach(named, func(name keys.Series) bool {
 		feeders[name.Meter] = append(feeders[name.Meter], name.Feeder)
 		return true
-	}); err != nil || len(feeders) == 0 || l.Standing.IDs == declared.IDsPerFeeder {
-		return nil, nil, err
+	})
+	if len(feeders) == 0 || l.Standing.IDs == declared.IDsPerFeeder {
+		return nil, nil, unlisted
 	}
 	all, err := l.FeedersOfMeters(slices.Sorted(maps.Keys(feeders)))
 	for meter, listed := range all {
@@ -61,5 +70,13 @@ func (l *LookUp) alsoUnnamed(named keys.Spans) (feeders map[string][]string, unn
 			unnamed = append(unnamed, keys.Meter("", meter))
 		}
 	}
-	return feeders, unnamed.Disjoint(), err
+	return feeders, unnamed.Disjoint(), cmp.Or(unlisted, err)
+}
+
+// emptyFeederIsDown tells that from a survey, which bars no look-up.
+func (l *LookUp) emptyFeederIsDown() bool {
+	request := allTimes(keys.EmptyFeeder)
+	request.Digest = &digest.Spec{Kind: digest.Feeders}
+	_, err := l.read(request, func(*route.Query) bool { return true })
+	return errors.Is(err, route.ErrUnavailable)
 }
