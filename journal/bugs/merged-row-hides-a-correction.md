@@ -11,7 +11,7 @@
 **Cost.** Snapshots may be 4 MiB larger. Meters under the rows that yield at the upgrade may have to register at every write. Neither was measured. The bug stays until `upgrade finish`, since rows decide verdicts.
 
 **Tests.** `internal/cluster/turns/merged_test.go`.
-`meterlab sim --polls` has room for two to six rows in most runs. Without the first fix, @@L1 fail.
+`meterlab sim --polls` has room for two to six rows in most runs. Without the first fix, 4 of its first 40 seeds fail.
 A first draft of it found nothing in 60 seeds: it corrected meters before they left, which gave each a row of its own.
 
 **Elsewhere.** We read the other records that get coarser or forget, and found no such mistake.

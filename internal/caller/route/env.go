@@ -61,6 +61,8 @@ type env struct {
 	idRule   idRule
 	// ahead says that a keeper has found a reading from aheadOf on.
 	ahead bool
+	// disputed is for Query.Disputed.
+	disputed keys.Span
 	// These are the Request's.
 	aheadOf    int64
 	view       protocol.View

@@ -493,7 +493,11 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 				return err
 			}
 		}
-		f.noteLoss(head, call.route)
+		disputed, _ := head.Disputed.Get()
+		if l.env.disputed = l.env.disputed.Hull(disputed); l.env.view == protocol.Listed {
+			disputed = keys.Span{}
+		}
+		f.noteLoss(head, disputed, call.route)
 		l.env.ahead = l.env.ahead || head.Ahead
 		if l.word.hear(head); ruled.Overlaps(f.selection.Span) {
 			if l.env.idRule.hear(head.IDs); l.env.view == protocol.AsStored {

@@ -16,9 +16,8 @@ type MarkedError struct{ error }
 func (e MarkedError) Unwrap() error { return e.error }
 
 // noteLoss marks the frame if any key that it answers for is lost or disputed, or has yet to be restored.
-func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
-	disputed, isDisputed := head.Disputed.Get()
-	if head.Lost == nil && head.Unfilled == nil && !isDisputed {
+func (f *frame) noteLoss(head *protocol.ScanFrame, disputed keys.Span, route *cluster.Route) {
+	if head.Lost == nil && head.Unfilled == nil && disputed.Empty() {
 		return
 	}
 	gap := Gap{Lost: true, loss: lossID{route.ID, head.Epoch}}

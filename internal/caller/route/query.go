@@ -484,6 +484,9 @@ func (q *Query) Err() error { return q.err }
 // Ahead reports whether the keys that have been read so far have a reading from Request.AheadOf on.
 func (q *Query) Ahead() bool { return q.ahead }
 
+// Disputed covers the keys so far whose readings have two values. They mark any answer but a listing.
+func (q *Query) Disputed() keys.Span { return q.disputed }
+
 // Gaps lists the keys that a partial answer has passed over so far.
 func (q *Query) Gaps() []Gap { return q.gaps }
 

@@ -220,5 +220,5 @@ func awaitSurveyOf(c Cluster, times turns.Times, spans ...keys.Span) (marked key
 			marked = append(marked, gap.Span)
 		}
 	}
-	return marked.Disjoint(), unread(query)
+	return append(marked, query.Disputed()).Disjoint(), unread(query)
 }

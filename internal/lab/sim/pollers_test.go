@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
-var pollingSeeds = &seedSet{RunPolling, 16}
+// One seed in ten catches a merged row that hides a correction, so fewer would miss it by chance.
+var pollingSeeds = &seedSet{RunPolling, 48}
 
 func TestSeedsWithPolls(t *testing.T) {
 	t.Parallel()
@@ -115,4 +120,20 @@ var rowBugs = []plantedBug{
 		name: "survey all times after a restore", file: "cluster/turns/survey.go", old: "if times != AllTimes &&",
 		new: "if !BUG && times != AllTimes &&", story: "TestTheSurveyOfARestoreBarsOnlyItsTimes",
 	},
+}
+
+func TestKnownBugABlindDeleteUncoversACopy(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.holdDice(true)
+		j := w.newJoiners(declared.IDsUndeclared)
+		w.splitAt(pointsRange, keys.EmptyFeeder.End)
+		j.leaveCopies()
+		j.clients[0].detains = func(call *route.Call) bool {
+			return call.Method == protocol.MethodScan && !routetest.Decode[protocol.ScanRequest](call.Request).Selection.Span.Overlaps(keys.NamedFeeders)
+		}
+		if j.tryDelete(j.point("20", 0, 0)) != nil {
+			return nil
+		}
+		return errors.New("the delete has come before the survey")
+	}))
 }
