@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
 )
 
@@ -13,7 +14,7 @@ func DropOverwritten(c Cluster, within keys.Selection, pick func(rivals map[Read
 		if err != nil {
 			return err
 		}
-		if err := l.eachLook(part.shared, func(points []stored) error {
+		if err := l.eachLook(part.shared, turns.Times{From: within.From, To: within.To}, func(points []stored) error {
 			rivals := map[Reading][]string{}
 			err := l.eachClash(points, part.feeders, func(own, rival stored) { rivals[own.Reading] = append(rivals[own.Reading], rival.feeder) })
 			if err != nil || len(rivals) == 0 {
