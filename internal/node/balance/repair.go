@@ -11,6 +11,8 @@ import (
 const (
 	// urgentAfter replaces RepairAfter for a keeper whose range cannot afford to wait.
 	urgentAfter = 5 * time.Second
+	// hungAfter is how long a keeper must stay stalled to count as no copy. Overload stalls disks for a while too.
+	hungAfter = 30 * time.Second
 	// reunion is how long a leader must have had its majority before it trusts a
 	// long silence. When a partition heals, some nodes answer sooner than others.
 	reunion = 2 * time.Second
@@ -42,7 +44,7 @@ func (b *Balancer) lost(r *Range, m *replica.Member) bool {
 		return true
 	case m.Silence == 0:
 		patience := b.policy.RepairAfter + ailingGrace
-		if m.Keeper && (m.Stalled || !m.Running) && r.logIsFilling() {
+		if m.Keeper && (m.Stalled || !m.Running) && r.logIsFilling() || r.urgent && r.isHung(m) {
 			patience = urgentAfter
 		}
 		return r.count(whole) > 0 && r.ailingFor(m) > patience
@@ -58,13 +60,18 @@ func (r *Range) logIsFilling() bool { return r.LogFill > replica.Filling || r.Pi
 // cannotFlush is for a keeper that answers but has no room, once a log is at stake.
 func (r *Range) cannotFlush(m *replica.Member) bool { return m.Machine.Full && r.logIsFilling() }
 
-// noteUrgency finds whether a range can wait for its silent keepers. Once it
+// isHung is false while every copy is stalled, as there is then none to make another from.
+func (r *Range) isHung(m *replica.Member) bool {
+	return m.Keeper && m.Stalled && r.ailingFor(m) > hungAfter && r.count(func(m *replica.Member) bool { return m.Whole && !m.Stalled }) > 0
+}
+
+// noteUrgency finds whether a range can wait for its silent or hung keepers. Once it
 // cannot, it stays urgent until it has three live keepers again.
 func (r *Range) noteUrgency() {
-	live := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 && !r.cannotFlush(m) })
+	live := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 && !r.cannotFlush(m) && !r.isHung(m) })
 	// A keeper that has only just fallen silent, or has just restarted, probably still has its copy.
 	copies := r.count(func(m *replica.Member) bool {
-		return m.Whole || m.Keeper && !m.Running && (m.Silence == 0 || r.awayFor(m) <= urgentAfter)
+		return !r.isHung(m) && (m.Whole || m.Keeper && !m.Running && (m.Silence == 0 || r.awayFor(m) <= urgentAfter))
 	})
 	r.urgent = live < cluster.Copies && (r.urgent || copies <= 1 || r.logIsFilling())
 }

@@ -79,7 +79,7 @@ func (s *seat) salvageNeed(hole store.Hole, source cluster.Node) store.Need {
 
 // gleaned returns the salvager's next step, which has nothing to do until the nodes have answered.
 func (s *seat) gleaned(holes []store.Hole) Repair {
-	q, repair := &s.gleaning, Repair{Range: s.rangeID, Store: s.store, Urgent: true}
+	q, repair := &s.gleaning, Repair{Range: s.rangeID, Store: s.store}
 	for i, hole := range q.holes {
 		if s.scraping[hole] == nil && s.isAnswered(q) && s.needsScraps(i) {
 			s.scraping[hole] = scraping{}

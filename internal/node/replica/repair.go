@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,7 @@ type Repair struct {
 	Need store.Need
 	// Sources are the nodes to ask, best first.
 	Sources []cluster.Node
-	// Urgent means that the range may be down to one copy of its history.
-	Urgent bool
+	urgency urgency
 	// Scraped, if not nil, is set to Need.Scraps once those are taken, by any goroutine.
 	Scraped *atomic.Uint64
 	// GivenUp, if any, takes the place of Need: no node has points for these holes, and an operator has accepted that.
@@ -28,9 +28,18 @@ type Repair struct {
 	Wait time.Duration
 }
 
+// urgency orders repairs by what is left of a range's history.
+type urgency uint8
+
+const (
+	oneCopy urgency = iota
+	// perhapsOneCopy means that another keeper's machine is copying too. Only the leader hears which ranges.
+	perhapsOneCopy
+	twoCopies
+)
+
 // Repairs returns a hole of each keeper that has one, the urgent first.
-func (h *Host) Repairs() []Repair {
-	var urgent, others []Repair
+func (h *Host) Repairs() (repairs []Repair) {
 	for _, s := range h.ordered {
 		// A seat that has yet to apply a fork could not tell which files it wrote off.
 		if s.store == nil || !s.known().Changed.SameFork(s.state.Applied) {
@@ -42,7 +51,7 @@ func (h *Host) Repairs() []Repair {
 		}
 		if doomed := s.doomedHoles(); len(doomed) > 0 {
 			if step := s.gleaned(doomed); len(step.Sources)+len(step.GivenUp) > 0 || step.Wait > 0 {
-				urgent = append(urgent, step)
+				repairs = append(repairs, step)
 			}
 			continue
 		}
@@ -50,13 +59,10 @@ func (h *Host) Repairs() []Repair {
 		if len(holes) > 1 {
 			holes = holes[h.Rand.IntN(len(holes)):]
 		}
-		if repair := s.repair(holes[0]); repair.Urgent {
-			urgent = append(urgent, repair)
-		} else {
-			others = append(others, repair)
-		}
+		repairs = append(repairs, s.repair(holes[0]))
 	}
-	return append(urgent, others...)
+	slices.SortStableFunc(repairs, func(a, b Repair) int { return cmp.Compare(a.urgency, b.urgency) })
+	return repairs
 }
 
 func (s *seat) repair(hole store.Hole) Repair {
@@ -68,14 +74,20 @@ func (s *seat) repair(hole store.Hole) Repair {
 	if at := slices.IndexFunc(seats, func(other cluster.Seat) bool { return other.Order == cluster.ByTime }); at > 0 {
 		seats[0], seats[at] = seats[at], seats[0]
 	}
+	left := twoCopies
 	for _, other := range seats {
 		if other.Keeper && other.ID != s.id && h.Peers.Alive(other.Node.Name) {
 			nodes = append(nodes, other.Node)
+			if machine, known := h.Peers.Machine(other.Node.Name); !known || machine.Copying > 0 || machine.Keeps == 0 {
+				left = perhapsOneCopy
+			}
 		}
 	}
-	urgent := len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2
+	if len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2 {
+		left = oneCopy
+	}
 	slices.Reverse(nodes) // former keepers are probably down
-	return Repair{Range: s.rangeID, Store: s.store, Need: s.need(hole), Sources: nodes, Urgent: urgent}
+	return Repair{Range: s.rangeID, Store: s.store, Need: s.need(hole), Sources: nodes, urgency: left}
 }
 
 // whereHeard is for nodes with no seat, whose new addresses no entry records.
