@@ -8,7 +8,7 @@
 
 **Fix.** At two values, the meter is read again, with a probe of that reading on each other feeder, which waits for its debt. If they still differ, the query fails and names the reading, or has the meter as a gap.
 
-**Rejected.** Giving the first feeder's value would hide a stored clash. Probing at the first sight of two values starved queries beside steady corrections.
+**Rejected.** Giving the first feeder's value would hide a stored clash. A probe that waited for a moment with no debt starved queries beside steady corrections, as a model testing the fix found. One that is turned back now has the values read again.
 
 **What it costs.** Only a query that meets two values pays, and it then needs the ranges of all the meter's feeders.
 

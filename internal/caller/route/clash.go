@@ -20,6 +20,9 @@ type clash struct {
 // Most clashes are gone by the next read, which so needs no probe. The values of the first probed read may be from before its probes ended.
 const firstProbedRead, lastClashRead = 2, 3
 
+// maxProbesGivenUp is for one reading. The next probes wait as long as any scan, so a range that is down still ends the query.
+const maxProbesGivenUp = 16
+
 // settlesClashes is false for summaries and totals, which mark them.
 func (m *meterRead) settlesClashes() bool {
 	q := m.query
@@ -33,8 +36,11 @@ func (m *meterRead) passClash() bool {
 	switch {
 	case !clashes(m.cursors[lead+1:], m.cursors[lead], 0):
 		return true
-	case m.changed || m.clash != met:
-		m.clash, m.clashReads = met, 0
+	case m.clash != met:
+		m.clash, m.probesGivenUp = met, 0
+		fallthrough
+	case m.changed:
+		m.clashReads = 0
 		fallthrough
 	case m.clashReads < lastClashRead:
 		m.clashReads++
@@ -66,10 +72,19 @@ func (m *meterRead) probed() bool {
 	for len(m.probes) > 0 {
 		switch m.probes[0].next() {
 		case waiting:
+			m.giveUpProbes()
 			return false
 		case finished:
 			m.probes = m.probes[1:]
 		}
 	}
 	return true
+}
+
+// giveUpProbes looks at the values again if a probe is being turned back. Debts may follow each other with no break.
+func (m *meterRead) giveUpProbes() {
+	if m.probes[0].legs[0].rounds > 1 && m.probesGivenUp < maxProbesGivenUp {
+		m.clashReads, m.probesGivenUp = 0, m.probesGivenUp+1
+		m.spoil()
+	}
 }

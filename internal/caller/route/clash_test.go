@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -38,6 +39,22 @@ func TestAMetersQueryWaitsForTheDebtOfAFeederThatItDoesNotName(t *testing.T) {
 	}
 	k := w.startQuery(request)
 	if w.run(); k.op.Err() != nil || len(k.rows) != 2 || k.rows[1].Value != 7 {
+		t.Errorf("got %v and %v", k.rows, k.op.Err())
+	}
+}
+
+// Feeder 3 pays the debt, but always has another.
+func TestAMetersQueryNeedsNoBreakInTheDebtsOfAFeederThatItDoesNotName(t *testing.T) {
+	w, set, request := clashingWorld(t)
+	w.serve = func(call *route.Call) reply {
+		if call.Method != protocol.MethodScan || !scanOf(call).Selection.Span.Overlaps(keys.Feeders("3", "3")) {
+			return w.honest(call)
+		}
+		set("9", 7)
+		return reply{frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})}}
+	}
+	k := w.startQuery(request)
+	if w.run(); k.op.Err() != nil || len(k.rows) != 2 {
 		t.Errorf("got %v and %v", k.rows, k.op.Err())
 	}
 }

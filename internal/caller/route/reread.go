@@ -28,6 +28,7 @@ type rereading struct {
 	// clash has had clashReads, which may have probes on the feeders that are not read. clashesMarked says that a partial answer has a gap for it.
 	clash         clash
 	clashReads    int
+	probesGivenUp int
 	probes        []*scan
 	clashesMarked bool
 	// stale means that they are to be made again, and changed that a named feeder has had news.
