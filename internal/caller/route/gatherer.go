@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -52,6 +53,8 @@ type Gatherer struct {
 	maxBytes int
 	// stock has the spare tickets of the offers that it has carried.
 	stock spares
+	// influxUntil is a time of its clock.
+	influxUntil atomic.Int64
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering
@@ -192,7 +195,9 @@ func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *pro
 	case g.stopping:
 		return refuseToGather(protocol.Unavailable, "it is stopping")
 	case max(g.waves, len(g.spans)) >= maxWaves, !item.Begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
-		return refuseToGather(protocol.Overloaded, gathererBehind)
+		refusal := refuseToGather(protocol.Overloaded, gathererBehind)
+		refusal.Strained = g.inInflux(now)
+		return refusal
 	}
 	g.spans[at.span] = at
 	at.hear(now, request)

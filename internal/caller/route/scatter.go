@@ -42,6 +42,8 @@ type scatter struct {
 	recalls []*rounds
 	// begun means that no gatherer is too busy. Until then nothing is offered, so that overload refuses whole writes.
 	begun bool
+	// metInflux means that one has refused it during an influx of new meters.
+	metInflux bool
 	// carried means that the plan has couriers. passage is then set once the throttle has let the write in.
 	carried bool
 	passage *passage
@@ -110,7 +112,7 @@ func (s *scatter) step(maySend bool) (over bool) {
 	if len(s.shares) == 0 && len(s.recalls) == 0 {
 		return !s.undecided
 	}
-	if !s.passesThrottle() {
+	if !s.passesThrottle() || s.tooLateForInflux() {
 		return false
 	}
 	s.parcels = slices.DeleteFunc(s.parcels, func(c *consignment) bool { return c.listen(s.env, tripLife, maySend) })
@@ -306,6 +308,7 @@ func (s *scatter) take(sh *share, reply *protocol.GatherReply) {
 	case code == protocol.Overtaken:
 	case code == protocol.Overloaded:
 		sh.complaints.note(addr, FaultText(reply.Fault))
+		s.metInflux = s.metInflux || reply.Strained
 		s.backOff(sh)
 	case code == protocol.Unavailable:
 		sh.complaints.note(addr, FaultText(reply.Fault))

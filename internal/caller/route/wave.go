@@ -55,6 +55,8 @@ type Wave struct {
 	timed, behind, done bool
 	// unreached means that it has given up on a range that may have saved its piece.
 	unreached bool
+	// late is its registration, if that is of many meters and has taken long.
+	late *registration
 }
 
 // voucher is the WritePiece.Registered of any piece that has only points of an earlier one, whose keys span covers.
@@ -113,6 +115,7 @@ func (w *Wave) Step(now time.Duration) {
 			r.send()
 		}
 	}
+	influx := w.showsInflux()
 	unsettled, unanswered := w.sweep()
 	w.hurryLastPieces()
 	if !w.timed && 2*unanswered <= w.merged.Len() {
@@ -123,7 +126,7 @@ func (w *Wave) Step(now time.Duration) {
 		w.Close(nil)
 		return
 	}
-	w.gatherer.setBehind(w, 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.due(w.leftAt+wavePatience))
+	w.gatherer.setBehind(w, influx || 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.due(w.leftAt+wavePatience))
 	if w.news && w.due(w.answerAt) {
 		w.answer()
 	}
@@ -142,7 +145,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	w.pieces = len(r.pieces)
 	impatient := w.due(w.leftAt+wavePatience) && (len(r.pieces) < manyPieces || w.due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
 	r.later, r.pieces = nil, slices.DeleteFunc(r.pieces, func(p *piece) bool {
-		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p); {
+		switch stuck := !p.settled && impatient && !w.isOnlyBusy(p) && !w.keepsInInflux(p); {
 		case p.settled:
 		// Once a new leader has turned a piece back, its silent predecessor would only use up the time that carried writes have left.
 		case p.returning && (!p.maybeSaved() || p.inDoubt() || (impatient || w.carried && p.turnedBack) && w.due(p.heardAt+flow.Silence)):
@@ -345,7 +348,11 @@ func (w *Wave) Close(error) {
 		fate = protocol.Again
 	}
 	for _, p := range w.rounds.pieces {
-		w.giveBack(p, fate)
+		if w.keepsInInflux(p) {
+			w.giveBack(p, protocol.Again)
+		} else {
+			w.giveBack(p, fate)
+		}
 	}
 	w.closeRoll(fate)
 	w.rounds.close()
