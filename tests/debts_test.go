@@ -32,7 +32,7 @@ func TestALargeCorrectionUnderAnotherFeederIsSavedInPieces(t *testing.T) {
 func TestABodyThatMovesAMeterThroughManyFeedersIsSavedInTurns(t *testing.T) {
 	c := startCluster(t, setup{})
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
-	const moves = 50
+	const moves = 130
 	var lines strings.Builder
 	for i := range moves {
 		fmt.Fprintf(&lines, "p,feeder=%d,meter=m kw=1 %d\n", i, epoch+i)

@@ -6,12 +6,12 @@
 
 **Cause.** Only one of a meter's feeders can have the turn, so a piece was cut at the first pair that had to wait. In such a chain that is every second pair. Each cut cost a round, and each repeat began at the first.
 
-**Fix.** A write with over 16 moves asks for the rule of ids. If they are unique, it goes in layers, of which the n-th has each meter's n-th feeder. An HTTP body that needs over 16 layers is cut into turns.
+**Fix.** A write with over 16 moves asks for the rule of ids. If they are unique, it goes in layers, of which the n-th has each meter's n-th feeder. An HTTP body that needs over 128 layers is cut into turns.
 One registration also asks for no more yields than a range has room to keep apart, since merged ones could turn it back at every try.
 
 **Restores too.** A model testing the operator's tools found that a restore of 60,000 moved meters wrote nothing in 150 s, for its yields. A restore of a chain of 3,000 had not ended after 90 s. Both bounds hold for restores.
 
-**Rejected.** Putting off single pairs: a piece is a run of keys.
+**Rejected.** Putting off single pairs: a piece is a run of keys. Cutting bodies from 17 layers on: a model testing the fix found that 200 meters on 17 feeders each then went one meter to a turn, and took over 40 s in place of 1.
 
 **What it costs.** Such a write takes one more round trip, whatever the ids. One meter on hundreds of feeders still takes a round for each, and so may outlast a collector's time limit.
 

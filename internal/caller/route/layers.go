@@ -11,8 +11,8 @@ import (
 // So each move in a write could cost it a round. One with over fewMoves goes in layers, of which the n-th has each meter's n-th feeder.
 const fewMoves = 16
 
-// fewLayers are as many as InFewRounds allows.
-const fewLayers = 16
+// fewLayers are as many as InFewRounds allows. Parts can take far more rounds in all than the whole, so it is about the most that fit in an HTTP write's time.
+const fewLayers = 128
 
 // ErrManyFeeders refuses a write whose sender has asked for a limit.
 var ErrManyFeeders = errors.New("their meters have been on too many feeders for one write")

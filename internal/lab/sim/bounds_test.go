@@ -58,18 +58,20 @@ func TestAChainOfMovesTakesFewRounds(t *testing.T) {
 	})
 }
 
-func TestAWriteInFewRoundsRefusesAMeterOnManyFeeders(t *testing.T) {
+func TestAWriteInFewRoundsRefusesOnlyAMeterOnVeryManyFeeders(t *testing.T) {
 	tellOnceUnique(t, func(w *world, j *joiners) {
-		var points batch.Builder
-		for i := range 40 {
-			points.Add([]byte(j.point(strconv.Itoa(200+i), 0, 0).Key()), int64(i), 1)
-		}
-		var err error
-		_ = w.await(func(then func(error)) {
-			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = c.Write(&points, (*route.Write).InFewRounds, nil) }, func() { then(nil) })
-		})
-		if !errors.Is(err, route.ErrRefused) || !errors.Is(err, route.ErrManyFeeders) {
-			w.failf("the outcome is %v", err)
+		for _, feeders := range []int{20, 200} {
+			var points batch.Builder
+			for i := range feeders {
+				points.Add([]byte(j.point(strconv.Itoa(200+i), 0, 0).Key()), int64(i), 1)
+			}
+			var err error
+			_ = w.await(func(then func(error)) {
+				j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = c.Write(&points, (*route.Write).InFewRounds, nil) }, func() { then(nil) })
+			})
+			if refused := errors.Is(err, route.ErrRefused) && errors.Is(err, route.ErrManyFeeders); feeders == 200 && !refused || feeders == 20 && err != nil {
+				w.failf("with %d feeders, the outcome is %v", feeders, err)
+			}
 		}
 	})
 }
