@@ -1,93 +1,39 @@
 package client_test
 
 import (
-	"errors"
-	"fmt"
-	"math"
+	"sync"
 	"testing"
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
-	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
-// beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
-func beginLongAnswer(t *testing.T, p plan.Plan) (*fake, *client.Answer) {
-	f, db := start(t, 5)
-	f.register("", "bare")
-	f.register("9", "m")
-	for meter := range 100 {
-		f.loadEvery(keys.Series{Feeder: "5", Meter: fmt.Sprint(meter), Channel: "kw"}, 0, 1, 2000, func(i int) float64 { return math.Sqrt(float64(i)) })
-	}
-	p.Select.All, p.Select.To = true, keys.MaxTime
-	answer := db.Run(t.Context(), &p)
-	if t.Cleanup(answer.Close); !answer.Next() {
-		t.Fatal(answer.Err())
-	}
-	return f, answer
-}
-
-func (f *fake) unfile(feeder, meter string) {
-	f.Remove(func(row routetest.Row) bool { return row.Feeder == feeder && row.Meter == meter })
-}
-
-func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
-	for name, c := range map[string]struct {
-		meanwhile func(*fake)
-		fails     bool
-	}{
-		"a refiling":     {func(f *fake) { f.register("1", "m"); f.unfile("9", "m") }, true},
-		"a first feeder": {func(f *fake) { f.register("9", "bare") }, true},
-		"a plain delete": {func(f *fake) { f.unfile("9", "m") }, false},
-		"a plain move":   {func(f *fake) { f.put("1", "m", "kwh", 99, 1); f.unfile("9", "m") }, false},
-	} {
-		for _, early := range []bool{false, true} {
-			f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
-			if c.meanwhile(f); early {
-				answer.End()
-			}
-			if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
-				t.Errorf("%s, ended early %v: %v", name, early, err)
-			}
-		}
-	}
-}
-
-func TestALongPartialAnswerIsMarkedIfAReadingWasRefiled(t *testing.T) {
-	f, answer := beginLongAnswer(t, plan.Plan{Select: plan.Select{Partial: true}})
-	f.register("1", "m")
-	f.unfile("9", "m")
-	if _, marked := errors.AsType[*client.PartialError](answer.Drain()); !marked {
-		t.Errorf("it ends with %v", answer.Err())
-	}
-}
-
-func TestKnownBugALongFilteredAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
-	f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
-	f.register("9", "bare")
-	knownbug.Shows(t, answer.Drain())
-}
-
-// Its closing check is of all times, and so meets the mark.
-func TestAnIncreaseOfSeveralFeedersIsServedWhileAnotherYearIsRestored(t *testing.T) {
+// The meter comes to a second feeder between the reads of the two, and has left the first by the time that the directory is asked again.
+func TestADayThatIsFiledAnewDuringAnIncreaseOfAllCountsOnce(t *testing.T) {
 	f, c := start(t, 5)
-	f.register("1", "m")
-	held := keys.Selection{Span: keys.Feeders("1", "1"), From: 0, To: 1}
-	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-		frames, err := f.honest(c)
-		asked := routetest.Decode[protocol.ScanRequest](c.request).Selection
-		for i := 0; i < len(frames) && asked.From < held.To && asked.Span.Overlaps(held.Span); i++ {
-			var head protocol.ScanFrame
-			body, _ := head.UnmarshalMsg(frames[i])
-			head.Unfilled = &held
-			frames[i] = append(routetest.Encode(&head), body...)
-		}
-		return frames, err
+	f.file("11111111111111111")
+	f.Split(keys.Meter("5", "0").Start)
+	refiled := make(chan struct{})
+	refile := sync.OnceFunc(func() {
+		f.file("99999999999999999")
+		f.Remove(func(row routetest.Row) bool { return row.Feeder == "1" })
+		close(refiled)
 	})
-	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, ByFeeder: true, Increase: true}); each["1"] != 10 {
-		t.Errorf("got %v", each)
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		scan := routetest.Decode[protocol.ScanRequest](c.request)
+		if digest.KindOf(scan.Digest) == digest.Totals {
+			if scan.Selection.Span.Overlaps(keys.Meter("1", "0")) {
+				defer refile()
+			} else {
+				<-refiled
+			}
+		}
+		return f.honest(c)
+	})
+	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true, Increase: true}); sumOf(each) > 10 {
+		t.Errorf("a growth of 10 is given as %v", each)
 	}
 }

@@ -106,6 +106,9 @@ func (f *filing) leaveOutSilent() {
 
 // confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm() (down []route.Gap, err error) {
+	if !f.partial {
+		clear(f.run.outages) // the read has got past any range that was down
+	}
 	since := slices.Clone(f.marks)
 	for i := range since {
 		since[i].Index = max(since[i].Index, 1)

@@ -54,7 +54,7 @@ type env struct {
 	forCopy bool
 	// spent is the patience that a wait for a copy has used up.
 	spent time.Duration
-	// outages is nil unless the query, or one after it, goes on past ranges that cannot be read.
+	// outages is nil unless the query goes on past ranges that cannot be read.
 	outages Outages
 	// standing is what the ranges have said to scans of points as stored.
 	standing Standing

@@ -48,7 +48,7 @@ type Request struct {
 	Recent bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
-	// Outages, if set, is shared by queries that run one after another, so that they wait only once for a range that is down.
+	// Outages, if set, is shared by partial queries that run one after another, so that they wait only once for a range that is down.
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.NextPart or Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
@@ -164,8 +164,10 @@ func (r *Router) Query(net Network, request Request) *Query {
 		done:      request.From >= request.To,
 		followed:  newFollowed(r, net, &request),
 	}
-	if q.outages = request.Outages; q.outages == nil && q.partial {
-		q.outages = Outages{}
+	if q.partial {
+		if q.outages = request.Outages; q.outages == nil {
+			q.outages = Outages{}
+		}
 	}
 	if q.digest != nil && q.digest.Absences {
 		surveyed := *q.digest
