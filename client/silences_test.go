@@ -92,3 +92,15 @@ func openTotal(t *testing.T, first int, lead time.Duration, tells func(int) bool
 	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}, From: from}
 	return totalRows(t, f.client(t, client.Config{Addrs: f.addrs}), client.SummaryQuery{Query: q, Months: 1200, Total: true})[0]
 }
+
+// Most of its gaps are just over a day, but not those in the margins of a day's window.
+func TestAHoldThatIsOnlyAssumedIsEstimatedInEveryWindow(t *testing.T) {
+	f, c := start(t, 5)
+	for _, at := range []int{-7203, -5762, -4321, -2880, -1439, 0} {
+		f.put("1", "1", "kw", at, 6)
+	}
+	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}, From: minute(1800), To: minute(1800 + 1440)}
+	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); rows[0].Estimated != 1 {
+		t.Errorf("got %+v", rows[0])
+	}
+}

@@ -96,7 +96,11 @@ func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
 		if near = spacingOf(e[first:end], i-first); endBy(near.usual) > w.From && near.assumed && (unseen > 0 || !isLone(e, i)) {
 			return false
 		}
-		if whole := endBy(horizon); endBy(near.usual) == whole && endBy(usualHold(gapsWith(0))) == whole {
+		// A hold that lasts through the window may still be only assumed, by gaps beyond the margins.
+		least := min(near.usual, usualHold(gapsWith(0)))
+		most := gapsWith(horizon)
+		sure := i+1 < end && holdAtMost(e, i, least).followed || len(most) > 0 && lowerMedian(most) <= longestInterval
+		if whole := endBy(horizon); endBy(least) == whole && (sure || whole == w.From) {
 			return true
 		}
 	}
