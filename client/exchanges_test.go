@@ -122,10 +122,25 @@ func TestAnExchangeThatMayBeANamesakesMarksItsStep(t *testing.T) {
 	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Estimated != 1 || other.Estimated != 1 {
 		t.Errorf("the feeders give %+v and %+v", one, other)
 	}
+	f.fileSwapped("3", 1, 72)
+	if f.declareSwap("3", swap.Final+0.25); f.swapHoursOn("1").Estimated != 1 {
+		t.Error("a namesake's exchange has taken its place")
+	}
 	f.declareSwap("1", swap.Final)
 	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Sum != 12 || other.Sum != 15 || one.Estimated+other.Estimated != 0 {
 		t.Errorf("once its feeder is named, they give %+v and %+v", one, other)
 	}
+}
+
+func TestAnExchangeThatWasGivenItsFeederHoldsOnceIDsAreUnique(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("", 0, 1)
+	f.declareSwap("", swap.Final)
+	f.fileSwapped("1", 1, 72)
+	f.declareSwap("1", swap.Final)
+	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
+	f.expectSwapHours("1", 12)
 }
 
 func TestKnownBugADeleteOfAnEmptiedFeederTakesItsExchange(t *testing.T) {

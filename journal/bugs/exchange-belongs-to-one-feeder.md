@@ -11,6 +11,7 @@ With ids per feeder, an exchange with no feeder also went to a namesake. `--feed
 Copies that differ mark the step, since nothing tells the newer. Nothing that is stored changes, so exchanges that had stopped counting count again.
 
 **The first fix** gave an exchange with no feeder to every namesake, unmarked, unless another feeder stored it too. A model testing the fix found a wrong figure on each side of that rule. Such a step is now marked until its feeder is named.
+Naming it left a withdrawal that unique ids took for a differing copy, and could withdraw a namesake's exchange. Another model found both.
 
 **Still open.** The only copy stays where it was declared. So a delete of that feeder removes it, and a restore of only the new feeder lacks it. Copying it when readings move would mend both, and has not been tried.
 

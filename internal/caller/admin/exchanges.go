@@ -62,7 +62,7 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 		if err != nil {
 			return nil, err
 		}
-		holders, err := c.holdersOf(ctx, placed, facts.IDs)
+		holders, err := c.holdersOf(ctx, placed, facts.IDs, withdraw)
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +89,7 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 }
 
 // holdersOf returns, for each exchange, those of its own and joined feeders that store one of its channel and time.
-func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs) (holders [][]string, err error) {
+func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs, withdraw bool) (holders [][]string, err error) {
 	var entries map[string][]string
 	if ids != declared.IDsPerFeeder {
 		meters := make([]string, len(placed))
@@ -107,16 +107,18 @@ func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids 
 		for _, feeder := range on {
 			sought = append(sought, keys.Series{Feeder: feeder, Meter: e.Meter})
 		}
-		holders, from, to = append(holders, on), min(from, e.Time.UnixNano()), max(to, e.Time.UnixNano()+1)
+		holders, from, to = append(holders, on), min(from, e.Time.UnixNano()), max(to, e.Time.UnixNano()+2)
 	}
 	stored, err := query.ExchangesOfMeters(ctx, c.remote, sought, from, to)
-	isStored := map[keys.Key]bool{}
+	byKey := map[keys.Key]digest.Exchange{}
 	for _, e := range stored {
-		isStored[keys.Key{Series: e.Series, Time: e.Time}] = true
+		byKey[keys.Key{Series: e.Series, Time: e.Time}] = e
 	}
 	for i, e := range placed {
 		holders[i] = slices.DeleteFunc(holders[i], func(feeder string) bool {
-			return !isStored[keys.Key{Series: keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), Time: e.Time.UnixNano()}]
+			other, has := byKey[keys.Key{Series: keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), Time: e.Time.UnixNano()}]
+			mayBeANamesakes := ids == declared.IDsUndeclared && feeder == "" && e.Feeder != "" && len(entries[e.Meter]) > 2
+			return !has || mayBeANamesakes && !withdraw && (other.Final != e.Final || other.Initial != e.Initial)
 		})
 	}
 	return holders, err

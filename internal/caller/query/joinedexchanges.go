@@ -135,9 +135,9 @@ type storedExchange struct {
 // exchangeOn returns what the stored copies of one exchange declare on one of its id's ascending feeders.
 func exchangeOn(feeder string, all []string, ids declared.IDs, copies []storedExchange) (e digest.Exchange, holds bool) {
 	unplaced := slices.ContainsFunc(copies, func(c storedExchange) bool { return c.feeder == "" && c.live() })
-	// Naming its feeder withdraws an exchange from the empty one, unless ids are unique.
+	// Naming its feeder withdraws an exchange from the empty one, which is no difference.
 	bearing := slices.DeleteFunc(slices.Clone(copies), func(c storedExchange) bool {
-		return c.feeder != feeder && !turns.Joined(ids, c.feeder, feeder) || !c.live() && !unplaced && ids != declared.IDsUnique
+		return c.feeder != feeder && !turns.Joined(ids, c.feeder, feeder) || !c.live() && !unplaced && (ids != declared.IDsUnique || c.feeder == "")
 	})
 	live := slices.IndexFunc(bearing, storedExchange.live)
 	if live < 0 {
