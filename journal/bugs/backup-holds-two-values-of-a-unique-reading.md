@@ -14,3 +14,5 @@ Where they differ and the cluster has one value, it stores their pieces again wi
 **Cost.** With unique ids, a backup lists the directory, and the command reads the changed pieces that may have a moved meter. Under live writes those are the latest ones. That was not measured.
 
 **Tests.** `TestAReadingThatIsCorrectedDuringABackupGetsOneValue` and `TestABackupBesideCorrectionsGivesAUniqueReadingOneValue`.
+
+**Afterwards,** a model testing the fix found that one such clash could fail the whole backup, as the read of its meter named it as a gap. That read now asks for both values. `TestAQueryForBothValuesHasNoGap`.

@@ -13,6 +13,7 @@ Nodes report those logs from version 5 on.
 
 **What remains.** A false `--disks-are-current`; a rollback that eight partners have missed; and one beside two emptied disks, which involves no command.
 In each, the survivors hold the same bytes as if the write had never been sent, and then they owe service.
+A model testing the fix lost 100 of 200 points with two disks rolled back and one machine forgotten. Asking then too would put the flag on every such command in a small cluster, and has not been tried.
 The command also cannot judge a disk that is started only after it. A race in the test showed that, and it now waits for its nodes.
 
 **Test.** `TestForgetTrustsNoDiskThatCouldUndoAWrite`. `TestBlackoutWaitsForAMissingNodeUntilItIsForgotten` now demands the refusal, and then gives the flag.

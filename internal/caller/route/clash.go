@@ -48,6 +48,9 @@ func (m *meterRead) passClash() bool {
 		return false
 	}
 	q := m.query
+	if m.clashesMarked = q.bothValues; q.bothValues {
+		return true
+	}
 	why := fmt.Sprintf("ids are unique, but meter %q has two values of %q at %s, under two feeders; ask by feeder to see them, and send the right one again",
 		m.meter, met.channel, keys.TimeText(met.time))
 	if !q.partial {

@@ -74,3 +74,12 @@ func TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryForBothValuesHasNoGap(t *testing.T) {
+	w, _, request := clashingWorld(t)
+	request.Partial, request.BothValues = true, true
+	k := w.startQuery(request)
+	if w.run(); k.op.Err() != nil || len(k.rows) != 3 || len(k.op.(*route.Query).Gaps()) > 0 {
+		t.Errorf("got %v and %v", k.rows, k.op.Err())
+	}
+}

@@ -56,6 +56,8 @@ type Request struct {
 	Stepped func(entries []byte) error
 	// AsStored waits for no unfinished write, and so may give a reading twice. See protocol.View.
 	AsStored bool
+	// BothValues gives those of a reading that has kept two under unique ids, with no gap.
+	BothValues bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
 	Unwatched bool
 	// Mended has a watched summary bear that too, at the price of reading the empty feeder as points.
@@ -94,13 +96,14 @@ type Request struct {
 // then, unless the query is Done, waits and steps as for any Operation.
 type Query struct {
 	env
-	selection keys.Selection
-	spans     []keys.Span
-	holes     []keys.Span
-	short     bool
-	partial   bool
-	exchanges bool
-	digest    *digest.Spec
+	selection  keys.Selection
+	spans      []keys.Span
+	holes      []keys.Span
+	short      bool
+	partial    bool
+	exchanges  bool
+	bothValues bool
+	digest     *digest.Spec
 	// stepped is the Request's, and hasStepped says that it has been called since HasStepped was.
 	stepped    func([]byte) error
 	hasStepped bool
@@ -158,11 +161,11 @@ func (r *Router) Query(net Network, request Request) *Query {
 		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
-		exchanges: request.Exchanges,
-		digest:    request.Digest,
-		stepped:   request.Stepped,
-		done:      request.From >= request.To,
-		followed:  newFollowed(r, net, &request),
+		exchanges: request.Exchanges, bothValues: request.BothValues,
+		digest:   request.Digest,
+		stepped:  request.Stepped,
+		done:     request.From >= request.To,
+		followed: newFollowed(r, net, &request),
 	}
 	if q.partial {
 		if q.outages = request.Outages; q.outages == nil {

@@ -34,7 +34,7 @@ func ValuesOf(c Reader, readings []Reading) (map[Reading][]float64, error) {
 	wanted, values := setOf(readings), map[Reading][]float64{}
 	meters := runs(slices.SortedFunc(slices.Values(readings), Reading.Compare), func(before, r Reading) bool { return before.Meter == r.Meter })
 	for some := range slices.Chunk(meters, metersPerQuery) {
-		request := route.Request{From: keys.MaxTime, To: keys.MinTime, Partial: true}
+		request := route.Request{From: keys.MaxTime, To: keys.MinTime, Partial: true, BothValues: true}
 		for _, meter := range some {
 			request.Meters = append(request.Meters, meter[0].Meter)
 			for _, r := range meter {
