@@ -103,17 +103,41 @@ func (a *account) sizes() *levels {
 			l.suspect[k-1], l.suspect[k] = true, true
 		}
 	}
-	l.findRises()
-	a.discountFits(l)
+	if l.findRises(); len(l.rises) == 0 {
+		return l
+	}
+	habit := l.habit()
+	a.discountFits(l, habit)
 	for k := range l.count() - 1 {
-		if i := l.last(k); a.Values[i+1] > a.Values[i] && a.verdicts[i].kind != rolledOver {
-			continue
-		}
-		if from, to := l.change(k); to.value-from.value > heavyPace*l.atLeastUsual(pace{}, k, between(from.time, to.time)).expected(from, to) {
+		if a.fallsWildly(l, k, habit) {
 			l.suspectNear(k)
 		}
 	}
 	return l
+}
+
+// fallsWildly reports whether change k is a fall or rollover far beyond the steps near it. A declared reset under a load is neither.
+// One that the declaration explains, such as an export at noon, may also be as great as is the register's habit.
+func (a *account) fallsWildly(l *levels, k int, habit pace) bool {
+	i := l.last(k)
+	v := &a.verdicts[i]
+	if a.Values[i+1] > a.Values[i] && v.kind != rolledOver || v.kind == inLegs && a.isPartOfALoad(i) {
+		return false
+	}
+	from, to := l.change(k)
+	usual := l.atLeastUsual(pace{}, k, between(from.time, to.time)).expected(from, to)
+	if !v.doubtful {
+		usual = max(usual, min(habit.expected(from, to), greatestHabit*usual))
+	}
+	return to.value-from.value > heavyPace*usual
+}
+
+// isPartOfALoad reports whether step i is use like the next, or like the two before. A false reading at a reset makes just one before it alike.
+func (a *account) isPartOfALoad(i int) bool {
+	alike := func(near int) bool {
+		return 0 <= near && near < len(a.verdicts) && !a.verdicts[near].doubtful && a.verdicts[i].growth <= heavyPace*a.verdicts[near].growth
+	}
+	return alike(i) && (alike(i+1) || alike(i-1) && alike(i-2))
 }
 
 // estimateOtherWays marks the steps that leave time for a longer way round the top. With no greatest rate, a silence is judged by the pace.

@@ -1,6 +1,8 @@
 package digest
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -8,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -118,6 +121,57 @@ func TestASoundDeclaredMeterIsMeasured(t *testing.T) {
 					t.Errorf("%+v, seed %d, every %v: day %d used %v, and is %+v", rule, seed, every, d, used[d], got)
 				}
 			}
+		}
+	}
+}
+
+// unmeasured describes the first day of a sound meter that is estimated or wrong. Its home draws a little beside the load.
+func unmeasured(kind declared.Kind, every time.Duration, kw func(hour float64) float64) error {
+	r, rule := rand.New(rand.NewPCG(1, 0)), Rule{Kind: kind}
+	values, used := metered(rule, every, 5000, func(hour float64) float64 { return 0.1 + 0.2*r.Float64() + kw(hour) })
+	for d, got := range daysBy(rule, every, values) {
+		if got.Estimated > 0 || math.Abs(got.Sum-used[d]) > 1e-6 {
+			return fmt.Errorf("a %s, read every %v: day %d used %v, and is %+v", kind, every, d, used[d], got)
+		}
+	}
+	return nil
+}
+
+func winterSun(hour float64) float64 {
+	if h := math.Mod(hour, 24); 10 < h && h < 16 {
+		return -6 * math.Sin((h-10)/6*math.Pi)
+	}
+	return 0
+}
+
+func TestDailyExportsAndALoadAcrossAResetAreMeasured(t *testing.T) {
+	car := func(hour float64) float64 { return 7 * float64(oneIf(44 <= hour && hour < 51)) }
+	for _, every := range meterIntervals {
+		if err := errors.Join(unmeasured(declared.Net, every, winterSun), unmeasured(declared.Counter, every, car)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestKnownBugARareExportIsEstimated(t *testing.T) {
+	oneSunnyDay := func(hour float64) float64 { return winterSun(hour) * float64(oneIf(48 <= hour && hour < 72)) }
+	knownbug.Shows(t, unmeasured(declared.Net, time.Hour, oneSunnyDay))
+}
+
+func TestKnownBugARareLoadThatEndsAtAResetIsEstimated(t *testing.T) {
+	car := func(hour float64) float64 { return 7 * float64(oneIf(42 <= hour && hour < 48)) }
+	knownbug.Shows(t, unmeasured(declared.Counter, time.Hour, car))
+}
+
+func TestFalseReadingsOnEveryDayAreNoExports(t *testing.T) {
+	rule := Rule{Kind: declared.Net}
+	values, _ := metered(rule, time.Hour, 30000, func(float64) float64 { return 1 })
+	for i := 24; i < len(values); i += 24 {
+		values[i-13], values[i-12], values[i-1], values[i] = 65535, 0, 65535, 0
+	}
+	for d, got := range daysBy(rule, time.Hour, values) {
+		if got.Estimated == 0 && got.Sum != 24 {
+			t.Errorf("day %d is %+v", d, got)
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	habitParts, habitSamples = 9, 61
 	// A part is busy at the pace that a busyShare-th of its changes reach.
 	busyShare = 10
+	// A habit of over greatestHabit times the usual step may be one of false readings.
+	greatestHabit = 100
 )
 
 // habit returns the pace at which most parts are busy.
@@ -35,11 +37,7 @@ func (l *levels) habit() pace {
 }
 
 // discountFits has those with a fall show no pace.
-func (a *account) discountFits(l *levels) {
-	if len(l.rises) == 0 {
-		return
-	}
-	habit := l.habit()
+func (a *account) discountFits(l *levels, habit pace) {
 	wild := func(i int) bool {
 		from, to, size := readingAt(a.Points, i), readingAt(a.Points, i+1), a.verdicts[i].growth
 		if a.verdicts[i].doubtful {
@@ -47,12 +45,15 @@ func (a *account) discountFits(l *levels) {
 		}
 		return math.Abs(size) > heavyPace*habit.expected(from, to)
 	}
+	// A reading at the very time of a reset puts the steps on both its sides in legs.
+	resetsInUse := func(i int) bool {
+		return i < len(a.verdicts) && a.verdicts[i].kind == inLegs && a.Values[i+1] < a.Values[i] && wild(i)
+	}
 	var fit []int
 	fell := false
 	for i := range a.verdicts {
-		falls := a.Values[i+1] < a.Values[i]
 		switch kind, afterWild := a.verdicts[i].kind, len(fit) > 0 && fit[len(fit)-1] == i-1; {
-		case kind == inLegs && afterWild && (!falls || !wild(i)):
+		case kind == inLegs && afterWild && !resetsInUse(i) && !resetsInUse(i+1):
 			fell = true // a reset or exchange hides any fall, unless the heavy use goes on after it
 		case kind != inLegs && (a.verdicts[i].doubtful || a.verdicts[i].growth < 0) && wild(i):
 			fell = true
