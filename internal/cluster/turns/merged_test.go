@@ -1,12 +1,14 @@
 package turns
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -133,4 +135,21 @@ func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {
 			t.Errorf("feeder %q keeps a turn that it never took", feeder)
 		}
 	}
+}
+
+// The stranger's named feeder has the reading, and outranks the empty one. Only a look-up or a debt would bring the correction there.
+func TestKnownBugVersion4HidesACorrectionUnderAMergedRow(t *testing.T) {
+	correct := func(raised bool) error {
+		f, pair := crowd(t, "", raised), pairOf("", stranger)
+		f.take(2*crowdEnded, pair)
+		correction := pollOf(2*crowdEnded-1, pair)
+		if f.Needs(correction).Registered == 0 && !f.MayLackRows(correction) && len(f.Saving(f.next(), correction, nil, keys.MinTime).Debts) == 0 {
+			return errors.New("a correction of a reading that a named feeder holds is saved with no look-up and no debt")
+		}
+		return nil
+	}
+	if err := correct(true); err != nil {
+		t.Fatal("at version 5:", err)
+	}
+	knownbug.Shows(t, correct(false))
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 )
@@ -119,4 +121,30 @@ func TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte(t *testing.T) {
 		w.requireHealth()
 		w.complain(w.read())
 	})
+}
+
+func TestKnownBugANodeWhoseDiskStaysFullCannotLeave(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, func(w *world) {
+		calm(w)
+		w.shape.log.Reserves = 4
+	}, func(w *world) (symptom error) {
+		w.spare()
+		full := w.settled(pointsRange).keepers[0]
+		full.disk.SetCapacity(1) // so that what it removes frees nothing
+		w.underLoad(func() { w.runFor(10 * time.Second) })
+		full.leaving = true
+		w.until("no range has a seat on it", func() bool {
+			return !slices.ContainsFunc(w.newestRoutes(), func(route cluster.Route) bool {
+				_, seated := route.SeatOn(full.self.Name)
+				return seated
+			})
+		})
+		left := func() bool { return full.gone }
+		if !w.runUntil(2*time.Minute, left) {
+			symptom = errors.New("two minutes after its last seat has moved, it may not be switched off")
+		}
+		full.makeRoom()
+		w.until("it leaves, once it has room", left)
+		return symptom
+	}))
 }

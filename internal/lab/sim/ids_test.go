@@ -8,10 +8,12 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -121,17 +123,49 @@ func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
 	})
 }
 
+// oweAcrossUniqueIDs has a write abandoned, and its reading written under another feeder, before ids are unique. It returns the later point.
+func (d *declarer) oweAcrossUniqueIDs() point {
+	d.mustWrite(d.point("", 0, 0))
+	d.mustWrite(d.point("30", 0, 1))
+	d.interrupt(declared.IDsUnique, keys.NamedFeeders)
+	d.abandon(d.point("20", 0, 2), protocol.MethodScan)
+	d.mustWrite(d.point("30", 0, 2))
+	d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
+	d.w.runFor(30 * time.Second) // the payer gives up, and the next begins under the new rule
+	return d.point("30", 0, 2)
+}
+
 func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
-	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
-		d.mustWrite(d.point("", 0, 0))
-		d.mustWrite(d.point("30", 0, 1))
-		d.interrupt(declared.IDsUnique, keys.NamedFeeders)
-		d.abandon(d.point("20", 0, 2), protocol.MethodScan)
-		d.mustWrite(d.point("30", 0, 2))
-		d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
-		w.runFor(30 * time.Second) // the payer gives up, and the next begins under the new rule
-		d.requireLast(d.point("30", 0, 2))
-	})
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) { d.requireLast(d.oweAcrossUniqueIDs()) })
+}
+
+func TestKnownBugAtVersion4ADebtFromBeforeUniqueIDsUndoesALaterWrite(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+		d := w.newJoiners(declared.IDsUndeclared).newDeclarer()
+		w.splitAt(w.splitAt(pointsRange, keys.EmptyFeeder.End), keys.Feeders("30", "30").Start)
+		later := d.oweAcrossUniqueIDs()
+		w.holdsUpJobs = nil
+		w.runFor(10 * time.Second)
+		// The joiners' own reads would end the story at a wrong value.
+		request := route.Request{Spans: []keys.Span{keys.Meter(later.Feeder, later.Meter)}, From: later.time, To: later.time + 1}
+		var values []float64
+		w.complain(w.await(func(then func(error)) {
+			var err error
+			d.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
+				err = c.Read(request, func(q *route.Query) bool {
+					values = append(values, q.Columns().Values...)
+					return true
+				}).Err()
+			}, func() { then(err) })
+		}))
+		if len(values) != 1 {
+			w.failf("the reading has the values %v", values)
+		}
+		if want := d.book.values - 1; values[0] != want {
+			return fmt.Errorf("the reading has %v, though %v was acknowledged last", values[0], want)
+		}
+		return nil
+	}))
 }
 
 func TestADeclarationWaitsForDebts(t *testing.T) {

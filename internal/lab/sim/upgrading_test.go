@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -231,4 +232,28 @@ func TestAClusterIsFoundedAtTheLatestVersionThatAllSpeak(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A waiting node calls only some of the others, and the founder goes by its own callers.
+func TestKnownBugInitShutsOutAnEarlierProgramAmongMany(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		calmBeforeUpgrade(w)
+		for range 23 {
+			w.addMachine().upgraded = true
+		}
+		earlier := w.addMachine()
+		w.startAll()
+		w.runFor(30 * time.Second)
+		founder := w.machines[max(0, slices.IndexFunc(w.machines, func(m *machine) bool { return m.upgraded && len(m.upgradeProgress().OlderPeers) == 0 }))]
+		w.finishOrdered = true // so that a refusal ends the program, and not the story
+		founder.now(func() { founder.node.Init(founder.clock(), protocol.InitRequest{}, func(protocol.Fault) {}) })
+		w.until("the last machine has joined", func() bool { return earlier.process != nil && earlier.node.Ready() })
+		if earlier.upgraded {
+			symptom = fmt.Errorf("the cluster is founded at version %d, and %s has to be upgraded", w.Version(), earlier)
+		}
+	})
+	must(t, err)
+	knownbug.Shows(t, symptom)
 }
