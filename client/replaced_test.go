@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -35,6 +36,11 @@ func TestADeleteByFeederGoesOnWhileAnUnusedEmptyFeederIsDown(t *testing.T) {
 	c := f.client(t, client.Config{})
 	must(t, c.Delete(t.Context(), client.Query{Meters: []string{"1"}}))
 	must(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}))
+
+	// Nor does it first wait out its patience.
+	soon, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	must(t, f.client(t, client.Config{Patience: time.Hour}).Delete(soon, client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}))
 }
 
 func TestACorrectionFindsItsFeederThoughTheDirectoryHasLostIt(t *testing.T) {

@@ -18,3 +18,5 @@ Where those keys are lost or disputed, it looks for copies, and refuses if one w
 A fix would have every named range log that a survey is due, as `Upgraded` does. `TestKnownBugABlindDeleteUncoversACopy` shows it.
 
 **Tests.** `TestADeleteWaitsForTheSurveyOfItsMeters`, `TestADeleteUncoversNoCopyThatALossHasBroughtBack` and `TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft`.
+
+**Afterwards,** a model testing the fix found that a dead empty feeder used up the whole patience of every delete, and so every consent over HTTP. The first look now has 0.2 s, and then the directory is asked. `TestADeleteByFeederGoesOnWhileAnUnusedEmptyFeederIsDown`.

@@ -1,6 +1,6 @@
 # A node whose disk stays full cannot leave
 
-**Found** before this round's fixes, and listed at 0bf170a0, which does not say by whom.
+**Found by** a model testing the operator's tools.
 
 **How it shows.** In the simulator, a keeper's disk takes no byte, whatever is removed. It is asked to leave, and all its seats move. Two minutes later it still may not be switched off. Once it has room, it leaves.
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
@@ -32,7 +33,11 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseRequest) error {
 	waiting, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	if err := remote.KeepLooking(waiting, func() error { return settle.MayDelete(c.remote.Operations(ctx), request) }); err != nil {
+	if err := remote.KeepLooking(waiting, func() error {
+		brief, cancel := context.WithTimeout(ctx, flow.Silence)
+		defer cancel()
+		return settle.MayDelete(c.remote.Operations(ctx), c.remote.Operations(brief), request)
+	}); err != nil {
 		return NothingDeleted(fmt.Errorf("looking for replaced copies with no feeder: %w", err))
 	}
 	return nil

@@ -17,21 +17,27 @@ import (
 
 // MayDelete fails if a delete could uncover a copy on the empty feeder. Only its replacement shows a survey that it is one.
 // A survey that is ordered later finds no older copy, unless the marks of a restore refuse the delete.
-func MayDelete(c Cluster, request *protocol.EraseRequest) error {
+//
+// The first look is made through brief, which may soon give up. A dead empty feeder would otherwise outlast every consent.
+func MayDelete(c, brief Cluster, request *protocol.EraseRequest) error {
 	deleted, times := keys.Spans(slices.Clone(request.Spans)).Disjoint(), turns.Times{From: request.From, To: request.To}
 	named := deleted.Within(keys.NamedFeeders)
 	if len(named) == 0 {
 		return nil
 	}
-	marked, unreadable := awaitSurveyOf(c, times, keys.EmptyFeeder)
+	marked, unreadable := awaitSurveyOf(brief, times, keys.EmptyFeeder)
 	if unreadable == nil && len(marked) == 0 {
 		return nil
 	}
 	l := LookUp{Cluster: c}
 	feeders, unnamed, err := l.alsoUnnamed(named)
 	// Two dead ranges must not stop the deletes of all others, so it goes by the meters that it could learn of.
-	if errors.Is(err, route.ErrUnavailable) && unreadable != nil && l.emptyFeederIsDown() {
-		err = nil
+	if errors.Is(err, route.ErrUnavailable) && unreadable != nil {
+		if l.emptyFeederIsDown() {
+			err = nil
+		} else if marked, unreadable = awaitSurveyOf(c, times, keys.EmptyFeeder); unreadable == nil && len(marked) == 0 {
+			return nil
+		}
 	}
 	if err != nil || len(unnamed) == 0 {
 		return err

@@ -107,7 +107,7 @@ func (findsLoners) Holders([]settle.Reading, bool) (settle.Holders, error) {
 func (j *joiners) deleteAsAdmin(c *client, p point, then func(error)) {
 	request := protocol.EraseRequest{Spans: []keys.Span{keys.Meter(p.Feeder, p.Meter)}, From: keys.MinTime, To: keys.MaxTime}
 	var err error
-	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, &request) }, func() {
+	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, cluster, &request) }, func() {
 		if err != nil {
 			then(err)
 		} else {
