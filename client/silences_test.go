@@ -58,6 +58,37 @@ func TestAQuietMeterIsEstimatedWhileItsReadingMightHold(t *testing.T) {
 	}
 }
 
+func TestSilentBucketsDoNotCountAsRowsOfATotal(t *testing.T) {
+	const days, perHour = 39, 360
+	for _, ids := range []client.IDs{client.IDsUndeclared, client.IDsUnique} {
+		f, c := startWithIDs(t, ids)
+		for d := range days {
+			for meter, at := range map[string]time.Duration{"1": 0, "2": 12 * time.Hour} {
+				f.loadEvery(keys.Series{Feeder: "1", Meter: meter, Channel: "kw"}, dayNumber(d).Add(at).UnixNano(), 10*time.Second, perHour, func(int) float64 { return 1 })
+			}
+		}
+		for _, q := range []client.Query{{All: true}, {Feeders: []client.FeederSpan{client.Feeder("1")}}} {
+			rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: 10 * time.Second, Total: true})
+			if want := 2 * days * (perHour + 2); len(rows) != want {
+				t.Fatalf("ids %v: got %d rows, want %d", ids, len(rows), want)
+			}
+			for i, row := range rows {
+				// The other meter is silent in each hour but the first and the last.
+				hour, want := i/(perHour+2), int64(1)
+				if hour == 0 || hour == 2*days-1 {
+					want = 0
+				}
+				if i%(perHour+2) == perHour+1 && hour < 2*days-2 {
+					want++ // its own silence begins within this bucket
+				}
+				if row.Estimated != want {
+					t.Fatalf("ids %v: row %d is %+v", ids, i, row)
+				}
+			}
+		}
+	}
+}
+
 func TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer(t *testing.T) {
 	all, three := func(int) bool { return true }, func(node int) bool { return node < 3 }
 	for name, c := range map[string]struct {

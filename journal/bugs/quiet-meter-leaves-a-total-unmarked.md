@@ -13,7 +13,7 @@ Buckets that have only silent meters are dropped once all meters are added, so a
 **A wrong turn.** At first each series that had ended within 2½ days was read to the horizon. After a feeder's meters had moved, that would have fetched ten days of their points. Their edges on all feeders are now compared first.
 
 **Cost.** Outages are estimated until an interval is declared. So is a feeder that a meter has just left, unless the new one is added up with it.
-A series whose silence began before the margins is read to the horizon, and in a total of several feeders it needs the directory. Silent buckets count towards the limit of rows.
+A series whose silence began before the margins is read to the horizon, and in a total of several feeders it needs the directory. A silence's first and last buckets count towards the limit of rows. At first [all did](silent-buckets-refused-a-small-total.md).
 A keeper of version 4 does not mark them, and a client of version 4 shows the empty ones, with a `sum` of 0.
 
 **Changed tests.** `TestAMeterThatGoesDarkCausesADip`, `TestARealHouseholdTotalsRightly` and `TestBrowserNamesWhatItShows` required an outage's dip to be measured, and now require the mark.

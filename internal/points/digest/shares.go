@@ -28,6 +28,7 @@ type Share struct {
 	Doubtful bool
 	// Estimated says that the figure rests on a guess, as a doubtful one does whether or not this is set.
 	Estimated bool
+	silences  silences
 }
 
 // counts reports whether the series is in its bucket's count.
@@ -164,6 +165,7 @@ func (s *shares) join(later []Share) {
 		last, next := &s.list[n-1], &later[0]
 		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
 		last.Estimated = last.Estimated || next.Estimated
+		last.silences.add(next.silences)
 		later = later[1:]
 	}
 	s.list = append(s.list, later...)

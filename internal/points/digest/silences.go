@@ -13,6 +13,11 @@ import (
 // onlySilence is the area and sum of a bucket that has nothing else. It is the one zero that any other, added to it, replaces.
 var onlySilence = math.Copysign(0, -1)
 
+// silences counts those of several buckets that begin and that end in one. The buckets between have no shares, so they take up no rows.
+type silences struct{ begun, ended uint32 }
+
+func (s *silences) add(other silences) { s.begun, s.ended = s.begun+other.begun, s.ended+other.ended }
+
 // silentUntil returns when that ends for a reading, given the time of its meter's next, or keys.MaxTime.
 func (w *Window) silentUntil(time, next int64) int64 {
 	if !inSight(time, min(next, w.Now)) {
@@ -34,14 +39,23 @@ func (s *shares) markSilence(rule *Rule, time int64, h hold, next int64) {
 		return
 	}
 	w := &s.spec.Window
-	for t, until := max(h.end, w.From), w.silentUntil(time, next); t < until && len(s.list) <= MaxRows; {
-		b := s.bucketOf(t)
-		share := s.of(b)
-		if share.Covered == 0 && !share.Estimated {
-			share.Area = onlySilence
-		}
-		share.Estimated, t = true, b.end
+	from, until := max(h.end, w.From), w.silentUntil(time, next)
+	if from >= until {
+		return
 	}
+	if first := s.silentAt(from); until > s.bucketOf(from).end {
+		first.silences.begun++
+		s.silentAt(until-1).silences.ended++
+	}
+}
+
+func (s *shares) silentAt(t int64) *Share {
+	share := s.of(s.bucketOf(t))
+	if share.Covered == 0 && !share.Estimated {
+		share.Area = onlySilence
+	}
+	share.Estimated = true
+	return share
 }
 
 // SilencesFit is FitMargins for the silences alone. Only those after the last reading before each end of the window can be wrong.
@@ -64,13 +78,20 @@ func (e Edges) SilencesFit(s *Spec, series string, to int64) bool {
 	return true
 }
 
-// Finish takes a channel's loads once all meters have been added, and drops the buckets in which all are silent.
+// Finish takes a channel's loads once all meters have been added. It marks those within silences, and drops the buckets in which all are silent.
 // If the present is in doubt, so are the holds that it has cut.
 func (s *Spec) Finish(loads []Load, presentInDoubt bool) []Load {
 	w := &s.Window
 	present := int64(keys.MaxTime)
 	if w.Now < w.To {
 		present, _ = s.Buckets.Around(before(w.Now, 1))
+	}
+	silent := 0
+	for i := range loads {
+		l := &loads[i]
+		silent -= int(l.silences.ended)
+		l.Estimated += silent
+		silent, l.silences = silent+int(l.silences.begun), silences{}
 	}
 	loads = slices.DeleteFunc(loads, func(l Load) bool { return l.Held == 0 && math.Signbit(l.Sum) })
 	for i := range loads {

@@ -16,6 +16,7 @@ type Load struct {
 	Min, Max float64
 	// Sum is the mean of the series' sum, and Held is the mean number of series that held.
 	Sum, Held float64
+	silences  silences
 }
 
 // Total holds a Load for each channel and bucket. The zero value is ready.
@@ -58,6 +59,7 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		if spec.Unsure || s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
 			l.Estimated++
 		}
+		l.silences.add(s.silences)
 		l.add(figure, figure, sum, held)
 	}
 }
@@ -70,6 +72,7 @@ func (t *Total) AddLoads(channel []byte, loads []Load) {
 		at := t.find(c, other.Start)
 		l := &c.loads[at]
 		l.Count, l.Estimated = l.Count+other.Count, l.Estimated+other.Estimated
+		l.silences.add(other.silences)
 		l.add(other.Min, other.Max, other.Sum, other.Held)
 	}
 }

@@ -15,9 +15,11 @@ import (
 const (
 	shareWords, pointWords, clipWords = 5, 2, 2
 	// The bits of a share's second word.
-	reportedBit, estimatedBit = 1, 2
+	reportedBit, estimatedBit, beginsSilenceBit, endsSilenceBit = 1, 2, 4, 8
 	// These bits of a load's flags say that a figure is left out. Its least and greatest are then its sum, and as many held as are counted.
 	oneFigureBit, allHeldBit, loadFlagBits = 1, 2, 2
+	// countTag is the upper half of a NaN whose lower half is a count.
+	countTag = 0x7ffc0000
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
 )
@@ -40,9 +42,20 @@ type words []byte
 func (w words) integer(i int) int64 { return int64(binary.LittleEndian.Uint64(w[8*i:])) }
 func (w words) float(i int) float64 { return math.Float64frombits(uint64(w.integer(i))) }
 
+// asLoad is how silences follow their load in a frame. To a client of version 4 it is more of the same bucket, and adds nothing.
+func (s silences) asLoad(start int64) Load {
+	nan := func(count uint32) float64 { return math.Float64frombits(countTag<<32 | uint64(count)) }
+	return Load{Start: start, Sum: onlySilence, Min: nan(s.begun), Max: nan(s.ended)}
+}
+
+func (l *Load) asSilences() (s silences, ok bool) {
+	begun, ended := math.Float64bits(l.Min), math.Float64bits(l.Max)
+	return silences{uint32(begun), uint32(ended)}, begun>>32 == countTag
+}
+
 func appendLoads(dst []byte, loads []Load) []byte {
 	var last, step int64
-	for _, l := range loads {
+	put := func(l Load) {
 		sum := math.Float64bits(l.Sum)
 		oneFigure, allHeld := math.Float64bits(l.Min) == sum && math.Float64bits(l.Max) == sum, l.Held == float64(l.Count)
 		dst, last, step = binary.AppendVarint(dst, l.Start-last-step), l.Start, l.Start-last
@@ -53,6 +66,11 @@ func appendLoads(dst []byte, loads []Load) []byte {
 		}
 		if !allHeld {
 			dst = appendWords(dst, nil, l.Held)
+		}
+	}
+	for _, l := range loads {
+		if put(l); l.silences != (silences{}) {
+			put(l.silences.asLoad(l.Start))
 		}
 	}
 	return dst
@@ -90,7 +108,13 @@ func eachLoad(rest []byte, take func(Load)) (sound bool) {
 
 // AppendLoads appends those of the current record, which must be a channel's totals.
 func (r *Reader) AppendLoads(dst []Load) []Load {
-	eachLoad(r.payload, func(l Load) { dst = append(dst, l) })
+	eachLoad(r.payload, func(l Load) {
+		if s, ok := l.asSilences(); ok && len(dst) > 0 {
+			dst[len(dst)-1].silences = s
+		} else {
+			dst = append(dst, l)
+		}
+	})
 	return dst
 }
 
@@ -103,7 +127,7 @@ func appendPart(dst []byte, p *Part) []byte {
 		dst = append(appendWords(dst, []int64{b.from, b.to}), b.Block...)
 	}
 	for _, s := range p.Shares {
-		var bits int64
+		bits := int64(oneIf(s.silences.begun > 0)*beginsSilenceBit | oneIf(s.silences.ended > 0)*endsSilenceBit)
 		if s.Reported {
 			bits |= reportedBit
 		}
@@ -133,7 +157,8 @@ func (r *Reader) ReadPart(p *Part) bool {
 	p.Shares = p.Shares[:0]
 	for w := words(rest); len(w) >= 8*shareWords; w = w[8*shareWords:] {
 		bits := w.integer(1)
-		p.Shares = append(p.Shares, Share{Start: w.integer(0), Reported: bits&reportedBit != 0, Estimated: bits&estimatedBit != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
+		silent := silences{uint32(oneIf(bits&beginsSilenceBit != 0)), uint32(oneIf(bits&endsSilenceBit != 0))}
+		p.Shares = append(p.Shares, Share{Start: w.integer(0), silences: silent, Reported: bits&reportedBit != 0, Estimated: bits&estimatedBit != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
 	}
 	return ok && len(rest)%(8*shareWords) == 0 && ascends(p.Shares, func(s Share) int64 { return s.Start })
 }
