@@ -483,3 +483,14 @@ That reviewer changed one itself: `TestEveryPlantedBugHasItsSite` is skipped wit
 
 Four planted bugs were no longer caught once readers checked again what they relied on, since the read was made again. Each now switches those checks off too, and is caught as before.
 A fifth was missed because the analyst moves a meter before a counted read, and one more read now comes first. Its count is 4.
+
+## Four tests that are looser than at a8378ce3
+
+Models that wrote none of the changes compared most of the tests that were changed for version 5. These four follow a changed product, and have no twin yet.
+
+| test | what changed |
+|---|---|
+| `TestATotalFetchesNoEarlierDaysOfFastMeters` | It no longer counts scans of the directory. |
+| `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | It allows two more calls a range. |
+| `TestVersion4` of digests | Its input declares an interval. A total with none has gained silent buckets, with no new version, and a client of a8378ce3 shows those as rows of 0. |
+| `TestANameThatIsLikeNoLimitIsKept` | Three names such as `uid=1000` must now be quoted. |

@@ -110,12 +110,14 @@ func TestAMeterThatGoesDarkCausesADip(t *testing.T) {
 		}
 		rows := m.stored(t, 1, m.kw).digested(totalOfAll(300, 3*hour, 7*hour))
 		// Only the first bucket of each outage has the end of a hold.
+		dips := int64(0)
 		if len(rows) != 48-5*int(c.outages) || slices.ContainsFunc(rows, func(row routetest.Summary) bool {
 			if row.Sum < 1-1e-9 {
+				dips += int64(when(row.Sum < 0.5, 1))
 				return row.Estimated == 0
 			}
 			return c.measured && row.Estimated > 0
-		}) {
+		}) || dips != c.outages {
 			t.Errorf("%s: got %d rows: %+v", name, len(rows), rows)
 		}
 	}
@@ -150,16 +152,16 @@ func TestARealHouseholdTotalsRightly(t *testing.T) {
 		m.times, m.kw = append(m.times, at*second), append(m.kw, watts)
 		truth.times, truth.kw = append(truth.times, at*second), append(truth.kw, watts)
 	}
-	measured := 0
+	measured, inexact := 0, 0
 	rows := m.stored(t, 1, m.kw).digested(totalOfAll(hour, m.times[0]/second/hour*hour, m.times[len(m.times)-1]/second/hour*hour))
 	for _, row := range rows {
 		want := truth.mean(row.Time/second, hour)
 		if t.Logf("%d: %.1f W for %.1f, estimated %d", row.Time/second, row.Sum, want, row.Estimated); math.Abs(row.Sum-want) > want*(1e-9+when(!row.Measured(), 0.02)) {
 			t.Errorf("got %+v, and the load was %v", row, want)
 		}
-		measured += int(when(row.Measured(), 1))
+		measured, inexact = measured+int(when(row.Measured(), 1)), inexact+int(when(math.Abs(row.Sum-want) > want*1e-9, 1))
 	}
-	if len(rows) < 16 || measured != len(rows)-3 {
-		t.Errorf("%d of %d hours are measured", measured, len(rows))
+	if len(rows) < 16 || measured != len(rows)-3 || inexact > 2 {
+		t.Errorf("%d of %d hours are measured, and %d are inexact", measured, len(rows), inexact)
 	}
 }

@@ -265,7 +265,7 @@ func (s *seat) historyProblem() string {
 	// A keeper that is only silent may have it all, so that is no reason to accept a loss.
 	if len(unheard) > 0 {
 		return fmt.Sprintf("no live keeper holds its history; start any of %s with its data, or if that is gone for good run `meterline node forget %s`",
-			nodeNames(unheard), unheard[0].Node.Name)
+			strings.Join(append(names[:len(d.Former)], nodeNames(unheard)), ", "), unheard[0].Node.Name)
 	}
 	return fmt.Sprintf("no live keeper holds its history, though they copy from each other what they can; start any of %s with its data, "+
 		"or if that is gone for good run `meterline node forget --accept-loss NAME` for each",
