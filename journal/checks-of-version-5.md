@@ -10,7 +10,7 @@ All ran on one busy machine. A model that wrote none of the fixes made the recor
 | f0eb4f40 | Seed 827103, three times, to find the trigger | **Failed** 9 and 8 with deletes, and none without |
 | 4e667541 | All 238 bug scripts, on three cores, without their controls | 227 behaved. Two showed known bugs: `init` and an aged cursor. Nine could not tell. |
 
-Four of those nine passed later: two once nginx was installed, one after `status` named former keepers again, and one once it was adapted. Three lacked cores, one lacked Telegraf, and the JavaScript client's stopped with an error of Node's that was not traced.
+Four of those nine passed later: two once nginx was installed, one after `status` named former keepers again, and one once it was adapted. Three lacked cores, one Telegraf, and one InfluxDB's JavaScript library.
 
 ## The failed calls
 
