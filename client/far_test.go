@@ -222,7 +222,8 @@ func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
 	}
 	q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if span := scan.Selection.Span; keys.Space(keys.SpaceSettings).Covers(span) || keys.Space(keys.SpaceDirectory).Covers(span) {
+		// The two that fell silent on a feeder are looked up in the directory, which has no points.
+		if span := scan.Selection.Span; keys.Space(keys.SpaceSettings).Covers(span) || keys.Directory("1").Covers(span) || keys.Directory("2").Covers(span) {
 			return
 		}
 		if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {

@@ -484,13 +484,13 @@ That reviewer changed one itself: `TestEveryPlantedBugHasItsSite` is skipped wit
 Four planted bugs were no longer caught once readers checked again what they relied on, since the read was made again. Each now switches those checks off too, and is caught as before.
 A fifth was missed because the analyst moves a meter before a counted read, and one more read now comes first. Its count is 4.
 
-## Four tests that are looser than at a8378ce3
+## Four tests that version 5 loosened
 
-Models that wrote none of the changes compared most of the tests that were changed for version 5. These four follow a changed product, and have no twin yet.
+Models that wrote none of the changes compared most of the tests that were changed for version 5. These four followed a changed product.
 
 | test | what changed |
 |---|---|
-| `TestATotalFetchesNoEarlierDaysOfFastMeters` | It no longer counts scans of the directory. |
-| `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | It allows two more calls a range. |
+| `TestATotalFetchesNoEarlierDaysOfFastMeters` | It let any scan of the directory pass. Now only the two silent meters may be looked up there, which their mark needs. |
+| `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | It allowed every job two more calls a range. Five of the six have their old limit again. The increase of the whole fleet takes 153 round trips, where 120 were allowed, since it asks about refiled readings. |
 | `TestVersion4` of digests | Its input declares an interval. A total with none has gained silent buckets, with no new version, and a client of a8378ce3 shows those as rows of 0. |
-| `TestANameThatIsLikeNoLimitIsKept` | Three names such as `uid=1000` must now be quoted. |
+| `TestANameThatIsLikeNoLimitIsKept` | Three names such as `uid=1000` must now be quoted, [on purpose](bugs/token-limit-becomes-a-name.md). Other tests require the refusal, and that a quoted one is kept. |

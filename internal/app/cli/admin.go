@@ -74,7 +74,7 @@ func nameWriteToken(ctx context.Context, c *client.Client, credentials string) s
 }
 
 const cutOffWarning = "the lost nodes must be switched off, or run with empty disks. If they are only cut off, they go on serving\n" +
-	"whoever reaches them: their answers look whole but are stale, and the writes that they acknowledge are lost."
+	"whoever reaches them: their answers look whole but are stale, and the writes that they acknowledge are only set aside."
 
 func forgetCommand() *cobra.Command {
 	var options client.ForgetOptions

@@ -132,7 +132,7 @@ func TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork(t *testing.T) {
 		{"loads by feeder", ofTheDay(plan.Loads, plan.PerFeeder), plan.FigureCount, meters + meters/1500, 2},
 		{"one load", ofTheDay(plan.Loads, plan.PerSelection), plan.FigureCount, meters, 3},
 		{"increases by feeder", ofTheDay(plan.Increases, plan.PerFeeder), plan.FigureSum, 24 * meters, 3},
-		{"one increase", ofTheDay(plan.Increases, plan.PerSelection), plan.FigureSum, 24 * meters, 3},
+		{"one increase", ofTheDay(plan.Increases, plan.PerSelection), plan.FigureSum, 24 * meters, 4}, // one more, to learn of refiled readings
 		{"top increases", top, 0, 24 * 100, 3},
 	} {
 		w.mostHeld, w.calls = 0, nil
@@ -142,8 +142,7 @@ func TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork(t *testing.T) {
 		if got := sumOfFigure(rows, job.figure); math.Abs(got-job.want) > 1e-6 {
 			t.Errorf("%s: the rows add up to %v, want %v", job.name, got, job.want)
 		}
-		const inquiries = 2 // of each range, whether readings have been refiled
-		if trips > (2*job.passes+inquiries)*ranges/nodes || w.mostHeld > 4<<20 {
+		if trips > 2*job.passes*ranges/nodes || w.mostHeld > 4<<20 {
 			t.Errorf("%s took %d round trips, and held %d bytes", job.name, trips, w.mostHeld)
 		}
 	}
