@@ -40,21 +40,31 @@ func TestForgetRefusesADiskThatWasRolledBack(t *testing.T) {
 	live.verify()
 }
 
-// The last two nodes are down whenever the first runs past its snapshot, so neither has seen a later state of it.
-func TestForgetTrustsNoDiskThatCouldUndoAWrite(t *testing.T) {
+func TestForgetTrustsNoDiskThatCouldUndoAWrite(t *testing.T) { forgetBesideOldDisks(t, 1) }
+
+// The last two nodes are down whenever the first run past their snapshots, so neither has seen a later state of them.
+func forgetBesideOldDisks(t *testing.T, rolledBack int) {
 	live := &diary{c: startCluster(t, setup{})}
-	c, old, away := live.c, live.c.nodes[0], live.c.nodes[1:3]
+	c, old, away := live.c, live.c.nodes[:rolledBack], live.c.nodes[rolledBack:3]
 	live.write("before")
 	kill(c.nodes[3:]...)
 	c.awaitSilent(c.nodes[3:]...)
-	old.pause()
-	snapshot := old.dir + ".snapshot"
-	check(t, os.CopyFS(snapshot, os.DirFS(old.dir)))
-	old.resume()
-	check(t, meterline(t, "node", "moved", "--current", "--dir", snapshot).is(0))
+	const snapshot = ".snapshot"
+	for _, n := range old {
+		n.pause()
+	}
+	for _, n := range old {
+		check(t, os.CopyFS(n.dir+snapshot, os.DirFS(n.dir)))
+	}
+	for _, n := range old {
+		n.resume()
+		check(t, meterline(t, "node", "moved", "--current", "--dir", n.dir+snapshot).is(0))
+	}
 	live.write("later")
 	kill(c.nodes[:3]...)
-	old.dir = snapshot
+	for _, n := range old {
+		n.dir += snapshot
+	}
 	start(without(c.nodes, away...)...)
 	awaitRecovering := func() { // the command deals only with nodes that are listening
 		for _, n := range c.running() {
@@ -64,17 +74,26 @@ func TestForgetTrustsNoDiskThatCouldUndoAWrite(t *testing.T) {
 		}
 	}
 	awaitRecovering()
-	forget := []string{"node", "forget", away[0].name, away[1].name}
-	check(t, c.command(forget...).is(1, "nothing is forgotten", old.name, "--disks-are-current", "node moved --old"))
+	forget := []string{"node", "forget"}
+	for _, n := range away {
+		forget = append(forget, n.name)
+	}
+	check(t, c.command(forget...).is(1, "nothing is forgotten", old[0].name, "--disks-are-current", "node moved --old"))
 
-	kill(old)
-	check(t, meterline(t, "node", "moved", "--old", "--dir", snapshot).is(0))
-	old.start()
+	kill(old...)
+	for _, n := range old {
+		check(t, meterline(t, "node", "moved", "--old", "--dir", n.dir).is(0))
+	}
+	start(old...)
 	awaitRecovering()
 	check(t, c.command(forget...).is(0))
-	c.awaitProblem("UNAVAILABLE", old.name, "--accept-loss")
+	c.awaitProblem("UNAVAILABLE", old[0].name, "--accept-loss")
 	start(away...)
 	live.verify()
+}
+
+func TestForgettingOneNodeTrustsNoTwoDisksThatCouldUndoAWrite(t *testing.T) {
+	forgetBesideOldDisks(t, 2)
 }
 
 // Stamps of their own make the copies pass for clones of whole devices.

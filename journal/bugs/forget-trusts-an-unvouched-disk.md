@@ -6,14 +6,15 @@
 
 **Cause.** With under eight partners, the command only printed that the disks were taken to be current, and went on.
 
-**Fix.** It refuses if a range would be left with three logs, one of which is unvouched and has not run since its node started. The operator then gives `--disks-are-current`, or marks the disk as old.
+**Fix.** It refuses if a range would resume with fewer than three logs that are vouched for, or have run since their nodes started. The operator then gives `--disks-are-current`, or marks the disk as old.
 Nodes report those logs from version 5 on.
 
-**Cost.** In a small cluster, a blackout that two machines do not survive takes a second run of the command. One lost machine, or two beside three that ran on, needs no flag.
+**The first fix was too narrow.** It asked only if three logs were left. A model testing it lost 100 of 200 points with two disks rolled back and one machine forgotten.
+
+**Cost.** In a cluster of under nine, a blackout that any machine does not survive takes a second run of the command. Lost machines beside three that ran on need no flag. The fault run now gives it too.
 
 **What remains.** A false `--disks-are-current`; a rollback that eight partners have missed; and one beside two emptied disks, which involves no command.
 In each, the survivors hold the same bytes as if the write had never been sent, and then they owe service.
-A model testing the fix lost 100 of 200 points with two disks rolled back and one machine forgotten. Asking then too would put the flag on every such command in a small cluster, and has not been tried.
 The command also cannot judge a disk that is started only after it. A race in the test showed that, and it now waits for its nodes.
 
-**Test.** `TestForgetTrustsNoDiskThatCouldUndoAWrite`. `TestBlackoutWaitsForAMissingNodeUntilItIsForgotten` now demands the refusal, and then gives the flag.
+**Test.** `TestForgetTrustsNoDiskThatCouldUndoAWrite`, `TestForgetAsksUnlessThreeDisksAreSurelyCurrent`, and `TestForgettingOneNodeTrustsNoTwoDisksThatCouldUndoAWrite`, which failed under the first fix. `TestBlackoutWaitsForAMissingNodeUntilItIsForgotten` now demands the refusal, and then gives the flag.

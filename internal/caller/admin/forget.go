@@ -23,7 +23,7 @@ type ForgetOptions struct {
 	// switched off: three seats that are only cut off go on serving, and the writes that they take are lost.
 	AcceptLoss bool
 	// DisksAreCurrent says that no remaining disk was rolled back. Without it, nothing is forgotten if a range
-	// would be left with three disks, one of which has restarted and has too few partners to vouch for it.
+	// would depend on disks that have restarted, and have too few partners to vouch for them.
 	DisksAreCurrent bool
 	// OnVouching, if set, is told what is known of the disks that remain, before anything is forgotten.
 	OnVouching func(Vouching)

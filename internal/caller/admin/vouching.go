@@ -131,8 +131,8 @@ func (r roster) soundLogs() map[cluster.RangeID][]soundLog {
 	return logs
 }
 
-// requireVouched fails if one rolled-back disk could cost any of some ranges a write with no mark.
-// With more than three logs left, another has that write. With fewer, the range stays down or is marked.
+// requireVouched fails if rolled-back disks could cost any of some ranges a write with no mark: that is, if a majority
+// could have been made of seats that are gone or on trust. With fewer than three logs, the range stays down or is marked.
 func (r roster) requireVouched(ranges []cluster.RangeID) error {
 	var doubted []string
 	all := r.soundLogs()
@@ -142,8 +142,9 @@ func (r roster) requireVouched(ranges []cluster.RangeID) error {
 			continue
 		}
 		// A log with an earlier descriptor may be that of a seat which has been replaced.
-		slices.SortFunc(logs, func(a, b soundLog) int { return b.compare(a) })
-		if len(logs) > cluster.Quorum && logs[cluster.Quorum].compare(logs[0]) == 0 {
+		latest := slices.MaxFunc(logs, soundLog.compare)
+		sure := slices.DeleteFunc(slices.Clone(logs), func(l soundLog) bool { return l.onTrust || l.compare(latest) < 0 })
+		if len(sure) >= cluster.Quorum {
 			continue
 		}
 		for _, l := range logs {
@@ -155,7 +156,7 @@ func (r roster) requireVouched(ranges []cluster.RangeID) error {
 	if slices.Sort(doubted); len(doubted) == 0 {
 		return nil
 	}
-	return route.Invalid(fmt.Errorf("nothing is forgotten, since a range would rest on three disks, and too few partners answer to vouch for %s. "+
+	return route.Invalid(fmt.Errorf("nothing is forgotten, since a range would rest on disks that have restarted, and too few partners answer to vouch for %s. "+
 		"If none of those was rolled back to a snapshot, add --disks-are-current. Otherwise saved writes could be missing with no mark: "+
 		"stop each such node, run `meterline node moved --old --dir DIR`, and start it again", strings.Join(slices.Compact(doubted), ", ")))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/client"
 	"meterline/internal/lab/ctxtime"
 )
 
@@ -102,7 +103,8 @@ func (d *Driver) killAllForgetOne(ctx context.Context) error {
 			if err := errors.Join(d.Cluster.start(d.Cluster.nodes), ctxtime.Sleep(ctx, hold/2)); err != nil {
 				return err
 			}
-			return d.Cluster.admin.Forget(ctx, lost.addr, false)
+			_, err := d.Cluster.admin.ForgetNodes(ctx, client.ForgetOptions{Names: []string{lost.addr}, DisksAreCurrent: true})
+			return err
 		},
 	})
 	if err != nil {
