@@ -142,6 +142,23 @@ func TestReadingThePeriodCancelsAChangeThatAProxyHolds(t *testing.T) {
 	check(t, n.get("/v1/retention").is(http.StatusOK, "off"))
 }
 
+func TestReadingTheBucketsOrTheIDsCancelsAChangeThatAProxyHolds(t *testing.T) {
+	c := startCluster(t, setup{})
+	n := c.nodes[0]
+	for _, each := range []struct{ read, change, body string }{
+		{"/v1/buckets", "/v1/buckets?", `{"all": true}`},
+		{"/v1/declarations", "/v1/declarations/ids?ids=unique&", ""},
+	} {
+		heldUp := each.change + n.consentTo(http.MethodPut, each.change, each.body)
+		check(t, n.get(each.read).is(http.StatusOK))
+		late, _ := n.send(http.MethodPut, heldUp, each.body)
+		if err := late.is(http.StatusConflict, "nothing has changed"); err != nil {
+			t.Error(each.change, err)
+		}
+	}
+	check(t, n.post(kw("1", "1", 0, 1)).is(http.StatusNoContent)) // the first name is still taken
+}
+
 func TestAReaderThatMayNotWriteLeavesAChangeAlone(t *testing.T) {
 	c, _ := startSecured(t)
 	check(t, c.stalled(true, shorten, func() {

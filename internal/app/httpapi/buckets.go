@@ -112,7 +112,7 @@ func (a *API) putBuckets(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
 	defer cancel()
 	actOnConsent(w, r.WithContext(ctx), f.Get("yes"), func(time.Time) (act, error) {
-		return act{prepare: func(ctx context.Context) (client.Prepared, error) {
+		return act{offer: a.config.Client.OfferListOfBuckets, prepare: func(ctx context.Context) (client.Prepared, error) {
 			return a.config.Client.PrepareBuckets(ctx, buckets)
 		}}, nil
 	})

@@ -46,9 +46,13 @@ func (a *API) declare(read func(form) (declared.Change, error), parameters ...st
 		defer cancel()
 		actOnConsent(w, r.WithContext(ctx), f.Get("yes"), func(time.Time) (act, error) {
 			change, err := read(f)
-			return act{prepare: func(ctx context.Context) (client.Prepared, error) {
+			declaration := act{prepare: func(ctx context.Context) (client.Prepared, error) {
 				return a.config.Client.PrepareDeclaration(ctx, change)
-			}}, err
+			}}
+			if change.IDs != nil { // no other can cost a reading, and the console's reads should not void those
+				declaration.offer = a.config.Client.OfferIDs
+			}
+			return declaration, err
 		})
 	})
 }

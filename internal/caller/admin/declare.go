@@ -64,7 +64,7 @@ func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change)
 		return Prepared{}, err
 	}
 	value, err := entryAfter(read, change)
-	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), do: func(ctx context.Context) error {
+	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), Settled: change.IDs != nil && !read.Changing, do: func(ctx context.Context) error {
 		return c.declareAfter(ctx, read, change, replaceOnce)
 	}}, err
 }

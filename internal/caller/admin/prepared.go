@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
@@ -24,7 +25,7 @@ type Prepared struct {
 	// Fence is the same for two preparations of one act only if, between them, no point that it
 	// would remove was written and the setting that it would replace was not changed.
 	Fence string
-	// Settled means that the retention has no open claim, so that reading it would not void the Fence. See OfferRetention.
+	// Settled means that the setting has no open claim, so that reading it would not void the Fence. See OfferRetention.
 	Settled bool
 
 	do func(context.Context) error
@@ -89,7 +90,7 @@ func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error
 	if err != nil {
 		return Prepared{}, err
 	}
-	return Prepared{Fence: fenceOf(fmt.Sprint("accept ", value, state.Claimed), nil), do: func(ctx context.Context) error {
+	return Prepared{Fence: fenceOf(fmt.Sprint("accept ", value, state.Claimed), nil), Settled: !state.Changing, do: func(ctx context.Context) error {
 		ctx, cancel := c.remote.Bounded(ctx)
 		defer cancel()
 		return replaceOnce(ctx, log, state, value)
@@ -98,11 +99,19 @@ func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error
 
 // OfferRetention is for nodes, and no part of the public interface. It comes before a Fence is handed out, and leaves a claim on the setting.
 // Whoever then settles the setting by reading it shuts that out, and so voids the Fence, though its request has yet to arrive.
-func (c *Client) OfferRetention(ctx context.Context) error {
+func (c *Client) OfferRetention(ctx context.Context) error { return c.offer(ctx, retentionSetting) }
+
+// OfferListOfBuckets is OfferRetention for the buckets.
+func (c *Client) OfferListOfBuckets(ctx context.Context) error { return c.offer(ctx, bucketsSetting) }
+
+// OfferIDs is OfferRetention for a declaration of the ids.
+func (c *Client) OfferIDs(ctx context.Context) error { return c.offer(ctx, remote.DeclarationsSetting) }
+
+func (c *Client) offer(ctx context.Context, name string) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	if err := setting.Offer(ctx, c.remote.Setting(retentionSetting)); err != nil {
-		return unfinished{route.ErrRefused, "the retention is unchanged", err}
+	if err := setting.Offer(ctx, c.remote.Setting(name)); err != nil {
+		return unfinished{route.ErrRefused, "the setting is unchanged", err}
 	}
 	return nil
 }
