@@ -158,15 +158,22 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if !options.OnNodes {
 		crew.Do = crew.newBackReader(options.Rate).copy
 	}
+	filing, err := query.NoteFiling(ctx, c.remote)
+	if err != nil {
+		return report, err
+	}
 	results, err := crew.Run(ctx, task, m.Parts)
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
 	}
+	var refiled, unified int64
 	if err == nil {
-		var moved int64
-		moved, err = c.giveOneValue(ctx, archive, m)
-		report.Moved += moved
+		refiled, err = c.mendRefilings(ctx, archive, m, filing)
 	}
+	if err == nil {
+		unified, err = c.giveOneValue(ctx, archive, m)
+	}
+	report.Moved += refiled + unified
 	if m.Lineage = crew.lineage(); err == nil {
 		err = archive.Finish(ctx, m)
 	}

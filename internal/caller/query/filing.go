@@ -104,8 +104,8 @@ func (f *filing) leaveOutSilent() {
 	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 })
 }
 
-// confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
-func (f *filing) confirm() (down []route.Gap, err error) {
+// advance moves the marks to the present, adds to written, and returns what has been deleted under named feeders.
+func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err error) {
 	if !f.partial {
 		clear(f.run.outages) // the read has got past any range that was down
 	}
@@ -113,7 +113,6 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	for i := range since {
 		since[i].Index = max(since[i].Index, 1)
 	}
-	var removed []keys.Selection
 	f.marks = nil
 	down, err = f.ask(since, func(mark changes.Mark, report *changes.Report) {
 		within := f.within
@@ -125,8 +124,14 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
 	})
 	if err == nil && len(down) > 0 && !f.partial {
-		return nil, fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, down[0].Span, down[0].Reason)
+		return nil, nil, fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, down[0].Span, down[0].Reason)
 	}
+	return removed, down, err
+}
+
+// confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
+func (f *filing) confirm() (down []route.Gap, err error) {
+	removed, down, err := f.advance()
 	// Any other keys are of a feeder that a meter has come to since.
 	_, others := f.spans().Divide([]keys.Span{allPoints})
 	arrived := slices.Clone(f.written)

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// mendRefilings follows the copying of a backup, and returns the bytes that it has stored. See backup.Refiler.
+func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *backup.Manifest, filing query.Filing) (moved int64, err error) {
+	if saved, err := (&chosen{manifest: m}).savedDeclarations(); err != nil || saved.IDs == declared.IDsPerFeeder {
+		return 0, err
+	}
+	// Only a backup that says that it is partial may rest on a partial read.
+	partial := len(describeBackup(m, true, nil).Missing) > 0
+	r := backup.Refiler{Archive: archive, Manifest: m, Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
+		return c.readMeter(ctx, route.Request{Meters: []string{meter}, Apart: true, From: times.From, To: times.To, Partial: partial}, visit)
+	}}
+	err = persist(ctx, func() error {
+		removed, written, err := filing.Since()
+		if err != nil || len(removed) == 0 || len(written) == 0 {
+			return err
+		}
+		if r.Movers, err = c.moversAmong(ctx, removed); err != nil {
+			return err
+		}
+		return r.Run(ctx, removed, written)
+	})
+	return r.Moved, err
+}
+
+func (c *Client) readMeter(ctx context.Context, request route.Request, visit backup.Visitor) (whole bool, err error) {
+	rows := query.Read(ctx, c.remote, request)
+	defer rows.Close()
+	for rows.Next() {
+		run := rows.Columns()
+		if err := visit(keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, run.Times, run.Values); err != nil {
+			return false, err
+		}
+	}
+	return len(rows.Gaps()) == 0, rows.End()
+}
+
+// moversAmong lists the whole directory only if some selection has several meters.
+func (c *Client) moversAmong(ctx context.Context, selections []keys.Selection) (backup.Movers, error) {
+	var meters []string
+	for _, each := range selections {
+		name, err := keys.ParseSeries(each.Span.Start.Series)
+		if err != nil || !keys.OneMeter(each.Span) {
+			return c.remote.LookUp(ctx).Movers()
+		}
+		meters = append(meters, name.Meter)
+	}
+	feeders, err := c.remote.LookUp(ctx).FeedersOfMeters(meters)
+	return settle.Named(feeders), err
+}

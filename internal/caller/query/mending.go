@@ -1,0 +1,24 @@
+package query
+
+import (
+	"context"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+)
+
+// Filing is for a reader of all points that mends refilings by itself.
+type Filing struct{ noted *filing }
+
+// NoteFiling comes before the first read.
+func NoteFiling(ctx context.Context, host Host) (Filing, error) {
+	noted, err := (&run{host: host, ctx: ctx}).noteFiling(&route.Request{From: keys.MinTime, To: keys.MaxTime}, keys.Spans{allPoints})
+	return Filing{noted}, err
+}
+
+// Since covers what has been deleted under named feeders, and what has been written, since it was noted.
+func (f Filing) Since() (removed, written []keys.Selection, err error) {
+	now := *f.noted
+	removed, _, err = now.advance()
+	return removed, now.written, err
+}
