@@ -1,9 +1,11 @@
 package tests
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meterline/client"
@@ -28,7 +30,13 @@ func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
 	upgraded.awaitHealthy()
 	check(t, upgraded.command("upgrade", "finish").is(0))
 	restored := newCluster(t, setup{}).found()
-	check(t, restored.command("restore", backups).is(0))
+	report, err := restored.db.Restore(t.Context(), client.Storage{Path: backups}, client.RestoreOptions{})
+	check(t, err)
+	held := 0
+	for _, feeders := range []string{`""`, "0..zzzz"} { // apart, since an answer of both has each reading once
+		held += strings.Count(restored.command("query", "--feeder", feeders, "--partial", "--format", "csv").text, "Z,")
+	}
+	check(t, expect(report.Points == int64(held), "it counts %d points, and the cluster holds %d", report.Points, held))
 	for _, c := range []*cluster{upgraded, restored} {
 		c.awaitProblem(`meter "100107"`)
 		c.wantHiddenCorrections()
@@ -54,6 +62,24 @@ func TestASurveyBeforeTheUpgradeIsFinishedSparesHiddenCorrections(t *testing.T) 
 	c.awaitHealthy()
 	check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--feeder", "9", "--overwrite").is(0))
 	c.wantHiddenCorrections()
+}
+
+func TestARestoreThatIsGivenUpSparesHiddenCorrections(t *testing.T) {
+	c := startCluster(t, setup{})
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var options client.RestoreOptions
+	options.Progress = func(p client.BackupProgress) {
+		if p.Step == "load" && p.Done == p.Parts && c.command("query", "--feeder", `""`, "--meter", "100007", "--partial", "--format", "csv").is(3, ",9\n") == nil {
+			interrupt()
+		}
+	}
+	_, err := c.db.Restore(ctx, client.Storage{Path: backupIn(t, hiddenCorrections)}, options)
+	check(t, expect(err != nil && ctx.Err() != nil, "the restore was not interrupted: %v", err))
+	check(t, c.command("loss", "resent", "--all").is(0))
+	c.wantHiddenCorrections()
+	check(t, c.command("query", "--feeder", "7").is(1, "another under none"))
+	check(t, c.command("query", "--meter", "100008").is(0))
 }
 
 func TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder(t *testing.T) {

@@ -3,10 +3,12 @@ package tests
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/admission"
 )
 
 func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
@@ -28,6 +30,23 @@ func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
 	c.wantCopies("1", "@0=1 3@0=2 4@0=3")
 }
 
+func TestARestoreNoticesIDsThatAreDeclaredJustBeforeItsMarks(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	ids := []string{"unique", "undeclared"}
+	beforeEachStep := admission.WhileWanted(t.Context(), func() error {
+		if c.logged("claim: the restore") > 0 {
+			return nil
+		}
+		slices.Reverse(ids)
+		return c.command("declare", "ids", ids[0]).is(0)
+	})
+	_, err := c.db.Restore(beforeEachStep, client.Storage{Path: dest}, client.RestoreOptions{})
+	check(t, expect(err != nil && strings.Contains(err.Error(), "since the restore began"), "it ends with %v", err))
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+	check(t, c.command("restore", dest).is(0))
+}
+
 func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {
 	c, dest := startCluster(t, setup{}), t.TempDir()
 	c.send("1", "3@0=2")
@@ -43,9 +62,11 @@ func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {
 }
 
 // backupWithACopy returns the backup of replacedCopies.
-func backupWithACopy(t *testing.T) string {
+func backupWithACopy(t *testing.T) string { return backupIn(t, replacedCopies) }
+
+func backupIn(t *testing.T, archive string) string {
 	original := t.TempDir()
-	unzip(replacedCopies)(&node{t: t, name: "n0", dir: filepath.Join(original, "n0")})
+	unzip(archive)(&node{t: t, name: "n0", dir: filepath.Join(original, "n0")})
 	return filepath.Join(original, "backups")
 }
 

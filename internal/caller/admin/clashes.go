@@ -11,7 +11,6 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
-	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -22,8 +21,8 @@ type filed struct {
 	settle.Reading
 }
 
-func (r *restore) idsAfterwards(ctx context.Context) (declared.IDs, error) {
-	own, err := r.client.remote.DeclarationsBy(ctx, setting.Get)
+func (r *restore) idsAfterwards(ctx context.Context, read remote.SettingReader) (declared.IDs, error) {
+	own, err := r.client.remote.DeclarationsBy(ctx, read)
 	if err != nil || own.IDs != declared.IDsUndeclared || !r.takesSettings() {
 		return own.IDs, err
 	}

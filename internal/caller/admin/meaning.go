@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -57,7 +58,16 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 	}
 }
 
-// copies are those that the restore writes and its survey then drops, from a time on.
+// requirePlannedIDs follows the claim, whose marks refuse any later change of the ids. One that has looked for them already must begin again.
+func (r *restore) requirePlannedIDs(ctx context.Context) error {
+	ids, err := r.idsAfterwards(ctx, setting.Overtake)
+	if err == nil && ids != r.ids {
+		return route.Invalid(fmt.Errorf("the ids have been declared %s since the restore began; run it again", ids))
+	}
+	return err
+}
+
+// copies are those that the restore writes and its survey then drops or disputes, from a time on.
 func (r *restore) copies(ctx context.Context, oldest int64) (backup.Copies, error) {
 	if r.ids == declared.IDsPerFeeder || !r.restores("") {
 		return backup.Copies{}, nil

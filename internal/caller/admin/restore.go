@@ -12,11 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -157,11 +155,14 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.meetCluster(ctx); err != nil {
 		return err
 	}
-	if r.ids, err = r.idsAfterwards(ctx); err != nil {
+	if r.ids, err = r.idsAfterwards(ctx, setting.Get); err != nil {
 		return err
 	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
+	if !r.manifest.MayHideCorrections() {
+		_ = r.order.Compared.Set(r.client.remote.Router(), true) // before that version, every survey spares them
+	}
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
 		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
 			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
@@ -252,6 +253,9 @@ func (r *restore) meetCluster(ctx context.Context) error {
 // prepare does all that comes before the first write. It reports whether an earlier run has written everything.
 func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
 	marks, err := r.step(ctx, restoring.Claim)
+	if err == nil {
+		err = r.requirePlannedIDs(ctx)
+	}
 	if err != nil {
 		return report, false, err
 	}
@@ -351,22 +355,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 			err = r.dropOverwritten(ctx)
 		}
 	}
-	if err == nil {
-		err = r.spareCorrections(ctx)
-	}
 	return report, err
-}
-
-// spareCorrections keeps the survey that follows from taking the backup's hidden corrections for replaced copies.
-func (r *restore) spareCorrections(ctx context.Context) error {
-	if !r.restores("") || !r.manifest.MayHideCorrections() {
-		return nil
-	}
-	err := settle.Dispute(r.client.remote.Operations(ctx), r.client.remote.Router(), keys.EmptyFeeder)
-	if _, early := errors.AsType[format.NotYetError](err); early {
-		return nil // every survey then spares them
-	}
-	return err
 }
 
 // finish is for when every point has been written. It takes from the report those that are not stored.
@@ -398,11 +387,13 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		}
 		report.Points, report.Expired = kept.Points, report.Points-kept.Points
 	}
-	dropped, err := r.copies(ctx, r.horizon)
+	copies, err := r.copies(ctx, r.horizon)
 	if err != nil {
 		return err
 	}
-	report.Points -= dropped.Count
+	if report.Points -= copies.Count; r.order.Compared.IsZero() {
+		report.Points += copies.Differing
+	}
 	_, err = r.step(ctx, restoring.Lift)
 	return err
 }

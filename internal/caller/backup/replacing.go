@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"meterline/internal/points/keys"
@@ -57,6 +59,8 @@ const copiesAtOnce = 1 << 22
 // Copies are the readings with no feeder that a backup has under a feeder too.
 type Copies struct {
 	Count int64
+	// Differing counts those of them that have another value there.
+	Differing int64
 	// ReplacedIn covers those feeders.
 	ReplacedIn keys.Span
 }
@@ -71,26 +75,32 @@ func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies
 	for _, feeder := range feeders {
 		spans = append(spans, keys.Feeders(feeder, feeder))
 	}
-	unmatched, held, first, last := map[keys.Series][]int64{}, 0, int64(keys.MaxTime), int64(keys.MinTime)
+	type bareReading struct {
+		time             int64
+		bits             uint64
+		matched, differs bool
+	}
+	unmatched, held, first, last := map[keys.Series][]bareReading{}, 0, int64(keys.MaxTime), int64(keys.MinTime)
 	match := func() error {
-		matched := map[keys.Series][]bool{}
 		wanted := func(span keys.Span, from, to int64) bool {
 			return from <= last && first < to && len(spans.Near(span)) > 0
 		}
-		err := a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, _ []float64) error {
+		err := a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, values []float64) error {
 			bare := keys.Series{Meter: name.Meter, Channel: name.Channel}
 			own := unmatched[bare]
 			if name == bare || len(own) == 0 {
 				return nil
 			}
-			if matched[bare] == nil {
-				matched[bare] = make([]bool, len(own))
-			}
-			seen, before := matched[bare], copies.Count
-			for _, t := range times {
-				if at, found := slices.BinarySearch(own, t); found && !seen[at] {
-					seen[at] = true
+			before := copies.Count
+			for i, t := range times {
+				at, found := slices.BinarySearchFunc(own, t, func(r bareReading, t int64) int { return cmp.Compare(r.time, t) })
+				if found && !own[at].matched {
+					own[at].matched = true
 					copies.Count++
+				}
+				if found && !own[at].differs && own[at].bits != math.Float64bits(values[i]) {
+					own[at].differs = true
+					copies.Differing++
 				}
 			}
 			if copies.Count > before {
@@ -102,12 +112,14 @@ func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies
 		held, first, last = 0, keys.MaxTime, keys.MinTime
 		return err
 	}
-	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, _ []float64) error {
+	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, values []float64) error {
 		expired, _ := slices.BinarySearch(times, oldest)
 		if times = times[expired:]; len(times) == 0 || keys.IsExchangeChannel(name.Channel) {
 			return nil
 		}
-		unmatched[name] = append(unmatched[name], times...)
+		for i, t := range times {
+			unmatched[name] = append(unmatched[name], bareReading{time: t, bits: math.Float64bits(values[expired+i])})
+		}
 		first, last = min(first, times[0]), max(last, times[len(times)-1])
 		if held += len(times); held < copiesAtOnce {
 			return nil

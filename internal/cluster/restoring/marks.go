@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
@@ -71,6 +72,16 @@ type Mark struct {
 	Tentative bool
 	// Inherited means that an earlier run, which was not tentative, had claimed it. It then stands until the restore ends or is given up.
 	Inherited bool
+	// Compared is that of the order which opened it.
+	Compared format.Field[format.V5, Flag]
+}
+
+// Flag is the value of a format.Field that need only be set.
+type Flag bool
+
+// MayHideCorrections reports whether it is writing values to the empty feeder that may be newer than the named ones.
+func (m Mark) MayHideCorrections() bool {
+	return m.Phase == Loading && m.Compared.IsZero() && slices.ContainsFunc(m.Holds, func(h Hold) bool { return !h.Guard && h.Span.Overlaps(keys.EmptyFeeder) })
 }
 
 // Marks has at most one for each Name. Its methods never change it.

@@ -3,6 +3,8 @@
 package restoring
 
 import (
+	"meterline/internal/base/format"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -10,6 +12,34 @@ import (
 const (
 	zdd020a2climitArrays = 65536
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z Flag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBool(o, bool(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Flag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 bool
+		zb0001, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Flag(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Flag) Msgsize() (s int) {
+	s = msgp.BoolSize
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
@@ -92,156 +122,6 @@ func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hold) Msgsize() (s int) {
 	s = 1 + z.Span.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Name.Backup)
-	o = msgp.AppendString(o, z.Name.Flags)
-	o = msgp.AppendUint64(o, z.Run)
-	o = msgp.AppendUint8(o, uint8(z.Phase))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
-	for za0001 := range z.Holds {
-		o, err = z.Holds[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holds", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Tentative)
-	o = msgp.AppendBool(o, z.Inherited)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		for zb0002 > 0 {
-			z.Name.Backup, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name", "Backup")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Name.Flags, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name", "Flags")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Run, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Run")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Phase")
-				return
-			}
-			z.Phase = Phase(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Holds")
-			return
-		}
-		if zb0004 > zdd020a2climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Holds) >= int(zb0004) {
-			z.Holds = (z.Holds)[:zb0004]
-		} else {
-			z.Holds = make([]Hold, zb0004)
-		}
-		for za0001 := range z.Holds {
-			bts, err = z.Holds[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holds", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Tentative, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Tentative")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Inherited, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Inherited")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Mark) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Name.Backup) + msgp.StringPrefixSize + len(z.Name.Flags) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Holds {
-		s += z.Holds[za0001].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -376,3 +256,176 @@ func (z Phase) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name.Backup)
+	o = msgp.AppendString(o, z.Name.Flags)
+	o = msgp.AppendUint64(o, z.Run)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0001 := range z.Holds {
+		o, err = z.Holds[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Tentative)
+	o = msgp.AppendBool(o, z.Inherited)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		for zb0002 > 0 {
+			z.Name.Backup, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name", "Backup")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Name.Flags, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name", "Flags")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = Phase(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		if zb0004 > zdd020a2climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Holds) >= int(zb0004) {
+			z.Holds = (z.Holds)[:zb0004]
+		} else {
+			z.Holds = make([]Hold, zb0004)
+		}
+		for za0001 := range z.Holds {
+			bts, err = z.Holds[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tentative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tentative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inherited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inherited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainMark) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Name.Backup) + msgp.StringPrefixSize + len(z.Name.Flags) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Holds {
+		s += z.Holds[za0001].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+type plainMark Mark
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Mark) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Compared.IsZero() {
+		return (*plainMark)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainMark)(z), format.SlotOf(&z.Compared))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mark) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Mark
+	z.Compared = unset.Compared
+	if !format.IsExtended(b) {
+		return (*plainMark)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainMark)(z), format.SlotOf(&z.Compared))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Mark) Msgsize() int { return format.SizeExtended((*plainMark)(z), format.SlotOf(&z.Compared)) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/points/keys"
 )
 
@@ -54,6 +55,8 @@ type Order struct {
 	Tentative bool
 	// Strict is false only in older entries, which must replay as they did: their Claim inherits nothing, and their Lift needs no mark.
 	Strict bool
+	// Compared says that the backup hides no correction on the empty feeder. Without it, what the restore writes there is disputed.
+	Compared format.Field[format.V5, Flag]
 }
 
 // ErrOver refuses the steps and the writes of a run that no mark names.
@@ -90,7 +93,7 @@ func (marks Marks) After(order *Order, span keys.Span) (Marks, error) {
 	case order.Step == Lift || len(wanted) == 0:
 		own.Holds = nil
 	case order.Step == Open:
-		own.Phase, own.Holds = max(own.Phase, Loading), wanted
+		own.Phase, own.Holds, own.Compared = max(own.Phase, Loading), wanted, order.Compared
 	default:
 		own.Phase, own.Holds = Sealed, wanted
 	}

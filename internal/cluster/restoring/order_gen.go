@@ -3,6 +3,7 @@
 package restoring
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/points/keys"
 
 	"github.com/tinylib/msgp/msgp"
@@ -14,7 +15,35 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Step(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Step) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
 	o = append(o, 0x98)
@@ -48,7 +77,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -171,7 +200,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Order) Msgsize() (s int) {
+func (z *plainOrder) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Name.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Holds {
 		s += z.Holds[za0001].Msgsize()
@@ -184,30 +213,27 @@ func (z *Order) Msgsize() (s int) {
 	return
 }
 
+type plainOrder Order
+
 // MarshalMsg implements msgp.Marshaler
-func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
+func (z *Order) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Compared.IsZero() {
+		return (*plainOrder)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainOrder)(z), format.SlotOf(&z.Compared))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Step(zb0001)
+func (z *Order) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Order
+	z.Compared = unset.Compared
+	if !format.IsExtended(b) {
+		return (*plainOrder)(z).UnmarshalMsg(b)
 	}
-	o = bts
-	return
+	return format.ReadExtended(b, (*plainOrder)(z), format.SlotOf(&z.Compared))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Step) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
+func (z *Order) Msgsize() int {
+	return format.SizeExtended((*plainOrder)(z), format.SlotOf(&z.Compared))
 }

@@ -119,6 +119,18 @@ func Settle(ctx context.Context, log Log) (State, error) {
 	return Get(ctx, log)
 }
 
+// Overtake is Settle, and also shuts out each change that has only read the state so far.
+func Overtake(ctx context.Context, log Log) (State, error) {
+	state, err := Get(ctx, log)
+	if err == nil {
+		err = Pass(ctx, log, state.Claimed+1)
+	}
+	if err != nil {
+		return state, err
+	}
+	return Settle(ctx, log)
+}
+
 // Pass claims a version for no change. That shuts out the earlier claims, and later ones are greater.
 func Pass(ctx context.Context, log Log, version int64) error {
 	return log.Add(ctx, Entry{-version, noChange})

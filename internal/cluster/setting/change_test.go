@@ -53,6 +53,25 @@ func TestAChangeThatWasHeldUpNeverUndoesALaterOne(t *testing.T) {
 	})
 }
 
+func TestNoChangeThatHasReadTheStateOutlastsOvertake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for step := 1; step <= 2; step++ { // the ranges refuse the third
+			log := &slowLog{dice: rand.New(rand.NewPCG(1, 0))}
+			read, _ := Get(t.Context(), log)
+			late := &stallingLog{log, step, make(chan struct{})}
+			var heldUp sync.WaitGroup
+			heldUp.Go(func() { _ = Replace(t.Context(), late, read, "stale") })
+			time.Sleep(time.Second)
+			_, err := Overtake(t.Context(), log)
+			close(late.release)
+			heldUp.Wait()
+			if state, _ := Get(t.Context(), log); err != nil || state.IsSet {
+				t.Errorf("held up at step %d: %+v, %v", step, state, err)
+			}
+		}
+	})
+}
+
 func TestChangesThatCrossAllEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := &slowLog{dice: rand.New(rand.NewPCG(1, 0))}

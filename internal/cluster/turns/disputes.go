@@ -53,7 +53,8 @@ func (r *Record) review(review Review, began whereabouts.Stamp) {
 	}
 }
 
-func (r *Record) disputing(at whereabouts.Stamp, spans keys.Spans) *Record {
+// Disputing adds to the disputed keys, and has those of the empty feeder surveyed.
+func (r *Record) Disputing(at whereabouts.Stamp, spans keys.Spans) *Record {
 	if len(spans) == 0 || r.Rule.IDs == declared.IDsPerFeeder {
 		return r
 	}

@@ -34,7 +34,7 @@ func (r *Record) AtVersion5(at whereabouts.Stamp, span keys.Span) *Record {
 		}
 	}
 	if !r.inFirstSurvey() && (len(r.rowsIn(keys.EmptyFeeder)) > 0 || r.Rule.Version != 0 || r.Resurveyed != 0 || r.Forgetful) {
-		return next.disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
+		return next.Disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
 	}
 	return next
 }

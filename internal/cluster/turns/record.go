@@ -180,7 +180,7 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 		return r.following(at, span, *c.Rule)
 	case !c.Dispute.IsZero():
 		disputes, _ := c.Dispute.Get()
-		return r.disputing(at, keys.Spans(disputes.Spans).Within(span))
+		return r.Disputing(at, keys.Spans(disputes.Spans).Within(span))
 	case c.Resurvey:
 		next := r.Resurveying(at, keys.All(span)).edit()
 		next.Forgetful = false

@@ -73,7 +73,24 @@ func (s *State) setRestores(marks restoring.Marks) {
 			for _, hold := range old.Holds {
 				s.Turns = s.Turns.Resurveying(s.Stamp(), keys.Selection{Span: hold.Span, From: hold.From, To: hold.To})
 			}
+			s.Turns = s.Turns.Disputing(s.Stamp(), s.uncompared(old))
 		}
 	}
 	s.Restores = marks
+}
+
+// uncompared returns the keys where some restores may have written hidden corrections. At version 4 every survey spares those.
+func (s *State) uncompared(marks ...restoring.Mark) keys.Spans {
+	if s.Version() < (format.V5{}).Version() || !slices.ContainsFunc(marks, restoring.Mark.MayHideCorrections) {
+		return nil
+	}
+	return keys.Spans{s.Descriptor.Span}.Within(keys.EmptyFeeder)
+}
+
+// Spared returns the keys that a job takes for disputed. A survey may be ordered while a restore is still writing.
+func (s *State) Spared() keys.Spans {
+	if loading := s.uncompared(s.Restores...); len(loading) > 0 && !s.Turns.Unsurveyed.Empty() {
+		return slices.Concat(s.Turns.Disputed(), loading).Disjoint()
+	}
+	return s.Turns.Disputed()
 }
