@@ -1,14 +1,17 @@
 package tests
 
 import (
+	"errors"
+	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/base/admission"
 )
 
 func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
@@ -33,18 +36,41 @@ func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
 func TestARestoreNoticesIDsThatAreDeclaredJustBeforeItsMarks(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()
-	ids := []string{"unique", "undeclared"}
-	beforeEachStep := admission.WhileWanted(t.Context(), func() error {
-		if c.logged("claim: the restore") > 0 {
-			return nil
-		}
-		slices.Reverse(ids)
-		return c.command("declare", "ids", ids[0]).is(0)
+	// A restore of the empty feeder reads this while it plans, so a pipe in its place holds it there.
+	index := backupFiles(t, dest, "*.index")[0]
+	stored, err := os.ReadFile(index)
+	check(t, errors.Join(err, os.Rename(index, index+".aside"), syscall.Mkfifo(index, 0o600)))
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.db.Restore(t.Context(), client.Storage{Path: dest}, client.RestoreOptions{VerifyOptions: client.VerifyOptions{Feeders: []client.FeederSpan{{}, {First: "1", Last: "3"}}}})
+		ended <- err
+	}()
+	var pipe *os.File
+	eventually(t, "the restore to read the index", func() (err error) {
+		pipe, err = os.OpenFile(index, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err
 	})
-	_, err := c.db.Restore(beforeEachStep, client.Storage{Path: dest}, client.RestoreOptions{})
+	check(t, c.command("declare", "ids", "unique").is(0))
+	_, err = pipe.Write(stored)
+	check(t, errors.Join(err, os.Rename(index+".aside", index), pipe.Close()))
+	err = <-ended
 	check(t, expect(err != nil && strings.Contains(err.Error(), "since the restore began"), "it ends with %v", err))
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 	check(t, c.command("restore", dest).is(0))
+}
+
+func TestLiveReadingsGoByTheBackupsIDsWhileItIsVerified(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	c.send("1", "7@0=1")
+	c.backUp(dest)
+
+	c = newCluster(t, setup{}).found()
+	_, err := c.db.ClaimRestore(t.Context(), client.Storage{Path: dest}, client.RestoreOptions{}, time.Hour)
+	check(t, err)
+	check(t, c.nodes[0].post(copyLines("1", "7@50=2")).is(http.StatusServiceUnavailable))
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) { c.send("1", "7@60=2 | @60=3") }))
+	c.wantCopies("1", "@60=3 7@0=1 7@60=2")
 }
 
 func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {

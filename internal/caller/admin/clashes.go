@@ -21,13 +21,14 @@ type filed struct {
 	settle.Reading
 }
 
-func (r *restore) idsAfterwards(ctx context.Context, read remote.SettingReader) (declared.IDs, error) {
+// idsAfterwards also reports whether the restore has yet to give them.
+func (r *restore) idsAfterwards(ctx context.Context, read remote.SettingReader) (ids declared.IDs, owed bool, err error) {
 	own, err := r.client.remote.DeclarationsBy(ctx, read)
 	if err != nil || own.IDs != declared.IDsUndeclared || !r.takesSettings() {
-		return own.IDs, err
+		return own.IDs, false, err
 	}
 	saved, err := r.savedDeclarations()
-	return saved.IDs, err
+	return saved.IDs, saved.IDs != own.IDs, err
 }
 
 // requireOneValue refuses a restore that could not bring back a reading's value, since ids are unique and it has been

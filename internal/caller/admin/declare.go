@@ -128,10 +128,9 @@ func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]str
 	return err
 }
 
-// giveDeclarations gives the cluster those of the backup that no admin has given it.
-func (r *restore) giveDeclarations(ctx context.Context) error {
-	saved, err := r.savedDeclarations()
-	if err == nil && saved.IDs != declared.IDsUndeclared {
+// giveDeclarations gives the cluster those of the backup that no admin has given it, and has every range go by them.
+func (r *restore) giveDeclarations(ctx context.Context, saved declared.Facts) (err error) {
+	if saved.IDs != declared.IDsUndeclared {
 		err = r.client.SpreadIDs(ctx) // so that no range skips the rule before
 	}
 	for more := r.manifest.Settings[remote.DeclarationsSetting] != ""; more && err == nil; {
@@ -144,7 +143,10 @@ func (r *restore) giveDeclarations(ctx context.Context) error {
 			return entryAfter(read, lacking[0])
 		})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.client.SpreadIDs(ctx)
 }
 
 func (b *chosen) savedDeclarations() (saved declared.Facts, err error) {

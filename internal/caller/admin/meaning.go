@@ -60,11 +60,23 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 
 // requirePlannedIDs follows the claim, whose marks refuse any later change of the ids. One that has looked for them already must begin again.
 func (r *restore) requirePlannedIDs(ctx context.Context) error {
-	ids, err := r.idsAfterwards(ctx, setting.Overtake)
+	ids, _, err := r.idsAfterwards(ctx, setting.Overtake)
 	if err == nil && ids != r.ids {
 		return route.Invalid(fmt.Errorf("the ids have been declared %s since the restore began; run it again", ids))
 	}
 	return err
+}
+
+// giveIDs comes before the verifying, since live readings go on meanwhile. Until then the claim holds them all back. It returns the marks that are left.
+func (r *restore) giveIDs(ctx context.Context) (restoring.Marks, error) {
+	r.order.Follows = r.order.Run // so that no further claim revives a restore that has been given up
+	if err := r.giveDeclarations(ctx, declared.Facts{IDs: r.ids}); err != nil {
+		return nil, err
+	}
+	extents, _ := r.manifest.Extents()
+	r.owesIDs = false
+	r.order.Holds = r.holds(extents)
+	return r.step(ctx, restoring.Claim)
 }
 
 // copies are those that the restore writes and its survey then drops or disputes, from a time on.

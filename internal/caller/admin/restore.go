@@ -131,6 +131,8 @@ type restore struct {
 	skipsDirectory bool
 	// ids is what is declared, or will be once it has given the backup's declarations.
 	ids declared.IDs
+	// owesIDs says that it has yet to give them.
+	owesIDs bool
 	// marksAll says that ids are unique or that it restores readings with no feeder, which concerns every feeder.
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
@@ -155,7 +157,7 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.meetCluster(ctx); err != nil {
 		return err
 	}
-	if r.ids, err = r.idsAfterwards(ctx, setting.Get); err != nil {
+	if r.ids, r.owesIDs, err = r.idsAfterwards(ctx, setting.Get); err != nil {
 		return err
 	}
 	extents, _ := r.manifest.Extents()
@@ -256,6 +258,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if err == nil {
 		err = r.requirePlannedIDs(ctx)
 	}
+	if err == nil && r.owesIDs {
+		marks, err = r.giveIDs(ctx)
+	}
 	if err != nil {
 		return report, false, err
 	}
@@ -336,12 +341,12 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if _, err := r.step(ctx, restoring.Open); err != nil {
 		return BackupReport{}, err
 	}
-	// They say whether the backup's readings with no feeder are copies.
 	if r.takesSettings() {
-		if err := r.giveDeclarations(ctx); err != nil {
-			return BackupReport{}, err
+		saved, err := r.savedDeclarations()
+		if err == nil {
+			err = r.giveDeclarations(ctx, saved)
 		}
-		if err := r.client.SpreadIDs(ctx); err != nil {
+		if err != nil {
 			return BackupReport{}, err
 		}
 	}
