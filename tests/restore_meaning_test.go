@@ -1,17 +1,20 @@
 package tests
 
 import (
-	"errors"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/wire/transport"
 )
 
 func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
@@ -36,24 +39,13 @@ func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
 func TestARestoreNoticesIDsThatAreDeclaredJustBeforeItsMarks(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()
-	// A restore of the empty feeder reads this while it plans, so a pipe in its place holds it there.
-	index := backupFiles(t, dest, "*.index")[0]
-	stored, err := os.ReadFile(index)
-	check(t, errors.Join(err, os.Rename(index, index+".aside"), syscall.Mkfifo(index, 0o600)))
-	ended := make(chan error, 1)
-	go func() {
-		_, err := c.db.Restore(t.Context(), client.Storage{Path: dest}, client.RestoreOptions{VerifyOptions: client.VerifyOptions{Feeders: []client.FeederSpan{{}, {First: "1", Last: "3"}}}})
-		ended <- err
-	}()
-	var pipe *os.File
-	eventually(t, "the restore to read the index", func() (err error) {
-		pipe, err = os.OpenFile(index, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-		return err
+	declarer := remote.New(route.Config{Seeds: addrs(c.nodes)}, transport.NewPoolFor(transport.Security{}, addrs(c.nodes)), time.Minute)
+	defer declarer.Close()
+	// It has looked for marks before there were any.
+	lastStep := sync.OnceValue(func() error {
+		return setting.Set(t.Context(), declarer.Setting(remote.DeclarationsSetting), `{"ids":"unique"}`)
 	})
-	check(t, c.command("declare", "ids", "unique").is(0))
-	_, err = pipe.Write(stored)
-	check(t, errors.Join(err, os.Rename(index+".aside", index), pipe.Close()))
-	err = <-ended
+	_, err := c.db.Restore(admission.WhileWanted(t.Context(), lastStep), client.Storage{Path: dest}, client.RestoreOptions{})
 	check(t, expect(err != nil && strings.Contains(err.Error(), "since the restore began"), "it ends with %v", err))
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 	check(t, c.command("restore", dest).is(0))
