@@ -277,28 +277,19 @@ func TestARollingRestartLosesNoCountedTime(t *testing.T) {
 	})
 }
 
-func TestKnownBugARangeThatCannotStepAcknowledgesExpiredPoints(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, func(w *world) {
-		calm(w)
-		w.shape.clockRates, w.shape.tuning.Clocks = []float64{1}, usualClocks
-	}, func(w *world) error {
-		w.shape.think = 5 * time.Minute
-		w.runFor(time.Minute)
-		a := w.hireAdmin()
+func TestARangeThatCannotStepAcknowledgesNoExpiredPoint(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
 		w.complain(w.await(func(then func(error)) { a.retain(10*time.Second, then) }))
-		writeExpired := func() error {
+		for _, a.settingIsDown = range []bool{false, true} {
 			points, refused := w.spread(), w.counts["writes too old"]
 			for i := range points {
 				points[i].time = w.timeOfDay(w.now)
 			}
 			w.runFor(30 * time.Second)
 			if w.write(w.clients[0], points) == nil && w.counts["writes too old"] == refused {
-				return fmt.Errorf("%d points of three times the period's age are acknowledged", len(points))
+				w.failf("%d points of three times the period's age are acknowledged", len(points))
 			}
-			return nil
 		}
-		w.complain(writeExpired())
-		a.settingIsDown = true
-		return writeExpired()
-	}))
+		w.requireHeld(w.writeNow(), metersEach)
+	})
 }

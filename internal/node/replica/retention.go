@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -157,6 +160,21 @@ func (s *seat) unexpiredFrom() int64 {
 		return s.state.Erased.Retention.Horizon + int64(overdue-patience*late)
 	}
 	return 0
+}
+
+// hasOverduePoints reports whether a write would save points that only a stuck step has yet to refuse.
+func (s *seat) hasOverduePoints(w *Write) bool {
+	from := s.unexpiredFrom()
+	if from == 0 || !w.Readings || w.Kind != whereabouts.Points {
+		return false
+	}
+	for reader := batch.Batch(w.Batch).Reader(); reader.Next(); {
+		times, _ := reader.Points()
+		if at, _ := slices.BinarySearch(times, s.state.Erased.Retention.Horizon); at < len(times) && times[at] < from {
+			return true
+		}
+	}
+	return false
 }
 
 // expiryWait holds reads back for an overdue step.
