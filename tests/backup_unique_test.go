@@ -1,7 +1,9 @@
 package tests
 
 import (
+	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"meterline/client"
@@ -21,6 +23,14 @@ func TestABackupBesideCorrectionsGivesAUniqueReadingOneValue(t *testing.T) {
 	check(t, c.command("restore", dest).is(0))
 	values := c.values(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "1"}, {First: "9", Last: "9"}}})
 	check(t, expect(len(values) == 2 && slices.Min(values) == slices.Max(values), "the reading has the values %v", values))
+}
+
+func TestABackupBesideAChangeOfIDsHasTheLaterOnes(t *testing.T) {
+	c, dest := smallBackup(t)
+	declare := sync.OnceValue(func() error { return c.command("declare", "ids", "per-feeder").is(0) })
+	_, err := c.db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Progress: func(client.BackupProgress) { _ = declare() }})
+	check(t, errors.Join(err, declare()))
+	check(t, c.command("restore", dest, "--overwrite").is(0))
 }
 
 // beginSlowBackup first fills the feeders 2 to 8, so that 1 and 9 are read at different moments.

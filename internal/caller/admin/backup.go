@@ -137,6 +137,10 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
+	before, err := declarations{c.remote, ctx}.Get()
+	if err != nil {
+		return report, err
+	}
 	m, err := c.newManifest(ctx)
 	if err != nil {
 		return report, err
@@ -173,7 +177,12 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err == nil {
 		unified, err = c.giveOneValue(ctx, archive, m)
 	}
-	report.Moved += refiled + unified
+	if report.Moved += refiled + unified; err == nil {
+		err = c.requireSameIDs(ctx, before)
+	}
+	if errors.Is(err, errIDsChanged) {
+		return c.Backup(ctx, dest, options)
+	}
 	if m.Lineage = crew.lineage(); err == nil {
 		err = archive.Finish(ctx, m)
 	}

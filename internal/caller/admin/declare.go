@@ -128,6 +128,24 @@ func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]str
 	return err
 }
 
+var errIDsChanged = errors.New("the ids have changed")
+
+// requireSameIDs fails a backup whose points may have been written by other ids than those of a state.
+func (c *Client) requireSameIDs(ctx context.Context, before setting.State) error {
+	then, err := declared.Fold(before.History)
+	if err != nil {
+		return err
+	}
+	now, err := declarations{c.remote, ctx}.Get()
+	for n := min(len(before.History), len(now.History)); n <= len(now.History) && err == nil; n++ {
+		var facts declared.Facts
+		if facts, err = declared.Fold(now.History[:n]); err == nil && facts.IDs != then.IDs {
+			return errIDsChanged
+		}
+	}
+	return err
+}
+
 // giveDeclarations gives the cluster those of the backup that no admin has given it, and has every range go by them.
 func (r *restore) giveDeclarations(ctx context.Context, saved declared.Facts) (err error) {
 	if saved.IDs != declared.IDsUndeclared {
