@@ -92,7 +92,7 @@ func (c *copier) revisePiece(old piece, bounds keys.Selection, change amendment,
 		series := string(r.series)
 		name, _ := keys.ParseSeries(series) // the reader has checked it
 		for i, at := range r.Times {
-			stays := false
+			var stays bool
 			if r.Values[i], stays = change.revise(name, at, r.Values[i]); !stays {
 				continue
 			}
