@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/lab/testport"
@@ -58,6 +59,9 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	}
 	f.Cluster = routetest.New(1, f.addrs)
 	f.handle(f.honest)
+	if security.Member == nil {
+		security.Member = routetest.Member(format.Latest)
+	}
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{
 			Security: security,

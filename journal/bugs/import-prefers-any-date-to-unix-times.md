@@ -9,6 +9,9 @@
 **Fix.** A weekday must stand apart, before a date that has separators. Such Unix times must now agree with the chosen column, or `import` asks for `--time-column`.
 A register of Wh has the same numbers, so it does not ask if their column is named as one, or if only the chosen column is plainly named as the time.
 
+**Again.** A model that read this fix found that `registered_at` and `value_at` passed for registers, so `installed` was still taken. A name that ends in "at" now always counts as a time's, and a participle names no register.
+One that names both, as `energy_time` does, counts unless the chosen column is plainly named as the time. Those cases failed before.
+
 **Cost.** A file with vague names for both its dates and a register of ten digits needs the flag.
 
 **Test.** `TestOtherDatesAreNotPreferredToUnixTimes`.

@@ -14,9 +14,9 @@ Buckets that have only silent meters are dropped once all meters are added, so a
 
 **Cost.** Outages are estimated until an interval is declared. So is a feeder that a meter has just left, unless the new one is added up with it.
 A series whose silence began before the margins is read to the horizon, and in a total of several feeders it needs the directory. A silence's first and last buckets count towards the limit of rows. At first [all did](silent-buckets-refused-a-small-total.md).
-A keeper of version 4 does not mark them, and a client of version 4 shows the empty ones, with a `sum` of 0.
+Keepers mark them [only from version 5 on](earlier-clients-got-silent-buckets.md).
 
 **Changed tests.** `TestAMeterThatGoesDarkCausesADip`, `TestARealHouseholdTotalsRightly` and `TestBrowserNamesWhatItShows` required an outage's dip to be measured, and now require the mark.
-`TestATotalFetchesNoEarlierDaysOfFastMeters` allows reads of the directory. The sample of `TestVersion4` declares its interval, and `TestTheEstimatorIsFrozen` drops the silent buckets. Both keep their sums.
+`TestATotalFetchesNoEarlierDaysOfFastMeters` allows reads of the directory. `TestTheEstimatorIsFrozen` drops the silent buckets, and keeps its sums.
 
 **Test.** `TestAQuietMeterIsEstimatedWhileItsReadingMightHold`.

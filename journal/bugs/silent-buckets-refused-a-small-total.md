@@ -7,10 +7,9 @@
 **Cause.** Each bucket of a silence had a load, which counted as a row until all meters had been added.
 
 **Fix.** Only a silence's first and last buckets have loads, which count the silences that begin and end there. `Spec.Finish` marks the rows between.
-In a frame the counts follow as a load that adds nothing, so clients of version 4 still read it.
 
 **Rejected.** Not counting silent buckets would leave a total's memory and frames unbounded.
 
-**Cost.** Each silence still counts as up to two rows. A client of version 4 gets the mark only in those.
+**Cost.** Each silence still counts as up to two rows.
 
 **Test.** `TestSilentBucketsDoNotCountAsRowsOfATotal`.

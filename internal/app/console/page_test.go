@@ -33,7 +33,7 @@ func TestBrowserNamesWhatItShows(t *testing.T) {
 		b.see("#presets [aria-pressed=true]", "90d")
 	})
 	b.run("a total that overflows", func(b tab) {
-		s.save(b.t, steady("vast", 1, 30, 31, time.Minute, 1e299))
+		s.save(b.t, steady("vast", 2, 30, 60, time.Minute, 1.7e308))
 		b.look("feeder=vast", "00:00", "12:00")
 		b.see("#figures", "Highest total")
 		if figures := b.text("#figures"); strings.Contains(figures, "NaN") || strings.Contains(figures, "Inf") {

@@ -304,7 +304,7 @@ func (l *leg) call(at place) {
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, &protocol.ScanRequest{
-		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
+		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span).WithExtras(l.env.router), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere, Unchecked: l.unchecked,
 		ChangesSince: l.env.inquiry.since(l.selection.Span.Start), AheadOf: l.env.aheadOf,
 	})

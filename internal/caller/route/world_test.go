@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/batch"
@@ -77,6 +78,7 @@ func (w *world) restartClient(config route.Config) {
 	if config.Seeds == nil {
 		config.Seeds = w.addrs[:2]
 	}
+	config.Cluster = format.V5{}
 	w.router = route.New(config)
 }
 

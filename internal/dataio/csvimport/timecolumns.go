@@ -146,13 +146,22 @@ func (l *layout) chooseTimeColumns(o *Options) (others []int, err error) {
 
 var readingName = regexp.MustCompile(`(?i)wh([^a-z]|$)|var?h|energy|register|counter|total|value`)
 
+// participle says when something was done, and names no reading.
+var participle = regexp.MustCompile(`(?i)(register|counter|totall?|valu)ed`)
+
 // rivals reports whether a column whose numbers could be Unix times may be the time, rather than the chosen one.
 // A register of Wh has such numbers too, so it goes by their names.
 func rivals(numbers, chosen string) bool {
-	if slices.ContainsFunc(wordsOf(numbers), func(word string) bool { return word == "at" || slices.Contains(timeNames, word) }) {
-		return !readingName.MatchString(numbers)
+	words := wordsOf(numbers)
+	vague := chosen != "" && !isTimeName(chosen)
+	reading := readingName.MatchString(participle.ReplaceAllString(numbers, ""))
+	switch {
+	case len(words) > 0 && words[len(words)-1] == "at":
+		return true
+	case slices.ContainsFunc(words, func(word string) bool { return word == "at" || slices.Contains(timeNames, word) }):
+		return vague || !reading
 	}
-	return chosen != "" && !isTimeName(chosen) && !isNumber(numbers) && !readingName.MatchString(numbers)
+	return vague && !reading && !isNumber(numbers)
 }
 
 func (l *layout) findClockColumn(o *Options) error {

@@ -245,10 +245,10 @@ func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n i
 	}
 	share := g.of(b)
 	for since, area := t, 0.0; ; n++ {
-		for to := b.to; n < len(values) && next[n] < to && usual.has(next[n]-t); n++ {
+		for to := b.to; n < len(values) && next[n] < to && usual.has(next[n]-t) && math.Abs(values[n]) < vastValue; n++ {
 			area, t = area+values[n]*float64(next[n]-t), next[n]
 		}
-		goesOn := n < len(values) && usual.has(next[n]-t) && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
+		goesOn := n < len(values) && usual.has(next[n]-t) && math.Abs(values[n]) < vastValue && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
 		if goesOn {
 			area, t = area+values[n]*float64(b.end-t), b.end
 		}

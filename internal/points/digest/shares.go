@@ -16,6 +16,8 @@ type Share struct {
 	// Area is the sum of each value times the nanoseconds for which it held, and Covered is those nanoseconds.
 	// In an increase, Area is the growth.
 	Area, Covered float64
+	// vast takes the place of Area for values of vastValue or more, in units of vastUnit.
+	vast float64
 	// Length is the nanoseconds of the bucket that lie in the window, and have passed.
 	Length float64
 	// guessed is the nanoseconds of Covered whose growth is only a share of a long step's.
@@ -31,6 +33,25 @@ type Share struct {
 	silences  silences
 }
 
+// No lesser value than vastValue overflows when it is multiplied by a time, and no value does in units of vastUnit.
+const vastValue, vastUnit = 0x1p896, 0x1p128
+
+func (s *Share) addHeld(value, nanoseconds float64) {
+	if s.Covered += nanoseconds; math.Abs(value) < vastValue {
+		s.Area += value * nanoseconds
+	} else {
+		s.vast += value / vastUnit * nanoseconds
+	}
+}
+
+func (s *Share) areaOver(nanoseconds float64) float64 {
+	if s.vast == 0 {
+		return s.Area / nanoseconds
+	}
+	// A mean of finite values is finite, however it rounds.
+	return max(min(s.Area/nanoseconds+s.vast/nanoseconds*vastUnit, math.MaxFloat64), -math.MaxFloat64)
+}
+
 // counts reports whether the series is in its bucket's count.
 func (s *Share) counts() bool { return s.Reported && !s.Doubtful && s.guessed <= s.Covered*3/4 }
 
@@ -40,6 +61,8 @@ type bucket struct{ start, end, from, to int64 }
 // shares spreads one series' readings over buckets, in time order.
 type shares struct {
 	spec *Spec
+	// noExtras says that the shares are for an asker who has not set Spec.Extras.
+	noExtras bool
 	// list stops growing once it is past MaxRows.
 	list []Share
 	// known is consecutive buckets, which the next series is likely to need too. The one last used is known[at].
@@ -104,15 +127,13 @@ func (s *shares) add(time int64, value float64, h hold) {
 		b := s.bucketOf(t)
 		if held := float64(min(end, b.to) - t); held > 0 {
 			share := s.of(b)
-			share.Area, share.Covered = share.Area+value*held, share.Covered+held
+			share.addHeld(value, held)
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.doubtful
 			share.Estimated = share.Estimated || min(end, b.to) > h.guessedFrom(time)
 		}
 		if min(marked, b.end) > w.Now {
 			share := s.of(b)
-			if share.Estimated = true; share.Covered == 0 {
-				share.Area = 0 // in place of any onlySilence
-			}
+			share.Estimated, share.silences.only = true, 0
 		}
 		t = b.end
 	}
@@ -164,8 +185,9 @@ func (s *shares) join(later []Share) {
 	if n := len(s.list); n > 0 && len(later) > 0 && s.list[n-1].Start == later[0].Start {
 		last, next := &s.list[n-1], &later[0]
 		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
-		last.Estimated = last.Estimated || next.Estimated
+		last.vast, last.Estimated = last.vast+next.vast, last.Estimated || next.Estimated
 		last.silences.add(next.silences)
+		last.silences.only /= 2 // both parts are of one meter
 		later = later[1:]
 	}
 	s.list = append(s.list, later...)

@@ -1,22 +1,21 @@
 package digest
 
-import (
-	"math"
-	"slices"
-
-	"meterline/internal/points/keys"
-)
+import "meterline/internal/points/keys"
 
 // With no declared interval, it is a guess that a silent meter draws nothing, since it may report only on a change.
 // So it is estimated for as long as any interval would have let its reading hold, unless it has turned out to be gone.
 
-// onlySilence is the area and sum of a bucket that has nothing else. It is the one zero that any other, added to it, replaces.
-var onlySilence = math.Copysign(0, -1)
+// silences counts those that touch a bucket with one of their ends. The buckets between have no shares, so they take up no rows.
+type silences struct {
+	// begun and ended are of those that span several buckets.
+	begun, ended uint32
+	// only counts the meters whose share has nothing else.
+	only uint32
+}
 
-// silences counts those of several buckets that begin and that end in one. The buckets between have no shares, so they take up no rows.
-type silences struct{ begun, ended uint32 }
-
-func (s *silences) add(other silences) { s.begun, s.ended = s.begun+other.begun, s.ended+other.ended }
+func (s *silences) add(other silences) {
+	s.begun, s.ended, s.only = s.begun+other.begun, s.ended+other.ended, s.only+other.only
+}
 
 // silentUntil returns when that ends for a reading, given the time of its meter's next, or keys.MaxTime.
 func (w *Window) silentUntil(time, next int64) int64 {
@@ -35,7 +34,7 @@ func nextAfter(times []int64, i int) int64 {
 
 // markSilence follows add.
 func (s *shares) markSilence(rule *Rule, time int64, h hold, next int64) {
-	if rule.Interval != 0 || h.end >= next {
+	if s.noExtras || rule.Interval != 0 || h.end >= next {
 		return
 	}
 	w := &s.spec.Window
@@ -52,7 +51,7 @@ func (s *shares) markSilence(rule *Rule, time int64, h hold, next int64) {
 func (s *shares) silentAt(t int64) *Share {
 	share := s.of(s.bucketOf(t))
 	if share.Covered == 0 && !share.Estimated {
-		share.Area = onlySilence
+		share.silences.only = 1
 	}
 	share.Estimated = true
 	return share
@@ -86,18 +85,16 @@ func (s *Spec) Finish(loads []Load, presentInDoubt bool) []Load {
 	if w.Now < w.To {
 		present, _ = s.Buckets.Around(before(w.Now, 1))
 	}
-	silent := 0
-	for i := range loads {
-		l := &loads[i]
-		silent -= int(l.silences.ended)
-		l.Estimated += silent
-		silent, l.silences = silent+int(l.silences.begun), silences{}
-	}
-	loads = slices.DeleteFunc(loads, func(l Load) bool { return l.Held == 0 && math.Signbit(l.Sum) })
-	for i := range loads {
-		if l := &loads[i]; presentInDoubt && l.Start == present {
-			l.Estimated = max(l.Estimated, l.Count)
+	silent, kept := 0, loads[:0]
+	for _, l := range loads {
+		here := l.silences
+		if silent -= int(here.ended); l.Held > 0 || l.Estimated > int(here.only) {
+			if l.Estimated, l.silences = l.Estimated+silent, (silences{}); presentInDoubt && l.Start == present {
+				l.Estimated = max(l.Estimated, l.Count)
+			}
+			kept = append(kept, l)
 		}
+		silent += int(here.begun)
 	}
-	return loads
+	return kept
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -106,6 +107,21 @@ type Spec struct {
 	Exchanges Exchanges
 	// Probes ascend, and each lies within one series.
 	Probes []keys.Span
+	// Extras says that the asker understands what version 5 has added to frames: silences, vast areas, and word of an overflow in Steps.
+	Extras format.Field[format.V5, Understood]
+}
+
+// Understood is the value of a format.Field that need only be set.
+type Understood bool
+
+// WithExtras returns the spec with its Extras set, if its frames can have any and all keepers know of them.
+func (s *Spec) WithExtras(cluster format.Speaker) *Spec {
+	if s == nil || s.Steps == nil && (s.Kind != Totals || s.Increase) {
+		return s
+	}
+	with := *s
+	_ = with.Extras.Set(cluster, true) // until then, the answers are those of version 4
+	return &with
 }
 
 // Steps is the rest of a plan, which keepers take as far as one frame allows. Package plan makes and reads it.

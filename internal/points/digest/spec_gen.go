@@ -3,6 +3,7 @@
 package digest
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 
@@ -817,7 +818,182 @@ func (z Shift) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Steps) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Plan)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Shared.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shared.Keys)))
+	for za0001 := range z.Shared.Keys {
+		o = msgp.AppendString(o, z.Shared.Keys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Steps) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Plan")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Plan == nil || uint32(cap(z.Plan)) < zb0002 {
+		z.Plan = make([]byte, zb0002)
+	} else {
+		z.Plan = z.Plan[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Plan, bts[:zb0002])
+	bts = bts[zb0002:]
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Shared.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared", "All")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shared", "Keys")
+		return
+	}
+	if zb0004 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Shared.Keys) >= int(zb0004) {
+		z.Shared.Keys = (z.Shared.Keys)[:zb0004]
+	} else {
+		z.Shared.Keys = make([]string, zb0004)
+	}
+	for za0001 := range z.Shared.Keys {
+		z.Shared.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared", "Keys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Steps) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Plan) + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Shared.Keys {
+		s += msgp.StringPrefixSize + len(z.Shared.Keys[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Understood) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBool(o, bool(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Understood) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 bool
+		zb0001, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Understood(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Understood) Msgsize() (s int) {
+	s = msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
+	o = msgp.AppendInt64(o, z.Now)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.From, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.To, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	z.Now, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Window) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 18
 	o = append(o, 0xdc, 0x0, 0x12)
@@ -903,7 +1079,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1186,7 +1362,7 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Spec) Msgsize() (s int) {
+func (z *plainSpec) Msgsize() (s int) {
 	s = 3 + msgp.Uint8Size + z.Buckets.Msgsize()
 	if z.Steps == nil {
 		s += msgp.NilSize
@@ -1224,149 +1400,25 @@ func (z *Spec) Msgsize() (s int) {
 	return
 }
 
+type plainSpec Spec
+
 // MarshalMsg implements msgp.Marshaler
-func (z *Steps) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, z.Plan)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBool(o, z.Shared.All)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shared.Keys)))
-	for za0001 := range z.Shared.Keys {
-		o = msgp.AppendString(o, z.Shared.Keys[za0001])
+func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Extras.IsZero() {
+		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Steps) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Spec
+	z.Extras = unset.Extras
+	if !format.IsExtended(b) {
+		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Plan")
-		return
-	}
-	if zb0002 > z3dbb57c7limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Plan == nil || uint32(cap(z.Plan)) < zb0002 {
-		z.Plan = make([]byte, zb0002)
-	} else {
-		z.Plan = z.Plan[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Plan, bts[:zb0002])
-	bts = bts[zb0002:]
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shared")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.Shared.All, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shared", "All")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shared", "Keys")
-		return
-	}
-	if zb0004 > z3dbb57c7limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Shared.Keys) >= int(zb0004) {
-		z.Shared.Keys = (z.Shared.Keys)[:zb0004]
-	} else {
-		z.Shared.Keys = make([]string, zb0004)
-	}
-	for za0001 := range z.Shared.Keys {
-		z.Shared.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shared", "Keys", za0001)
-			return
-		}
-	}
-	o = bts
-	return
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Steps) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Plan) + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Shared.Keys {
-		s += msgp.StringPrefixSize + len(z.Shared.Keys[za0001])
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendInt64(o, z.To)
-	o = msgp.AppendInt64(o, z.Now)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.To, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	z.Now, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Now")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Window) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
+func (z *Spec) Msgsize() int { return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras)) }

@@ -48,9 +48,9 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		}
 		l, figure, sum, held := &c.loads[at], s.Area, s.Area, 1.0
 		if !spec.Increase {
-			figure /= s.Covered
+			figure = s.areaOver(s.Covered)
 			if sum = figure; s.Covered != s.Length {
-				sum, held = s.Area/s.Length, s.Covered/s.Length
+				sum, held = s.areaOver(s.Length), s.Covered/s.Length
 			}
 		}
 		if s.counts() {
@@ -121,7 +121,7 @@ func (t *Total) find(c *channelTotal, start int64) int {
 		}
 		c.index[start] = n
 	}
-	c.loads, t.rows = append(c.loads, Load{Start: start, Sum: onlySilence, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
+	c.loads, t.rows = append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
 	return n
 }
 

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"bytes"
+	"slices"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -48,7 +49,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		t.total.AddShares(g.spec, channel, g.Finish())
 	} else {
 		part := g.part()
-		t.payload = appendPart(t.payload[:0], &part)
+		t.payload = appendPart(t.payload[:0], &part, !g.noExtras)
 		body = appendPayloadRecord(body, series, t.payload)
 	}
 	t.overflowed = t.overflowed || max(len(g.list), t.total.Len()) > MaxRows
@@ -61,7 +62,10 @@ func (t *totaler) sendLoads(body []byte) []byte {
 			t.stepper.AddLoads(t.key[1:], total.Loads)
 			continue
 		}
-		t.payload = appendLoads(t.payload[:0], total.Loads)
+		silent := slices.ContainsFunc(total.Loads, func(l Load) bool { return l.silences != silences{} })
+		if t.payload = appendLoads(t.payload[:0], total.Loads, silent); silent {
+			t.key = slices.Insert(t.key, 1, silencesTag)
+		}
 		body = appendPayloadRecord(body, t.key, t.payload)
 	}
 	return body

@@ -15,13 +15,15 @@ import (
 const (
 	shareWords, pointWords, clipWords = 5, 2, 2
 	// The bits of a share's second word.
-	reportedBit, estimatedBit, beginsSilenceBit, endsSilenceBit = 1, 2, 4, 8
+	reportedBit, estimatedBit = 1, 2
+	// These are among Spec.Extras.
+	beginsSilenceBit, endsSilenceBit, onlySilenceBit, vastBit = 4, 8, 16, 32
 	// These bits of a load's flags say that a figure is left out. Its least and greatest are then its sum, and as many held as are counted.
 	oneFigureBit, allHeldBit, loadFlagBits = 1, 2, 2
-	// countTag is the upper half of a NaN whose lower half is a count.
-	countTag = 0x7ffc0000
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
+	// silencesTag comes between those two if each load is followed by its silences, which are among Spec.Extras.
+	silencesTag = 0xfe
 )
 
 // overflowKey is the key of the only record in a frame whose total would be more than MaxRows.
@@ -42,20 +44,9 @@ type words []byte
 func (w words) integer(i int) int64 { return int64(binary.LittleEndian.Uint64(w[8*i:])) }
 func (w words) float(i int) float64 { return math.Float64frombits(uint64(w.integer(i))) }
 
-// asLoad is how silences follow their load in a frame. To a client of version 4 it is more of the same bucket, and adds nothing.
-func (s silences) asLoad(start int64) Load {
-	nan := func(count uint32) float64 { return math.Float64frombits(countTag<<32 | uint64(count)) }
-	return Load{Start: start, Sum: onlySilence, Min: nan(s.begun), Max: nan(s.ended)}
-}
-
-func (l *Load) asSilences() (s silences, ok bool) {
-	begun, ended := math.Float64bits(l.Min), math.Float64bits(l.Max)
-	return silences{uint32(begun), uint32(ended)}, begun>>32 == countTag
-}
-
-func appendLoads(dst []byte, loads []Load) []byte {
+func appendLoads(dst []byte, loads []Load, withSilences bool) []byte {
 	var last, step int64
-	put := func(l Load) {
+	for _, l := range loads {
 		sum := math.Float64bits(l.Sum)
 		oneFigure, allHeld := math.Float64bits(l.Min) == sum && math.Float64bits(l.Max) == sum, l.Held == float64(l.Count)
 		dst, last, step = binary.AppendVarint(dst, l.Start-last-step), l.Start, l.Start-last
@@ -67,17 +58,17 @@ func appendLoads(dst []byte, loads []Load) []byte {
 		if !allHeld {
 			dst = appendWords(dst, nil, l.Held)
 		}
-	}
-	for _, l := range loads {
-		if put(l); l.silences != (silences{}) {
-			put(l.silences.asLoad(l.Start))
+		if withSilences {
+			for _, n := range [...]uint32{l.silences.begun, l.silences.ended, l.silences.only} {
+				dst = binary.AppendUvarint(dst, uint64(n))
+			}
 		}
 	}
 	return dst
 }
 
 // eachLoad reports whether a payload is sound.
-func eachLoad(rest []byte, take func(Load)) (sound bool) {
+func eachLoad(rest []byte, withSilences bool, take func(Load)) (sound bool) {
 	sound = true
 	number := func() uint64 {
 		n, width := binary.Uvarint(rest)
@@ -101,6 +92,9 @@ func eachLoad(rest []byte, take func(Load)) (sound bool) {
 		if flags&allHeldBit == 0 {
 			l.Held = figure()
 		}
+		if withSilences {
+			l.silences = silences{uint32(number()), uint32(number()), uint32(number())}
+		}
 		take(l)
 	}
 	return sound
@@ -108,17 +102,11 @@ func eachLoad(rest []byte, take func(Load)) (sound bool) {
 
 // AppendLoads appends those of the current record, which must be a channel's totals.
 func (r *Reader) AppendLoads(dst []Load) []Load {
-	eachLoad(r.payload, func(l Load) {
-		if s, ok := l.asSilences(); ok && len(dst) > 0 {
-			dst[len(dst)-1].silences = s
-		} else {
-			dst = append(dst, l)
-		}
-	})
+	eachLoad(r.payload, r.hasSilences(), func(l Load) { dst = append(dst, l) })
 	return dst
 }
 
-func appendPart(dst []byte, p *Part) []byte {
+func appendPart(dst []byte, p *Part, withExtras bool) []byte {
 	for _, points := range []run.Points{p.Head, p.Tail} {
 		dst = appendWords(binary.AppendUvarint(dst, uint64(len(points.Times))), points.Times, points.Values...)
 	}
@@ -127,16 +115,25 @@ func appendPart(dst []byte, p *Part) []byte {
 		dst = append(appendWords(dst, []int64{b.from, b.to}), b.Block...)
 	}
 	for _, s := range p.Shares {
-		bits := int64(oneIf(s.silences.begun > 0)*beginsSilenceBit | oneIf(s.silences.ended > 0)*endsSilenceBit)
-		if s.Reported {
-			bits |= reportedBit
+		bits := oneIf(s.Reported)*reportedBit | oneIf(s.Estimated)*estimatedBit |
+			oneIf(s.silences.begun > 0)*beginsSilenceBit | oneIf(s.silences.ended > 0)*endsSilenceBit | oneIf(s.silences.only > 0)*onlySilenceBit
+		area := s.Area + s.vast*vastUnit
+		if withExtras && s.vast != 0 {
+			bits, area = bits|vastBit, s.Area/vastUnit+s.vast
 		}
-		if s.Estimated {
-			bits |= estimatedBit
-		}
-		dst = appendWords(dst, []int64{s.Start, bits}, s.Area, s.Covered, s.Length)
+		dst = appendWords(dst, []int64{s.Start, int64(bits)}, area, s.Covered, s.Length)
 	}
 	return dst
+}
+
+func (w words) share() Share {
+	has := func(bit int64) bool { return w.integer(1)&bit != 0 }
+	count := func(bit int64) uint32 { return uint32(oneIf(has(bit))) }
+	s := Share{Start: w.integer(0), Reported: has(reportedBit), Estimated: has(estimatedBit), Area: w.float(2), Covered: w.float(3), Length: w.float(4)}
+	if s.silences = (silences{count(beginsSilenceBit), count(endsSilenceBit), count(onlySilenceBit)}); has(vastBit) {
+		s.Area, s.vast = 0, s.Area
+	}
+	return s
 }
 
 // ReadPart sets p to the current record, which must be of a series in a total. It reports whether that is sound.
@@ -156,9 +153,7 @@ func (r *Reader) ReadPart(p *Part) bool {
 	rest, ok := p.readBlocks(rest)
 	p.Shares = p.Shares[:0]
 	for w := words(rest); len(w) >= 8*shareWords; w = w[8*shareWords:] {
-		bits := w.integer(1)
-		silent := silences{uint32(oneIf(bits&beginsSilenceBit != 0)), uint32(oneIf(bits&endsSilenceBit != 0))}
-		p.Shares = append(p.Shares, Share{Start: w.integer(0), silences: silent, Reported: bits&reportedBit != 0, Estimated: bits&estimatedBit != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
+		p.Shares = append(p.Shares, w.share())
 	}
 	return ok && len(rest)%(8*shareWords) == 0 && ascends(p.Shares, func(s Share) int64 { return s.Start })
 }
@@ -188,9 +183,16 @@ func ascends[T any](list []T, time func(T) int64) bool {
 	return true
 }
 
+func (r *Reader) hasSilences() bool { return bytes.HasPrefix(r.key, []byte{totalTag, silencesTag}) }
+
+func (r *Reader) totalKey() (series []byte, ok bool) {
+	series, ok = bytes.CutPrefix(r.key, []byte{totalTag})
+	return series[oneIf(r.hasSilences()):], ok
+}
+
 // Total returns the names of a total, if the current record holds its loads and not a series.
 func (r *Reader) Total() (name keys.Series, ok bool) {
-	key, ok := bytes.CutPrefix(r.key, []byte{totalTag})
+	key, ok := r.totalKey()
 	if ok {
 		name, _ = keys.ParseSeries(key) // checked with its frame
 	}
@@ -202,8 +204,8 @@ func (r *Reader) Overflowed() bool { return slices.Equal(r.key, overflowKey) }
 
 // soundInTotal checks the current record of a total.
 func (r *Reader) soundInTotal(covered keys.Span) bool {
-	if key, total := bytes.CutPrefix(r.key, []byte{totalTag}); total {
-		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && eachLoad(r.payload, func(Load) {})
+	if key, total := r.totalKey(); total {
+		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && eachLoad(r.payload, r.hasSilences(), func(Load) {})
 	}
 	return len(r.rows) == 0 && r.within(covered) && r.ReadPart(new(Part))
 }

@@ -16,7 +16,7 @@ import (
 
 // sampleBody is a total of two meters, the second of which goes on in the next frame.
 func sampleBody(t testing.TB) []byte {
-	b := NewBuilder(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window: Window{0, 1e12, 1e12}, Rules: []Rule{{Channel: "w", Interval: 1e9}}}, keys.All(keys.Everything))
+	b := NewBuilder(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window: Window{0, 1e12, 1e12}}, keys.All(keys.Everything))
 	defer b.Close()
 	b.Begin(keys.Everything.Start)
 	var series []byte
@@ -173,11 +173,17 @@ func TestLoadsComeBackBitForBit(t *testing.T) {
 		{Start: -5, Count: 300, Estimated: 200, Min: math.Copysign(0, -1), Held: 299.5},
 		{Start: keys.MaxTime - 1, Min: math.Inf(1), Max: math.Inf(-1), Sum: math.NaN()},
 	}
-	r := Reader{payload: appendLoads(nil, loads)}
+	silent := slices.Clone(loads)
+	silent[1].silences = silences{1, 300, math.MaxUint32}
+	r := Reader{key: []byte{totalTag, silencesTag}, payload: appendLoads(nil, silent, true)}
+	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(silent) {
+		t.Errorf("with silences, got %v", got)
+	}
+	r = Reader{payload: appendLoads(nil, loads, false)}
 	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(loads) {
 		t.Errorf("got %v", got)
 	}
-	if eachLoad(r.payload[:len(r.payload)-1], func(Load) {}) {
+	if eachLoad(r.payload[:len(r.payload)-1], false, func(Load) {}) {
 		t.Error("a cut load was accepted")
 	}
 }
