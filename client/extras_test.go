@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -16,6 +18,21 @@ import (
 
 // At version 4, a scan may come from the earlier program, or go to it.
 func TestNoExtrasAreAskedForOrSentAtVersion4(t *testing.T) {
+	if rows, err := silenceAndOverflowAtVersion4(t); len(rows) != 2 || rows[0].Estimated != 0 || err != nil {
+		t.Errorf("a keeper has told of a silence or an overflow: %+v, %v", rows, err)
+	}
+}
+
+func TestKnownBugAtVersion4KeepersTellOfNoSilenceOrOverflow(t *testing.T) {
+	var symptom error
+	if rows, err := silenceAndOverflowAtVersion4(t); rows[0].Estimated == 0 && err == nil {
+		symptom = fmt.Errorf("the overflow is no error, and the silence begins in %+v", rows[0])
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// silenceAndOverflowAtVersion4 returns the total of a meter that pauses for hours, and the error of the sum of its squares.
+func silenceAndOverflowAtVersion4(t *testing.T) ([]routetest.Summary, error) {
 	f := newFake(t, 5, transport.Security{Member: routetest.Member(format.Earliest)})
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; spec != nil && !spec.Extras.IsZero() {
@@ -29,13 +46,9 @@ func TestNoExtrasAreAskedForOrSentAtVersion4(t *testing.T) {
 	}
 	c := f.client(t, client.Config{})
 	rows := totalRows(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, Every: time.Hour, Total: true})
-	if len(rows) != 2 || rows[0].Estimated != 0 {
-		t.Errorf("a keeper has told of a silence: %+v", rows)
-	}
 	squares := plan.Measure{Op: plan.Sum, Of: plan.Figure(0).Times(plan.Figure(0))}
-	if _, _, err := runPlan(t, c, &plan.Plan{Select: everything(), Strict: true, Groups: []plan.Group{{Measures: []plan.Measure{squares}}}}); err != nil {
-		t.Errorf("a keeper has told of an overflow: %v", err)
-	}
+	_, _, err := runPlan(t, c, &plan.Plan{Select: everything(), Strict: true, Groups: []plan.Group{{Measures: []plan.Measure{squares}}}})
+	return rows, err
 }
 
 func TestATotalTakesLoadsOfEverySize(t *testing.T) {

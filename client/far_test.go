@@ -81,7 +81,11 @@ func (f *fake) loadMixedMeter(r *rand.Rand, meter, channel string, from, to time
 
 func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 	const meters, days = 6, 30
-	for seed := range *totalSeeds {
+	onceFailed := []uint64{19, 20, 76, 159}
+	for seed := range max(*totalSeeds, slices.Max(onceFailed)+1) {
+		if seed >= *totalSeeds && !slices.Contains(onceFailed, seed) {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
 			r := rand.New(rand.NewPCG(seed, 0))

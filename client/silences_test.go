@@ -100,6 +100,7 @@ func TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer(t *testing.T) {
 		"all agree":                     {0, 0, all, 0},
 		"one of five is fast":           {4, time.Hour, all, 0},
 		"the nodes are behind the user": {0, -30 * time.Minute, all, 1},
+		"three and the user are slow":   {3, time.Hour, all, 1},
 		"two of three are slow":         {2, time.Hour, three, 1},
 	} {
 		if row := openTotal(t, c.first, c.lead, c.tells); row.Estimated != c.estimated {
@@ -110,8 +111,8 @@ func TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer(t *testing.T) {
 
 func TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked(t *testing.T) {
 	var symptom error
-	if row := openTotal(t, 3, time.Hour, func(int) bool { return true }); row.Estimated == 0 {
-		symptom = fmt.Errorf("two nodes know that another hour has passed, and the total is %+v", row)
+	if row := openTotal(t, 4, time.Hour, func(int) bool { return true }); row.Estimated == 0 {
+		symptom = fmt.Errorf("one node knows that another hour has passed, and the total is %+v", row)
 	}
 	knownbug.Shows(t, symptom)
 }

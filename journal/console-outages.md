@@ -9,7 +9,7 @@ before it called the readings stopped. Five meters that had moved away drew a wa
 | A new column for the time that meters held | Exact also where all read 0, but it changes every format for one page. |
 | **Take that time from `sum / mean`** | Chosen. It is in every total already, and any outage lowers it. The other two were argued, not built. |
 
-Up to six uneven buckets, and [those with new meters](bugs/console-misses-short-outages.md), are fetched again in 400 parts, twice over, so that the warning has the same count and about the same time at every zoom. Where the mean is 0 the quotient says nothing, and that stretch is fetched in 5,000 parts.
+Up to six uneven buckets, and [those with new meters](bugs/console-misses-short-outages.md), are fetched again in 400 parts, twice over, so that the warning has the same count and about the same time at every zoom. Where the mean is 0 the quotient says nothing, so the row has that time as `held`.
 
 The threshold of 80% is gone, since it called three dark meters of 20 healthy. The price is that a meter which is retired for good keeps its feeder's warning on, until its readings are deleted or expire.
 

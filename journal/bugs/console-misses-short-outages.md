@@ -8,6 +8,6 @@
 
 **Fix.** Every step that gains meters, and seems to lose none, is fetched again. That costs a few requests for each such step, six at a time.
 
-**Still open** for meters that all read 0. Finer steps only move the limit, as a count misses what lies within one. It needs a total to give the time that its meters held, which is a new column in every format, and was not tried.
+For meters that all read 0, finer steps only moved the limit. A total's rows in JSON now have `held` wherever `sum / mean` does not give it, and the console's extra request for such times is gone. Other rows and formats are unchanged.
 
-**Tests.** `TestBrowserShowsAnOutageAtEveryZoom` and `TestKnownBugAShortOutageAmongZerosDoesNotShow`.
+**Tests.** `TestBrowserShowsAnOutageAtEveryZoom`, and `TestBrowserShowsAShortOutageAmongZeros`, whose wide window showed nothing before. Both run in Chromium.

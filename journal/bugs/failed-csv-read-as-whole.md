@@ -10,7 +10,10 @@
 
 **Tried.** A wide row alone, and the quotes without the CR. Polars took the first in a column of text. DuckDB took both in a file of few, long rows, as it then guesses another format.
 A byte that is not UTF-8 in each cell failed them all, but also programs that only decode the file to show its last line.
-No ending that was tried fails Polars' lazy count of rows, which parses no cell.
+
+**Still open.** Polars' lazy count of rows parses no cell, and nothing that is appended fails it. Polars 1.44.2 took all of 7,884 endings: every string of up to four of quote, comma, CR, LF, NUL, 0xff, `#`, a letter and a byte-order mark,
+open quotes of up to 16 MiB, a million commas, and 500 random ones. The bytes before the ending are a whole answer's, and have been sent. So only holding back every answer could fix it, and answers have no limit of size.
+`TestKnownBugPolarsCountsTheRowsOfAFailedCSV`.
 
 **Test.** `TestUsersProgramsRejectAFailedCSV`.
 

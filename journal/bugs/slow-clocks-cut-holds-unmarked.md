@@ -6,10 +6,10 @@
 
 **Cause.** The present is the median of the clocks. Only a later reading marked it as doubtful.
 
-**Fix.** The bucket that it cuts is also estimated if the asker's clock, or the third slowest node's, is over 3 s later. `TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer`.
+**Fix.** The bucket that it cuts is also estimated if the asker's clock, the third slowest node's, or any two nodes', are over 3 s later.
+At first the asker stopped listening once three nodes agreed with it, and so missed two that knew better. `TestHoldsThatThePresentCutsAreEstimatedIfClocksDiffer` has that case, which failed before.
 
-**Cost.** An asker whose clock is fast gets that mark too.
+**Cost.** An asker whose clock is fast gets that mark too, as does everybody while two nodes' are. While two of the nodes that are asked hang, the asking takes 0.1 s longer, once in 10 s.
 
-**Still open.** If the asker and three nodes are slow together, the answer is the one that was right at the time which they tell, and has no mark.
-Marking every hold that the present cuts would end that, but would mark every sound meter in every live total. Going by any one later clock would let a single node do so.
-`TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked`.
+**Still open,** with no harmless fix: all clocks but at most one are slow together, and no reading is dated later. Every message is then the same as in a sound cluster at the time that they tell, with at most one fast clock, and there the answer is right.
+So a mark here is a mark on every sound meter in every live total, or on all of them for one node's wrong clock. `TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked`.

@@ -20,4 +20,4 @@ Quoting the empty text in HTTP's CSV, to tell it from NULL: totals would no long
 
 **Tests.** `tests/sql/testdata/statements.txt`, `TestRefusalsNameTheirCause`, `TestNoFormatTurnsAValueIntoAnother` and `TestAStrictPlanFailsWhereverItsArithmeticOverflows`.
 
-**Cost.** A keeper of the earlier release tells of no overflow. PostgreSQL's `avg` also fails if the sum of squares overflows, where this one gives the mean.
+**Cost.** Keepers tell of no overflow [before version 5](earlier-clients-got-silent-buckets.md). PostgreSQL's `avg` also fails if the sum of squares overflows, where this one gives the mean.

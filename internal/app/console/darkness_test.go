@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 const quarter = 15 * time.Minute
@@ -282,7 +280,7 @@ func TestBrowserKeepsItsHeadingAndAnOpenReasonThroughAnOutage(t *testing.T) {
 	}
 }
 
-func TestKnownBugAShortOutageAmongZerosDoesNotShow(t *testing.T) {
+func TestBrowserShowsAShortOutageAmongZeros(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
 	s := startSecured(t)
@@ -290,9 +288,9 @@ func TestKnownBugAShortOutageAmongZerosDoesNotShow(t *testing.T) {
 	b := s.openConsole(t, chromium)
 	b.open("feeder=z&from=2025-05-18&to=2025-05-19")
 	b.see("#caution", "0 of 2 meters")
-	var symptom error
-	if b.open("feeder=z&from=2025-05-05&to=2025-06-01"); b.text("#caution") == "" {
-		symptom = errors.New("an outage of four minutes does not show in 27 days")
-	}
-	knownbug.Shows(t, symptom)
+	b.open("feeder=z&from=2025-05-05&to=2025-06-01")
+	b.see("#caution", "0 of 2 meters were reporting, as at about 2025-05-18 21:2")
+	b.open("meter=z0&from=2025-05-05&to=2025-06-01")
+	b.see("#caution", "the meter was not reporting, as at about 2025-05-18 21:2")
+	b.seeNoCaution("feeder=z&from=2025-05-05&to=2025-05-18")
 }

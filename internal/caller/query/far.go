@@ -42,7 +42,7 @@ const clockSlack = int64(3 * time.Second)
 func (r *run) setPresent(total *route.Request) error {
 	own := r.host.TimeOfDay()
 	now, latest, err := r.host.Present(r.ctx)
-	total.Digest.Window.Now, total.PresentInDoubt = now, max(own, latest)-now > clockSlack
+	total.Digest.Window.Now, total.PresentInDoubt = now, max(own-now, latest-now, r.host.Dissent()) > clockSlack
 	return err
 }
 

@@ -21,6 +21,8 @@ type Host interface {
 	TimeOfDay() int64
 	// Present is the time of day that most nodes agree on. latest is what it may be, if too few have answered to outvote two slow clocks.
 	Present(context.Context) (now, latest int64, err error)
+	// Dissent is how many nanoseconds later it is by two nodes that were outvoted.
+	Dissent() int64
 	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.
 	Charge(ctx context.Context, bytes int) error
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.

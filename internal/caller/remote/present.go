@@ -25,6 +25,10 @@ const (
 	clockMemory = 10 * time.Second
 	// clockMajority is the fewest clocks among which one that is wrong is outvoted.
 	clockMajority = cluster.Voters/2 + 1
+	// clockWitnesses is the fewest later clocks that put the present in doubt. With fewer, one wrong clock would mark every total.
+	clockWitnesses = 2
+	// witnessWait is how long they are waited for, once most nodes have agreed with this machine.
+	witnessWait = 100 * time.Millisecond
 )
 
 // clusterClock is the median of a few nodes' clocks, so that one wrong clock cannot move the present.
@@ -34,12 +38,18 @@ type clusterClock struct {
 	last atomic.Pointer[clockReading]
 }
 
-type clockReading struct {
+type clockVote struct {
 	// epoch is what the clocks showed when Cluster.Now was zero.
 	epoch int64
 	// doubt is how much later that is, if two of those that answered are slow.
 	doubt int64
-	// ownEpoch is the same for this machine's clock.
+	// dissent is how much later it is by clockWitnesses of them.
+	dissent int64
+}
+
+type clockReading struct {
+	clockVote
+	// ownEpoch is the epoch of this machine's clock.
 	ownEpoch int64
 	at       time.Duration
 }
@@ -70,6 +80,14 @@ func (c *Cluster) Present(ctx context.Context) (now, latest int64, err error) {
 	return now, now + last.doubt + lost, nil
 }
 
+// Dissent returns how many nanoseconds later than the last Present it is, by two of the nodes that were asked.
+func (c *Cluster) Dissent() int64 {
+	if last := c.clock.last.Load(); last != nil {
+		return last.dissent
+	}
+	return 0
+}
+
 // awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
 func (c *Cluster) awaitClocks(ctx context.Context) error {
 	for began := c.Now(); ; {
@@ -94,12 +112,12 @@ func (c *Cluster) awaitClocks(ctx context.Context) error {
 }
 
 func (c *Cluster) readClocks() error {
-	epoch, doubt, err := c.medianClock()
+	vote, err := c.medianClock()
 	if last := c.lastReading(); err != nil && last != nil {
-		epoch, doubt, err = last.epoch, last.doubt, nil
+		vote, err = last.clockVote, nil
 	}
 	if err == nil {
-		c.clock.last.Store(&clockReading{epoch, doubt, c.ownEpoch(), c.Now()})
+		c.clock.last.Store(&clockReading{vote, c.ownEpoch(), c.Now()})
 	}
 	return err
 }
@@ -108,21 +126,31 @@ func (c *Cluster) agreesWith(epoch int64) bool {
 	return time.Duration(c.ownEpoch()-epoch).Abs() <= clockSlack
 }
 
-// medianClock stops waiting once most of the nodes have agreed with this machine.
-func (c *Cluster) medianClock() (epoch, doubt int64, err error) {
+// medianClock stops waiting soon after most of the nodes have agreed with this machine.
+func (c *Cluster) medianClock() (vote clockVote, err error) {
 	addrs, err := c.nodesWithClocks()
 	if err != nil {
-		return 0, 0, err
+		return vote, err
 	}
 	answers, err := c.askClocks(c.Closed, addrs)
 	if err != nil {
-		return 0, 0, err
+		return vote, err
 	}
 	// A node that has two addresses has one vote.
 	epochs, agreeing := map[string]int64{}, 0
 	var failures []error
-	for waiting := len(addrs); waiting > 0 && agreeing < clockMajority; waiting-- {
-		got := <-answers
+	var enough <-chan time.Time
+voting:
+	for waiting := len(addrs); waiting > 0 && (agreeing < clockMajority || waiting+len(epochs)-agreeing >= clockWitnesses); waiting-- {
+		if enough == nil && agreeing >= clockMajority {
+			enough = time.After(witnessWait)
+		}
+		var got clockAnswer
+		select {
+		case got = <-answers:
+		case <-enough:
+			break voting
+		}
 		if _, voted := epochs[got.node]; got.err != nil {
 			failures = append(failures, got.err)
 		} else if !voted {
@@ -132,11 +160,11 @@ func (c *Cluster) medianClock() (epoch, doubt int64, err error) {
 		}
 	}
 	if len(epochs) < clockMajority {
-		return 0, 0, tooFewClocks(len(epochs), failures)
+		return vote, tooFewClocks(len(epochs), failures)
 	}
 	sorted := slices.Sorted(maps.Values(epochs))
-	epoch = sorted[len(sorted)/2]
-	return epoch, max(sorted[clockMajority-1]-epoch, 0), nil
+	epoch := sorted[len(sorted)/2]
+	return clockVote{epoch, max(sorted[clockMajority-1]-epoch, 0), sorted[len(sorted)-clockWitnesses] - epoch}, nil
 }
 
 type clockAnswer struct {

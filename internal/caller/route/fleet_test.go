@@ -33,6 +33,8 @@ func (*engineHost) Yield()                                {}
 func (*engineHost) Vast() bool                            { return false }
 func (*engineHost) End()                                  {}
 
+func (*engineHost) Dissent() int64 { return 0 }
+
 func (h *engineHost) Present(context.Context) (now, latest int64, err error) {
 	return h.TimeOfDay(), h.TimeOfDay(), nil
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 // Python's csv module takes an unclosed quote, and refuses only a cell over 131,072 characters.
@@ -26,11 +28,26 @@ func TestFailedCSVEndsInACellTooLongForPython(t *testing.T) {
 	}
 }
 
-func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
-	python, dir := os.Getenv("METERLINE_TEST_PYTHON"), t.TempDir()
+func findPython(t *testing.T) string {
+	python := os.Getenv("METERLINE_TEST_PYTHON")
 	if python == "" {
 		t.Skip("set METERLINE_TEST_PYTHON to a Python with pyarrow, polars, duckdb and pandas")
 	}
+	return python
+}
+
+func TestKnownBugPolarsCountsTheRowsOfAFailedCSV(t *testing.T) {
+	count := exec.CommandContext(t.Context(), findPython(t), "-c", "import polars, sys; print(polars.scan_csv(sys.stdin.buffer.read()).select(polars.len()).collect().item())")
+	count.Stdin = strings.NewReader("a,b\n" + strings.Repeat("x,1\n", 5000) + string(failedCSV(errors.New("lost"), 2)))
+	var symptom error
+	if rows, err := count.Output(); err == nil {
+		symptom = fmt.Errorf("it counts %s", rows)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
+	python, dir := findPython(t), t.TempDir()
 	text, number := Field{"a", TextKind}, Field{"b", IntegerKind}
 	for name, fields := range map[string][]Field{"text": {text}, "number": {number}, "three": {text, number, {"c", TextKind}}} {
 		for length, word := range map[string]string{"short": "x", "long": strings.Repeat("x", 1000)} { // readers guess a format from the first rows

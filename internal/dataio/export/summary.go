@@ -3,11 +3,13 @@ package export
 import (
 	"cmp"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/decimal"
 )
 
 // summaryColumns follow the names.
@@ -33,7 +35,7 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
 	}
 	w := summaryWriter{sheet: newSheet(out, format, "summaries", withNames(summaryColumns...)), total: q.Total || q.ByFeeder || q.Increase, zone: cmp.Or(q.Zone, time.UTC)}
-	if w.zone != time.UTC {
+	if w.tellsHeld = format == JSON && w.total && !q.Increase; w.zone != time.UTC {
 		w.columns[timeColumn].width = len(time.RFC3339)
 	}
 	var names []byte
@@ -50,8 +52,10 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 type summaryWriter struct {
 	*sheet
 	total bool
-	zone  *time.Location
-	clock timeText
+	// tellsHeld adds Held to the rows whose sum over their mean is not that.
+	tellsHeld bool
+	zone      *time.Location
+	clock     timeText
 }
 
 func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
@@ -78,7 +82,10 @@ func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
 	} else {
 		row = w.appendNumber(w.appendNumber(row, firstColumn, s.First), lastColumn, s.Last)
 	}
-	return w.appendInteger(row, estimatedColumn, s.Estimated)
+	if row = w.appendInteger(row, estimatedColumn, s.Estimated); w.tellsHeld && s.Held > 0 && !(math.Abs(sum/mean) <= math.MaxFloat64) {
+		row = decimal.Append(append(row, `,"held":`...), s.Held)
+	}
+	return row
 }
 
 func (w *summaryWriter) appendInteger(row []byte, column int, n int64) []byte {

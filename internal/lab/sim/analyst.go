@@ -305,3 +305,6 @@ func (a *analyst) checkIncreases(p *plan.Plan, rows []naive.Row) error {
 	}
 	return naive.Differ(&plan.Plan{Select: p.Select, Source: p.Source}, naive.Run(sum(plan.FigureSum), slices.DeleteFunc(slices.Clone(rows), moved)), naive.Run(sum(0), shares))
 }
+
+// Dissent implements query.Host.
+func (*analyst) Dissent() int64 { return 0 }

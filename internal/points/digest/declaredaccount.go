@@ -37,6 +37,7 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 	if !slices.ContainsFunc(own.verdicts, func(v verdict) bool { return v.doubtful }) {
 		return own
 	}
+	own.estimateExcursions(&own)
 	if own.estimateBesideDoubts(); d.isNet() {
 		own.guessSigned(sizes)
 		return own
@@ -106,10 +107,11 @@ func (a *account) sizes() *levels {
 	if l.findRises(); len(l.rises) == 0 {
 		return l
 	}
+	a.discountExcursions(l)
 	habit := l.habit()
-	a.discountFits(l, habit)
+	exports := a.discountFits(l, habit)
 	for k := range l.count() - 1 {
-		if a.fallsWildly(l, k, habit) {
+		if at := a.Times[l.last(k)]; a.fallsWildly(l, k, habit) && !exports.meet(at, at+1) {
 			l.suspectNear(k)
 		}
 	}
@@ -127,7 +129,7 @@ func (a *account) fallsWildly(l *levels, k int, habit pace) bool {
 	from, to := l.change(k)
 	usual := l.atLeastUsual(pace{}, k, between(from.time, to.time)).expected(from, to)
 	if !v.doubtful {
-		usual = max(usual, min(habit.expected(from, to), greatestHabit*usual))
+		usual = max(usual, habit.expected(from, to))
 	}
 	return to.value-from.value > heavyPace*usual
 }

@@ -153,14 +153,77 @@ func TestDailyExportsAndALoadAcrossAResetAreMeasured(t *testing.T) {
 	}
 }
 
-func TestKnownBugARareExportIsEstimated(t *testing.T) {
+func TestARareExportIsMeasured(t *testing.T) {
 	oneSunnyDay := func(hour float64) float64 { return winterSun(hour) * float64(oneIf(48 <= hour && hour < 72)) }
-	knownbug.Shows(t, unmeasured(declared.Net, time.Hour, oneSunnyDay))
+	for _, every := range meterIntervals {
+		if err := unmeasured(declared.Net, every, oneSunnyDay); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestFallsThatAreUndoneLaterAreNoExport(t *testing.T) {
+	rule := Rule{Kind: declared.Net}
+	values, _ := metered(rule, time.Hour, 5000, func(float64) float64 { return 1 })
+	for n := range 50 {
+		values[30+n] -= 40 * float64(min(n+1, 5))
+	}
+	if got := daysBy(rule, time.Hour, values)[1]; got.Estimated == 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// eveningCar draws 7 kW from 18:00 until midnight, on some days.
+func eveningCar(days ...int) func(hour float64) float64 {
+	return func(hour float64) float64 {
+		return 7 * float64(oneIf(slices.Contains(days, int(hour)/24) && int(hour)%24 >= 18))
+	}
 }
 
 func TestKnownBugARareLoadThatEndsAtAResetIsEstimated(t *testing.T) {
-	car := func(hour float64) float64 { return 7 * float64(oneIf(42 <= hour && hour < 48)) }
-	knownbug.Shows(t, unmeasured(declared.Counter, time.Hour, car))
+	knownbug.Shows(t, unmeasured(declared.Counter, time.Hour, eveningCar(1)))
+}
+
+func TestKnownBugFalseReadingsThatLastUntilEachResetPassForUse(t *testing.T) {
+	rule, car := Rule{Kind: declared.Counter}, eveningCar(0, 1, 2, 3, 4)
+	sound, _ := metered(rule, time.Hour, 0, func(hour float64) float64 { return 0.25 + car(hour) })
+	faulty, used := metered(rule, time.Hour, 0, func(float64) float64 { return 0.25 })
+	for i := range faulty[1:] {
+		faulty[i+1] += 7 * float64(max(i%24-17, 0))
+	}
+	if !slices.Equal(faulty, sound) {
+		t.Fatal("the readings tell this meter from a sound one")
+	}
+	var symptom error
+	if got := daysBy(rule, time.Hour, faulty)[2]; got.Estimated == 0 && got.Sum != used[2] {
+		symptom = fmt.Errorf("%v were used, and the day is %+v", used[2], got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestFalseReadingsThatComeBackAreMarkedHoweverManyDaysHaveThem(t *testing.T) {
+	for name, falsehood := range falsehoods {
+		for _, rule := range []Rule{{}, {Kind: declared.Register}, {Kind: declared.Net}, {Kind: declared.Net, Top: 1e6}} {
+			for seed := range uint64(30) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				every := meterIntervals[1+r.IntN(len(meterIntervals)-1)]
+				perDay := int(24 * time.Hour / every)
+				values, used := metered(rule, every, []float64{700, 5000, 40000}[r.IntN(3)], func(float64) float64 { return 0.5 + r.Float64() })
+				hours := []int{1, 2, 3, 6, 8}[r.IntN(5)]
+				length, apart := hours*[]int{1, perDay / 24}[r.IntN(2)], perDay/min(1+r.IntN(3), 9/hours)
+				for at := apart; at+length+1 < len(values); at += apart {
+					for n, first := 0, at-r.IntN(length); n < length; n++ {
+						values[first+n] = falsehood(r, n, values[first+n])
+					}
+				}
+				for d, got := range daysBy(rule, every, values) {
+					if got.Estimated == 0 && math.Abs(got.Sum-used[d]) > 1e-6 {
+						t.Errorf("%s, %+v, seed %d: day %d used %.1f, and is %.1f", name, rule, seed, d, used[d], got.Sum)
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestFalseReadingsOnEveryDayAreNoExports(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
 
@@ -57,6 +58,10 @@ func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 	first, end := e.inside(w)
 	if rule := s.declarationOf(series); rule.Interval != 0 {
 		return first == 0 || first > nearFirst || rule.hold(e, first-1).end <= w.From
+	}
+	// With no feeder, the later readings may be replaced copies, which would leave the first in the margins alone.
+	if 0 < nearFirst && nearFirst < end && nearFirst+1 >= first && keys.EmptyFeeder.Contains(keys.First(series)) {
+		return false
 	}
 	for i := max(first-1, 0); i < end; i++ {
 		if i >= first+reach && i < end-lead {

@@ -44,6 +44,9 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 			estimate(i-1, next)
 		}
 	}
+	if !slices.IsSorted(level.Values) {
+		a.estimateExcursions(&account{Points: level, verdicts: new(declaration).steps(level)})
+	}
 	return a
 }
 

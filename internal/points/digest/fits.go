@@ -12,8 +12,6 @@ const (
 	habitParts, habitSamples = 9, 61
 	// A part is busy at the pace that a busyShare-th of its changes reach.
 	busyShare = 10
-	// A habit of over greatestHabit times the usual step may be one of false readings.
-	greatestHabit = 100
 )
 
 // habit returns the pace at which most parts are busy.
@@ -36,14 +34,31 @@ func (l *levels) habit() pace {
 	return pace{rate: rates[(len(rates)-1)/2], step: sizes[(len(sizes)-1)/2]}
 }
 
-// discountFits has those with a fall show no pace.
-func (a *account) discountFits(l *levels, habit pace) {
-	wild := func(i int) bool {
-		from, to, size := readingAt(a.Points, i), readingAt(a.Points, i+1), a.verdicts[i].growth
-		if a.verdicts[i].doubtful {
-			size = to.value - from.value
+// isExport reports whether a fit is several falls and nothing else, which no rise in sight could undo. False readings come back, and a swap falls once.
+func (a *account) isExport(fit []int) bool {
+	first, last, fall := fit[0], fit[len(fit)-1], 0.0
+	if len(fit) < vouchers || first == 0 || last+1 == len(a.verdicts) {
+		return false
+	}
+	for _, i := range fit {
+		if v := &a.verdicts[i]; v.doubtful || v.kind != used || v.growth > 0 {
+			return false
 		}
-		return math.Abs(size) > heavyPace*habit.expected(from, to)
+		fall -= a.verdicts[i].growth
+	}
+	from, _ := slices.BinarySearch(a.Times, before(a.Times[first], registerMargin))
+	for i := from; i < len(a.verdicts) && a.Times[i+1] < after(a.Times[last], registerMargin); i++ {
+		if a.move(i) > fall/2 {
+			return false
+		}
+	}
+	return true
+}
+
+// discountFits has those with a fall show no pace. It returns the times of those that are only exports.
+func (a *account) discountFits(l *levels, habit pace) (exports periods) {
+	wild := func(i int) bool {
+		return math.Abs(a.move(i)) > heavyPace*habit.expected(readingAt(a.Points, i), readingAt(a.Points, i+1))
 	}
 	// A reading at the very time of a reset puts the steps on both its sides in legs.
 	resetsInUse := func(i int) bool {
@@ -64,6 +79,9 @@ func (a *account) discountFits(l *levels, habit pace) {
 		if len(fit) == 0 || i+1 < len(a.verdicts) && l.of(i)-l.of(fit[len(fit)-1]) < usualReach {
 			continue
 		}
+		if a.isExport(fit) {
+			exports, fell = exports.with(period{a.Times[fit[0]], a.Times[fit[len(fit)-1]+1]}), false
+		}
 		for _, step := range fit {
 			if k := l.of(step); fell && l.last(k) == step {
 				l.rises[k], l.suspect[k] = rise{}, true
@@ -71,4 +89,5 @@ func (a *account) discountFits(l *levels, habit pace) {
 		}
 		fit, fell = fit[:0], false
 	}
+	return exports
 }

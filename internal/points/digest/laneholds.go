@@ -46,8 +46,11 @@ func (l *Lanes) holdOf(i int) hold {
 	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
 	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
 		shared := l.sharedHold(i)
-		if whole.isAssumed() || shared.end != whole.end && (n == len(later) || later[n].time > min(shared.end, whole.end)) {
+		if agreed := min(shared.end, whole.end); whole.isAssumed() {
 			shared.estimated, shared.measured = true, 0
+		} else if shared.end != whole.end && (n == len(later) || later[n].time > agreed) {
+			// As far as both agree, a window need not have read the other feeders.
+			shared.estimated, shared.measured = true, uint64(min(agreed-1, shared.guessedFrom(r.time), whole.guessedFrom(r.time))-r.time)
 		}
 		whole = shared
 		whole.followed = false

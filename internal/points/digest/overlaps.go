@@ -152,8 +152,7 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 		overlap, held := c.clash, mixed
 		for _, r := range c.from {
 			h := o.holdOf(r)
-			// A feeder whose interval is not known may go on after any time.
-			overlap = overlap || h.followed || h.isAssumed() && r.place+1 < r.count() || after(r.time, h.longest(r.time)) > seen.to
+			overlap = overlap || h.followed || h.isAssumed() && o.goesOn(r) || after(r.time, h.longest(r.time)) > seen.to
 			if mixed.from, held = r.time, held.with(period{r.time, h.end}); h.followed {
 				mixed.to = max(mixed.to, h.end+1)
 			}
@@ -173,6 +172,11 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 			o.mark(held)
 		}
 	}
+}
+
+// goesOn is for a feeder whose interval is not known, so that any later reading may be its next. None past the horizon bears on a load.
+func (o *overlaps) goesOn(r sighted) bool {
+	return r.place+1 < r.count() && (o.spec.Kind == Summaries || o.spec.Increase || inSight(r.time, r.times[r.place+1-r.spent]))
 }
 
 func (o *overlaps) holdOf(r sighted) hold { return o.rule.hold(r.times, r.place-r.spent) }

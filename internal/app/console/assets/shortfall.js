@@ -1,6 +1,6 @@
 // Finds the times at which fewer meters were reporting than should have been, whatever the chart's resolution.
 //
-// A total's count misses an outage that begins and ends within one step. But its sum over its mean is how many meters
+// A total's count misses an outage that begins and ends within one step. But its `held`, or else its sum over its mean, is how many meters
 // were reporting on average, which any outage lowers. Finer steps are fetched only to say more exactly when and how many.
 //
 // A span is {from, to, count, reporting}. No more than `reporting` were reporting at some moment of it.
@@ -11,12 +11,12 @@ import { bounds, bucketFor, lengthOf, MINUTE, SECOND } from "./window.js";
 const ROUNDING = 1e-6;
 // The node's clock, which ends the window, may be a little ahead of the cluster's present, which ends the steps.
 const NOW_SLACK = 5 * SECOND;
-const PARTS_OF_A_STEP = 400, PARTS_OF_ZEROS = 5000;
+const PARTS_OF_A_STEP = 400;
 const LOOKS_AT_ONCE = 6;
 
 function spansOf(steps, bucket, { from, to, clock }) {
   return steps.flatMap((step) => {
-    const start = Date.parse(step.time), end = clock.bucketEnd(start, bucket), held = step.sum / step.mean, known = Number.isFinite(held);
+    const start = Date.parse(step.time), end = clock.bucketEnd(start, bucket), held = step.held ?? step.sum / step.mean, known = Number.isFinite(held);
     if (end <= from || start >= to) return [];
     return {
       from: Math.max(start, from), to: Math.min(end, to), known,
@@ -44,9 +44,6 @@ export async function fetchSpans(steps, total, window, signal) {
     missing.push(...(answer.missing ?? []));
     spans = [...spans.filter((span) => span.to <= from), ...spansOf(answer.summaries, lengthOf(every), { ...past, from, to }), ...spans.filter((span) => span.from >= to)];
   };
-  // Where the mean is zero, only the count tells.
-  const zeros = { from: spans.find((span) => !span.known)?.from, to: spans.findLast((span) => !span.known)?.to };
-  if (zeros.from !== undefined && lengthOf(bucketFor(zeros, PARTS_OF_ZEROS)) < lengthOf(total.every)) await refine(zeros, bucketFor(zeros, PARTS_OF_ZEROS));
   for (const longerThan of [0, 5 * MINUTE]) {
     const open = worthALook(spans, longerThan);
     while (open.length > 0) await Promise.all(open.splice(0, LOOKS_AT_ONCE).map((span) => refine(span, bucketFor(span, PARTS_OF_A_STEP))));

@@ -1,0 +1,90 @@
+package digest
+
+import (
+	"math"
+	"slices"
+)
+
+// In an excursion a register leaves its course abruptly, and within a day returns as abruptly to where that course leads.
+// False readings do so, and use only by chance, however many days have one.
+type excursion struct {
+	// out and back are its first and last steps.
+	out, back int
+	// calm is the size of the lesser change beside it.
+	calm float64
+}
+
+// move is how far step i goes: its growth, or if that is in doubt, the difference of its readings.
+func (a *account) move(i int) float64 {
+	if a.verdicts[i].doubtful {
+		return a.Values[i+1] - a.Values[i]
+	}
+	return a.verdicts[i].growth
+}
+
+// movement is a step that moves. Its rate is over the time since the one before.
+type movement struct {
+	step           int
+	by, size, rate float64
+}
+
+func (a *account) movements() []movement {
+	all, since := make([]movement, 0, len(a.verdicts)), 0
+	for i := range a.verdicts {
+		if by := a.move(i); by != 0 {
+			all, since = append(all, movement{i, by, math.Abs(by), by / between(a.Times[since], a.Times[i+1])}), i+1
+		}
+	}
+	return all
+}
+
+// excursions returns the shortest that ends at each step.
+func (a *account) excursions() (found []excursion) {
+	all := a.movements()
+	var leaps []int
+	for k := 1; k+1 < len(all); k++ {
+		for at := len(leaps) - 1; at >= max(len(leaps)-usualReach, 0) && all[k].size > heavyPace*all[k+1].size; at-- {
+			if out := leaps[at]; a.returnsToCourse(all[out-1], all[out:k+1], all[k+1]) {
+				found = append(found, excursion{all[out].step, all[k].step, min(all[out-1].size, all[k+1].size)})
+				break
+			}
+		}
+		if all[k].size > heavyPace*all[k-1].size {
+			leaps = append(leaps, k)
+		}
+	}
+	return found
+}
+
+func (a *account) returnsToCourse(earlier movement, away []movement, later movement) bool {
+	out, back := away[0], away[len(away)-1]
+	from, to, leap := readingAt(a.Points, out.step), readingAt(a.Points, back.step+1), min(out.size, back.size)
+	off := to.value - from.value - (earlier.rate+later.rate)/2*between(from.time, to.time)
+	// A battery gives back what it took, but does each for a while, and at no incredible pace.
+	battery := away[1].by/out.by*plainPace > 1 && away[len(away)-2].by/back.by*plainPace > 1 && leap <= jumpPace*max(earlier.size, later.size)
+	return uint64(to.time-from.time) <= longestInterval && math.Abs(off)*heavyPace < leap && !battery
+}
+
+// discountExcursions has their wild changes show no pace, and no habit.
+func (a *account) discountExcursions(l *levels) {
+	for _, e := range a.excursions() {
+		for k, end := l.of(e.out), l.of(e.back+1); k < end; k++ {
+			if l.rises[k].size > heavyPace*e.calm {
+				l.rises[k] = rise{}
+			}
+		}
+	}
+}
+
+// estimateExcursions takes an account that leaves out no reading, and marks all of each excursion in which that has a doubt.
+// Its leaps may have passed for use by those of other days. A counter's use and reset only look like one.
+func (a *account) estimateExcursions(whole *account) {
+	for _, e := range whole.excursions() {
+		from, to := whole.Times[e.out], whole.Times[e.back+1]
+		last, _ := slices.BinarySearch(a.Times, to)
+		reset := 0 < last && last <= len(a.verdicts) && a.verdicts[last-1].kind == newMeter && a.Values[last] <= heavyPace*e.calm
+		if !reset && slices.ContainsFunc(whole.verdicts[e.out:e.back+1], func(v verdict) bool { return v.doubtful }) {
+			a.estimate(from, to)
+		}
+	}
+}
