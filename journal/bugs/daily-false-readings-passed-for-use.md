@@ -2,7 +2,7 @@
 
 **Found by** a model testing [an earlier fix](sound-declared-meters-were-estimated.md).
 
-**How it showed.** On a `net` register with no `--max-rate`, runs of false readings on each day gave 3,130 wrong days of 11,000 with `estimated` 0.
+**How it showed.** On a `net` register with no `--max-rate`, runs of false readings on each day gave 2,730 wrong days of 11,000 with `estimated` 0.
 The search for the same mistake found it with no declaration too: a day that used 25 kWh was 360,748, measured, if the readings came back only on the next.
 
 **Cause.** Leaps were judged by those of other days, which were false too.
@@ -17,7 +17,7 @@ None of these has more estimated days than before.
 
 **Cost.** A daily cycle of a lossless battery is estimated, if it charges or discharges in a single step, or at over 100 times the steps beside it. Registers with a fall or a declaration take another pass, which was not timed.
 
-**Still open.** A counter's false readings need not come back, if they last until its reset. One that uses 0.25 kW and reads 7 too much more in each hour from 18:00 has the very readings of a sound one that charges a car each evening.
+**Still open.** A counter's false readings need not come back, if they last until its reset. One that uses 0.25 kW and gains a false 7 kWh in each hour from 18:00 has the very readings of a sound one that charges a car each evening.
 Any rule gives both one answer, so it marks a steady meter every day or misses the fault. `TestKnownBugFalseReadingsThatLastUntilEachResetPassForUse` builds both.
 Also missed are some runs that fill half of every day, or that a series begins or ends in, since they leave no course to return to. A true `--max-rate` catches those that pass it.
 
