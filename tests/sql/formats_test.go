@@ -81,8 +81,9 @@ func TestNoFormatTurnsAValueIntoAnother(t *testing.T) {
 ],"partial":false}
 `)
 	for _, format := range []string{"arrow", "parquet"} {
-		for _, text := range []string{"select 'infinity'::date", "select '-infinity'::timestamp", "select 1e400"} {
+		for _, text := range []string{"select 'infinity'::date", "select '-infinity'::timestamp", "select 1e400", "select 871687140000123457::numeric"} {
 			post(t, http.StatusBadRequest, format, text)
 		}
+		post(t, http.StatusOK, format, "select 1e30 a, 1/3.0 b, -1152921504606846976::numeric c")
 	}
 }

@@ -95,7 +95,9 @@ func (g sqlGateway) post(ctx context.Context, text string, out io.Writer, format
 		_ = json.NewDecoder(response.Body).Decode(&refusal) // without it there is the status
 		return errors.New(cmp.Or(refusal.Message, response.Status))
 	}
-	if _, err := io.Copy(out, response.Body); err != nil {
+	if err := export.Relay(out, format, response.Body); err != nil && ctx.Err() != nil {
+		return errors.New("interrupted before the answer was complete")
+	} else if err != nil {
 		return fmt.Errorf("the gateway broke off the answer, and its log says why: %w", err)
 	}
 	return nil

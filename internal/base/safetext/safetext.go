@@ -45,9 +45,11 @@ func LooksReformatted(id string) bool {
 
 // LooksMissing reports whether an id is what a database or a spreadsheet puts where it has none.
 func LooksMissing(id string) bool {
-	return id != "" && id[len(id)-1] > '9' && len(id) <= 4 &&
-		slices.ContainsFunc([]string{"null", "nan", "n/a", "#n/a", `\N`}, func(word string) bool { return strings.EqualFold(id, word) })
+	return id != "" && (id[0] == '#' || id[len(id)-1] > '9' && len(id) <= 4) &&
+		slices.ContainsFunc(missingIDs, func(word string) bool { return strings.EqualFold(id, word) })
 }
+
+var missingIDs = []string{"null", "nan", "n/a", `\N`, "<NA>", "#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"}
 
 // Line spells out control characters, line ends, direction overrides and
 // invalid UTF-8 as Go escapes.

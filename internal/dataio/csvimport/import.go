@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -337,13 +338,23 @@ func isTotal(cell string) bool {
 	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, plainName(cell))
 }
 
+var thousands = regexp.MustCompile(`^-?[1-9]\d{0,2},\d{3}(\.\d*)?$`)
+
+// isOnlyPadded reports whether a row's cells past the table's are blank, and not because a comma has split a number before them.
+func (r *reader) isOnlyPadded(cells []string) bool {
+	split := func(v valueColumn) bool { return thousands.MatchString(cells[v.index] + "," + cells[v.index+1]) }
+	shorter := func(other row) bool { return len(other.cells) < len(cells) }
+	return (&row{cells: cells[len(r.names):]}).blank() &&
+		(r.separator != ',' || !slices.ContainsFunc(r.sample[:min(len(r.sample), 2)], shorter) || !slices.ContainsFunc(r.values, split))
+}
+
 // parse checks a whole row, and leaves its values in r.moments.
 func (r *reader) parse(record *row) error {
 	cells := record.cells
 	if r.separator == ' ' && record.width() < r.minWidth {
 		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", r.minWidth, record.width())
 	}
-	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(&row{cells: cells[len(r.names):]}).blank() {
+	if len(cells) < r.minWidth || len(cells) > len(r.names) && !r.isOnlyPadded(cells) {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
 	if r.separator == ' ' && !r.options.NoBlankCells && !r.isTable { // ours has none

@@ -165,13 +165,17 @@ func (s *sheet) Finish(missing []client.Gap) error {
 	return s.out.close()
 }
 
-func (s *sheet) Fail(reason error) {
-	switch s.format {
+func (s *sheet) Fail(reason error) { s.out.spoil(failedText(s.format, reason, len(s.columns))) }
+
+const cutShort = "ERROR: this answer is cut short"
+
+func failedText(format Format, reason error, columns int) []byte {
+	switch format {
 	case JSON:
-		s.out.spoil(jsonSyntax{}.failure(reason))
+		return jsonSyntax{}.failure(reason)
 	case CSV:
-		s.out.spoil(failedCSV(reason, len(s.columns)))
+		return failedCSV(reason, columns)
 	default:
-		s.out.spoil([]byte("ERROR: this answer is cut short\n"))
+		return []byte(cutShort + "\n")
 	}
 }

@@ -226,9 +226,9 @@ func (c csvSyntax) failure(reason error) []byte {
 // only chosen columns, and another line end for those that guess the format. Then a quote never closes, on a cell
 // too long for Python's csv module. The words come on both sides of that, for whoever looks at either end.
 func failedCSV(reason error, columns int) []byte {
-	const mark, pythonCellLimit = "ERROR: this answer is cut short", 128 << 10
-	row := mark + strings.Repeat(`,"ERROR"!`, columns) + "\r\n"
-	words := mark + ": " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
+	const pythonCellLimit = 128 << 10
+	row := cutShort + strings.Repeat(`,"ERROR"!`, columns) + "\r\n"
+	words := cutShort + ": " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
 	return []byte(row + `"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
 }
 

@@ -121,7 +121,13 @@ func (w *writer) cellOf(t value.Type, v value.Value) export.Cell {
 		if v.Finite() && !w.binary {
 			return export.Cell{Text: t.Print(v, w.env)}
 		}
-		return export.Cell{Float: doubleOf(value.Float8, value.Cast(t, value.Float8)(v, w.env))}
+		x := doubleOf(value.Float8, value.Cast(t, value.Float8)(v, w.env))
+		if v.Finite() && math.Abs(x) >= 1<<53 {
+			if whole, _, _ := strings.Cut(t.Print(v, w.env), "."); whole != strconv.FormatFloat(x, 'f', 0, 64) && whole != strconv.FormatFloat(x, 'f', -1, 64) {
+				panic(sqlerr.New(sqlerr.NotSupported, "in Arrow or Parquet a numeric is a double, which cannot hold %s; cast it to bigint, text or double precision", whole))
+			}
+		}
+		return export.Cell{Float: x}
 	case export.InstantKind, export.LocalKind, export.DateKind:
 		if value.Endless(v.Int) && w.binary {
 			panic(sqlerr.New(sqlerr.NotSupported, "an infinite %s is not supported in Arrow or Parquet; cast it to text, or make it NULL", t))
