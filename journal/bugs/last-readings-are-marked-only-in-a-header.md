@@ -6,7 +6,17 @@
 
 **Cause.** Keepers tell only that the selection has a later reading, which may be known only once the rows have been written.
 
-**Not yet tried.** A column `ahead`, filled from a scan that names those series first. A series with only later readings would need a row with no value, `import` would have to know the header, and programs that count columns would break.
+**Why a fix is not harmless.** A sound meter among slow clocks leaves the same readings and clocks as a fast meter among sound ones. So both get the same answer, and in a large fleet the second is the usual case.
+A mark that a reader of CSV sees changes the table that it reads, in ordinary use. Three marks were tried, on sample files and not in the product:
+
+| mark | Python's `csv`, five cells a row | pandas | DuckDB's `COPY` into five columns | the manual's `awk` for silent meters |
+|---|---|---|---|---|
+| A column `ahead` | Fails | Right | Fails | Right |
+| A last row | Fails | A false row | A false row | A false silent meter |
+| A first line | Fails | Fails | Fails | Right |
+
+The column is the least harmful, but needs a release that may change the format. It must also be known before the first row, which takes a second query for a long answer.
+Arrow's and Parquet's metadata could carry the mark harmlessly, though programs see that no more than a header. That was not tried.
 [Other designs](../the-present.md#options) were rejected before.
 
 **Test.** `TestKnownBugOnlyAHeaderSaysThatLaterReadingsAreLeftOut`.
