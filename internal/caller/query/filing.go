@@ -2,12 +2,16 @@ package query
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
+	"strings"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A reading is refiled if it is sent under one feeder and deleted under another, in either order. A read that passes
@@ -49,7 +53,7 @@ func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
 		asked = append(asked, changes.Mark{Span: span})
 	}
 	// A range that is down fails the read only once that gets there.
-	down, err := f.ask(asked, func(mark changes.Mark, report *changes.Report) {
+	down, err := f.ask(asked, protocol.Settled, func(mark changes.Mark, report *changes.Report) {
 		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
 	})
 	_, unheard := f.spans().Divide(spans.Disjoint())
@@ -79,8 +83,8 @@ func spansOf(gaps []route.Gap) (spans keys.Spans) {
 }
 
 // ask returns the keys that gave no report. Marks of loss are left to the read, whose times they may spare.
-func (f *filing) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
-	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: true, Inquiry: &route.Inquiry{
+func (f *filing) ask(marks []changes.Mark, view protocol.View, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
+	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: true, AsStored: view == protocol.AsStored, Inquiry: &route.Inquiry{
 		Marks: marks, Heard: func(mark changes.Mark, report *changes.Report) error { hear(mark, report); return nil },
 	}})
 	_ = rows.Drain() // its error and its gaps are taken apart
@@ -114,7 +118,7 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 		since[i].Index = max(since[i].Index, 1)
 	}
 	f.marks = nil
-	down, err = f.ask(since, func(mark changes.Mark, report *changes.Report) {
+	down, err = f.ask(since, protocol.Settled, func(mark changes.Mark, report *changes.Report) {
 		within := f.within
 		within.Span = mark.Span
 		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
@@ -138,28 +142,48 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	for _, span := range others {
 		arrived = append(arrived, keys.All(span))
 	}
-	if err == nil && (f.areAlsoIn(removed, arrived) || f.heedsCopies && f.areAlsoIn(f.written, []keys.Selection{keys.All(allPoints)})) {
+	if err == nil && (f.wereRefiled(since, removed, arrived) || f.heedsCopies && f.wereCopied()) {
 		err = errRefiled
 	}
 	return down, err
 }
 
-// areAlsoIn reports whether the meters, channels and times of some selections may have points on another feeder, within others.
-func (f *filing) areAlsoIn(some, others []keys.Selection) bool {
-	if len(some) == 0 {
-		return false
+// suspects are meters, by the start of their keys on a feeder, with the places on other feeders where their readings may be.
+type suspects map[string][]keys.Selection
+
+// wereRefiled reports whether any reading that has been removed since some marks may be on another feeder, within arrived.
+// The records have only what the deletes selected. If that leaves a doubt, the keepers are asked what they took.
+func (f *filing) wereRefiled(since []changes.Mark, removed, arrived []keys.Selection) bool {
+	found, known := f.counterparts(removed, arrived)
+	return !known || f.hasAny(found) && f.hasAny(f.narrow(since, found))
+}
+
+// wereCopied reports whether any reading that has been written may be on another feeder too.
+func (f *filing) wereCopied() bool {
+	found, known := f.counterparts(f.written, []keys.Selection{keys.All(allPoints)})
+	return !known || f.hasAny(found)
+}
+
+// hasAny reports whether any of the places may have a point.
+func (f *filing) hasAny(found suspects) bool {
+	var places []keys.Selection
+	for _, from := range slices.Sorted(maps.Keys(found)) {
+		places = append(places, found[from]...)
 	}
-	places, known := f.counterparts(some, others)
-	if !known || len(places) == 0 {
-		return !known
+	if len(places) == 0 {
+		return false
 	}
 	rows := f.run.read(route.Request{Selections: places, From: f.within.From, To: f.within.To})
 	defer rows.Close()
 	return rows.Next() || rows.Err() != nil
 }
 
-// counterparts returns where to look for those, unless the directory cannot tell.
-func (f *filing) counterparts(some, others []keys.Selection) (places []keys.Selection, known bool) {
+// counterparts returns the parts of others that have the meters, channels and times of some selections on another feeder, unless the directory cannot tell.
+func (f *filing) counterparts(some, others []keys.Selection) (found suspects, known bool) {
+	if len(some) == 0 {
+		return nil, true
+	}
+	found, count := suspects{}, 0
 	known = f.run.eachMeter(entriesOf(some), func(names []keys.Series, _ bool) bool {
 		on := keysWithin(names, f.feeders)
 		if f.harmless != nil && f.harmless(on) {
@@ -168,15 +192,58 @@ func (f *filing) counterparts(some, others []keys.Selection) (places []keys.Sele
 		for _, from := range on {
 			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
 				for _, to := range on {
-					if part.Span = keys.Under(to); to != from {
-						places = append(places, partsIn(others, part)...)
+					if to == from {
+						continue
+					}
+					if places := partsIn(others, refile(part, from, to)); len(places) > 0 {
+						found[from], count = append(found[from], places...), count+len(places)
 					}
 				}
 			}
 		}
-		return len(places) <= maxCounterparts
+		return count <= maxCounterparts
 	})
-	return places, known
+	return found, known
+}
+
+// narrow leaves of the places only the readings that their meters' keepers say were removed since some marks.
+func (f *filing) narrow(since []changes.Mark, found suspects) suspects {
+	var asked []changes.Mark
+	for _, from := range slices.Sorted(maps.Keys(found)) {
+		meter := keys.Under(from)
+		rest := since[sort.Search(len(since), func(i int) bool { return meter.Start.Less(since[i].Span.End) }):]
+		for ; len(rest) > 0 && rest[0].Span.Overlaps(meter); rest = rest[1:] {
+			asked = append(asked, changes.Mark{Span: rest[0].Span.Intersect(meter), Index: rest[0].Index})
+		}
+	}
+	left, count := suspects{}, 0
+	down, err := f.ask(asked, protocol.AsStored, func(mark changes.Mark, report *changes.Report) {
+		from, within := startOfMeter(mark.Span), f.within
+		within.Span = mark.Span
+		for _, taken := range report.Record.DeletedSince(mark.Index, within) {
+			for _, place := range found[from] {
+				if part, some := changes.Intersect(place, refile(taken, from, startOfMeter(place.Span))); some && count <= maxCounterparts {
+					left[from], count = append(left[from], part), count+1
+				}
+			}
+		}
+	})
+	if err != nil || len(down) > 0 || count > maxCounterparts {
+		return found
+	}
+	return left
+}
+
+// startOfMeter takes a span within a meter's keys on a feeder, and returns the start of those.
+func startOfMeter(span keys.Span) string {
+	_, _, channel, _ := keys.Cut(span.Start.Series)
+	return strings.TrimSuffix(span.Start.Series, channel)
+}
+
+// refile returns the same channels and times under another start of a meter's keys.
+func refile(s keys.Selection, from, to string) keys.Selection {
+	s.Span.Start.Series, s.Span.End.Series = to+s.Span.Start.Series[len(from):], to+s.Span.End.Series[len(from):]
+	return s
 }
 
 func partsIn(selections []keys.Selection, within keys.Selection) (parts []keys.Selection) {

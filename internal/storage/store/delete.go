@@ -30,6 +30,7 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 	removals := removalsOf(deletions)
 	s.restructure(index, func(v *view) *view {
 		for _, d := range removals {
+			s.beginTaking(v, d)
 			s.addDeletion(v, d)
 		}
 		v.barrier = v.checkpoint

@@ -50,6 +50,7 @@ type Engine struct {
 	// excerptBytes may be out by what was being made at the last Age.
 	excerptBytes atomic.Int64
 	rollCalls    rollCalls
+	takings      takings
 	// deferred counts the points in backlogs. Only the loop uses unfed, the stores that await a Feed, and untaken, their sum.
 	deferred atomic.Int64
 	unfed    []*Store
@@ -126,7 +127,7 @@ func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
 func (e *Engine) newHead() *head.Head { return e.heads.New() }
 
 func (e *Engine) add(id cluster.RangeID, v *view) *Store {
-	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}}
+	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}, takenSince: v.checkpoint}
 	s.through.Store(v.checkpoint)
 	s.gathering.due.Store(v.lastDeletion)
 	s.publish(v)

@@ -25,6 +25,8 @@ type Store struct {
 	backlog     backlog
 	arrangement arrangement
 	gathering   gathering
+	// takenSince is the index after which the engine has all of its takings.
+	takenSince uint64
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 
@@ -182,6 +184,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 			half.flushed = 0
 			added := e.add(right, half)
 			added.changes.inherit(&s.changes)
+			added.inheritTakings(s)
 			e.markDirty(added)
 		} else {
 			s.shelve(v.narrowed(span, e.newHead()), false)
@@ -199,6 +202,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 // If it no longer knows them all, it must make the store anew.
 func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 	s.changes.restart(index)
+	s.missTakings(index)
 	s.restructure(0, func(v *view) *view {
 		if v = s.cutTo(v, span, false); index > v.checkpoint && !v.span.Empty() {
 			v.addHole(AtAnyTime(v.span, v.checkpoint, index))

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/wire/protocol"
+)
+
+// openChanges readies the reply to a scan that asks for a range's record of changes.
+func (f *Frames) openChanges(request *protocol.ScanRequest, grant *replica.ReadGrant) {
+	report, asked, since := grant.Changes, request.Selection, request.ChangesSince
+	report.Cluster, asked.Span, f.route = f.node.settings.ID, asked.Span.Intersect(grant.Recorded), &grant.Route
+	// Only a reader who names the meter is told, since it may have been purged.
+	narrows := request.View == protocol.AsStored && keys.OneMeter(asked.Span)
+	narrow := func() {
+		if taken, known := grant.Store.Taken(asked, since); known {
+			report.Narrow(since, taken)
+		}
+	}
+	f.changes = func() store.Piece {
+		if narrows && f.waiter != nil {
+			f.waiter(narrow)
+		} else if narrows {
+			narrow()
+		}
+		body, _ := report.MarshalMsg(nil) // cannot fail: all fields are plain
+		return store.Piece{Parts: [][]byte{body}, Covered: asked.Span, Last: true}
+	}
+}
