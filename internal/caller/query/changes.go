@@ -24,6 +24,7 @@ const marksAtOnce = 32
 // It takes a few ranges at a time. It asks for their records, gives their deletions, and then reads their boxes with ordinary
 // scans. Those come later, so they show all that the records did, unless it has since been removed. So it then asks again, and
 // gives the later deletions too. Those, and whatever else the scans show, come again in the next pull.
+// The second answer also bounds what the scans have seen, so that the cursor is refused if a range is taken back to before that.
 type Pull struct {
 	run run
 	// within has the times and channels.
@@ -32,7 +33,7 @@ type Pull struct {
 	cursor changes.Cursor
 	parts  []pulledPart
 	ahead  []changes.Mark
-	// scanned has the marks to ask about again: those of the keys that are read, where the reader may have older points.
+	// scanned has the marks to ask about again: those of the keys that are read. They have no Index where the reader has no older points.
 	scanned []changes.Mark
 
 	// moves is set if it has the empty feeder and others. feeders are its keys, until filing has been noted for several.
@@ -153,6 +154,10 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	}
 	within := p.within
 	within.Span, p.cursor.Cluster = old.Span, report.Cluster
+	doubted := report.Doubts(old)
+	if doubted {
+		report.Record.Removed, old.Unread = []changes.Removal{{Selection: keys.All(old.Span)}}, true
+	}
 	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
 	readsBefore := len(p.reads)
 	if !old.Unread {
@@ -160,8 +165,12 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	} else if within.From < within.To {
 		p.reads = append(p.reads, within)
 	}
-	if old.Index != 0 && len(p.reads) > readsBefore {
+	sight := report.Sight()
+	sight.Open = len(p.reads) > readsBefore
+	if old.Index != 0 && sight.Open {
 		p.scanned = append(p.scanned, after)
+	} else if sight.Open {
+		p.scanned = append(p.scanned, changes.Mark{Span: old.Span})
 	}
 	if m := p.moves; m != nil && old.Span.Overlaps(keys.EmptyFeeder) {
 		m.marks, m.hadSome = append(m.marks, after), m.hadSome || old.Index > 0
@@ -171,7 +180,11 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 		old = after
 		old.Unread = true
 	}
-	p.parts = append(p.parts, pulledPart{during: old, after: after})
+	cluster := p.run.host.Router()
+	if !doubted { // or else it stays in doubt until the deletion has been given
+		old = old.Seeing(cluster, report.Sight())
+	}
+	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(cluster, sight)})
 	return nil
 }
 
@@ -181,6 +194,7 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 	if _, err := report.After(p.cursor.Cluster, mark); err != nil {
 		return err
 	}
+	p.cursor.CloseSight(p.run.host.Router(), mark.Span, report)
 	// It would take points that have been given, and none may come twice.
 	if slices.ContainsFunc(report.Record.Removed, func(r changes.Removal) bool { return r.Blurred }) {
 		return fmt.Errorf("%w: %s had too many deletes while it was being read; pull again", route.ErrUnavailable, mark.Span)
@@ -196,6 +210,7 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 // passRun reports whether any of the read's current points are to be given.
 func (p *Pull) passRun() bool {
 	p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
+	p.parts[0].during.Saw = p.parts[0].after.Saw
 	if !p.rows.SharesIDs() {
 		p.moves, p.filing = nil, nil
 	}

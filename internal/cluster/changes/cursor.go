@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"strings"
 
 	"meterline/internal/base/format"
@@ -16,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Cursor Mark Report
+//msgp:tuple Cursor Mark Sight Report
 //msgp:limit arrays:262144
 
 // Cursor is how far a reader has come. A key's index only rises through splits and moves, so it outlasts both.
@@ -36,13 +37,48 @@ type Mark struct {
 	Epoch, Branch, Index uint64
 	// Unread says that it may still lack points from before Index.
 	Unread bool
+	// Saw is set if it may have some of the later changes too. Nothing would take those back if the range lost them.
+	Saw format.Field[format.V5, Sight]
+}
+
+// Sight is the latest entry whose changes a reader may have.
+type Sight struct {
+	Branch, Index uint64
+	// Open means that it read on from there, and never learnt how far.
+	Open bool
+}
+
+// Seeing returns the mark with another Sight. Before version 5 it has none, since an earlier program may be given the cursor.
+func (m Mark) Seeing(cluster format.Speaker, sight Sight) Mark {
+	if m.Saw = (Mark{}).Saw; sight != m.sight() {
+		_ = m.Saw.Set(cluster, sight)
+	}
+	return m
+}
+
+// Sight returns that of a reader who has nothing later than the report.
+func (r *Report) Sight() Sight {
+	return Sight{Branch: lineage.Line{Branches: r.Branches}.Head(), Index: r.Index}
+}
+
+// CloseSight takes a report of some of a mark's keys, from after they were read. A range that has recovered meanwhile cannot vouch for those reads.
+func (c *Cursor) CloseSight(cluster format.Speaker, span keys.Span, r *Report) {
+	at := sort.Search(len(c.Marks), func(i int) bool { return span.Start.Less(c.Marks[i].Span.End) })
+	whole := c.Marks[at]
+	if saw, _ := whole.Saw.Get(); !saw.Open || saw.Branch != r.Sight().Branch {
+		return
+	}
+	before, closed, after := whole, whole.Seeing(cluster, r.Sight()), whole
+	before.Span.End, closed.Span, after.Span.Start = span.Start, span, span.End
+	c.Marks = slices.Replace(c.Marks, at, at+1, slices.DeleteFunc([]Mark{before, closed, after}, func(m Mark) bool { return m.Span.Empty() })...)
 }
 
 // Report is a keeper's answer, after a read check.
 type Report struct {
 	Cluster      string
 	Epoch, Index uint64
-	Branches     []lineage.Branch
+	// Branches go back to the index that was asked for, if the range remembers so many.
+	Branches []lineage.Branch
 	// Restored is the latest entry that was a restore's step.
 	Restored uint64
 	// Record has what was asked for, through Index.
@@ -61,6 +97,8 @@ func (r *Report) After(cluster string, old Mark) (Mark, error) {
 	case old.Index == 0:
 	case old.Epoch != r.Epoch:
 		why = "a loss has since been accepted"
+	case lineage.Line{Branches: r.Branches}.HasForgotten(old.Index):
+		why = "it is too old, as the cluster has since been restarted more often than it remembers"
 	case old.Index > r.Index || !r.leadsThrough(old):
 		why = "it is of a copy of this cluster, or the disks have been taken back to an earlier time"
 	case old.Index < r.Restored:
@@ -71,12 +109,31 @@ func (r *Report) After(cluster string, old Mark) (Mark, error) {
 	if why != "" {
 		return old, fmt.Errorf("%w: %s, in %s", ErrStale, why, old.Span)
 	}
-	return Mark{Span: old.Span, Epoch: r.Epoch, Branch: lineage.Line{Branches: r.Branches}.Head(), Index: r.Index}, nil
+	return Mark{Span: old.Span, Epoch: r.Epoch, Branch: r.Sight().Branch, Index: r.Index}, nil
+}
+
+func (m Mark) sight() Sight {
+	if saw, further := m.Saw.Get(); further {
+		return saw
+	}
+	return Sight{Branch: m.Branch, Index: m.Index}
 }
 
 func (r *Report) leadsThrough(m Mark) bool {
-	next := 1 + slices.IndexFunc(r.Branches, func(b lineage.Branch) bool { return b.ID == m.Branch })
-	return (next > 0 || m.Branch == 0) && (next == len(r.Branches) || m.Index < r.Branches[next].From)
+	saw := m.sight()
+	return r.has(m.Branch, m.Index) && r.has(saw.Branch, saw.Index)
+}
+
+func (r *Report) has(branch, index uint64) bool {
+	next := 1 + slices.IndexFunc(r.Branches, func(b lineage.Branch) bool { return b.ID == branch })
+	return (next > 0 || branch == 0) && index <= r.Index && (next == len(r.Branches) || index < r.Branches[next].From)
+}
+
+// Doubts takes a mark that After has passed, and reports whether the range has since recovered, and may lack what the reader was given.
+// The index before a branch is that of its leader's empty entry, which another history may have used for a write.
+func (r *Report) Doubts(m Mark) bool {
+	saw := m.sight()
+	return m.Index != 0 && saw.Branch != r.Sight().Branch && (saw.Open || !r.has(saw.Branch, saw.Index+1))
 }
 
 // A cursor's text is URL-safe base64 of a version byte and of its MessagePack in gzip, which has the checksum.

@@ -2,36 +2,47 @@ package changes
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
 )
 
-func markAt(t *testing.T, index uint64, branches ...lineage.Branch) Mark {
-	mark, err := (&Report{Index: index, Branches: branches}).After("", Mark{})
-	if err != nil {
-		t.Fatal(err)
+// The pull was given entry 10, and then read the points of entries up to 15. Meanwhile the range split.
+func TestACursorOutlivesNoRollbackIntoItsPull(t *testing.T) {
+	mark := Mark{Span: allPoints.Span, Index: 10}
+	cursor := &Cursor{Marks: []Mark{mark.Seeing(format.V5{}, Sight{Index: 10, Open: true})}}
+	for _, half := range []keys.Span{{Start: mark.Span.Start, End: keys.NamedFeeders.Start}, keys.NamedFeeders} {
+		cursor.CloseSight(format.V5{}, half, &Report{Index: 15})
 	}
-	return mark
+	cursor, err := ParseCursor(cursor.Text())
+	if err != nil || !cursor.Tiles([]keys.Span{mark.Span}) {
+		t.Fatalf("it is read as %+v, %v", cursor, err)
+	}
+	for kept := uint64(9); kept < 18; kept++ {
+		for _, mark := range cursor.Marks {
+			recovered := Report{Index: 20, Branches: []lineage.Branch{{ID: 1, From: kept + 2}}} // after the leader's empty entry
+			if _, err := recovered.After("", mark); errors.Is(err, ErrStale) != (kept < 14) || err == nil && recovered.Doubts(mark) != (kept == 14) {
+				t.Errorf("with the disks at %d, %+v gives %v", kept, mark, err)
+			}
+		}
+	}
 }
 
-// The pull was given entry 10, and then read the points of entries up to 15. The disks go back to 12.
-func TestKnownBugACursorOutlivesARollbackIntoItsPull(t *testing.T) {
-	var symptom error
-	rolledBack := Report{Index: 20, Branches: []lineage.Branch{{ID: 1, From: 13}}}
-	if _, err := rolledBack.After("", markAt(t, 10)); err == nil {
-		symptom = errors.New("the cursor passes")
+func TestACursorOutlastsThousandsOfRestartsAndIsThenCalledOld(t *testing.T) {
+	var past lineage.Past
+	branches := []lineage.Branch{{ID: 1, From: 5}}
+	for restarts := range uint64(4200) {
+		past, branches = past.Keeping(branches), lineage.Extend(branches, lineage.Branch{ID: 2 + restarts, From: 20 + restarts})
+		report := Report{Index: 20 + restarts, Branches: past.BackTo(10, branches)}
+		_, err := report.After("", Mark{Branch: 1, Index: 10})
+		if restarts < 4000 && err != nil || restarts == 4199 && (err == nil || !strings.Contains(err.Error(), "restarted more often")) {
+			t.Fatalf("after %d restarts: %v", restarts, err)
+		}
+		if _, err := report.After("", Mark{Branch: 9999, Index: 10}); err == nil {
+			t.Fatalf("after %d restarts, a copy's cursor passes", restarts)
+		}
 	}
-	knownbug.Shows(t, symptom)
-}
-
-// The range has forgotten the cursor's branch, and has only the 32 that came after it.
-func TestKnownBugRestartsAgeACursor(t *testing.T) {
-	restarted := Report{Index: 100}
-	for i := range uint64(32) {
-		restarted.Branches = append(restarted.Branches, lineage.Branch{ID: 2 + i, From: 20 + i})
-	}
-	_, err := restarted.After("", markAt(t, 10, lineage.Branch{ID: 1, From: 5}))
-	knownbug.Shows(t, err)
 }

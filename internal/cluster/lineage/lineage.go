@@ -107,9 +107,14 @@ func (l Line) leadsThrough(branch, at uint64) bool {
 	}
 	next := 1 + slices.IndexFunc(l.Branches, func(b Branch) bool { return b.ID == branch })
 	if next == 0 && branch != 0 {
-		return len(l.Branches) == maxBranches && at < l.Branches[0].From
+		return l.HasForgotten(at)
 	}
 	return at < l.Branches[next].From
+}
+
+// HasForgotten reports whether an entry is from before all the branches that there was room for.
+func (l Line) HasForgotten(index uint64) bool {
+	return len(l.Branches) >= maxBranches && index < l.Branches[0].From
 }
 
 // WritesOff reports whether the line left a mark's history by accepting a loss, and the mark has accepted none since.

@@ -103,15 +103,24 @@ func TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder(t *testing.T) {
 
 // pullAround has something happen after a pull has had its first records, and before it reads any point.
 func (m *mirror) pullAround(meanwhile func()) error {
+	return m.pullSomeAround(-1, keys.Everything, meanwhile)
+}
+
+// pullSomeAround waits for the first read of some keys.
+func (m *mirror) pullSomeAround(steps int, read keys.Span, meanwhile func()) error {
 	w := m.w
 	held, ended := false, false
 	m.detains = func(call *route.Call) bool {
-		points := call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).ChangesSince == 0
+		if call.Method != protocol.MethodScan {
+			return false
+		}
+		scan := routetest.Decode[protocol.ScanRequest](call.Request)
+		points := scan.ChangesSince == 0 && read.Overlaps(scan.Selection.Span)
 		held = held || points
 		return points
 	}
 	var err error
-	m.runErrand(time.Minute, func(c settle.Cluster) { m.errand = c.(*errand); err = m.pull(-1) }, func() { ended = true })
+	m.runErrand(time.Minute, func(c settle.Cluster) { m.errand = c.(*errand); err = m.pull(steps) }, func() { ended = true })
 	w.until("the pull asks for points", func() bool { return held })
 	meanwhile()
 	m.detains = nil
@@ -197,30 +206,94 @@ func TestACursorFromBeforeAnAcceptedLossIsRefused(t *testing.T) {
 	})
 }
 
+func (w *world) imageAllDisks() (images []*vfs.Memory) {
+	for _, m := range w.machines {
+		images = append(images, m.disk.Clone())
+	}
+	return images
+}
+
+func (m *mirror) rollBackAllDisks(images []*vfs.Memory) {
+	w := m.w
+	w.blackout()
+	w.lossAccepted = true
+	w.ledger.writeOff()
+	clear(w.commits)
+	for i, machine := range w.machines {
+		machine.disk = images[i]
+	}
+	w.heal()
+	m.client = w.newClient()
+	for at := range int64(50) { // which takes the log past the cursor's index again
+		m.mustWrite(point{keys.Series{Feeder: "0", Meter: "m", Channel: loadChannel}, at})
+	}
+}
+
+func (m *mirror) mustWrite(p point) {
+	m.w.complain(m.do(func() error { return m.errand.Write(onePoint(p, 1), func(*route.Write) {}, passChecks) }))
+}
+
 func TestACursorFromBeforeARollbackOfAllDisksIsRefused(t *testing.T) {
 	script(t, func(w *world) {
 		w.blackout()
+		images := w.imageAllDisks()
+		w.heal()
+		m := w.caughtUpMirror()
+		m.rollBackAllDisks(images)
+		m.requireRefused("taken back to an earlier time")
+	})
+}
+
+// rollBackIntoPull has a pull give a point that came after its records, which the disks then lose.
+func (m *mirror) rollBackIntoPull(steps, writes int) {
+	w := m.w
+	var images []*vfs.Memory
+	points := w.spread()
+	w.complain(w.write(w.clients[0], points))
+	w.complain(m.pullSomeAround(steps, keys.NamedFeeders, func() {
+		images = w.imageAllDisks()
+		for range writes {
+			w.complain(w.write(w.clients[0], points))
+		}
+	}))
+	m.rollBackAllDisks(images)
+}
+
+func TestACursorIsRefusedAfterARollbackIntoItsPull(t *testing.T) {
+	for name, begin := range map[string]func(*world) *mirror{"a first pull": (*world).newMirror, "a later one": (*world).caughtUpMirror} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				m := begin(w)
+				m.rollBackIntoPull(-1, 2)
+				m.requireRefused("taken back to an earlier time")
+			})
+		})
+	}
+}
+
+func TestACopyKeepsNoPointOfOneEntryThatARollbackLoses(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.newMirror()
+		m.rollBackIntoPull(-1, 1)
+		if err := m.catchUp(); !errors.Is(err, query.ErrStaleCursor) {
+			w.complain(err)
+		}
+	})
+}
+
+func TestAPullThatIsResumedAfterARollbackKeepsNoLostPoint(t *testing.T) {
+	script(t, func(w *world) {
+		m, lost := w.newMirror(), point{keys.Series{Feeder: "0", Meter: "0", Channel: loadChannel}, 1}
 		var images []*vfs.Memory
-		for _, m := range w.machines {
-			images = append(images, m.disk.Clone())
+		w.complain(m.pullSomeAround(1, keys.NamedFeeders, func() {
+			images = w.imageAllDisks()
+			w.newMirror().mustWrite(lost)
+		}))
+		if !isIn(m.points, lost) {
+			w.failf("the story is stuck before the point is given")
 		}
-		w.heal()
-		mirror := w.caughtUpMirror()
-		w.blackout()
-		w.lossAccepted = true
-		w.ledger.writeOff()
-		clear(w.commits)
-		for i, m := range w.machines {
-			m.disk = images[i]
-		}
-		w.heal()
-		mirror.client = w.newClient()
-		for at := range int64(50) { // which takes the log past the cursor's index again
-			w.complain(mirror.do(func() error {
-				return mirror.errand.Write(onePoint(point{keys.Series{Feeder: "0", Meter: "m", Channel: loadChannel}, at}, 1), func(*route.Write) {}, passChecks)
-			}))
-		}
-		mirror.requireRefused("taken back to an earlier time")
+		m.rollBackAllDisks(images)
+		w.complain(m.catchUp())
 	})
 }
 

@@ -149,6 +149,7 @@ func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
 func (s *State) change(c *Change) {
 	seat, seated := s.Descriptor.Seat(c.Seat.ID)
 	if c.StartsBranch() {
+		s.keepOldestBranch()
 		s.Branches = lineage.Extend(lineage.Rewind(s.Branches, c.Branches), lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
 	}
 	switch c.Action {
@@ -210,6 +211,13 @@ func (s *State) change(c *Change) {
 		} else if c.Number == s.LastMarked() {
 			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
 		}
+	}
+}
+
+func (s *State) keepOldestBranch() {
+	past, _ := s.Past.Get()
+	if past = past.Keeping(s.Branches); len(past) > 0 {
+		_ = s.Past.Set(s, past) // an earlier version forgets it
 	}
 }
 

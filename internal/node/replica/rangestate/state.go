@@ -81,6 +81,8 @@ type State struct {
 	Raised format.Version
 	// Changes is absent before format 4, and never nil once decoded.
 	Changes *changes.Record
+	// Past has the branches before Branches.
+	Past format.Field[format.V5, lineage.Past]
 }
 
 // Genesis returns the first state of a founding range.

@@ -20,7 +20,7 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *plainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 30
 	o = append(o, 0xdc, 0x0, 0x1e)
@@ -161,7 +161,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -548,7 +548,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *State) Msgsize() (s int) {
+func (z *plainState) Msgsize() (s int) {
 	s = 3 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Branches {
 		s += z.Branches[za0001].Msgsize()
@@ -584,3 +584,26 @@ func (z *State) Msgsize() (s int) {
 	}
 	return
 }
+
+type plainState State
+
+// MarshalMsg implements msgp.Marshaler
+func (z *State) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Past.IsZero() {
+		return (*plainState)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *State) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset State
+	z.Past = unset.Past
+	if !format.IsExtended(b) {
+		return (*plainState)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *State) Msgsize() int { return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past)) }
