@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
@@ -22,5 +20,5 @@ func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
 	check(t, c.command("purge", "--wait").is(0))
 	check(t, lacksIt("/later"))
 	check(t, lacksIt("/later"))
-	knownbug.Shows(t, lacksIt("/earlier"))
+	check(t, lacksIt("/earlier"))
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
@@ -30,8 +31,18 @@ type Unpurged struct {
 // the call, and has them hurry. One that is silent is listed if it has a seat, or has had one and
 // has neither reported clean nor been declared scrapped. It needs the admin right.
 func (c *Client) Unpurged(ctx context.Context) ([]Unpurged, error) {
-	return c.unpurged(ctx, new(purgeWait))
+	wait, deadline := new(purgeWait), time.Now().Add(unnamingPatience)
+	for {
+		left, err := c.unpurged(ctx, wait)
+		// Only asking makes those go, so the first answer always has them.
+		onlyNames := slices.ContainsFunc(left, func(u Unpurged) bool { return u.Where == protocol.NamedDeletes })
+		if !onlyNames || time.Now().After(deadline) || remote.Pause(ctx, nil) != nil {
+			return left, err
+		}
+	}
 }
+
+const unnamingPatience = 3 * time.Second
 
 // purgeWait is what earlier rounds of one wait have found, so that it need not wait for later deletes.
 type purgeWait struct {

@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"strings"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -218,11 +218,11 @@ func (f *filing) narrow(since []changes.Mark, found suspects) suspects {
 	}
 	left, count := suspects{}, 0
 	down, err := f.ask(asked, protocol.AsStored, func(mark changes.Mark, report *changes.Report) {
-		from, within := startOfMeter(mark.Span), f.within
+		from, within := turns.PairOf(mark.Span.Start.Series), f.within
 		within.Span = mark.Span
 		for _, taken := range report.Record.DeletedSince(mark.Index, within) {
 			for _, place := range found[from] {
-				if part, some := changes.Intersect(place, refile(taken, from, startOfMeter(place.Span))); some && count <= maxCounterparts {
+				if part, some := changes.Intersect(place, refile(taken, from, turns.PairOf(place.Span.Start.Series))); some && count <= maxCounterparts {
 					left[from], count = append(left[from], part), count+1
 				}
 			}
@@ -232,12 +232,6 @@ func (f *filing) narrow(since []changes.Mark, found suspects) suspects {
 		return found
 	}
 	return left
-}
-
-// startOfMeter takes a span within a meter's keys on a feeder, and returns the start of those.
-func startOfMeter(span keys.Span) string {
-	_, _, channel, _ := keys.Cut(span.Start.Series)
-	return strings.TrimSuffix(span.Start.Series, channel)
 }
 
 // refile returns the same channels and times under another start of a meter's keys.

@@ -169,9 +169,7 @@ func (r *Record) blurRemovals(n int) {
 	for len(old) > 0 {
 		all, count := old[0], 1
 		for feeder := feederOf(all.Selection.Span); feeder != "" && count < len(old) && feederOf(old[count].Selection.Span) == feeder; count++ {
-			s, other := &all.Selection, &old[count].Selection
-			*s = keys.Selection{Span: keys.Under(feeder), From: min(s.From, other.From), To: max(s.To, other.To)}
-			all.Index, all.Blurred = max(all.Index, old[count].Index), true
+			all.blurWith(&old[count])
 		}
 		if s := &all.Selection; count > 1 && s.From < s.To {
 			r.Written = append(r.Written, all.box())
@@ -180,8 +178,24 @@ func (r *Record) blurRemovals(n int) {
 	}
 	slices.SortStableFunc(blurred, func(a, b Removal) int { return cmp.Compare(a.Index, b.Index) })
 	r.Removed = slices.Delete(r.Removed, len(blurred), n)
-	r.Written = squeeze(r.Written, r.Removed[len(r.Removed)-1].Index, r.Limit)
+	r.fitWritten()
+}
+
+// fitWritten follows the adding of boxes for removals.
+func (r *Record) fitWritten() {
+	now := r.Removed[len(r.Removed)-1].Index
+	for i := range r.Written {
+		now = max(now, r.Written[i].Index)
+	}
+	r.Written = squeeze(r.Written, now, r.Limit)
 	r.Bytes = sizeOf(r.Written)
+}
+
+// blurWith makes it one of its whole feeder, which also covers another of that feeder.
+func (r *Removal) blurWith(other *Removal) {
+	s := &r.Selection
+	*s = keys.Selection{Span: keys.Under(feederOf(s.Span)), From: min(s.From, other.Selection.From), To: max(s.To, other.Selection.To)}
+	r.Index, r.Blurred = max(r.Index, other.Index), true
 }
 
 // BlurEmptyChannel makes each removal that lists the empty channel one of all channels, and counts their points as written again.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
 )
 
@@ -51,6 +52,16 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 	}
 }
 
+// purge has a leader unname the deletes, and returns the custody of the seat's log.
+func (s *seat) purge() protocol.Custody {
+	deleted := s.state.Erased.Deleted
+	custody := protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)}
+	if first := s.state.Changes.FirstNamed(); first != 0 && custody.Named.Set(s.state, protocol.Index(first)) == nil && s.leader != nil {
+		s.proposeChange(&rangestate.Change{Action: rangestate.Unname})
+	}
+	return custody
+}
+
 // Purge hurries the log and the stores, and says what may still hold deleted points.
 func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	h.now, reply.Name = now, h.Self.Name
@@ -60,8 +71,7 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	reply.Leftovers.LogStart, reply.Leftovers.LogThrough = h.Log.Start(), h.expunging.through
 	for _, s := range h.ordered {
 		if s.state != nil {
-			deleted := s.state.Erased.Deleted
-			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)})
+			reply.Custody = append(reply.Custody, s.purge())
 			for _, node := range s.state.Departed {
 				if !slices.Contains(reply.Replaced, node) {
 					reply.Replaced = append(reply.Replaced, node)

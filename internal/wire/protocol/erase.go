@@ -179,4 +179,9 @@ type Custody struct {
 	Deleted, Clean uint64
 	// Epoch is that of the last fork before a log's Deleted, or in a store. A store from before that fork never had the delete.
 	Epoch uint64
+	// Named is the first delete whose meters a pull of changes would still name, if there is one.
+	Named format.Field[format.V5, Index]
 }
+
+// Index is that of a log entry, as the value of a format.Field.
+type Index uint64

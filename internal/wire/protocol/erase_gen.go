@@ -61,70 +61,6 @@ func (z Claimant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Custody) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	o = msgp.AppendBool(o, z.Store)
-	o = msgp.AppendUint64(o, z.Deleted)
-	o = msgp.AppendUint64(o, z.Clean)
-	o = msgp.AppendUint64(o, z.Epoch)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Custody) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	z.Store, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Store")
-		return
-	}
-	z.Deleted, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deleted")
-		return
-	}
-	z.Clean, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clean")
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Custody) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Flag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBool(o, bool(z))
@@ -149,6 +85,34 @@ func (z *Flag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Flag) Msgsize() (s int) {
 	s = msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Index) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Index) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Index(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Index) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -490,6 +454,70 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Ticket) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainCustody) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o = msgp.AppendBool(o, z.Store)
+	o = msgp.AppendUint64(o, z.Deleted)
+	o = msgp.AppendUint64(o, z.Clean)
+	o = msgp.AppendUint64(o, z.Epoch)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainCustody) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Span.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	z.Store, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Store")
+		return
+	}
+	z.Deleted, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deleted")
+		return
+	}
+	z.Clean, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clean")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainCustody) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -856,6 +884,31 @@ func (z *plainEraseRequest) Msgsize() (s int) {
 	}
 	s += 9 + msgp.BoolSize
 	return
+}
+
+type plainCustody Custody
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Custody) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Named.IsZero() {
+		return (*plainCustody)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainCustody)(z), format.SlotOf(&z.Named))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Custody) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Custody
+	z.Named = unset.Named
+	if !format.IsExtended(b) {
+		return (*plainCustody)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainCustody)(z), format.SlotOf(&z.Named))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Custody) Msgsize() int {
+	return format.SizeExtended((*plainCustody)(z), format.SlotOf(&z.Named))
 }
 
 type plainEraseRequest EraseRequest

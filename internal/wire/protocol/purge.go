@@ -78,9 +78,12 @@ func FirstUnheard(replies []*PurgeReply) (key keys.Key, found bool) {
 	return key, key != keys.Everything.End
 }
 
+// NamedDeletes go as soon as their range's leader has been asked to purge.
+const NamedDeletes = "meters' ids in a range's record of changes"
+
 // HeldBy says in words which of a node's logs and stores are not yet rid of the deleted points.
 func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
-	var log, store bool
+	var log, store, named bool
 	for _, custody := range reply.Custody {
 		at, _ := slices.BinarySearchFunc(d, custody.Span.Start, func(c Custody, start keys.Key) int { return c.Span.Start.Compare(start) })
 		// A range that begins before this span reaches into it only if a fork has taken its start back.
@@ -91,6 +94,9 @@ func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
 			if d[at].Deleted > custody.Clean || d[at].Epoch > custody.Epoch && custody.Store {
 				log, store = log || !custody.Store, store || custody.Store
 			}
+			if first, some := custody.Named.Get(); some && uint64(first) <= d[at].Deleted {
+				named = true
+			}
 		}
 	}
 	if log {
@@ -98,6 +104,9 @@ func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
 	}
 	if store {
 		where = append(where, "files that are yet to be rewritten")
+	}
+	if named {
+		where = append(where, NamedDeletes)
 	}
 	if reply.WrittenOff > 0 {
 		where = append(where, "points that a loss set aside, until they are discarded; see `meterline aside list`")

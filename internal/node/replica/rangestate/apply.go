@@ -155,6 +155,8 @@ func (s *State) change(c *Change) {
 	switch c.Action {
 	case SetVersion:
 		s.raise(format.Version(c.Number))
+	case Unname:
+		s.Changes.Unname()
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:

@@ -101,12 +101,14 @@ const (
 	Release
 	// SetVersion raises the range's version to Number.
 	SetVersion
+	// Unname takes the ids of meters out of the deletes in the record of changes. Since version 5.
+	Unname
 
 	endOfActions
 )
 
 // addedIn has the version of each action that came after the first. No leader proposes one sooner.
-var addedIn = map[Action]format.Version{}
+var addedIn = map[Action]format.Version{Unname: 5}
 
 // Since returns the version that a range must have logged before it takes the action.
 func (a Action) Since() format.Version { return max(addedIn[a], format.First) }

@@ -1,0 +1,63 @@
+package changes
+
+import (
+	"maps"
+	"slices"
+
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/keys"
+)
+
+func (r *Removal) namesMeter() bool {
+	return keys.OneMeter(r.Selection.Span) && feederOf(r.Selection.Span) != ""
+}
+
+// FirstNamed returns the index of the first removal that names a meter, or zero.
+func (r *Record) FirstNamed() uint64 {
+	for i := range r.Removed {
+		if r.Removed[i].namesMeter() {
+			return r.Removed[i].Index
+		}
+	}
+	return 0
+}
+
+// Unname blurs each entry's removals of meters to their feeders, and likewise the bounds of boxes that name those meters.
+// Each keeps its index, so a reader who has had it is sent nothing more.
+func (r *Record) Unname() {
+	type entryOnFeeder struct {
+		index  uint64
+		feeder string
+	}
+	var kept []Removal
+	places, meters := map[entryOnFeeder]int{}, map[string]bool{}
+	for _, removal := range r.Removed {
+		if !removal.namesMeter() {
+			kept = append(kept, removal)
+			continue
+		}
+		s := removal.Selection
+		meters[turns.PairOf(s.Span.Start.Series)] = true
+		of := entryOnFeeder{removal.Index, feederOf(s.Span)}
+		if _, met := places[of]; !met {
+			places[of], kept = len(kept), append(kept, removal)
+		}
+		kept[places[of]].blurWith(&removal)
+	}
+	if r.Removed = kept; len(places) == 0 {
+		return
+	}
+	for i := range r.Written {
+		for _, bound := range []*string{&r.Written[i].First, &r.Written[i].Last} {
+			if meters[*bound] {
+				*bound = keys.FirstID(*bound)
+			}
+		}
+	}
+	for _, at := range slices.Sorted(maps.Values(places)) {
+		if s := &kept[at].Selection; s.From < s.To {
+			r.Written = append(r.Written, kept[at].box())
+		}
+	}
+	r.fitWritten()
+}
