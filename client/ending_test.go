@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -54,6 +55,23 @@ func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
 				t.Errorf("%s, ended early %v: %v", name, early, err)
 			}
 		}
+	}
+}
+
+// The second comes after the closing check has had the records.
+func TestALongAnswerFailsIfAReadingIsRefiledTwice(t *testing.T) {
+	f, answer := beginLongAnswer(t, plan.Plan{})
+	f.register("1", "m")
+	f.unfile("9", "m")
+	var again sync.Once
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		if keys.Space(keys.SpaceDirectory).Overlaps(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span) {
+			again.Do(func() { f.register("2", "m"); f.unfile("1", "m") })
+		}
+		return f.honest(c)
+	})
+	if err := answer.Drain(); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("it ends with %v", err)
 	}
 }
 

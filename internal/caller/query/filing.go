@@ -2,14 +2,10 @@ package query
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"sort"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
-	"meterline/internal/cluster/turns"
-	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -19,9 +15,6 @@ import (
 
 // errRefiled ends a read that may have missed a refiled reading, or had it twice.
 var errRefiled = fmt.Errorf("%w: readings were filed under another feeder during the query, so it cannot be sure of giving each once; ask again", route.ErrUnavailable)
-
-// maxCounterparts bounds the places in which refiled readings are sought. Past it, some are taken to be there.
-const maxCounterparts = 1 << 16
 
 var allPoints = keys.Space(keys.SpacePoints)
 
@@ -142,122 +135,11 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 	for _, span := range others {
 		arrived = append(arrived, keys.All(span))
 	}
-	if err == nil && (f.wereRefiled(since, removed, arrived) || f.heedsCopies && f.wereCopied()) {
-		err = errRefiled
+	if err == nil {
+		err = f.findRefiled(since, removed, arrived)
+	}
+	if err == nil && f.heedsCopies {
+		err = f.findCopied()
 	}
 	return down, err
-}
-
-// suspects are meters, by the start of their keys on a feeder, with the places on other feeders where their readings may be.
-type suspects map[string][]keys.Selection
-
-// wereRefiled reports whether any reading that has been removed since some marks may be on another feeder, within arrived.
-// The records have only what the deletes selected. If that leaves a doubt, the keepers are asked what they took.
-func (f *filing) wereRefiled(since []changes.Mark, removed, arrived []keys.Selection) bool {
-	found, known := f.counterparts(removed, arrived)
-	return !known || f.hasAny(found) && f.hasAny(f.narrow(since, found))
-}
-
-// wereCopied reports whether any reading that has been written may be on another feeder too.
-func (f *filing) wereCopied() bool {
-	found, known := f.counterparts(f.written, []keys.Selection{keys.All(allPoints)})
-	return !known || f.hasAny(found)
-}
-
-// hasAny reports whether any of the places may have a point.
-func (f *filing) hasAny(found suspects) bool {
-	var places []keys.Selection
-	for _, from := range slices.Sorted(maps.Keys(found)) {
-		places = append(places, found[from]...)
-	}
-	if len(places) == 0 {
-		return false
-	}
-	rows := f.run.read(route.Request{Selections: places, From: f.within.From, To: f.within.To})
-	defer rows.Close()
-	return rows.Next() || rows.Err() != nil
-}
-
-// counterparts returns the parts of others that have the meters, channels and times of some selections on another feeder, unless the directory cannot tell.
-func (f *filing) counterparts(some, others []keys.Selection) (found suspects, known bool) {
-	if len(some) == 0 {
-		return nil, true
-	}
-	found, count := suspects{}, 0
-	known = f.run.eachMeter(entriesOf(some), func(names []keys.Series, _ bool) bool {
-		on := keysWithin(names, f.feeders)
-		if f.harmless != nil && f.harmless(on) {
-			return true
-		}
-		for _, from := range on {
-			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
-				for _, to := range on {
-					if to == from {
-						continue
-					}
-					if places := partsIn(others, refile(part, from, to)); len(places) > 0 {
-						found[from], count = append(found[from], places...), count+len(places)
-					}
-				}
-			}
-		}
-		return count <= maxCounterparts
-	})
-	return found, known
-}
-
-// narrow leaves of the places only the readings that their meters' keepers say were removed since some marks.
-func (f *filing) narrow(since []changes.Mark, found suspects) suspects {
-	var asked []changes.Mark
-	for _, from := range slices.Sorted(maps.Keys(found)) {
-		meter := keys.Under(from)
-		rest := since[sort.Search(len(since), func(i int) bool { return meter.Start.Less(since[i].Span.End) }):]
-		for ; len(rest) > 0 && rest[0].Span.Overlaps(meter); rest = rest[1:] {
-			asked = append(asked, changes.Mark{Span: rest[0].Span.Intersect(meter), Index: rest[0].Index})
-		}
-	}
-	left, count := suspects{}, 0
-	down, err := f.ask(asked, protocol.AsStored, func(mark changes.Mark, report *changes.Report) {
-		from, within := turns.PairOf(mark.Span.Start.Series), f.within
-		within.Span = mark.Span
-		for _, taken := range report.Record.DeletedSince(mark.Index, within) {
-			for _, place := range found[from] {
-				if part, some := changes.Intersect(place, refile(taken, from, turns.PairOf(place.Span.Start.Series))); some && count <= maxCounterparts {
-					left[from], count = append(left[from], part), count+1
-				}
-			}
-		}
-	})
-	if err != nil || len(down) > 0 || count > maxCounterparts {
-		return found
-	}
-	return left
-}
-
-// refile returns the same channels and times under another start of a meter's keys.
-func refile(s keys.Selection, from, to string) keys.Selection {
-	s.Span.Start.Series, s.Span.End.Series = to+s.Span.Start.Series[len(from):], to+s.Span.End.Series[len(from):]
-	return s
-}
-
-func partsIn(selections []keys.Selection, within keys.Selection) (parts []keys.Selection) {
-	for _, each := range selections {
-		if part, some := changes.Intersect(each, within); some {
-			parts = append(parts, part)
-		}
-	}
-	return parts
-}
-
-// entriesOf returns a digest of the directory that has those of some selections' meters which are on several feeders.
-func entriesOf(selections []keys.Selection) *digest.Spec {
-	var meters []string
-	for _, each := range selections {
-		name, err := keys.ParseSeries(each.Span.Start.Series)
-		if err != nil || !keys.OneMeter(each.Span) || len(meters) == digest.MaxNames {
-			return &digest.Spec{Kind: digest.SharedEntries}
-		}
-		meters = append(meters, name.Meter)
-	}
-	return entriesOfMeters(meters)
 }
