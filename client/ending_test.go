@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
@@ -42,7 +43,6 @@ func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
 		fails     bool
 	}{
 		"a refiling":     {func(f *fake) { f.register("1", "m"); f.unfile("9", "m") }, true},
-		"a first feeder": {func(f *fake) { f.register("9", "bare") }, true},
 		"a plain delete": {func(f *fake) { f.unfile("9", "m") }, false},
 		"a plain move":   {func(f *fake) { f.put("1", "m", "kwh", 99, 1); f.unfile("9", "m") }, false},
 	} {
@@ -84,9 +84,71 @@ func TestALongPartialAnswerIsMarkedIfAReadingWasRefiled(t *testing.T) {
 	}
 }
 
-func TestKnownBugALongFilteredAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
-	f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
-	f.register("9", "bare")
+func TestALongFilteredAnswerHasOnceAReadingThatGetsItsFeeder(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
+		f.register("9", "bare")
+		given := map[string]int{}
+		for more := true; more && (!early || given["m"] == 0); more = answer.Next() {
+			given[answer.Rows().Meter] += len(answer.Rows().Times)
+		}
+		if answer.End(); answer.Err() != nil || given["bare"] != 11 || given["m"] == 0 {
+			t.Errorf("ended early %v, it has %d readings of 11: %v", early, given["bare"], answer.Err())
+		}
+	}
+}
+
+// beginLongGroups returns the sums of each minute of a day's "kw", of which the first have been given. Meter "bare" has no feeder.
+func beginLongGroups(t *testing.T) (*fake, *client.Answer) {
+	f, db := start(t, 5)
+	f.register("", "bare")
+	f.put("", "bare", "kw", 1, 1)
+	f.put("", "bare", "kw", 2000, 1)
+	for meter := range 400 {
+		f.loadEvery(keys.Series{Feeder: "5", Meter: fmt.Sprint(meter), Channel: "kw"}, minute(0).UnixNano(), time.Minute, 1000, func(i int) float64 { return math.Sqrt(float64(i)) })
+	}
+	answer := db.Run(t.Context(), &plan.Plan{
+		Select: plan.Select{All: true, Channels: []string{"kw"}, From: minute(0).UnixNano(), To: minute(1440).UnixNano()},
+		Groups: []plan.Group{{By: plan.Feeder | plan.Meter | plan.Channel, Bucket: plan.Bucket{Every: time.Minute}, Measures: []plan.Measure{{Op: plan.Sum}}}},
+	})
+	if t.Cleanup(answer.Close); !answer.Next() {
+		t.Fatal(answer.Err())
+	}
+	return f, answer
+}
+
+func TestLongGroupsFailOnlyIfOneOfTheirOwnReadingsGetsItsFeeder(t *testing.T) {
+	for name, c := range map[string]struct {
+		channel string
+		minute  int
+		fails   bool
+	}{"one of theirs": {"kw", 1, true}, "a later one": {"kw", 2000, false}, "another channel's": {"kwh", 1, false}} {
+		for _, early := range []bool{false, true} {
+			f, answer := beginLongGroups(t)
+			// Unlike the fake, a real range notes only that the meter has had a move.
+			f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+				frames, err := f.honest(c)
+				for i := range frames {
+					var head protocol.ScanFrame
+					body, _ := head.UnmarshalMsg(frames[i])
+					head.Moved++
+					frames[i] = append(routetest.Encode(&head), body...)
+				}
+				return frames, err
+			})
+			if f.put("9", "bare", c.channel, c.minute, 1); early {
+				answer.End()
+			}
+			if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("%s, ended early %v: %v", name, early, err)
+			}
+		}
+	}
+}
+
+func TestKnownBugLongGroupsFailIfOneOfTheirReadingsGetsItsFeeder(t *testing.T) {
+	f, answer := beginLongGroups(t)
+	f.put("9", "bare", "kw", 1, 1)
 	knownbug.Shows(t, answer.Drain())
 }
 

@@ -18,6 +18,8 @@ type steps struct {
 	merger *plan.Merger
 	// retake is set if that read can have some of its keys made again.
 	retake *retake
+	// sieve is set once filtered readings stream, if some may come again with a feeder.
+	sieve func(*route.Columns) bool
 }
 
 // begin readies the steps for a read, and has its request carry them.
@@ -75,18 +77,35 @@ func (s *steps) next() bool {
 		if src.relied != nil {
 			src.streaming = false
 		} else if !src.streaming && s.merger.Ready() > heldBytes {
-			src.streaming = src.mayStream()
+			if src.streaming = src.mayStream(); src.streaming && src.rows != nil && len(s.steps.Groups)+s.steps.Top.K == 0 {
+				s.sieve = src.rows.Sieve()
+			}
 		}
 		if err := cmp.Or(src.stopped(), src.charge(s.bytes())); err != nil {
 			src.stop(err)
 			return false
 		}
-		if (src.streaming || src.rows == nil) && s.merger.Next() {
+		if (src.streaming || src.rows == nil) && s.nextReady() {
 			return true
 		}
 		if src.rows == nil || s.merger.Err() != nil {
 			src.stop(s.merger.Err())
 			return false
+		}
+	}
+	return false
+}
+
+func (s *steps) nextReady() bool {
+	for s.merger.Next() {
+		if s.sieve == nil {
+			return true
+		}
+		rows := s.merger.Rows()
+		run := route.Columns{Feeder: rows.Feeder, Meter: rows.Meter, Channel: rows.Channel, Times: rows.Times, Values: rows.Figures[0]}
+		if s.sieve(&run) {
+			rows.Times, rows.Figures[0] = run.Times, run.Values
+			return true
 		}
 	}
 	return false

@@ -48,6 +48,21 @@ func (g *given) pass(q *Query, series []byte, run *Columns) bool {
 	return len(run.Times) > 0
 }
 
+// Sieve is for a caller whose steps only filter readings, and who has yet to give any. It must pass all its rows through the result,
+// in order, which reports whether any are left. That spares the query ErrMoved as it does one of points.
+func (q *Query) Sieve() func(*Columns) bool {
+	if watched, _ := q.Watched(); !watched || q.done || q.given != nil || digest.KindOf(q.digest) != digest.Stepped {
+		return nil
+	}
+	q.given = new(given)
+	var series []byte
+	return func(run *Columns) bool {
+		// The last rows come after the query has gone without its second look.
+		q.given.unbounded, series = q.done, keys.AppendSeries(series[:0], run.Feeder, run.Meter, run.Channel)
+		return q.given.pass(q, series, run)
+	}
+}
+
 // within returns the first and last time that has been given of a series' meter and channel, with from <= time < to.
 func (g *given) within(q *Query, series []byte, from, to int64) (first, last int64, found bool) {
 	if !g.sure(q) {

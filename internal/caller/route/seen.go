@@ -21,6 +21,8 @@ type Seen struct {
 	// starts are in the order of names and times, unless unsorted.
 	starts         []uint32
 	unsorted, full bool
+	// unbounded keeps it from becoming full.
+	unbounded bool
 
 	times  []int64
 	values []float64
@@ -42,7 +44,7 @@ func (s *Seen) Add(name []byte, times []int64) {
 		s.unsorted = s.unsorted || len(s.starts) > 0 && s.compare(s.starts[len(s.starts)-1], start) > 0
 		s.starts = append(s.starts, start)
 	}
-	if len(s.records)+4*len(s.starts) > maxSeenBytes {
+	if len(s.records)+4*len(s.starts) > maxSeenBytes && !s.unbounded {
 		*s = Seen{full: true}
 	}
 }

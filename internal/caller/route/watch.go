@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -15,6 +16,7 @@ var ErrMoved = fmt.Errorf("%w: readings with no feeder were deleted, or sent aga
 
 // watch is for a query in key order that reads the empty feeder and others. It asks that feeder's ranges when a reading
 // last left them, before the query and after it. If they have no point at first, it asks only once.
+// If one has left, their records of changes say whether it can be of the query's times and channels.
 type watch struct {
 	// request is the query's, which begins once the first look has ended.
 	request Request
@@ -25,11 +27,15 @@ type watch struct {
 	// before ascends, and is what the first look was told.
 	before       []movedIn
 	inUse, moved bool
+	// stirred has the keys that the second look found some reading to have left, until their records are asked for.
+	stirred []changes.Mark
 }
 
 type movedIn struct {
 	span  keys.Span
 	stamp whereabouts.Stamp
+	// index is one that the range had reached.
+	index uint64
 }
 
 func (r *Request) view() protocol.View {
@@ -121,15 +127,31 @@ func (w *watch) beginLook(q *Query) {
 func (w *watch) note(f *frame) bool {
 	span := f.selection.Span
 	if w.looks == 1 {
-		w.before = append(w.before, movedIn{span, f.moved})
+		w.before = append(w.before, movedIn{span, f.moved, max(f.at.Index, f.at.Era.Deletion, 1)})
 		return true
 	}
 	// A key's stamps only rise, whatever has split.
 	for len(w.before) > 0 && !span.Start.Less(w.before[0].span.End) {
 		w.before = w.before[1:]
 	}
-	w.moved = w.moved || len(w.before) == 0 || f.moved > w.before[0].stamp
+	if len(w.before) == 0 {
+		w.moved = true
+	} else if f.moved > w.before[0].stamp && !span.Empty() {
+		w.stirred = append(w.stirred, changes.Mark{Span: span, Index: w.before[0].index})
+	}
 	return true
+}
+
+// askWhatLeft counts a step of retention too, which takes the place of the removals that it covers.
+func (w *watch) askWhatLeft(q *Query) {
+	own, reach := q.aside(), w.request.Reach()
+	own.selection = reach
+	own.inquire(&Inquiry{Marks: w.stirred, Heard: func(mark changes.Mark, report *changes.Report) error {
+		reach.Span = mark.Span
+		w.moved = w.moved || max(report.Record.Since, report.Restored) > mark.Index || len(report.Record.Deletions(reach)) > 0
+		return nil
+	}})
+	w.look, w.stirred = own.all.scan, nil
 }
 
 func (w *watch) step(q *Query) {
@@ -140,7 +162,9 @@ func (w *watch) step(q *Query) {
 	}
 	w.look, q.ahead = nil, q.ahead || own.ahead
 	for _, gap := range own.gaps {
-		if gap.Lost {
+		if own.inquiry != nil {
+			w.moved = true
+		} else if gap.Lost {
 			w.inUse = true // the query must meet the mark
 		} else if q.skip(gap) {
 			q.holes, w.spans = union(append(q.holes, gap.Span)), without(w.spans, []keys.Span{gap.Span})
@@ -153,6 +177,8 @@ func (w *watch) step(q *Query) {
 	switch q.stepAgain(); {
 	case w.moved:
 		q.fail(ErrMoved)
+	case len(w.stirred) > 0:
+		w.askWhatLeft(q)
 	case w.looks > 1 || w.request.onlyLooks:
 		q.Close(q.err)
 	default:
