@@ -49,7 +49,7 @@ func (q ListQuery) Validate() error {
 
 func (q *ListQuery) plan() *plan.Plan {
 	of := Query{Meters: q.Meters, Feeders: q.Feeders, All: len(q.Meters)+len(q.Feeders) == 0, Partial: q.Partial}
-	return &plan.Plan{Select: of.selection(), Source: levelSources[q.Level]}
+	return &plan.Plan{Select: of.selection(), Source: levelSources[q.Level], Enough: q.Limit}
 }
 
 // Name is one line of a listing. The fields below the listing's level are empty.
@@ -76,7 +76,7 @@ func (c *Client) List(ctx context.Context, q ListQuery) *Names {
 // Next moves to the next name. After it returns false, check Err.
 func (n *Names) Next() bool {
 	if n.limit > 0 && n.given == n.limit {
-		n.rows.Close()
+		n.rows.End()
 	}
 	if !n.rows.Next() {
 		return false

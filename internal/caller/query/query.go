@@ -63,7 +63,7 @@ func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) 
 	}
 	addHints(&request, time.Unix(0, host.TimeOfDay()))
 	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
-	a.source = source{run: &a.run, request: request, near: p.Select.Near}
+	a.source = source{run: &a.run, request: request, near: p.Select.Near, enough: enoughOf(p)}
 	if rest != nil {
 		a.source.steps = &steps{plan: p, steps: rest, source: &a.source}
 	}

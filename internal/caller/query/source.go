@@ -42,6 +42,8 @@ type source struct {
 	// near is plan.Select.Near, and narrowed, if set, has the feeders that the read takes to be all of theirs.
 	near     []string
 	narrowed *keys.Spans
+	// enough is that of enoughOf, and owed the same if the read has been narrowed for it.
+	enough, owed int
 	// filing is set if readings could be refiled among the keys that are read. doubted are those of a partial answer for which it cannot vouch.
 	filing  *filing
 	doubted []route.Gap
@@ -146,6 +148,9 @@ func (s *source) nextRequest() (request route.Request, err error) {
 			request.Spans, s.narrowed = spans, &spans
 		}
 	}
+	if err = s.cutToEnough(&request); err != nil {
+		return request, err
+	}
 	if err = s.noteFiling(&request); err == nil && s.search != nil {
 		err = s.complete(&request)
 	}
@@ -166,8 +171,12 @@ func (s *source) noteFiling(request *route.Request) (err error) {
 	if len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
 		return nil
 	}
-	if _, one := keys.OneFeeder(keys.Spans(s.request.Spans).Hull()); !one {
-		s.filing, err = s.run.noteFiling(&s.request, request.Spans)
+	whole := &s.request
+	if s.owed > 0 {
+		whole = request
+	}
+	if _, one := keys.OneFeeder(keys.Spans(whole.Spans).Hull()); !one {
+		s.filing, err = s.run.noteFiling(whole, request.Spans)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"slices"
 
 	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
@@ -148,7 +149,8 @@ func (w *watch) askWhatLeft(q *Query) {
 	own.selection = reach
 	own.inquire(&Inquiry{Marks: w.stirred, Heard: func(mark changes.Mark, report *changes.Report) error {
 		reach.Span = mark.Span
-		w.moved = w.moved || max(report.Record.Since, report.Restored) > mark.Index || len(report.Record.Deletions(reach)) > 0
+		w.moved = w.moved || max(report.Record.Since, report.Restored) > mark.Index ||
+			slices.ContainsFunc(report.Record.Deletions(reach), func(left keys.Selection) bool { return !left.Empty() })
 		return nil
 	}})
 	w.look, w.stirred = own.all.scan, nil

@@ -8,6 +8,8 @@ import (
 
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -216,6 +218,31 @@ func TestClocksThatCreepAheadRemoveNothingEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARangeThatCannotStepListsNamesWhileEachHasALaterPoint(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(10*time.Second, then) }))
+		report := func() {
+			w.newMirror().mustWrite(point{keys.Series{Feeder: "x", Meter: "m", Channel: loadChannel}, w.timeOfDay(w.now)})
+		}
+		report()
+		a.settingIsDown = true
+		w.runFor(30 * time.Second)
+		r := w.settled(pointsRange)
+		for _, live := range []bool{false, true} {
+			if live {
+				report()
+			}
+			for kind := digest.Feeders; kind <= digest.Channels; kind++ {
+				frames, _ := r.leader.open(r, protocol.ScanRequest{Range: r.ID, Selection: keys.All(keys.Feeders("x", "x")), Digest: &digest.Spec{Kind: kind}, View: protocol.Listed})
+				if parts, _ := frames.Next(false); strings.Contains(string(parts[0]), "expired points") == live || live && len(parts) == 1 {
+					w.failf("with live meters %v, a listing of %s gets %q", live, kind, parts)
+				}
+				frames.Close()
+			}
+		}
+	})
 }
 
 func TestARangeThatCannotStepServesNoExpiredPointAndRemovesNone(t *testing.T) {

@@ -25,6 +25,8 @@ type Plan struct {
 	// Each of Groups reduces the rows of the step before.
 	Groups []Group
 	Top    Top
+	// Enough, unless zero, lets the answer end anywhere after so many rows. It may then need fewer ranges.
+	Enough int
 	// Strict makes it an error if the steps overflow or underflow, as in SQL.
 	Strict bool
 	// MaxBytes bounds the groups and rows that the caller holds at once. Zero means DefaultMaxBytes.

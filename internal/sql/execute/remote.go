@@ -2,6 +2,7 @@ package execute
 
 import (
 	"errors"
+	"slices"
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
@@ -48,6 +49,20 @@ func (r *Run) remote(p *plan.Plan) rows {
 		}
 		r.checkWhole(answer)
 	}
+}
+
+// limitedSource tells the cluster how many rows are enough, if they go straight to a LIMIT.
+func limitedSource(q *algebra.Query) algebra.Source {
+	remote, isRemote := q.Source.(algebra.Remote)
+	at := slices.IndexFunc(q.Steps, func(step algebra.Step) bool { _, projects := step.(algebra.Project); return !projects })
+	if !isRemote || at < 0 {
+		return q.Source
+	}
+	if reach, limited := algebra.Reach(q.Steps[at:]); limited {
+		remote.Plan = new(*remote.Plan)
+		remote.Plan.Enough = reach
+	}
+	return remote
 }
 
 // endEarly is for a LIMIT or an EXISTS that wants no more rows. Those that it has had must still be vouched for, unless the statement has been given up.

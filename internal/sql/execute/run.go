@@ -56,7 +56,7 @@ type Run struct {
 func (r *Run) Rows(q *algebra.Query) iter.Seq[algebra.Row] { return r.rows(r.prepare(q)) }
 
 func (r *Run) rows(q *algebra.Query) rows {
-	in := r.source(q.Source)
+	in := r.source(limitedSource(q))
 	for i, step := range q.Steps {
 		switch step := step.(type) {
 		case algebra.Filter:

@@ -9,13 +9,17 @@ import (
 )
 
 // HasBetween reports whether the scan's series have a reading with from <= time < to. Unless a file or the head has such times, it reads nothing.
-func (sc *Scan) HasBetween(from, to int64) (bool, error) {
-	later, err := sc.store.Scan(keys.Selection{Span: sc.span, From: from, To: to, Channels: sc.reader.sel.Channels})
+func (sc *Scan) HasBetween(from, to int64) (bool, error) { return sc.HasWithin(sc.span, from, to) }
+
+// HasWithin is HasBetween for some of the scan's keys.
+func (sc *Scan) HasWithin(span keys.Span, from, to int64) (bool, error) {
+	span = span.Intersect(sc.span)
+	later, err := sc.store.Scan(keys.Selection{Span: span, From: from, To: to, Channels: sc.reader.sel.Channels})
 	if err != nil {
 		return false, err
 	}
 	defer later.Close()
-	if later.span != sc.span {
+	if later.span != span {
 		return false, ErrNotCovered
 	}
 	later.SetWaiter(sc.reader.fetcher.waiter)
