@@ -74,10 +74,6 @@ A pull now asks again after its reads. Clearing every box before sending it woul
 An export that is cut short has given some points of a range that it has not finished. If it were resumed as if it had given none, it would miss their deletion.
 So the cursor takes the range's index at once, and marks the range as unread.
 
-## What is not covered
-
-A pull may give points from past its cursor's index. If all five disks of a range were taken back to a moment during that very pull, the copy would keep them, and the cursor would pass.
-
 ## Checks
 
 `meterlab sim --mirror` pulls between two exports all through a run, with records of 150 and 1,000 bytes as well as the usual size. Nine planted bugs show that it and the stories can fail.

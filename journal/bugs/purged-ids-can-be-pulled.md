@@ -1,12 +1,17 @@
-# A purged meter's id can be pulled
+# A purged meter's id could be pulled
 
-**Open.** The manual has always listed it among what `purge` does not count. A model that read the project's records counted it as a bug.
+**Found by** a model reading the project's own records. The manual had listed it among what `purge` does not count.
 
-**How it shows.** A pull of changes with a cursor from before a delete has the meter's id, channels and times, also after `purge --wait`. A first pull does not.
+**How it showed.** A pull of changes with a cursor from before a delete had the meter's id, channels and times, also after `purge --wait`.
 
 **Cause.** That is how a copy learns what to erase. Ranges keep about the last thousand deletes, and do not know which copies have pulled.
 
-**Considered, and not built.** `purge` could log an entry that widens each delete to its feeder. Every copy that had not yet pulled would then drop that feeder's history and fetch it again, after each erasure.
-Where no meter has a feeder, that is all of the data. The id would still be in the directory. Forgetting the deletes would refuse those copies' cursors instead.
+**Fix.** From version 5, a leader that is asked to purge logs an entry, which widens each delete of meters to their feeder. `purge` waits for every seat to apply it.
+Each keeps its index, so a copy that has had the delete gets nothing more.
 
-**Test.** `TestAPurgedMeterIsNamedInNoPull` is expected to fail.
+**Rejected.** Forgetting the deletes would refuse the cursors of copies that lag. Widening them unasked would cost every daily copy a feeder for each delete.
+
+**What it costs.** A copy that lags fetches those times of the feeder again, within the meter's range. A pull that overlaps both the delete and the purge fails, and must be repeated.
+The id stays in the directory, and in a range's bound if that was split at the meter.
+
+**Tests.** `TestAPurgedMeterIsNamedInNoPull`, which showed the bug before, and `TestAnUnnamedRecordLacksErasedMetersAndIsNeverShort`.

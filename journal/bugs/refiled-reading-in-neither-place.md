@@ -13,8 +13,8 @@ An increase that has forgotten meters heeds mere copies of a unique id too. A re
 The first version read a fleet's whole total again for meters that it was about to read again anyway, and was limited to 73 ranges at a time. It also failed increases at the marks of a restore of other times.
 A model testing the fix found that SQL listed some meters' keys before their ranges were noted. They are now listed again after that. It also found that a range which was down at first failed the read even once it was back. The simulator found that a fleet's total must not excuse a refiling to the empty feeder.
 
-**Still open.** Hundreds of deletes on one feeder blur into one of the whole feeder, which can fail a long answer. Passing over it could miss a refiling.
+It also [took plain deletes for refilings](plain-delete-passes-for-a-refiling.md), and [missed a second refiling](second-refiling-passes-the-check.md).
 
-**What it costs.** Two more calls for each range, in every query or pull of several feeders. In the model of 3,000 ranges, a pass of percentiles went from 14 round trips to 40. Such an answer's first MiB is held back, and it waits twice for a range that is down before it fails. An open-ended delete of a meter that is live on another feeder fails a long answer.
+**What it costs.** Two more calls for each range, in every query or pull of several feeders. In the model of 3,000 ranges, a pass of percentiles went from 14 round trips to 40. Such an answer's first MiB is held back, and it waits twice for a range that is down before it fails.
 
 **Tests.** `TestEveryPlanHasItsReadingsOnceWithAMoveBeforeAnyScan`, `TestALongAnswerEndsWellOnlyIfNothingWasRefiled` and `TestARefiledDayCountsOnceAmongMoreMetersThanAreRemembered`. `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` now allows for the two calls.

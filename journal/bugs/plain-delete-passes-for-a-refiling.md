@@ -1,0 +1,17 @@
+# A plain delete failed long answers as a refiling
+
+**Found by** a model's [recorded fault runs](../checks-of-version-5.md). It came with [an earlier fix](refiled-reading-in-neither-place.md).
+
+**How it showed.** Long answers of several feeders failed, or were partial, beside a delete with no end whose meter reported on another feeder. So they did beside hundreds of deletes on one feeder.
+
+**Cause.** The closing check went by what deletes selected. That takes in times to come and, once the record has blurred them, the whole feeder.
+
+**Fix.** A store holds its view from before a delete until its next compaction step, which notes the times of the points that went. A reader who has a suspect asks that meter's keeper for those.
+The question is an old one with another view, so an earlier program gives the coarse answer, and it needs no new version.
+
+**Rejected.** Logging the last time that a delete removed is too coarse for a delete of a feeder, whose other meters are live. A time for each meter would not fit the record, and would not help once that blurs.
+
+**What it costs.** Each keeper reads up to a million points for each entry that deletes, and keeps 16 MiB in all. Past that it goes by its files' times.
+One that has restarted since the delete cannot tell, and the answer can then still fail.
+
+**Tests.** `TestAnOpenEndedDeleteOfAMovedMeterIsNoRefiling` and `TestManyDeletesOfOtherMetersAreNoRefiling`, both seen to fail without it, and those of `store/takings_test.go`.
