@@ -128,6 +128,7 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 
 // confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm() (down []route.Gap, err error) {
+	since := f.marks
 	removed, down, err := f.advance()
 	// Any other keys are of a feeder that a meter has come to since.
 	_, others := f.spans().Divide([]keys.Span{allPoints})

@@ -96,7 +96,7 @@ func (f *filing) eachTaken(since []changes.Mark, pairs []string, take func(pair 
 			switch at := sort.Search(len(since), func(i int) bool { return rest.Start.Less(since[i].Span.End) }); {
 			case at == len(since) || !since[at].Span.Overlaps(rest):
 			case since[at].Span.Contains(rest.Start):
-				mark = changes.Mark{Span: since[at].Span.Intersect(rest), Index: since[at].Index}
+				mark = changes.Mark{Span: since[at].Span.Intersect(rest), Index: max(since[at].Index, 1)}
 			default:
 				mark.Span.End = since[at].Span.Start
 			}
