@@ -24,5 +24,4 @@ Passing over a delete that covered both feeders would spare these calls. But a r
 - A restore of a8378ce3's backup that is given up may drop hidden corrections, since they are spared only after loading.
 - A refiling between named feeders during a backup may leave the reading in neither place.
 - Reading `buckets` may not void a consent that a proxy holds.
-- `declare ids per-feeder` clears disputed readings' marks.
 - Totals with silent meters have not been run with mixed programs.

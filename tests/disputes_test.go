@@ -94,3 +94,28 @@ func TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder(t *testing.T) {
 	eventually(t, "the survey", func() error { return c.command("query", "--feeder", `""`).is(0) })
 	c.wantCopies("m", "5@0=9 5@60=2")
 }
+
+func TestIDsPerFeederWaitUntilEachReadingHasOneValue(t *testing.T) {
+	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	c.awaitHealthy()
+	check(t, c.command("declare", "ids", "per-feeder").is(1, `meter "100007"`))
+	check(t, c.command("upgrade", "finish").is(0))
+	c.awaitProblem(`meter "100107"`)
+	c.send("100007", "@60=9")
+	check(t, c.command("declare", "ids", "per-feeder").is(1, `meter "100107"`))
+	check(t, c.command("query", "--feeder", "7").is(1, "another under none"))
+	c.send("100107", "7@60=9")
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	c.wantCopies("100107", "@120=3 7@0=1 7@60=9")
+}
+
+func TestIDsDoNotChangeDuringARestore(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	for _, step := range []string{"check", "load"} {
+		c.interruptRestore(dest, client.RestoreOptions{}, step)
+		check(t, c.say("declare ids per-feeder").is(1, "a restore is unfinished"))
+	}
+	check(t, c.command("restore", dest).is(0))
+	check(t, c.say("declare ids per-feeder").is(0))
+}

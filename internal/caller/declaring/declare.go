@@ -48,15 +48,42 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 		return err
 	}
 	// A survey could not end once some ranges go by ids per feeder.
-	if err := d.AwaitSurvey(); err != nil || ids != declared.IDsPerFeeder {
+	if err := d.AwaitSurvey(); err != nil {
 		return err
 	}
-	r, err := settle.FirstClash(d.Cluster)
+	// The look at the readings can take long, and a restore may begin or end meanwhile.
+	if err := d.requireNoRestore(); err != nil {
+		return err
+	}
+	if err := d.requireSameReadings(ids, *change.IDs); err != nil {
+		return err
+	}
+	return d.requireNoRestore()
+}
+
+// requireNoRestore keeps the ids that a restore has planned by.
+func (d Declarer) requireNoRestore() error {
+	restoring, err := settle.Restoring(d.Cluster)
+	if restoring {
+		return route.Invalid(errors.New("a restore is unfinished, and goes by the ids as they are; finish it first, or give it up with `meterline loss resent --all`"))
+	}
+	return err
+}
+
+// requireSameReadings refuses a change that would drop a reading with no feeder, or make a reading of a copy.
+func (d Declarer) requireSameReadings(before, after declared.IDs) error {
+	find, why := settle.FirstClash, "and another value under a feeder, which would replace it; delete one of each such pair first"
+	if after == declared.IDsPerFeeder {
+		find, why = settle.FirstCopy, "and under a feeder too, which would make two readings of it; first write each such reading again with its feeder and its right value, "+
+			"or end the marks that `meterline status` names"
+	} else if before != declared.IDsPerFeeder {
+		return nil
+	}
+	r, err := find(d.Cluster)
 	if r == nil {
 		return err
 	}
-	return route.Invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, and another value under a feeder, which would replace it; delete one of each such pair first",
-		r.Meter, r.Channel, keys.TimeText(r.Time)))
+	return route.Invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, %s", r.Meter, r.Channel, keys.TimeText(r.Time), why))
 }
 
 // Spread has every range go by the ids that are stored, and take its turns anew. It returns those ids.

@@ -1,7 +1,6 @@
 package settle
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -178,23 +177,6 @@ func (l *LookUp) dropReplaced(readings []Reading, feeders map[string][]string) e
 		}
 		return err
 	})
-}
-
-// FirstClash returns a reading that has one value on the empty feeder and another on a named one, or nil if there is none.
-func FirstClash(c Cluster) (clash *Reading, err error) {
-	l := LookUp{Cluster: c}
-	for rest := keys.EmptyFeeder; !rest.Empty() && clash == nil; {
-		part, err := l.firstPart(rest)
-		if err == nil {
-			err = l.eachLook(part.shared, turns.AllTimes, func(points []stored) error {
-				return l.eachClash(points, part.feeders, func(own, _ stored) { clash = cmp.Or(clash, &own.Reading) })
-			})
-		}
-		if rest.Start = part.until; err != nil {
-			return clash, err
-		}
-	}
-	return clash, nil
 }
 
 func (l *LookUp) replacedAmong(readings []Reading, feeders map[string][]string) ([]Reading, error) {
