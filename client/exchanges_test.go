@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -141,19 +140,4 @@ func TestAnExchangeThatWasGivenItsFeederHoldsOnceIDsAreUnique(t *testing.T) {
 	f.declareSwap("1", swap.Final)
 	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
 	f.expectSwapHours("1", 12)
-}
-
-func TestKnownBugADeleteOfAnEmptiedFeederTakesItsExchange(t *testing.T) {
-	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSwapped("", 0, 1)
-	f.declareSwap("", swap.Final)
-	f.fileSwapped("3", 1, 72)
-	f.expectSwapHours("3", 12)
-	f.Delete(keys.EmptyFeeder)
-	var wrong error
-	if got := f.swapHoursOn("3"); got.Sum != 12 && got.Estimated == 0 {
-		wrong = fmt.Errorf("the increase is %v for 12, and not estimated", got.Sum)
-	}
-	knownbug.Shows(t, wrong)
 }

@@ -13,7 +13,7 @@ Copies that differ mark the step, since nothing tells the newer. Nothing that is
 **The first fix** gave an exchange with no feeder to every namesake, unmarked, unless another feeder stored it too. A model testing the fix found a wrong figure on each side of that rule. Such a step is now marked until its feeder is named.
 Naming it left a withdrawal that unique ids took for a differing copy, and could withdraw a namesake's exchange. Another model found both.
 
-**Still open.** The only copy stays where it was declared. So a delete of that feeder removes it, and a restore of only the new feeder lacks it. Copying it when readings move would mend both, and has not been tried.
+**That left** the only copy where it was declared, and so [open to loss](exchange-is-parted-from-its-readings.md).
 
 **Not taken.** Moving exchanges with their readings would need a migration, and another at each change of ids.
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 )
@@ -91,6 +93,11 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	}
 	if change.IDs != nil && *change.IDs != ids {
 		return fmt.Errorf("%w: ids have become %s meanwhile, by another declaration or after a loss", route.ErrUnknown, ids)
+	}
+	// Readings may have moved since the change was prepared.
+	before, _ := declared.Fold(read.History) // which entryAfter has read
+	if err := settle.HandOnBetween(c.remote.Operations(ctx), before.IDs, *cmp.Or(change.IDs, &before.IDs)); err != nil {
+		return unfinished{route.ErrUnknown, "the ids are declared, but declare again the exchanges of any readings that have changed their feeder meanwhile", err}
 	}
 	return c.awaitSurvey(ctx)
 }

@@ -26,7 +26,37 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return err
 	}
-	return deleteOutcome(c.tellRanges(ctx, request).Err())
+	// Keys that cannot be read for now hold up no others.
+	touched, rest := false, keys.Spans(request.Spans).Disjoint()
+	for len(rest) > 0 {
+		unread, err := c.handOnExchanges(ctx, &q, &request, rest)
+		if err != nil {
+			return deleteOutcome(&route.EraseError{Left: rest, Touched: touched, Cause: err})
+		}
+		part := request
+		_, part.Spans = unread.Divide(rest)
+		if failure, failed := errors.AsType[*route.EraseError](c.tellRanges(ctx, part).Err()); failed {
+			return deleteOutcome(&route.EraseError{Left: append(unread, failure.Left...).Disjoint(), Touched: touched || failure.Touched, Cause: failure.Cause})
+		}
+		touched, rest = true, unread
+	}
+	return nil
+}
+
+// handOnExchanges comes before some spans of a delete. It returns the keys that it could not read, unless that is all of them.
+func (c *Client) handOnExchanges(ctx context.Context, q *plan.Select, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
+	if len(q.Feeders) == 0 {
+		return nil, nil // it leaves its meters no feeder
+	}
+	waiting, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	if err := remote.KeepLooking(waiting, func() (err error) {
+		unread, err = settle.HandOnFromDelete(c.remote.Operations(ctx), request, some)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("keeping the exchanges that other feeders' readings need: %w", err)
+	}
+	return unread, nil
 }
 
 // uncoverNoCopy waits for any survey that needs the readings which are to be deleted.

@@ -48,6 +48,12 @@ func (c *Client) PrepareDelete(ctx context.Context, q plan.Select) (Prepared, er
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return err
 		}
+		for rest := keys.Spans(request.Spans).Disjoint(); len(rest) > 0; {
+			var err error
+			if rest, err = c.handOnExchanges(ctx, &q, &request, rest); err != nil {
+				return NothingDeleted(err)
+			}
+		}
 		return deleteOutcome(c.useTickets(ctx, request, tickets))
 	}}, nil
 }

@@ -137,6 +137,8 @@ type restore struct {
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
+	// handedOn are the exchanges that it writes beside those that the backup has on the same feeders.
+	handedOn []declared.Exchange
 	// horizon is the latest time before which a range has said that it keeps nothing.
 	horizon int64
 }
@@ -294,6 +296,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if err == nil && !opened {
 		err = r.requireOneValue(ctx)
 	}
+	if err == nil {
+		r.handedOn, err = r.partedExchanges(ctx)
+	}
 	return report, false, err
 }
 
@@ -355,6 +360,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		return BackupReport{}, err
 	}
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
+	if err == nil {
+		err = r.writeExchanges(ctx)
+	}
 	if err == nil && r.options.Overwrite {
 		if err = r.correctHidden(ctx); err == nil {
 			err = r.dropOverwritten(ctx)

@@ -20,6 +20,11 @@ func (c *Client) giveOneValue(ctx context.Context, archive *backup.Archive, m *b
 		if u.Movers, err = c.remote.LookUp(ctx).Movers(); err != nil {
 			return err
 		}
+		lenders, err := c.remote.LookUp(ctx).Lenders(u.Movers)
+		if err != nil {
+			return err
+		}
+		_ = m.Lenders.Set(c.remote.Router(), lenders) // without it, a restore by feeder reads all others
 		return u.Run(ctx)
 	})
 	return u.Moved, err

@@ -85,6 +85,8 @@ type Manifest struct {
 	Parts []Part `json:"parts"`
 	// Compared says that the cluster hid no correction on the empty feeder, outside the keys that are Lost.
 	Compared format.Field[format.V5, bool] `json:"compared,omitzero"`
+	// Lenders is for unique ids. It has, for each feeder, the named ones that stored an exchange of its meters of which it had no copy.
+	Lenders format.Field[format.V5, map[string][]string] `json:"lenders,omitzero"`
 	// beforeTurns says that it has format 1, whose releases hid none either.
 	beforeTurns bool
 }

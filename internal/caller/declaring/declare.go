@@ -58,6 +58,9 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	if err := d.requireSameReadings(ids, *change.IDs); err != nil {
 		return err
 	}
+	if err := settle.HandOnBetween(d.Cluster, ids, *change.IDs); err != nil {
+		return err
+	}
 	return d.requireNoRestore()
 }
 

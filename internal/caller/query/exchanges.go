@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -17,7 +18,7 @@ var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fe
 
 // ReadExchanges starts the read of Exchanges.
 func ReadExchanges(ctx context.Context, host Host, of route.Request) *Reader {
-	return Read(ctx, host, exchangesOf(of))
+	return Read(ctx, host, settle.ExchangesOf(of))
 }
 
 // Exchanges returns those that are stored for a request's series and times.
@@ -33,20 +34,12 @@ func Exchanges(ctx context.Context, host Host, of route.Request) (stored []diges
 // ExchangesOfMeters is Exchanges for some meters, each on one feeder.
 func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) (stored []digest.Exchange, err error) {
 	among := setOfMeters(meters)
-	rows := Read(ctx, host, exchangesOf(route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}))
+	rows := Read(ctx, host, settle.ExchangesOf(route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}))
 	defer rows.Close()
 	if stored = appendExchanges(nil, rows, among); len(stored) > MaxExchanges {
 		return nil, errManyExchanges
 	}
 	return stored, rows.Err()
-}
-
-// exchangesOf needs no watch, since an exchange stays where it was declared when its meter's readings move.
-func exchangesOf(of route.Request) route.Request {
-	return route.Request{
-		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
-		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true,
-	}
 }
 
 // appendExchanges stops once the list is too long.

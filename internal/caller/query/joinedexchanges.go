@@ -2,13 +2,11 @@ package query
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -61,7 +59,7 @@ func (s *exchangeSearch) seekOutside() error {
 	among := setOfMeters(outside)
 	request := route.Request{Spans: route.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
 	request.From, request.To = s.increase.Digest.Margins()
-	rows := s.run.read(exchangesOf(request))
+	rows := s.run.read(settle.ExchangesOf(request))
 	s.stored = appendExchanges(s.stored, rows, among)
 	return s.endRead(rows)
 }
@@ -80,7 +78,7 @@ func (s *exchangeSearch) finish() error {
 // spread puts each exchange on all the feeders where it holds.
 func (s *exchangeSearch) spread() error {
 	spec := s.increase.Digest
-	copies := map[settle.Reading][]storedExchange{}
+	copies := map[settle.Reading][]settle.StoredExchange{}
 	var events []settle.Reading
 	for _, e := range s.stored {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
@@ -88,7 +86,7 @@ func (s *exchangeSearch) spread() error {
 		if copies[event] == nil {
 			events = append(events, event)
 		}
-		copies[event] = append(copies[event], storedExchange{name.Feeder, e})
+		copies[event] = append(copies[event], settle.StoredExchange{Feeder: name.Feeder, Exchange: e})
 	}
 	var all []digest.Exchange
 	for some := range slices.Chunk(events, MetersPerLook) {
@@ -107,12 +105,12 @@ func (s *exchangeSearch) spread() error {
 			spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
 			on := slices.Clone(feeders[name.Meter])
 			for _, c := range copies[some[i]] {
-				on = append(on, c.feeder)
+				on = append(on, c.Feeder)
 			}
 			slices.Sort(on)
 			on = slices.Compact(on)
 			for _, name.Feeder = range on {
-				if e, holds := exchangeOn(name.Feeder, on, spec.IDs, copies[some[i]]); holds {
+				if e, holds := settle.ExchangeOn(name.Feeder, on, spec.IDs, copies[some[i]]); holds {
 					e.Series = name.Key()
 					all = append(all, e)
 				}
@@ -126,30 +124,3 @@ func (s *exchangeSearch) spread() error {
 	s.stored = all
 	return nil
 }
-
-type storedExchange struct {
-	feeder string
-	digest.Exchange
-}
-
-// exchangeOn returns what the stored copies of one exchange declare on one of its id's ascending feeders.
-func exchangeOn(feeder string, all []string, ids declared.IDs, copies []storedExchange) (e digest.Exchange, holds bool) {
-	unplaced := slices.ContainsFunc(copies, func(c storedExchange) bool { return c.feeder == "" && c.live() })
-	// Naming its feeder withdraws an exchange from the empty one, which is no difference.
-	bearing := slices.DeleteFunc(slices.Clone(copies), func(c storedExchange) bool {
-		return c.feeder != feeder && !turns.Joined(ids, c.feeder, feeder) || !c.live() && !unplaced && (ids != declared.IDsUnique || c.feeder == "")
-	})
-	live := slices.IndexFunc(bearing, storedExchange.live)
-	if live < 0 {
-		return e, false
-	}
-	e = bearing[live].Exchange
-	differ := slices.ContainsFunc(bearing, func(c storedExchange) bool { return c.Final != e.Final || c.Initial != e.Initial })
-	mayBeANamesakes := ids != declared.IDsUnique && unplaced && feeder != "" && len(bearing) == 1 && len(all) > 2
-	if (differ || mayBeANamesakes) && !math.IsNaN(e.Initial) {
-		e.Final = math.NaN() // which marks the step
-	}
-	return e, true
-}
-
-func (c storedExchange) live() bool { return !c.Withdrawn() }

@@ -77,11 +77,16 @@ func (l *LookUp) read(request route.Request, each func(*route.Query) bool) (gaps
 	return query.Gaps(), unread(query)
 }
 
+// gapError is that of a query which has read all but its gaps.
+type gapError struct{ error }
+
+func (e gapError) Unwrap() error { return e.error }
+
 // unread returns why a partial query has left keys out, if it has.
 func unread(query *route.Query) error {
 	gaps := query.Gaps()
 	if at := slices.IndexFunc(gaps, func(gap route.Gap) bool { return !gap.Lost }); at >= 0 && query.Err() == nil {
-		return fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gaps[at].Span, gaps[at].Reason)
+		return gapError{fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gaps[at].Span, gaps[at].Reason)}
 	}
 	return query.Err()
 }

@@ -1,0 +1,145 @@
+package settle
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// An exchange holds on all its meter's joined feeders, wherever it is stored. So whatever parts two of those must first hand it on.
+
+// StoredExchange is one feeder's copy.
+type StoredExchange struct {
+	Feeder string
+	digest.Exchange
+}
+
+// ExchangeOn returns what the stored copies of one exchange declare on one of its id's ascending feeders.
+func ExchangeOn(feeder string, all []string, ids declared.IDs, copies []StoredExchange) (e digest.Exchange, holds bool) {
+	unplaced := slices.ContainsFunc(copies, func(c StoredExchange) bool { return c.Feeder == "" && c.live() })
+	// Naming its feeder withdraws an exchange from the empty one, which is no difference.
+	bearing := slices.DeleteFunc(slices.Clone(copies), func(c StoredExchange) bool {
+		return c.Feeder != feeder && !turns.Joined(ids, c.Feeder, feeder) || !c.live() && !unplaced && (ids != declared.IDsUnique || c.Feeder == "")
+	})
+	live := slices.IndexFunc(bearing, StoredExchange.live)
+	if live < 0 {
+		return e, false
+	}
+	e = bearing[live].Exchange
+	differ := slices.ContainsFunc(bearing, func(c StoredExchange) bool { return c.Final != e.Final || c.Initial != e.Initial })
+	mayBeANamesakes := ids != declared.IDsUnique && unplaced && feeder != "" && len(bearing) == 1 && len(all) > 2
+	if (differ || mayBeANamesakes) && !math.IsNaN(e.Initial) {
+		e.Final = math.NaN() // which marks the step
+	}
+	return e, true
+}
+
+func (c StoredExchange) live() bool { return !c.Withdrawn() }
+
+// Parting is a delete, a restore or a change of ids, after which some feeders no longer see each other's exchanges.
+type Parting struct {
+	Before, After declared.IDs
+	// Gone are the ascending keys whose exchanges are deleted, or are not restored.
+	Gone keys.Spans
+
+	// events are by meter and channel.
+	events map[keys.Series][]*event
+}
+
+// event is one exchange of a meter.
+type event struct {
+	Reading
+	copies []StoredExchange
+	// sides has each known feeder of the meter.
+	sides map[string]sides
+}
+
+// sides says whether a feeder has readings before an exchange, and after it.
+type sides struct{ before, after bool }
+
+var bothSides = sides{true, true}
+
+// AddExchanges takes stored points, and passes over readings.
+func (p *Parting) AddExchanges(name keys.Series, times []int64, values []float64) {
+	if !keys.IsExchangeChannel(name.Channel) {
+		return
+	}
+	for i, t := range times {
+		at, initial := declared.TimeOfPoint(t)
+		e := p.eventOf(Reading{name.Meter, keys.Exchanged(name.Channel), at})
+		if e.copyOn(name.Feeder) == nil {
+			e.copies = append(e.copies, StoredExchange{name.Feeder, digest.Exchange{Time: at, Final: math.NaN(), Initial: math.NaN()}})
+			e.sides[name.Feeder] = sides{}
+		}
+		if c := e.copyOn(name.Feeder); initial {
+			c.Initial = values[i]
+		} else {
+			c.Final = values[i]
+		}
+	}
+}
+
+func (p *Parting) eventOf(r Reading) *event {
+	register := keys.Series{Meter: r.Meter, Channel: r.Channel}
+	if at := slices.IndexFunc(p.events[register], func(e *event) bool { return e.Time == r.Time }); at >= 0 {
+		return p.events[register][at]
+	}
+	if p.events == nil {
+		p.events = map[keys.Series][]*event{}
+	}
+	e := &event{Reading: r, sides: map[string]sides{}}
+	p.events[register] = append(p.events[register], e)
+	return e
+}
+
+func (e *event) copyOn(feeder string) *StoredExchange {
+	if at := slices.IndexFunc(e.copies, func(c StoredExchange) bool { return c.Feeder == feeder }); at >= 0 {
+		return &e.copies[at]
+	}
+	return nil
+}
+
+// AddReadings takes ascending times of a series, once all exchanges have been added.
+func (p *Parting) AddReadings(name keys.Series, times []int64) {
+	for _, e := range p.events[keys.Series{Meter: name.Meter, Channel: name.Channel}] {
+		s := e.sides[name.Feeder]
+		e.sides[name.Feeder] = sides{s.before || times[0] < e.Time, s.after || times[len(times)-1] > e.Time}
+	}
+}
+
+func (p *Parting) isGone(e *event, feeder string) bool {
+	return len(p.Gone.Near(spanOf(Reading{e.Meter, keys.ExchangeChannel(e.Channel), e.Time}.on(feeder)))) > 0
+}
+
+// loses reports whether a feeder that stays has no copy of its own, and is parted from one.
+func (p *Parting) loses(e *event, feeder string) bool {
+	own := e.copyOn(feeder)
+	return (own == nil || !own.live()) && !p.isGone(e, feeder) && slices.ContainsFunc(e.copies, func(c StoredExchange) bool {
+		return c.live() && turns.Joined(p.Before, c.Feeder, feeder) && (p.isGone(e, c.Feeder) || !turns.Joined(p.After, c.Feeder, feeder))
+	})
+}
+
+// Due returns the copies that keep every increase as it was. They go to the feeders with readings on both sides, or if there are none, on either.
+// Where a step was in doubt, its copy has no final reading, and so keeps the mark.
+func (p *Parting) Due() (due []declared.Exchange) {
+	for _, events := range p.events {
+		for _, e := range events {
+			feeders := slices.Sorted(maps.Keys(e.sides))
+			spanned := slices.ContainsFunc(feeders, func(feeder string) bool { return e.sides[feeder] == bothSides })
+			for _, feeder := range feeders {
+				if s := e.sides[feeder]; s == (sides{}) || spanned && s != bothSides || !p.loses(e, feeder) {
+					continue
+				}
+				held, _ := ExchangeOn(feeder, feeders, p.Before, e.copies)
+				due = append(due, declared.Exchange{Feeder: feeder, Meter: e.Meter, Channel: e.Channel, Time: time.Unix(0, e.Time), Final: held.Final, Initial: held.Initial})
+			}
+		}
+	}
+	return due
+}

@@ -1,0 +1,80 @@
+package tests
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"meterline/client"
+)
+
+// fileExchanged sends the day of meter 2 of solarAndExchanged under a feeder.
+func (c *cluster) fileExchanged(feeder string) {
+	c.t.Helper()
+	if feeder != "" {
+		feeder = ",feeder=" + feeder
+	}
+	lines := hourlyLines("2", func(h int64) int64 { return 5000 + h + h/13*8 })
+	check(c.t, c.nodes[0].post(strings.ReplaceAll(lines, ",feeder=14", feeder)).is(http.StatusNoContent))
+}
+
+// startRefiled has that meter's exchange declared under one feeder, and its readings then sent under 14.
+func startRefiled(t *testing.T, ids, first string) *cluster {
+	c := startCluster(t, setup{})
+	check(t, c.say("declare ids "+ids).is(0))
+	c.fileExchanged(first)
+	check(t, c.say("declare exchange --meter 2 --channel e.kwh --time 2026-01-01T12:30:00Z --final 5012.5 --initial 5020.5").is(0))
+	c.fileExchanged("14")
+	return c
+}
+
+func TestAnExchangeOutlastsTheFeederThatItWasDeclaredFor(t *testing.T) {
+	t.Parallel()
+	for ids, first := range map[string]string{"undeclared": "", "unique": "7"} {
+		t.Run(ids, func(t *testing.T) {
+			c, dest := startRefiled(t, ids, first), t.TempDir()
+			c.backUp(dest)
+			old := client.Query{Feeders: []client.FeederSpan{client.Feeder(first)}}
+			if first == "" {
+				check(t, c.db.Delete(t.Context(), old))
+			} else {
+				prepared, err := c.db.PrepareDelete(t.Context(), old)
+				check(t, err)
+				check(t, prepared.Do(t.Context()))
+			}
+			c.wantIncrease(24, 0)
+			c.wantExchanges(theExchange)
+
+			check(t, c.say("delete --feeder 14 --yes").is(0))
+			c.wantExchanges("")
+			check(t, c.command("restore", dest, "--feeder", "14").is(0))
+			c.wantIncrease(24, 0)
+			c.wantExchanges(theExchange)
+		})
+	}
+}
+
+func TestAnExchangeOutlastsIDsThatPartItFromItsReadings(t *testing.T) {
+	c, dest := startRefiled(t, "undeclared", ""), t.TempDir()
+	c.backUp(dest)
+	check(t, c.say("declare ids per-feeder").is(0))
+	c.wantIncrease(24, 0)
+	check(t, c.say("delete --meter 2 --yes").is(0))
+	check(t, c.command("restore", dest).is(0))
+	c.wantIncrease(24, 0)
+}
+
+func TestAnExchangeThatMayBeANamesakesHandsOnItsMark(t *testing.T) {
+	c := startRefiled(t, "undeclared", "")
+	check(t, c.nodes[0].post(strings.ReplaceAll(hourlyLines("2", func(h int64) int64 { return 70 + h }), "=14", "=15")).is(http.StatusNoContent))
+	check(t, c.say(`delete --feeder "",15 --yes`).is(0))
+	day, err := daysIncrease(t, c.db)
+	check(t, expect(err == nil && day.Estimated == 1, "the increase is %+v: %v", day, err))
+}
+
+func TestADeleteTakesTheExchangeOfItsOwnReadings(t *testing.T) {
+	c := startRefiled(t, "unique", "14")
+	check(t, c.nodes[0].post("e,feeder=7,meter=2 kwh=4000 1760000000\n").is(http.StatusNoContent))
+	check(t, c.say("delete --feeder 14 --yes").is(0))
+	c.wantExchanges("")
+}
