@@ -14,8 +14,7 @@ Where those keys are lost or disputed, it looks for copies, and refuses if one w
 
 **Cost.** One more read for each delete. While some of the empty feeder is down, a delete takes some seconds longer, and fails for the meters that have been there.
 
-**Left.** If the directory is down as well, nothing tells which those are, and the delete goes on. Refusing it was tried: then those two ranges stop every delete in any cluster, and `TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown` fails.
-A fix would have every named range log that a survey is due, as `Upgraded` does. `TestKnownBugABlindDeleteUncoversACopy` shows it.
+**That left** [a blind delete](blind-delete-uncovers-a-copy.md), if the directory is down as well.
 
 **Tests.** `TestADeleteWaitsForTheSurveyOfItsMeters`, `TestADeleteUncoversNoCopyThatALossHasBroughtBack` and `TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft`.
 

@@ -20,9 +20,6 @@ import (
 // Delete removes the points of a checked selection, for good.
 func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	request, err := c.deleteRequest(ctx, q)
-	if err == nil {
-		err = c.uncoverNoCopy(ctx, &request)
-	}
 	if err != nil {
 		return err
 	}
@@ -30,11 +27,13 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	touched, rest := false, keys.Spans(request.Spans).Disjoint()
 	for len(rest) > 0 {
 		unread, err := c.handOnExchanges(ctx, &q, &request, rest)
+		part := request
+		if _, part.Spans = unread.Divide(rest); err == nil {
+			err = c.uncoverNoCopy(ctx, &part)
+		}
 		if err != nil {
 			return deleteOutcome(&route.EraseError{Left: rest, Touched: touched, Cause: err})
 		}
-		part := request
-		_, part.Spans = unread.Divide(rest)
 		if failure, failed := errors.AsType[*route.EraseError](c.tellRanges(ctx, part).Err()); failed {
 			return deleteOutcome(&route.EraseError{Left: append(unread, failure.Left...).Disjoint(), Touched: touched || failure.Touched, Cause: failure.Cause})
 		}
@@ -66,9 +65,9 @@ func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseReque
 	if err := remote.KeepLooking(waiting, func() error {
 		brief, cancel := context.WithTimeout(ctx, flow.Silence)
 		defer cancel()
-		return settle.MayDelete(c.remote.Operations(ctx), c.remote.Operations(brief), request)
+		return settle.MayDelete(c.remote.Operations(ctx), c.remote.Operations(brief), c.remote.Router(), request)
 	}); err != nil {
-		return NothingDeleted(fmt.Errorf("looking for replaced copies with no feeder: %w", err))
+		return fmt.Errorf("looking for replaced copies with no feeder: %w", err)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (c *Client) PrepareDelete(ctx context.Context, q plan.Select) (Prepared, er
 	}
 	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
-			return err
+			return NothingDeleted(err)
 		}
 		for rest := keys.Spans(request.Spans).Disjoint(); len(rest) > 0; {
 			var err error

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
@@ -19,7 +20,7 @@ import (
 // A survey that is ordered later finds no older copy, unless the marks of a restore refuse the delete.
 //
 // The first look is made through brief, which may soon give up. A dead empty feeder would otherwise outlast every consent.
-func MayDelete(c, brief Cluster, request *protocol.EraseRequest) error {
+func MayDelete(c, brief Cluster, at format.Speaker, request *protocol.EraseRequest) error {
 	deleted, times := keys.Spans(slices.Clone(request.Spans)).Disjoint(), turns.Times{From: request.From, To: request.To}
 	named := deleted.Within(keys.NamedFeeders)
 	if len(named) == 0 {
@@ -31,10 +32,12 @@ func MayDelete(c, brief Cluster, request *protocol.EraseRequest) error {
 	}
 	l := LookUp{Cluster: c}
 	feeders, unnamed, err := l.alsoUnnamed(named)
-	// Two dead ranges must not stop the deletes of all others, so it goes by the meters that it could learn of.
+	// Two dead ranges must not stop the deletes of all others, so the request may leave it to those to judge.
 	if errors.Is(err, route.ErrUnavailable) && unreadable != nil {
 		if l.emptyFeederIsDown() {
-			err = nil
+			if request.Blind.Set(at, true) == nil {
+				err = nil
+			}
 		} else if marked, unreadable = awaitSurveyOf(c, times, keys.EmptyFeeder); unreadable == nil && len(marked) == 0 {
 			return nil
 		}

@@ -21,6 +21,9 @@ func (r *Record) rowsIn(span keys.Span) []Row {
 	return rows[:sort.Search(len(rows), func(i int) bool { return !keys.First(rows[i].Start).Less(span.End) })]
 }
 
+// HasRows reports whether any pair in a span may have joined feeders.
+func (r *Record) HasRows(span keys.Span) bool { return len(r.rowsIn(span)) > 0 }
+
 // withRows gives each of some ascending pairs a row of its own, which edit may change.
 func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
 	if len(pairs) == 0 {

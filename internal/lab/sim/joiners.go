@@ -176,9 +176,17 @@ func (j *joiners) count(what string, a *act, err error) {
 	}
 }
 
+func deleteOfMeter(p point) protocol.EraseRequest {
+	return protocol.EraseRequest{Spans: []keys.Span{keys.Meter(p.Feeder, p.Meter)}, From: keys.MinTime, To: keys.MaxTime}
+}
+
 func (j *joiners) delete(c *client, p point, then func(error)) {
+	j.deleteBy(c, p, deleteOfMeter(p), then)
+}
+
+func (j *joiners) deleteBy(c *client, p point, request protocol.EraseRequest, then func(error)) {
 	removal := j.book.beginDelete(p.Series)
-	erase := c.router.Erase(c, protocol.EraseRequest{Spans: []keys.Span{keys.Meter(p.Feeder, p.Meter)}, From: keys.MinTime, To: keys.MaxTime}, writeTimeout)
+	erase := c.router.Erase(c, request, writeTimeout)
 	c.run(erase, time.Minute, func() {}, func() {
 		j.w.logf("a joiner deleted %v: %v", p.Series, erase.Err())
 		j.count("joined deletes", &removal.act, erase.Err())

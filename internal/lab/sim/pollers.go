@@ -8,8 +8,6 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 // pollers are joiners who send whole polls of a fleet, whose meters lose their feeder one after another.
@@ -105,13 +103,13 @@ func (findsLoners) Holders([]settle.Reading, bool) (settle.Holders, error) {
 
 // deleteAsAdmin does what package admin does.
 func (j *joiners) deleteAsAdmin(c *client, p point, then func(error)) {
-	request := protocol.EraseRequest{Spans: []keys.Span{keys.Meter(p.Feeder, p.Meter)}, From: keys.MinTime, To: keys.MaxTime}
+	request := deleteOfMeter(p)
 	var err error
-	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, cluster, &request) }, func() {
+	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, cluster, c.router, &request) }, func() {
 		if err != nil {
 			then(err)
 		} else {
-			j.delete(c, p, then)
+			j.deleteBy(c, p, request, then)
 		}
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -122,8 +121,8 @@ var rowBugs = []plantedBug{
 	},
 }
 
-func TestKnownBugABlindDeleteUncoversACopy(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+func TestABlindDeleteUncoversNoCopy(t *testing.T) {
+	story := func(w *world) error {
 		w.holdDice(true)
 		j := w.newJoiners(declared.IDsUndeclared)
 		w.splitAt(pointsRange, keys.EmptyFeeder.End)
@@ -135,5 +134,8 @@ func TestKnownBugABlindDeleteUncoversACopy(t *testing.T) {
 			return nil
 		}
 		return errors.New("the delete has come before the survey")
-	}))
+	}
+	if err := errors.Join(symptomOf(t, calm, story), symptomOf(t, calmBeforeUpgrade, story)); err != nil {
+		t.Error(err)
+	}
 }

@@ -254,6 +254,8 @@ func (s *seat) judgeDelete(request *protocol.EraseRequest) (_ protocol.WriteResu
 		return s.result(nil, rangestate.Held), true
 	case s.state.Turns.Upgraded:
 		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "since the upgrade, the empty feeder has yet to be rid of replaced copies")}, true
+	case !request.Blind.IsZero() && s.state.MayHaveCopies(request.Spans):
+		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "the empty feeder may have replaced copies of the readings, and neither it nor the directory could be read")}, true
 	case request.Ticket != 0 && slices.ContainsFunc(selections, s.state.Turns.Owes):
 		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "a write has yet to reach some of the readings on their meters' other feeders")}, true
 	}

@@ -59,6 +59,8 @@ type EraseRequest struct {
 	Resurvey bool
 	// Dispute goes with Resurvey, and has Spans count as turns.Disputes.
 	Dispute format.Field[format.V5, Flag]
+	// Blind says that a delete's sender could not learn whether the empty feeder has copies of its readings. The range must then know that it has none.
+	Blind format.Field[format.V5, Flag]
 }
 
 // Flag is the value of a format.Field that need only be set.

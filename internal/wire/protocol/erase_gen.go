@@ -915,23 +915,24 @@ type plainEraseRequest EraseRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() {
+	if z.Dispute.IsZero() && z.Blind.IsZero() {
 		return (*plainEraseRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset EraseRequest
 	z.Dispute = unset.Dispute
+	z.Blind = unset.Blind
 	if !format.IsExtended(b) {
 		return (*plainEraseRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() int {
-	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute))
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
 }

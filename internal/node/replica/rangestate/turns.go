@@ -55,6 +55,13 @@ func (s *State) LeastSince(w *Write) uint64 {
 	return max(s.Erased.Deleted, s.Turns.Needs(w.Batch).Since)
 }
 
+// MayHaveCopies is false only if the empty feeder holds no reading of some spans. A meter that has been on both has a row,
+// unless a loss has taken it, or a rule of ids may have kept it from being made.
+func (s *State) MayHaveCopies(spans []keys.Span) bool {
+	rule := s.Turns.Rule
+	return rule.IDs != declared.IDsPerFeeder && (rule.Version != 0 || s.LastMarked() != 0 || slices.ContainsFunc(spans, s.Turns.HasRows))
+}
+
 func (s *State) changeTurns(c *turns.Change) {
 	ids := s.Turns.Rule.IDs
 	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, s.keepingEnd(c)); s.Turns.Rule.IDs != ids {
