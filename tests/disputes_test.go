@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -118,4 +119,19 @@ func TestIDsDoNotChangeDuringARestore(t *testing.T) {
 	}
 	check(t, c.command("restore", dest).is(0))
 	check(t, c.say("declare ids per-feeder").is(0))
+}
+
+// These meters came to the empty feeder as 100007 did, but have had no correction.
+func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T) {
+	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	c.awaitHealthy()
+	var poll strings.Builder // only a sample of a large batch is looked up
+	for other := 101000; other < 102000; other++ {
+		poll.WriteString(copyLines(strconv.Itoa(other), "@180=4"))
+	}
+	for i, meter := range []string{"100207", "100307"} {
+		eventually(t, "the correction", func() error { return c.nodes[i].post(poll.String() + copyLines(meter, "@60=9")).is(http.StatusNoContent) })
+		eventually(t, "its value", func() error { return c.command("query", "--feeder", "7", "--meter", meter, "--format", "csv").is(0, ",9\n") })
+		check(t, c.command("upgrade", "finish").is(0))
+	}
 }

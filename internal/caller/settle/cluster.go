@@ -31,6 +31,9 @@ type Cluster interface {
 
 // Do does a job, and returns the change that ends it, if it needs one.
 func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
+	if job.Audit != nil {
+		return nil, audit(c, job.Audit)
+	}
 	if change = new(turns.Change); len(job.Debts) > 0 {
 		change.Paid, err = pay(c, job)
 	} else if change.Surveyed, err = survey(c, job); change.Surveyed == nil {

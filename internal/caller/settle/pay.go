@@ -54,7 +54,7 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	if err := p.payInSlices(); err != nil {
 		return nil, err
 	}
-	ends, err := p.endsElsewhere()
+	ends, err := p.endsOn(p.joined)
 	for _, pair := range p.pairs {
 		name, _ := keys.ParseSeries(pair)
 		rivalled := name.Feeder != "" && slices.ContainsFunc(p.joined[name.Meter], func(feeder string) bool { return feeder != "" })
@@ -204,14 +204,14 @@ func (p *payer) stillDue(points *batch.Builder, checks []route.Check, named map[
 	return err
 }
 
-// endsElsewhere returns for each meter a time from which its joined feeders have no reading.
-func (p *payer) endsElsewhere() (map[string]int64, error) {
+// endsOn returns for each meter a time from which its given feeders have no reading.
+func (l *LookUp) endsOn(feeders map[string][]string) (map[string]int64, error) {
 	ends, spans := map[string]int64{}, map[string][]keys.Span{}
-	for _, meter := range slices.Sorted(maps.Keys(p.joined)) {
-		if ends[meter] = keys.MinTime; p.Lost.Overlaps(keys.Directory(meter)) {
+	for _, meter := range slices.Sorted(maps.Keys(feeders)) {
+		if ends[meter] = keys.MinTime; l.Lost.Overlaps(keys.Directory(meter)) {
 			ends[meter] = keys.MaxTime
 		}
-		for _, feeder := range p.joined[meter] {
+		for _, feeder := range feeders[meter] {
 			spans[feeder] = append(spans[feeder], keys.Meter(feeder, meter))
 		}
 	}
@@ -227,8 +227,8 @@ func (p *payer) endsElsewhere() (map[string]int64, error) {
 	for _, group := range groups {
 		request := allTimes(group...)
 		request.Digest = &digest.Spec{Kind: digest.Latest}
-		if _, err := p.readMany(request, func(last *route.Columns) (keys.Span, bool) {
-			if slices.Contains(p.joined[last.Meter], last.Feeder) {
+		if _, err := l.readMany(request, func(last *route.Columns) (keys.Span, bool) {
+			if slices.Contains(feeders[last.Meter], last.Feeder) {
 				ends[last.Meter] = max(ends[last.Meter], last.Times[0]+1)
 			}
 			return keys.Meter(last.Feeder, last.Meter), true

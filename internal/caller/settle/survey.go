@@ -35,13 +35,8 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 		return nil, err
 	}
 	done.Until = part.until
-	meters, feeders, pairs := part.meters, part.feeders, slices.Clone(part.shared)
-	for _, meter := range meters {
-		for _, feeder := range feeders[meter] {
-			pairs = append(pairs, keys.Meter(feeder, meter))
-		}
-	}
-	if err = yield(c, pairs); err != nil {
+	meters, feeders := part.meters, part.feeders
+	if err = l.endDoubtfulTurns(job, &part); err != nil {
 		return nil, err
 	}
 	var spared turns.Disputes

@@ -41,7 +41,7 @@ func (f *fleet) next() whereabouts.Stamp {
 	return f.at
 }
 
-func (f *fleet) raise() { f.Record = f.AtVersion5(f.next(), keys.Everything) }
+func (f *fleet) raise() { f.Record = f.AtVersion5(f.next(), keys.Everything, true) }
 
 // take saves a registered poll and pays for it, where the pairs' other feeders have no reading from ended on.
 func (f *fleet) take(ended int64, pairs ...string) {
@@ -50,6 +50,12 @@ func (f *fleet) take(ended int64, pairs ...string) {
 	for _, owed := range f.Owed(payment.Debts, keys.Everything) {
 		payment.Outcomes = append(payment.Outcomes, Outcome{Pair: PairOf(owed.Series), From: ended})
 	}
+	f.Record = f.paying(f.next(), payment)
+}
+
+// audit logs what a leader does before it may raise the version.
+func (f *fleet) audit(ends ...Outcome) {
+	payment := &Payment{Began: f.at, Outcomes: f.Understated(ends)}
 	f.Record = f.paying(f.next(), payment)
 }
 
@@ -131,25 +137,36 @@ func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {
 		if needs := f.Needs(pollOf(crowdEnded, pair)); needs.Registered != 0 {
 			t.Errorf("feeder %q: an old entry's verdict has changed: %+v", feeder, needs)
 		}
-		if f.raise(); f.Needs(pollOf(crowdEnded, pair)).Registered != f.at {
+		if feeder == "" {
+			f.audit(Outcome{Pair: pair, From: 2 * crowdEnded})
+		}
+		f.raise()
+		if needs := f.Needs(pollOf(crowdEnded, pair)); needs.Registered == 0 || feeder != "" && needs.Registered != f.at {
 			t.Errorf("feeder %q keeps a turn that it never took", feeder)
 		}
 	}
 }
 
 // The stranger's named feeder has the reading, and outranks the empty one. Only a look-up or a debt would bring the correction there.
-func TestKnownBugVersion4HidesACorrectionUnderAMergedRow(t *testing.T) {
-	correct := func(raised bool) error {
-		f, pair := crowd(t, "", raised), pairOf("", stranger)
-		f.take(2*crowdEnded, pair)
-		correction := pollOf(2*crowdEnded-1, pair)
-		if f.Needs(correction).Registered == 0 && !f.MayLackRows(correction) && len(f.Saving(f.next(), correction, nil, keys.MinTime).Debts) == 0 {
-			return errors.New("a correction of a reading that a named feeder holds is saved with no look-up and no debt")
-		}
-		return nil
+func correctStranger(t *testing.T, raised, audits bool) error {
+	f, pair := crowd(t, "", raised), pairOf("", stranger)
+	if f.take(2*crowdEnded, pair); audits && f.Inherits(pair) && f.Unaudited().Covers(keys.Under(pair)) {
+		f.audit(Outcome{Pair: pair, From: 2 * crowdEnded})
 	}
-	if err := correct(true); err != nil {
-		t.Fatal("at version 5:", err)
+	correction := pollOf(2*crowdEnded-1, pair)
+	if f.Needs(correction).Registered == 0 && !f.MayLackRows(correction) && len(f.Saving(f.next(), correction, nil, keys.MinTime).Debts) == 0 {
+		return errors.New("a correction of a reading that a named feeder holds is saved with no look-up and no debt")
 	}
-	knownbug.Shows(t, correct(false))
+	return nil
+}
+
+func TestNoCorrectionIsHiddenAtVersion5OrAfterAnAudit(t *testing.T) {
+	if err := errors.Join(correctStranger(t, true, false), correctStranger(t, false, true)); err != nil {
+		t.Error(err)
+	}
+}
+
+// Release a8378ce3 makes no audit.
+func TestKnownBugAnEarlierLeaderHidesACorrectionUnderAMergedRow(t *testing.T) {
+	knownbug.Shows(t, correctStranger(t, false, false))
 }

@@ -14,30 +14,35 @@ func (r *Record) ofVersion4() bool { return r.Room.IsZero() }
 
 // AtVersion5 returns the record after the entry that begins that version.
 //
-// Merged rows yield wherever version 4 may have let them give a turn that was never taken:
-// on the empty feeder, and with unique ids on any to which a restore has written.
+// With unique ids, version 4 may have let a merged row give a restored meter a turn that it never took, so after a restore those of named feeders yield.
+// The empty feeder's keep their turns, since the leader has audited them.
 // The empty feeder is disputed until a survey has compared its readings, unless it cannot have hidden a correction.
-func (r *Record) AtVersion5(at whereabouts.Stamp, span keys.Span) *Record {
+func (r *Record) AtVersion5(at whereabouts.Stamp, span keys.Span, restored bool) *Record {
 	if !r.ofVersion4() {
 		return r
 	}
 	next := r.edit()
 	_ = next.Room.Set(format.V5{}, roomOfVersion5) // which that version allows
 	next.Rows = slices.Clone(r.Rows)
-	rows := next.Rows
-	if r.Rule.IDs != declared.IDsUnique {
-		rows = next.rowsIn(keys.EmptyFeeder)
-	}
+	rows := next.rowsIn(keys.NamedFeeders)
 	for i := range rows {
-		if rows[i].merged() {
+		if restored && r.Rule.IDs == declared.IDsUnique && rows[i].merged() {
 			rows[i].Yielded, rows[i].Turn = true, at
 		}
 	}
-	if !r.inFirstSurvey() && (len(r.rowsIn(keys.EmptyFeeder)) > 0 || r.Rule.Version != 0 || r.Resurveyed != 0 || r.Forgetful) {
-		return next.Disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
+	if r.inFirstSurvey() || len(r.rowsIn(keys.EmptyFeeder)) == 0 && r.Rule.Version == 0 && r.Resurveyed == 0 && !r.Forgetful {
+		return next
 	}
-	return next
+	disputed := next.Disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
+	if r.Unsurveyed.Empty() && !r.Forgetful && !disputed.Unsurveyed.Empty() {
+		disputed.Rows = next.Rows
+		_ = disputed.Comparing.Set(format.V5{}, true) // which that version allows
+	}
+	return disputed
 }
+
+// OnlyCompares reports whether the last survey to be ordered is the upgrade's, which looks for hidden corrections and does not doubt the rows.
+func (r *Record) OnlyCompares() bool { return !r.Comparing.IsZero() && !r.Forgetful }
 
 // inFirstSurvey reports whether the range has been under survey since it began to take turns. All its writes have then been looked up.
 func (r *Record) inFirstSurvey() bool { return r.Resurveyed == 0 && !r.Unsurveyed.Empty() }

@@ -6,20 +6,31 @@ import (
 
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
-func TestKnownBugVersion5TakesEveryMergedTurnAtOnce(t *testing.T) {
-	settled := &Record{Rows: []Row{{Start: keys.Meter("", "1").Start.Series, End: keys.Meter("", "60000").End.Series}}}
+// firstPoll fails if a live reading under a settled, merged row must register after the upgrade.
+func firstPoll(t *testing.T, feeder string, ids declared.IDs, restored bool) error {
+	settled := &Record{Rule: Rule{IDs: ids}, Rows: []Row{{Start: keys.Meter(feeder, "1").Start.Series, End: keys.Meter(feeder, "60000").End.Series}}}
 	var poll batch.Builder
-	poll.Add(keys.AppendSeries(nil, "", "7", "kw"), 1, 0)
+	poll.Add(keys.AppendSeries(nil, feeder, "7", "kw"), 1, 0)
 	points, _ := poll.Encode(nil, 0, 1, 1<<20)
 	if needs := settled.Needs(points); needs.Registered != 0 {
 		t.Fatalf("a live reading needs %+v before the upgrade", needs)
 	}
-	var symptom error
-	if settled.AtVersion5(9, keys.Everything).Needs(points).Registered != 0 {
-		symptom = errors.New("the first poll must take its turns anew")
+	if raised := settled.AtVersion5(9, keys.Everything, restored); raised.Needs(points).Registered != 0 || raised.MayLackRows(points) {
+		return errors.New("the first poll must take its turns anew")
 	}
-	knownbug.Shows(t, symptom)
+	return nil
+}
+
+func TestVersion5LeavesPollsTheirTurns(t *testing.T) {
+	if err := errors.Join(firstPoll(t, "", declared.IDsUndeclared, false), firstPoll(t, "", declared.IDsUnique, true), firstPoll(t, "7", declared.IDsUnique, false)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugVersion5TakesARestoredFeedersMergedTurnsAtOnce(t *testing.T) {
+	knownbug.Shows(t, firstPoll(t, "7", declared.IDsUnique, true))
 }

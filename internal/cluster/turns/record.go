@@ -47,7 +47,12 @@ type Record struct {
 	Disputes format.Field[format.V5, Disputes]
 	// UnsurveyedTimes is read through TimesToSurvey.
 	UnsurveyedTimes format.Field[format.V5, Times]
+	// Comparing is read through OnlyCompares.
+	Comparing format.Field[format.V5, Flag]
 }
+
+// Flag is the value of a format.Field that need only be set.
+type Flag bool
 
 // Times are those with From <= t < To.
 type Times struct{ From, To int64 }
@@ -214,6 +219,7 @@ func (r *Record) Resurveying(at whereabouts.Stamp, points keys.Selection) *Recor
 		return r
 	}
 	next := r.edit()
+	next.Comparing = format.Field[format.V5, Flag]{}
 	next.addUnsurveyed(span, Times{points.From, points.To})
 	next.Resurveyed, next.Rows = at, slices.Clone(r.Rows)
 	rows := next.rowsIn(span)

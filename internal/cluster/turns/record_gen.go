@@ -227,6 +227,34 @@ func (z *Disputes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Flag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBool(o, bool(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Flag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 bool
+		zb0001, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Flag(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Flag) Msgsize() (s int) {
+	s = msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1557,10 +1585,10 @@ type plainRecord Record
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() {
+	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() && z.Comparing.IsZero() {
 		return (*plainRecord)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1569,15 +1597,16 @@ func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Room = unset.Room
 	z.Disputes = unset.Disputes
 	z.UnsurveyedTimes = unset.UnsurveyedTimes
+	z.Comparing = unset.Comparing
 	if !format.IsExtended(b) {
 		return (*plainRecord)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() int {
-	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes))
+	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
 }
 
 type plainSurvey Survey

@@ -48,11 +48,15 @@ func (h *Host) TakeJobs() (due []turns.Job) {
 func (h *Host) HasJobs() bool { return len(h.jobs) > 0 }
 
 func (s *seat) startJobs() {
+	s.advanceAudit()
 	j, record, now := &s.leader.turning.jobs, s.state.Turns, s.host.now
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
 		job.Times, job.Upgraded, job.Disputed, job.Wary = record.TimesToSurvey(), record.Upgraded, s.state.Spared(), record.Wary()
 		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends()
+		if record.OnlyCompares() {
+			job.Audited = record
+		}
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
@@ -95,6 +99,10 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 	h.now = now
 	s := h.seats[job.Range]
 	if s == nil || s.leader == nil {
+		return
+	}
+	if job.Audit != nil {
+		s.endAudit(job.Audit, err)
 		return
 	}
 	j, pause := &s.leader.turning.jobs, surveyPause

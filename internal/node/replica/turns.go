@@ -12,15 +12,16 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// turning is a leader's part in package turns. Only the wait for debts bears on safety.
+// turning is a leader's part in package turns. Only the waits for debts and audits bear on safety.
 type turning struct {
 	// claims are the writes that have been sent to take their turns.
 	claims []claim
 	// asked wait for those, and proposed for their entries.
 	asked, proposed []turnCall
 	// owing have taken effect, and wait for debts to be paid.
-	owing []owingCall
-	jobs  jobs
+	owing    []owingCall
+	jobs     jobs
+	auditing auditing
 }
 
 // claim keeps a write's turns from being asked for by a lesser one until it is back. Two would otherwise take them from each other for ever.

@@ -32,7 +32,7 @@ func (h *Host) RangesBehind() (behind int) {
 }
 
 func (s *seat) logVersion(v format.Version) {
-	if s.state.Version() < v {
+	if s.state.Version() < v && s.audited() {
 		s.proposeChange(&rangestate.Change{Action: rangestate.SetVersion, Number: uint64(v)})
 	}
 }

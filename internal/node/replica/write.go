@@ -175,6 +175,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return s.unregistered(PointSeries(w.Batch)), true // which has its sender look the readings up
 	case len(w.Unregistered) > 0:
 		return s.unregistered(w.Unregistered), true
+	case s.awaitsAudit(w):
+		return refuse(protocol.Overloaded, "it has yet to find when some meters last had a feeder"+s.leader.turning.jobs.trouble)
 	}
 	return protocol.WriteResult{}, false
 }

@@ -225,7 +225,7 @@ func (s *State) keepOldestBranch() {
 
 func (s *State) raise(to format.Version) {
 	if to >= 5 {
-		s.Turns = s.Turns.AtVersion5(s.Stamp(), s.Descriptor.Span)
+		s.Turns = s.Turns.AtVersion5(s.Stamp(), s.Descriptor.Span, s.LastMarked() != 0)
 	}
 	if to >= 5 && !s.HearsEnds() {
 		s.endEarlierRule()

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// A stranger comes to the empty feeder under merged rows of version 4, and a reading that its feeder holds is then corrected.
+func TestALeaderOfVersion4HidesNoCorrection(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"the same leader": func(*world) {},
+		"another leader": func(w *world) {
+			leader := w.quietRange().leader
+			w.weather.cut.part([]*machine{leader}, w.machines)
+			w.runFor(5 * time.Second)
+		},
+		"a split":    func(w *world) { w.splitAt(pointsRange, keys.EmptyFeeder.Start) },
+		"the finish": func(w *world) { w.orderFinish(); w.runFor(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+				j := w.newJoiners(declared.IDsUndeclared)
+				w.splitAt(pointsRange, keys.EmptyFeeder.End)
+				poll := func(feeder string, at int, meters ...int) (points []point) {
+					for _, meter := range meters {
+						p := j.point(feeder, 0, at)
+						p.Meter = fmt.Sprintf("j%0100d", meter)
+						points = append(points, p)
+					}
+					return points
+				}
+				const stranger = 1
+				j.mustWrite(poll("20", 1, stranger)...)
+				for first := 0; first < 4800; first += 200 {
+					var crowd []int
+					for meter := first; meter < first+200; meter += 2 {
+						crowd = append(crowd, meter)
+					}
+					j.mustWrite(poll("20", 0, crowd...)...)
+					j.mustWrite(poll("", 1, crowd...)...)
+				}
+				w.runFor(time.Second)
+
+				w.holdsUpJobs = func(*route.Call) bool { return true }
+				j.mustWrite(poll("", 2, stranger)...)
+				meanwhile(w)
+				w.after(time.Second, func() { w.holdsUpJobs = nil })
+				correction := poll("", 1, stranger)
+				j.insist("correcting", func(c *client, then func(error)) { j.writeUnwarily(c, correction, then) })
+				if err := j.tryRead(route.Request{Meters: []string{correction[0].Meter}}); err != nil {
+					return err
+				}
+				return j.book.checkOneValue(j.clients[0].answer)
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
