@@ -30,6 +30,6 @@ A write of the last two kinds now asks its ranges for the rule before and after,
 
 **What it costs.** A change of ids takes four passes over the ranges in place of one, and needs all of them before it stores anything. Those writes, and batches with two values for a reading, take two read checks.
 
-**What remains.** Until `upgrade finish`, a debt from just before `unique` is spread can still be paid by that rule, and an amendment that is already on its way can land after `per-feeder`. `TestKnownBugAtVersion4ADebtFromBeforeUniqueIDsUndoesALaterWrite` shows the first.
+**What remains.** Until `upgrade finish`, [a debt](old-debt-is-paid-by-unique-ids.md) from while `unique` is spread can still be paid by that rule, and an amendment that is already on its way can land after `per-feeder`.
 
 **Tests.** The stories in `internal/lab/sim/ids_test.go`, each with a planted bug that takes its part of the fix out, and `TestSeedsWithChangingIDs`.

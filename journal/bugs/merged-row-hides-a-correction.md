@@ -8,7 +8,7 @@
 
 **Fix,** from version 5. A registered meter under a merged row has its own time found by a payer. It keeps the row's stamp, so that writers with no feeder do not turn each other back. A restore always leaves a row that has yielded. The latest 4 MiB of yields stay unmerged. The entry that begins version 5 makes suspect merged rows yield.
 
-**Cost.** Snapshots may be 4 MiB larger. Meters under the rows that yield at the upgrade may have to register at every write. Neither was measured. The bug stays until `upgrade finish`, since rows decide verdicts.
+**Cost.** Snapshots may be 4 MiB larger. Meters under the rows that yield at the upgrade may have to register at every write. Neither was measured. Rows decide verdicts, so until `upgrade finish` [leaders audit them](version-4-hides-a-correction.md).
 
 **Tests.** `internal/cluster/turns/merged_test.go`.
 `meterlab sim --polls` has room for two to six rows in most runs. Without the first fix, 4 of its first 40 seeds fail.

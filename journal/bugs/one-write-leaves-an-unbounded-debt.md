@@ -18,6 +18,6 @@ A backfill with long names left a snapshot of 18.6 MB. Nodes dropped it without 
 
 **What it costs.** Any write takes another round for each 116,000 points, or about 25,000 series, that it has for one range.
 
-**What remains.** Payers are bounded for each range, and not charged to `--memory`. Both halves of a split keep a debt until each has paid its part.
+**What remains.** Both halves of a split keep a debt until each has paid its part.
 
 **Tests.** `TestDebtsAreBoundedFromVersion5` and `TestALargeCorrectionUnderAnotherFeederIsSavedInPieces`.

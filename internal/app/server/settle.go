@@ -5,15 +5,47 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
 )
 
-// maxSettling bounds the jobs that a node does at once. Each may hold a megabyte of keys many times over.
-const maxSettling = 64
+// maxSettling bounds the jobs that a node does at once. One of up to smallJob bytes waits for no other, which a dead range may be holding up.
+const maxSettling, smallJob = 64, 256 << 10
+
+// jobMemory keeps the surveys' share apart, since they wait for payments.
+type jobMemory struct {
+	share           int64
+	payers, surveys *semaphore.Weighted
+}
+
+func newJobMemory(budget admission.Budget) jobMemory {
+	share := budget.Settling()
+	return jobMemory{share, semaphore.NewWeighted(share), semaphore.NewWeighted(share)}
+}
+
+// take waits until a job fits, or is alone.
+func (m jobMemory) take(ctx context.Context, job *turns.Job) (release func(), err error) {
+	pool, bytes := m.payers, min(settle.Memory(job), m.share)
+	if bytes <= smallJob {
+		return func() {}, nil
+	}
+	if len(job.Debts) == 0 && job.Audit == nil {
+		pool = m.surveys
+	}
+	if err := pool.Acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	return func() { pool.Release(bytes) }, nil
+}
 
 // settle pays the debts, and makes the surveys, of the ranges that this node leads.
 func (r *runner) settle(ctx context.Context) error {
 	var running errgroup.Group
 	running.SetLimit(maxSettling)
+	memory := newJobMemory(r.Memory)
 	for {
 		select {
 		case <-ctx.Done():
@@ -23,6 +55,11 @@ func (r *runner) settle(ctx context.Context) error {
 		due, _ := ask(ctx, r, r.node.Seats.TakeJobs)
 		for _, job := range due {
 			running.Go(func() error {
+				release, err := memory.take(ctx, &job)
+				if err != nil {
+					return nil // the node is stopping
+				}
+				defer release()
 				change, err := r.gateway.Settle(ctx, &job)
 				if err != nil {
 					r.Logger.Debug("settling readings on their meters' other feeders", "range", job.Range.String(), "error", err)

@@ -66,5 +66,8 @@ func (b Budget) HTTPWrites() int { return int(b / 16) }
 // Gathered is the part for the scattered writes that meet at the node. It has 128 MiB at least.
 func (b Budget) Gathered() int { return int(b / 16) }
 
+// Settling is the part for the payers of debts. Surveys have as much again.
+func (b Budget) Settling() int64 { return int64(b/64 + unshared/16) }
+
 // Connections is how many may be open. One takes about 32 KiB, with TLS.
 func (b Budget) Connections() int { return int(b / 8 / (32 << 10)) }

@@ -222,16 +222,21 @@ func (c *Client) listMetersInDirectory(ctx context.Context) (lossy bool, err err
 	var entries batch.Builder
 	meters := c.listMeters(ctx, plan.Select{All: true, Partial: true})
 	defer meters.Close()
-	for series := []byte(nil); meters.Next(); {
-		name := meters.Rows()
-		series = keys.AppendSeries(series[:0], name.Feeder, name.Meter, "")
-		if entries.Add(keys.AppendDirectoryEntry(nil, series), 0, 0); entries.Len() == entriesEach {
+	var series []byte
+	add := func(feeder, meter string) {
+		series = keys.AppendSeries(series[:0], feeder, meter, "")
+		entries.Add(keys.AppendDirectoryEntry(nil, series), 0, 0)
+	}
+	for meters.Next() {
+		if add(meters.Rows().Feeder, meters.Rows().Meter); entries.Len() == entriesEach {
 			if err := c.remote.Write(ctx, &entries); err != nil {
 				return false, err
 			}
 			entries.Reset()
 		}
 	}
-	lossy, err = query.LossOnly(meters.Err())
+	if lossy, err = query.LossOnly(meters.Err()); err == nil {
+		err = c.remote.LookUp(ctx).EachExchanged(keys.Space(keys.SpacePoints), add)
+	}
 	return lossy, cmp.Or(err, c.remote.Write(ctx, &entries))
 }

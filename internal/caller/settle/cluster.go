@@ -42,6 +42,24 @@ func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
 	return change, err
 }
 
+// A job holds so many bytes for each reading that it has at hand, and for each series beside the copies of its name.
+const bytesPerReading, bytesPerSeries, copiesOfName = 512, 1024, 8
+
+// Memory estimates the most that Do takes for a job.
+func Memory(job *turns.Job) (bytes int64) {
+	switch {
+	case job.Audit != nil:
+		return int64(cmp.Or(len(job.Audit.Pairs), metersPerSurvey)) * bytesPerSeries
+	case len(job.Debts) == 0 && (!job.Upgraded || !job.Unsurveyed.Empty()):
+		return pointsPerLook * bytesPerReading
+	}
+	readings := 0
+	for _, owed := range job.Owed {
+		bytes, readings = bytes+int64(bytesPerSeries+copiesOfName*len(owed.Series)), readings+len(owed.Times)
+	}
+	return bytes + int64(min(readings, readingsPerSlice))*bytesPerReading
+}
+
 func tell(c Cluster, request protocol.EraseRequest) error { return send(c, request).Err() }
 
 func send(c Cluster, request protocol.EraseRequest) *route.Erase {

@@ -113,10 +113,22 @@ func (l *LookUp) readMany(request route.Request, each func(*route.Columns) (in k
 
 // EachMeter lists the whole cluster. Where the directory has lost entries, only the points can say where a meter is.
 func (l *LookUp) EachMeter(found func(feeder, meter string)) error {
-	return l.list(keys.Space(keys.SpacePoints), func(name keys.Series) bool {
+	if err := l.list(pointSpace, func(name keys.Series) bool {
 		found(name.Feeder, name.Meter)
 		return true
+	}); err != nil {
+		return err
+	}
+	return l.EachExchanged(pointSpace, found)
+}
+
+// EachExchanged finds the meters that have exchanges, some more than once. One that has nothing else on a feeder is in no listing.
+func (l *LookUp) EachExchanged(span keys.Span, found func(feeder, meter string)) error {
+	_, err := l.read(ExchangesOf(allTimes(span)), func(q *route.Query) bool {
+		found(q.Digested().Feeder, q.Digested().Meter)
+		return true
 	})
+	return err
 }
 
 func (l *LookUp) list(span keys.Span, each func(keys.Series) (goOn bool)) error {

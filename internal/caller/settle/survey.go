@@ -83,12 +83,9 @@ func (l *LookUp) firstPart(span keys.Span) (part emptyPart, err error) {
 	if part.until = span.End; len(part.meters) == metersPerSurvey {
 		part.until = keys.Meter("", part.meters[len(part.meters)-1]).End
 	}
-	// A meter that has only an exchange is in no listing, but its next write need not register either.
-	request := allTimes(keys.Span{Start: span.Start, End: part.until})
-	request.Digest = &digest.Spec{Kind: digest.ExchangePoints}
-	if _, err := l.read(request, func(q *route.Query) bool {
-		part.meters = append(part.meters, q.Digested().Meter)
-		return true
+	// The next write of a meter that has only an exchange need not register either.
+	if err := l.EachExchanged(keys.Span{Start: span.Start, End: part.until}, func(_, meter string) {
+		part.meters = append(part.meters, meter)
 	}); err != nil {
 		return part, err
 	}

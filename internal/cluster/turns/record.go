@@ -49,6 +49,8 @@ type Record struct {
 	UnsurveyedTimes format.Field[format.V5, Times]
 	// Comparing is read through OnlyCompares.
 	Comparing format.Field[format.V5, Flag]
+	// ChangedBy is the last rule that changed the ids, unless that was before version 5.
+	ChangedBy format.Field[format.V5, Rule]
 }
 
 // Flag is the value of a format.Field that need only be set.

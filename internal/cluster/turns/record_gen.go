@@ -1585,10 +1585,10 @@ type plainRecord Record
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() && z.Comparing.IsZero() {
+	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() && z.Comparing.IsZero() && z.ChangedBy.IsZero() {
 		return (*plainRecord)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1598,15 +1598,16 @@ func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Disputes = unset.Disputes
 	z.UnsurveyedTimes = unset.UnsurveyedTimes
 	z.Comparing = unset.Comparing
+	z.ChangedBy = unset.ChangedBy
 	if !format.IsExtended(b) {
 		return (*plainRecord)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() int {
-	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing))
+	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
 }
 
 type plainSurvey Survey

@@ -123,11 +123,13 @@ func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
 	})
 }
 
-// oweAcrossUniqueIDs has a write abandoned, and its reading written under another feeder, before ids are unique. It returns the later point.
-func (d *declarer) oweAcrossUniqueIDs() point {
-	d.mustWrite(d.point("", 0, 0))
-	d.mustWrite(d.point("30", 0, 1))
-	d.interrupt(declared.IDsUnique, keys.NamedFeeders)
+// oweAcrossUniqueIDs has a write abandoned, and its reading written under another feeder, before ids are unique.
+// Some keys have yet to hear of that, and the meter has been on some earlier feeders. It returns the later point.
+func (d *declarer) oweAcrossUniqueIDs(untold keys.Span, earlier ...string) point {
+	for at, feeder := range earlier {
+		d.mustWrite(d.point(feeder, 0, at))
+	}
+	d.interrupt(declared.IDsUnique, untold)
 	d.abandon(d.point("20", 0, 2), protocol.MethodScan)
 	d.mustWrite(d.point("30", 0, 2))
 	d.interrupt(declared.IDsUnique, keys.EmptyFeeder)
@@ -136,14 +138,26 @@ func (d *declarer) oweAcrossUniqueIDs() point {
 }
 
 func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
-	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) { d.requireLast(d.oweAcrossUniqueIDs()) })
+	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
+		d.requireLast(d.oweAcrossUniqueIDs(keys.NamedFeeders, "", "30"))
+	})
 }
 
-func TestKnownBugAtVersion4ADebtFromBeforeUniqueIDsUndoesALaterWrite(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+func TestAtVersion4ADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
+	if err := undoneAtVersion4(t, keys.NamedFeeders, "", "30"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAtVersion4ADebtFromWhileUniqueIDsSpreadUndoesALaterWrite(t *testing.T) {
+	knownbug.Shows(t, undoneAtVersion4(t, keys.Feeders("30", "30"), "25"))
+}
+
+func undoneAtVersion4(t *testing.T, untold keys.Span, earlier ...string) error {
+	return symptomOf(t, calmBeforeUpgrade, func(w *world) error {
 		d := w.newJoiners(declared.IDsUndeclared).newDeclarer()
 		w.splitAt(w.splitAt(pointsRange, keys.EmptyFeeder.End), keys.Feeders("30", "30").Start)
-		later := d.oweAcrossUniqueIDs()
+		later := d.oweAcrossUniqueIDs(untold, earlier...)
 		w.holdsUpJobs = nil
 		w.runFor(10 * time.Second)
 		// The joiners' own reads would end the story at a wrong value.
@@ -165,7 +179,7 @@ func TestKnownBugAtVersion4ADebtFromBeforeUniqueIDsUndoesALaterWrite(t *testing.
 			return fmt.Errorf("the reading has %v, though %v was acknowledged last", values[0], want)
 		}
 		return nil
-	}))
+	})
 }
 
 func TestADeclarationWaitsForDebts(t *testing.T) {
@@ -272,6 +286,14 @@ func TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile(t *testing.T) {
 	})
 }
 
+func TestDeclaringTheSameIDsAgainFailsNoWrite(t *testing.T) {
+	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+		d.must(declared.IDsUnique)
+		w.complain(d.writeAcross(declared.IDsUnique, d.point("30", 0, 0), d.point("20", 0, 0)))
+		d.requireLast(d.point("30", 0, 0))
+	})
+}
+
 func TestACorrectionWithNoFeederReachesEveryHolderOrFails(t *testing.T) {
 	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
 		d.mustWrite(d.point("20", 0, 0), d.point("30", 0, 0))
@@ -300,8 +322,8 @@ var idsBugs = []plantedBug{
 		new: "ids := facts.IDs\nif !BUG {\nids, err = d.spread(settle.Finish)\n}", story: "TestADeclarationThatIsTakenBackLeavesFeedersJoined",
 	},
 	{
-		name: "end a survey by ids per feeder", file: "caller/declaring/declare.go", old: "d.AwaitSurvey(); err != nil ||",
-		new: "d.AwaitSurvey(); BUG && ids != declared.IDsPerFeeder {\nreturn nil\n} else if err != nil ||", story: "TestADeclarationWaitsForASurvey",
+		name: "end a survey by ids per feeder", file: "caller/declaring/declare.go", old: "d.AwaitSurvey(); err != nil {",
+		new: "d.AwaitSurvey(); BUG && ids != declared.IDsPerFeeder {\nreturn nil\n} else if err != nil {", story: "TestADeclarationWaitsForASurvey",
 	},
 	{
 		name: "trust the ids that a loss has left", file: "caller/declaring/declare.go", old: "if held != facts.IDs &&",

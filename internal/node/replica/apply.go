@@ -91,8 +91,11 @@ func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
 	s.host.mustSpeak(command.Raises())
-	deleted := s.state.Erased.Deleted
+	deleted, ids := s.state.Erased.Deleted, s.state.Turns.Rule.IDs
 	effect := s.state.Apply(at, &command)
+	if s.state.Turns.Rule.IDs != ids && !s.state.HearsEnds() {
+		s.ruledAt = at.Index
+	}
 	s.host.RaiseVersion(s.state.Version())
 	s.showToScans()
 
@@ -168,6 +171,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		half.raiseFence()
 	}
 	half.recoveriesEndBy = s.recoveriesEndBy
+	half.ruledAt = s.ruledAt
 	half.touch()
 	s.usage.shareWith(&half.usage)
 	if fresh {

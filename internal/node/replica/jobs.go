@@ -53,7 +53,7 @@ func (s *seat) startJobs() {
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
 		job.Times, job.Upgraded, job.Disputed, job.Wary = record.TimesToSurvey(), record.Upgraded, s.state.Spared(), record.Wary()
-		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends()
+		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends() && !slices.ContainsFunc(debts, s.precedesRule)
 		if record.OnlyCompares() {
 			job.Audited = record
 		}
@@ -79,7 +79,7 @@ func (s *seat) startJobs() {
 	var fresh []uint64
 	for _, index := range unpaid {
 		// One that has failed goes alone, so that a feeder which is down holds up no other's.
-		if p, tried := j.payments[index]; !tried {
+		if p, tried := j.payments[index]; !tried && !s.precedesRule(index) {
 			fresh = append(fresh, index)
 		} else if now >= p.nextAt && (running < maxRetries || now >= p.nextAt+owingPatience) {
 			running++
@@ -91,6 +91,8 @@ func (s *seat) startJobs() {
 		start(fresh...)
 	}
 }
+
+func (s *seat) precedesRule(debt uint64) bool { return debt < s.ruledAt }
 
 const never = time.Duration(1<<63 - 1)
 

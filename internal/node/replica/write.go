@@ -113,7 +113,7 @@ func (s *seat) tellIDs(result protocol.WriteResult, done func(protocol.WriteResu
 	s.reads.Add(readcheck.Read{Arrived: s.host.now, Selection: new(keys.Selection), Done: func(fault protocol.Fault) {
 		if fault.Code == protocol.OK {
 			result.IDs = s.state.Turns.Rule.IDs
-			_ = result.Rule.Set(s.host, s.state.Turns.Rule) // version 4 has only the ids
+			_ = result.Rule.Set(s.host, s.state.RuleForWriters()) // version 4 has only the ids
 		} else {
 			result = protocol.WriteResult{Fault: fault}
 		}

@@ -78,8 +78,19 @@ func TestOnlyRememberedDeletesOfOtherMetersSpareAWrite(t *testing.T) {
 		{3, 5, 20, 3, true}, {2, 5, 20, 0, false}, {2, 10, 20, 10, true}, {6, 10, 20, 0, false}, {5, 10, 20, 10, true},
 		{3, 2, 20, 0, false}, {3, 20, 25, 0, false},
 	} {
-		if known, spared := trail.Spares(batchOf(1, point{1, 0}, point{c.meter, 0}, point{7, 0}), c.since, c.latest); known != c.known || spared != c.spared {
+		if known, spared := trail.Spares(batchOf(1, point{1, 0}, point{c.meter, 100}, point{7, 0}), c.since, c.latest); known != c.known || spared != c.spared {
 			t.Errorf("%+v: got %d, %t", c, known, spared)
+		}
+	}
+}
+
+func TestADeleteSparesItsMetersOtherTimes(t *testing.T) {
+	trail := new(Memory).Begin(5, 0)
+	trail.Deleted(3, 10, []keys.Selection{{Span: keys.Meter("1", "2"), From: 100, To: 200}})
+	trail.Deleted(10, 20, []keys.Selection{{Span: keys.Feeders("1", "1"), From: 300, To: 400}})
+	for at, want := range map[int64]bool{99: true, 100: false, 199: false, 200: true, 300: false, 400: true} {
+		if _, spared := trail.Spares(batchOf(1, point{1, 150}, point{2, 0}, point{2, at}, point{2, 500}), 5, 20); spared != want {
+			t.Errorf("a point at %d is spared: %t", at, spared)
 		}
 	}
 }

@@ -65,7 +65,8 @@ func (s *State) MayHaveCopies(spans []keys.Span) bool {
 func (s *State) changeTurns(c *turns.Change) {
 	ids := s.Turns.Rule.IDs
 	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, s.keepingEnd(c)); s.Turns.Rule.IDs != ids {
-		s.Doubted = s.Stamp() // a registration that is under way has gone by the old rule
+		s.Doubted = s.Stamp()                      // a registration that is under way has gone by the old rule
+		_ = s.Turns.ChangedBy.Set(s, s.Turns.Rule) // version 4 tells writers only the ids
 	}
 	if c.Surveyed != nil && !c.Surveyed.Doubted.Empty() {
 		s.Unrestored, s.RestoreMarked = append(slices.Clip(s.Unrestored), c.Surveyed.Doubted), s.Applied.Index
