@@ -87,6 +87,15 @@ func TestAcceptingALossOnAnUnknownNodeOnlyRebuildsTheDirectory(t *testing.T) {
 	}
 }
 
+func TestAnExchangeOutlastsALossOfTheDirectory(t *testing.T) {
+	f, c := start(t, 8)
+	w, entries := watchLoss(f)
+	exchange := keys.Series{Meter: "c", Channel: keys.ExchangeChannel("kwh")}
+	f.Load(exchange, []int64{2, 3}, []float64{7, 0})
+	must(t, c.Forget(t.Context(), "n99", true))
+	w.wantEntries(t, append(entries, string(keys.AppendDirectoryEntry(nil, exchange.Key()))))
+}
+
 func TestForgettingWithoutALossWritesNothing(t *testing.T) {
 	f, c := start(t, 8)
 	w, _ := watchLoss(f)
