@@ -130,8 +130,12 @@ func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T)
 		poll.WriteString(copyLines(strconv.Itoa(other), "@180=4"))
 	}
 	for i, meter := range []string{"100207", "100307"} {
-		eventually(t, "the correction", func() error { return c.nodes[i].post(poll.String() + copyLines(meter, "@60=9")).is(http.StatusNoContent) })
-		eventually(t, "its value", func() error { return c.command("query", "--feeder", "7", "--meter", meter, "--format", "csv").is(0, ",9\n") })
+		eventually(t, "the correction", func() error {
+			return c.nodes[i].post(poll.String() + copyLines(meter, "@60=9")).is(http.StatusNoContent)
+		})
+		eventually(t, "its value", func() error {
+			return c.command("query", "--feeder", "7", "--meter", meter, "--format", "csv").is(0, ",9\n")
+		})
 		check(t, c.command("upgrade", "finish").is(0))
 	}
 }
