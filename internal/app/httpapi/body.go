@@ -80,7 +80,12 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 func (a *API) receive(r *http.Request, lease *lease) ([]byte, error) {
 	aside := make(chan struct{})
 	slow := time.AfterFunc(flow.Silence, func() { lease.pass.StandAside(); close(aside) })
-	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	arrival := &stallWatch{Reader: r.Body, last: time.Now()}
+	body, err := a.readAll(arrival, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	// A sender who states the length has all the bytes, so a stall is a fault on their way. One who sends chunks may be waiting for more.
+	if err == nil && r.ContentLength > 0 && arrival.longest >= a.savingTime() {
+		err = errBodyStalled
+	}
 	if !slow.Stop() {
 		if <-aside; err == nil && lease.pass.Resume(r.Context(), time.Now().Add(a.savingTime())) != nil {
 			err = errBusy
@@ -171,7 +176,7 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
 	case errors.Is(err, errNoLength):
 		refuse(w, http.StatusLengthRequired, err.Error())
-	case errors.Is(err, errNotArrived), errors.Is(err, errBusy):
+	case errors.Is(err, errNotArrived), errors.Is(err, errBodyStalled), errors.Is(err, errBusy):
 		unavailable(w, err)
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))

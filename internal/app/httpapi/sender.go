@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 // refusalTime is the part of the patience that a failed write takes to end, and to be answered.
 const refusalTime = 150 * time.Millisecond
 
-var errSenderGone = errors.New("the sender has closed its connection")
+var (
+	errSenderGone  = errors.New("the sender has closed its connection")
+	errBodyStalled = errors.New("the body stalled on its way, so its sender may have given it up; nothing was saved, so send it again")
+)
 
 // whileSenderWaits guards a handler that changes something.
 func (a *API) whileSenderWaits(serve http.HandlerFunc) http.HandlerFunc {
@@ -52,3 +56,17 @@ func (a *API) deadlineOf(ctx context.Context) (time.Time, error) {
 }
 
 func (a *API) savingTime() time.Duration { return a.limits.patience - refusalTime }
+
+// stallWatch times the longest wait for the next bytes of a body. The kernel knows only the age of the last.
+type stallWatch struct {
+	io.Reader
+	last    time.Time
+	longest time.Duration
+}
+
+func (s *stallWatch) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	now := time.Now()
+	s.last, s.longest = now, max(s.longest, now.Sub(s.last))
+	return n, err
+}
