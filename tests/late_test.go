@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 var consentInAnswer = regexp.MustCompile(`"yes":"([^"]+)"`)
@@ -149,7 +150,7 @@ func TestAWriteThatLayAtAPausedNodeUndoesNoCorrection(t *testing.T) {
 }
 
 // Its bytes are those of a new write, which must win. See journal/bugs/late-http-write.md.
-func TestAWriteThatAProxyHeldUpCountsFromItsArrival(t *testing.T) {
+func TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection(t *testing.T) {
 	c := startCluster(t, setup{})
 	n := c.nodes[0]
 	held, deliver, delivered := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -173,7 +174,9 @@ func TestAWriteThatAProxyHeldUpCountsFromItsArrival(t *testing.T) {
 	close(deliver)
 	<-delivered
 	check(t, corrected.is(http.StatusNoContent))
-	check(t, n.get("/v1/points?feeder=1").is(http.StatusOK, "1111"))
+	after := n.get("/v1/points?feeder=1")
+	knownbug.Shows(t, after.is(http.StatusOK, "2222"))
+	check(t, after.is(http.StatusOK, "1111"))
 
 	// With nothing more on its way, a correction stands.
 	check(t, n.post("p,feeder=1,meter=1 kw=2222 1767225600").is(http.StatusNoContent))

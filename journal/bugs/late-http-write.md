@@ -11,7 +11,7 @@ The patience counts from the arrival of the request's last byte, by the kernel's
 
 **What remains impossible.** Take two runs. In one, a collector sends bytes B and gives up, a correction is acknowledged, and a proxy or the network then delivers B on an open connection.
 In the other, the correction is acknowledged and a collector then sends B. Every node receives the same bytes at the same times. In the second run B must win, so it wins in the first.
-That leaves exactly the requests whose sender has given up, but whose hang-up has not reached the node's kernel, and whose last byte came under 3.35 s ago. On macOS the kernel gives no age, so only the hang-up counts.
+That leaves the requests whose sender has given up, but whose hang-up has not reached the node's kernel, and whose last byte came under 3.35 s ago. On macOS the kernel gives no age, so only the hang-up counts. Some of those [were told apart later](stalled-body-undoes-a-correction.md).
 Only something from the sender could tell the runs apart, such as an expiry or a fence, and InfluxDB's protocol has neither.
 
-**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. The rest is a limit in the manual, which `TestAWriteThatAProxyHeldUpCountsFromItsArrival` holds.
+**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. The rest is open: `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection`.
