@@ -51,6 +51,7 @@ func (s *supervisor) run() {
 	defer close(s.finished)
 	// Linux ties a child to the thread that forked it, so this one must last.
 	runtime.LockOSThread()
+	defer runtime.UnlockOSThread() // or it would end, and kill what other code forked from it earlier
 	exits := make(chan os.Signal, 1)
 	signal.Notify(exits, syscall.SIGCHLD)
 	defer signal.Stop(exits)
