@@ -33,7 +33,7 @@ func TestKnownBugAtVersion4KeepersTellOfNoSilenceOrOverflow(t *testing.T) {
 
 // silenceAndOverflowAtVersion4 returns the total of a meter that pauses for hours, and the error of the sum of its squares.
 func silenceAndOverflowAtVersion4(t *testing.T) ([]routetest.Summary, error) {
-	f := newFake(t, 5, transport.Security{Member: routetest.Member(format.Earliest)})
+	f := newFake(t, 5, transport.Security{Member: memberAt(format.Earliest)})
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; spec != nil && !spec.Extras.IsZero() {
 			t.Error("a scan asks for them")

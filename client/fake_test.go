@@ -14,6 +14,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/lineage"
 	"meterline/internal/lab/testport"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -60,7 +61,7 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	f.Cluster = routetest.New(1, f.addrs)
 	f.handle(f.honest)
 	if security.Member == nil {
-		security.Member = routetest.Member(format.Latest)
+		security.Member = memberAt(format.Latest)
 	}
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{
@@ -172,4 +173,12 @@ func must(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// memberAt is that of a node which tells its clients that the cluster has reached a version.
+func memberAt(reached format.Version) *transport.Member {
+	m := transport.NewMember(func(error) {})
+	m.Set("fake", lineage.Line{At: 1})
+	m.RaiseVersion(reached)
+	return m
 }
