@@ -36,6 +36,19 @@ func TestARestoreJoinsNoMetersThatItsBackupKeptApart(t *testing.T) {
 	c.wantCopies("1", "@0=1 3@0=2 4@0=3")
 }
 
+func TestRestoresOfOneFeederEachJoinNoNamesakes(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	c.send("1", "3@0=2 | 4@5=3")
+	c.backUp(dest)
+
+	c = newCluster(t, setup{}).found()
+	check(t, c.command("declare", "ids", "unique").is(0))
+	c.send("1", "9@60=1") // it has moved since
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	check(t, c.command("restore", dest, "--feeder", "4").is(1, "would become one"))
+}
+
 func TestARestoreNoticesIDsThatAreDeclaredJustBeforeItsMarks(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()

@@ -9,3 +9,6 @@
 **Wrong guess.** At first a withdrawn exchange barred the restore too, which a model testing the fix found.
 
 **Test.** `TestARestoreJoinsNoMetersThatItsBackupKeptApart`, `TestARestoreNeitherRevivesNorCountsAReplacedCopy`, `TestARestoreReplacesAnExchangeOnlyIfAskedTo`.
+
+**Afterwards,** a model testing restores saw that two restores of one feeder each could still join namesakes under unique ids. The command now also looks at the backup's other feeders on which the cluster lists those meters,
+even if their readings have since been deleted. `TestRestoresOfOneFeederEachJoinNoNamesakes` failed without that.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"meterline/internal/caller/backup"
@@ -30,17 +31,8 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 		return route.Invalid(fmt.Errorf("the backup's ids are %s and the cluster's are %s, so %s; run `meterline declare ids %[1]s` first", saved.IDs, r.ids, consequence))
 	}
 	if r.ids == declared.IDsUnique {
-		feeders := map[string]string{}
-		wanted := func(span keys.Span, _, _ int64) bool { return backup.Wanted(r.task.Only, span) }
-		if err := r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, _ []int64, _ []float64) error {
-			if !r.restores(name.Feeder) {
-				return nil
-			}
-			if other, met := feeders[name.Meter]; met && other != name.Feeder {
-				return refuse(fmt.Sprintf("the meters %q of feeders %q and %q would become one", name.Meter, other, name.Feeder))
-			}
-			feeders[name.Meter] = name.Feeder
-			return nil
+		if err := r.eachNamesake(ctx, func(meter, a, b string) error {
+			return refuse(fmt.Sprintf("the meters %q of feeders %q and %q would become one", meter, a, b))
 		}); err != nil {
 			return err
 		}
@@ -56,6 +48,39 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 	default:
 		return refuse(fmt.Sprintf("%d readings with no feeder would give way to other meters' readings", copies.Count))
 	}
+}
+
+// eachNamesake visits the ids that the backup has on a feeder which is restored, and on another where the cluster has or gets them too.
+func (r *restore) eachNamesake(ctx context.Context, visit func(meter, a, b string) error) error {
+	feeders := map[string]string{}
+	compare := func(spans keys.Spans) error {
+		wanted := func(span keys.Span, _, _ int64) bool { return len(spans.Near(span)) > 0 }
+		return r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, _ []int64, _ []float64) error {
+			if !wanted(keys.Meter(name.Feeder, name.Meter), 0, 0) {
+				return nil
+			}
+			if other, met := feeders[name.Meter]; met && other != name.Feeder {
+				return visit(name.Meter, other, name.Feeder)
+			}
+			feeders[name.Meter] = name.Feeder
+			return nil
+		})
+	}
+	if err := compare(r.scope().Disjoint()); err != nil || len(r.task.Only) == 0 || len(feeders) == 0 {
+		return err
+	}
+	// An earlier restore may have brought them.
+	listed, err := r.client.remote.LookUp(ctx).FeedersOfMeters(slices.Collect(maps.Keys(feeders)))
+	if err != nil {
+		return err
+	}
+	var others keys.Spans
+	for meter, on := range listed {
+		for _, feeder := range slices.DeleteFunc(on, r.restores) {
+			others = append(others, keys.Meter(feeder, meter))
+		}
+	}
+	return compare(others.Disjoint())
 }
 
 // requirePlannedIDs follows the claim, whose marks refuse any later change of the ids. One that has looked for them already must begin again.
