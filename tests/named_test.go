@@ -79,6 +79,22 @@ func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
 	check(t, meterline(t, "credentials", t.TempDir(), "--cluster", stranger.id()).is(0))
 }
 
+func TestASeparatedCopyTakesNoUnnamedToken(t *testing.T) {
+	c, collector := startSecured(t)
+	const line = "power,feeder=1,meter=1 kw=1 1767225600"
+	early, _ := auth.SplitToken(secret(t, c.secrets, "write", "token"))
+	kill(c.nodes...)
+	for _, n := range c.nodes {
+		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0))
+	}
+	start(c.nodes...)
+	check(t, c.command("status", "--wait").is(0))
+	check(t, collector.post(line, "Authorization", "Token "+early).is(http.StatusServiceUnavailable, ".cluster-ID"))
+	info, err := c.connect(c.nodes...).Info(t.Context())
+	check(t, err)
+	check(t, collector.post(line, "Authorization", "Token "+auth.Named(early, info.Cluster)).is(http.StatusNoContent))
+}
+
 func TestNewCredentialsOfAFoundedClusterNameIt(t *testing.T) {
 	t.Parallel()
 	const id = "00000000000000ff"

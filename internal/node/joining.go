@@ -39,7 +39,7 @@ type joining struct {
 	copiedAt string
 	// required and listener are Config.Cluster and Config.Announce.
 	required string
-	listener func(cluster string, line lineage.Line)
+	listener func(cluster.Settings, lineage.Line)
 	refusal  error
 	// met are the other nodes that wait for a cluster.
 	met                                             []cluster.Node
@@ -173,7 +173,7 @@ func (j *joining) mayBelongTo(id string) bool {
 
 func (n *Node) announce() {
 	if n.listener != nil && n.settings.ID != "" {
-		n.listener(n.settings.ID, n.history.line)
+		n.listener(n.settings, n.history.line)
 	}
 }
 

@@ -19,6 +19,9 @@ Drawing the id with the credentials was rejected, as two clusters founded from t
 It then founds one that refuses write tokens which name none. That costs a first cluster nothing, and the collectors of a later one need the ending, as the manual already said.
 The rule is in the id's suffix, since a gateway knows only the id when it checks a token. The same test shows it, and now demands 503 where it allowed the write.
 
-**What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first. A separated copy takes such tokens too.
+**Fourth fix.** A separated copy always has its original's credentials, so from version 5 its nodes refuse such tokens too. Its collectors need the ending. `TestASeparatedCopyTakesNoUnnamedToken` failed without that.
+Giving its id the suffix would tell gateways too. But folders that two releases had separated would then get two ids, and never meet.
+
+**What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first. A separated copy's gateways take such tokens too.
 Demanding the ending everywhere would close that, and stop every set-up that hands out its secrets before `init`.
 `TestAStrangerFoundedFromUnusedCredentialsTakesNoUnnamedToken` shows it.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
@@ -124,4 +125,9 @@ func (r *runner) keepStamps(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func (s *server) announce(settings cluster.Settings, line lineage.Line) {
+	s.guard.Separated.Store(settings.SeparatedAs != "")
+	s.member.Set(settings.ID, line)
 }

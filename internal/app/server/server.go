@@ -80,6 +80,7 @@ type server struct {
 	Config
 	disk     vfs.FS
 	member   *transport.Member
+	guard    *auth.Guard
 	security transport.Security
 	gateway  *client.Client
 	gatherer *route.Gatherer
@@ -138,7 +139,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer gateway.Close()
 
-	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
+	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, guard: guard, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
 	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }

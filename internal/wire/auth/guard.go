@@ -30,6 +30,8 @@ type Guard struct {
 	Logger *slog.Logger
 	// Member is the node's, and says which cluster a token may name.
 	Member *transport.Member
+	// Separated says that the cluster was made from a copy of another, and so has that one's credentials. No gateway knows it.
+	Separated atomic.Bool
 
 	dir    string
 	server *server

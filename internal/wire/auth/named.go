@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/transport"
 )
@@ -22,13 +23,17 @@ var errUnnamed = errors.New("this cluster has another's credentials, so a write 
 
 // checkMeant keeps a collector whose token was handed out before the first cluster's init from writing to a later one.
 func (g *Guard) checkMeant(r *http.Request, held *grant) error {
-	if held.Right != Write || !strings.HasSuffix(g.Member.Cluster(), cluster.SharedSuffix) || transport.NamesCluster(r.Header) {
+	if held.Right != Write || !g.sharesCredentials() || transport.NamesCluster(r.Header) {
 		return nil
 	}
 	if _, named := SplitToken(tokenOf(r)); named == "" {
 		return errUnnamed
 	}
 	return nil
+}
+
+func (g *Guard) sharesCredentials() bool {
+	return strings.HasSuffix(g.Member.Cluster(), cluster.SharedSuffix) || g.Separated.Load() && g.Member.Version() >= (format.V5{}).Version()
 }
 
 // Named returns a token that only the given cluster takes.
