@@ -26,7 +26,8 @@ A full place, and erased data that stays, would follow an ordinary fault. `TestA
 
 Clocks that gain 40 s in a restart look like an outage of 40 s. The trial believed no clock beyond the count. Nothing went early then.
 But `TestNoAnswerAfterAnOutageHasWhatExpiredInIt` failed in 8 of 8 seeds, and two of `TestErasingSeeds` acknowledged expired writes.
-Storing the boot clock would cover restarts of processes, though not of machines, and was not tried. `TestClocksThatAreUnderAMinuteFastRemoveNothingEarly`.
+That leaves a running node, which needs no clock to tell how long it has run. It now believes only a second of what the clocks gain after its start. `TestClocksThatJumpUnderAMinuteInARunningClusterRemoveNothingEarly` failed before that.
+If every machine's timer stands still, as when all are suspended, points can so expire up to a minute later than they did. A gain across a restart remains: `TestClocksThatAreUnderAMinuteFastRemoveNothingEarly`.
 
 ## A cluster from 0.1.0 takes every bucket
 

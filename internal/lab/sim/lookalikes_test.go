@@ -35,7 +35,9 @@ func TestClocksThatAreUnderAMinuteFastRemoveNothingEarly(t *testing.T) {
 	inRealTime(t, usualClocks, func(w *world, a *admin) {
 		w.complain(w.await(func(then func(error)) { a.retain(40*time.Second, then) }))
 		at := w.writeNow()
+		w.blackout()
 		a.setClocks(45 * time.Second)
+		w.startAll()
 		w.runFor(15 * time.Second)
 		r := w.settled(pointsRange)
 		var symptom error

@@ -201,6 +201,18 @@ func TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly(t *testing.T) {
 	})
 }
 
+func TestClocksThatJumpUnderAMinuteInARunningClusterRemoveNothingEarly(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(40*time.Second, then) }))
+		at := w.writeNow()
+		a.setClocks(45 * time.Second)
+		w.runFor(15 * time.Second)
+		w.requireHeld(at, metersEach)
+		w.runFor(30 * time.Second)
+		w.requireHeld(at, 0)
+	})
+}
+
 func TestClocksThatCreepAheadRemoveNothingEarly(t *testing.T) {
 	for name, blackouts := range map[string]bool{"running": false, "in many blackouts": true} {
 		t.Run(name, func(t *testing.T) {

@@ -108,7 +108,9 @@ type Host struct {
 	expunging expunging
 	cleaning  cleaning
 	counter   counter
-	odometer  odometer
+	// openedAt is the time of day at the start, less the machine's own time. No later setting of the clock moves it.
+	openedAt int64
+	odometer odometer
 
 	ticking []*seat // for its memory
 	// No seat sleeps before awakeUntil.
@@ -143,7 +145,7 @@ func (h *Host) Counts() Counts { return h.counts }
 // stores. No seat votes or answers until it has been cleared.
 func Open(config Config, now time.Duration) (*Host, error) {
 	h := &Host{
-		Config: config, now: now,
+		Config: config, now: now, openedAt: config.WallClock() - int64(now),
 		seats:       map[cluster.RangeID]*seat{},
 		tombstones:  map[cluster.RangeID]seatMeta{},
 		trails:      ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
