@@ -21,7 +21,4 @@ Passing over a delete that covered both feeders would spare these calls. But a r
 
 ## Leads that nobody has followed
 
-- A restore of a8378ce3's backup that is given up may drop hidden corrections, since they are spared only after loading.
-- A refiling between named feeders during a backup may leave the reading in neither place.
-- Reading `buckets` may not void a consent that a proxy holds.
 - Totals with silent meters have not been run with mixed programs.

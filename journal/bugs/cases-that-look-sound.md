@@ -2,7 +2,7 @@
 
 **Found by** the project, which had filed them as limits. A model reviewing those proposed a fix for each. All are still open.
 
-In each, the nodes get the same bytes as in a case where they owe service. The first four fixes were built as trials. Each ended its symptom, and broke that other case.
+In each, the nodes get the same bytes as in a case where they owe service. The fixes were built as trials. Each ended its symptom, and broke that other case.
 
 ## A clone replaces its stopped original
 
@@ -31,5 +31,6 @@ If every machine's timer stands still, as when all are suspended, points can so 
 
 ## A cluster from 0.1.0 takes every bucket
 
-That release recorded no names, so a stray bucket looks like one of its collectors. Refusing `upgrade finish` until a list is set was proposed, and not built:
-it would stop no overwrite meanwhile, and hold back the fixes of version 5. `TestAClusterOfTheFirstReleaseKeepsItsBucketsApart`.
+That release recorded no names, so a stray bucket looks like one of its collectors. The trial had it take the first name that it met, as a new cluster does.
+The stray bucket then got 503. So did the second honest one in `TestFoldersOfEveryReleaseOpenWhole`: an upgrade would stop all collectors but whichever wrote first, and they drop readings once their buffers fill.
+Refusing only a write that replaces another bucket's value needs each point's bucket, which is not stored. Refusing `upgrade finish` until a list is set would stop no overwrite meanwhile. `TestAClusterOfTheFirstReleaseKeepsItsBucketsApart`.

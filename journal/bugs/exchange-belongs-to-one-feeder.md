@@ -21,3 +21,4 @@ Naming it left a withdrawal that unique ids took for a differing copy, and could
 A total of all that meets an exchange while the directory is down is estimated throughout.
 
 **Tests.** `TestAnExchangeThatMayBeANamesakesMarksItsStep`, `TestAnExchangeHoldsWhereverItsReadingsAreFiled`, `TestCopiesOfAnExchangeThatDifferMarkItsStep` and `TestWithIDsPerFeederAnExchangeWithNoFeederSparesANamesake`.
+`TestAnAsideGivesItsExchangesApartFromItsReadings` fails with the export's fix taken out.

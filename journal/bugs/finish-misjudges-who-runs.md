@@ -9,4 +9,4 @@
 **Fix.** An earlier program's connection ends after 15 s with nothing acknowledged. Short keep-alives alone did not do it. The wait is timed from before the survey. A client that was used in the last five minutes keeps one session.
 Clients of a8378ce3 do not, and its nodes record nothing of them, so those can still be missed.
 
-**Test.** `TestAnUpgradedNodeSeesAnIdleClientOfItsLastStart`. The other two were shown only by scripts, on processes.
+**Test.** `TestAnUpgradedNodeSeesAnIdleClientOfItsLastStart`. `TestAnOlderClientWhoseMachineHasGoneStopsCounting` and `TestFinishingWaitsOutWordOfAKilledNodeThoughAnotherIsSilent` fail with the other two fixes taken out.

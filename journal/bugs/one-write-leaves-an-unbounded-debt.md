@@ -21,3 +21,4 @@ A backfill with long names left a snapshot of 18.6 MB. Nodes dropped it without 
 **What remains.** Both halves of a split keep a debt until each has paid its part.
 
 **Tests.** `TestDebtsAreBoundedFromVersion5` and `TestALargeCorrectionUnderAnotherFeederIsSavedInPieces`.
+`TestASnapshotThatCannotBeSentIsReplacedOnceItsDebtsArePaid` checks when a new snapshot is due. Only a script shows the whole repair.

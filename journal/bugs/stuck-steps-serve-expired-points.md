@@ -14,6 +14,8 @@ A piece of a write that would save such a point is refused as unavailable, and n
 
 **Cost.** Queries with no start fail during a long outage of the first range or the empty feeder's, if they meet expired points.
 
-**Still open.** When the machines themselves were off, a blackout looks just like clocks that have jumped. Refusing on clocks alone would fail queries after each long power cut until an admin came, and was not tried.
+**Still open.** When the machines themselves were off, a blackout looks just like clocks that have jumped. The nodes get the same bytes, and in the second case they owe those points.
+A trial had scans fail if they met a point that had expired by the clock at the node's start. After 90 s off, 8 of 8 seeds then served none. But after a jump of 90 s in a brief blackout, 8 of 8 refused points that were 12 s old,
+and four stories of wrong clocks failed. By the code, a long power cut would also fail backups and queries with no start, until an admin came. That is worse than serving points late, so the trial was dropped.
 
 **Tests.** `TestRetentionCountsOnWhileOnlyTheProcessIsDown` and `TestARangeThatCannotStepServesNoExpiredPointAndRemovesNone`. `TestARangeThatCannotStepAcknowledgesNoExpiredPoint` failed before writes were refused.

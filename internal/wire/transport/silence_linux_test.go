@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"meterline/internal/base/format"
 	"meterline/internal/lab/knownbug"
 )
 
@@ -74,6 +75,22 @@ func TestCallWithNoDeadlineOutlivesNoMachine(t *testing.T) {
 	}()
 	if err := receive(t, failed); !errors.Is(err, unix.ETIMEDOUT) {
 		t.Error(err)
+	}
+}
+
+func TestAnOlderClientWhoseMachineHasGoneStopsCounting(t *testing.T) {
+	t.Parallel()
+	member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
+	member.Set("ours", lineOf(1))
+	n, pool := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}}), newPool(t, Security{})
+	if mustEcho(t, pool, n.addr, write); len(n.OlderClients()) != 1 {
+		t.Fatal("the client does not count")
+	}
+	deafen(t, n, true)
+	for end := time.Now().Add(time.Minute); len(n.OlderClients()) > 0; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("it still counts")
+		}
 	}
 }
 

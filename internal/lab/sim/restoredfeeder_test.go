@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// The empty feeder has no point at the restored times, so it can have no replaced copy either.
+func TestKnownBugTheSurveyOfARestoreBarsTimesThatHaveNoCopy(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) (symptom error) {
+		j := w.newJoiners(declared.IDsUndeclared)
+		live := j.point("", 0, 5)
+		j.mustWrite(live)
+		w.holdsUpJobs = func(*route.Call) bool { return true }
+		for _, step := range []restoring.Step{restoring.Claim, restoring.Open, restoring.Seal} {
+			w.complain(j.stepRestoreOf(step, keys.MinTime, live.time))
+		}
+		w.complain(w.await(func(then func(error)) {
+			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
+				symptom = c.Read(route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime}, func(*route.Query) bool { return true }).Err()
+			}, func() { then(nil) })
+		}))
+		w.holdsUpJobs = nil
+		w.complain(j.stepRestoreOf(restoring.Lift, keys.MinTime, live.time))
+		return symptom
+	}))
+}
