@@ -21,6 +21,7 @@ import (
 func openNode(disk vfs.FS) (*Node, error) {
 	return Open(Config{
 		Disk: disk, Rand: rand.New(rand.NewPCG(1, 1)), Heartbeat: DefaultHeartbeat, Tuning: replica.DefaultTuning(), Logger: slog.New(slog.DiscardHandler),
+		WallClock: func() int64 { return 0 },
 	}, time.Second)
 }
 

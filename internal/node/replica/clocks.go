@@ -82,12 +82,12 @@ func (s *seat) countedTime() int64 {
 // believe returns a clock's time, or the count if the clock is too far ahead of that.
 // The count can have missed only time from before this start, so hardly anything that a clock has gained since is believed.
 func (s *seat) believe(clock int64) int64 {
-	counted, slack := s.countedTime(), s.host.Tuning.Clocks.Slack
-	if time.Duration(clock-counted) > slack {
+	counted := s.countedTime()
+	if time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack {
 		return counted
 	}
 	const gainsInSlack = 60
-	return min(clock, max(counted, s.host.openedAt+int64(s.host.now))+int64(slack/gainsInSlack))
+	return min(clock, max(counted, s.host.openedAt+int64(s.host.now))+int64(s.host.Tuning.Clocks.Slack/gainsInSlack))
 }
 
 // agreedClock returns a time that the clocks of a majority have reached. A seat that is moving in adds no vote.
