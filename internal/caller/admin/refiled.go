@@ -2,11 +2,11 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -20,7 +20,7 @@ func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *
 	// Only a backup that says that it is partial may rest on a partial read.
 	partial := len(describeBackup(m, true, nil).Missing) > 0
 	r := backup.Refiler{Archive: archive, Manifest: m, Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
-		return c.readMeter(ctx, route.Request{Meters: []string{meter}, Apart: true, From: times.From, To: times.To, Partial: partial}, visit)
+		return c.readMeter(ctx, route.Request{Meters: []string{meter}, Apart: true, Exchanges: true, From: times.From, To: times.To, Partial: partial}, visit)
 	}}
 	err = persist(ctx, func() error {
 		removed, written, err := filing.Since()
@@ -53,10 +53,20 @@ func (c *Client) moversAmong(ctx context.Context, selections []keys.Selection) (
 	for _, each := range selections {
 		name, err := keys.ParseSeries(each.Span.Start.Series)
 		if err != nil || !keys.OneMeter(each.Span) {
-			return c.remote.LookUp(ctx).Movers()
+			return c.listMoversAmong(ctx, selections)
 		}
 		meters = append(meters, name.Meter)
 	}
-	feeders, err := c.remote.LookUp(ctx).FeedersOfMeters(meters)
-	return settle.Named(feeders), err
+	return c.remote.LookUp(ctx).FeedersOfMeters(meters)
+}
+
+func (c *Client) listMoversAmong(ctx context.Context, selections []keys.Selection) (backup.Movers, error) {
+	var spans keys.Spans
+	for _, each := range selections {
+		spans = append(spans, each.Span)
+	}
+	spans = spans.Disjoint()
+	return c.remote.LookUp(ctx).MetersWhere(func(meter string, feeders []string) bool {
+		return len(feeders) > 1 && slices.ContainsFunc(feeders, func(feeder string) bool { return len(spans.Near(keys.Meter(feeder, meter))) > 0 })
+	})
 }

@@ -60,7 +60,7 @@ func (r *Refiler) replaceSome(ctx context.Context, meters []string, refiled map[
 		meter := rest[0]
 		read[meter] = slices.Clone(r.Movers[meter])
 		if whole[meter], err = r.Read(meter, refiled[meter], func(name keys.Series, times []int64, values []float64) error {
-			if !isJoined(name) {
+			if !isRefilable(name) {
 				return nil
 			}
 			if !slices.Contains(read[meter], name.Feeder) {
@@ -79,9 +79,14 @@ func (r *Refiler) replaceSome(ctx context.Context, meters []string, refiled map[
 	change.wanted = read.piecesOf(meters[:len(meters)-len(rest)], refiled)
 	change.revise = func(name keys.Series, at int64, old float64) (float64, bool) {
 		times := refiled[name.Meter]
-		return old, at < times.From || times.To <= at || !isJoined(name) || !whole[name.Meter] && !found[reading{name, at}]
+		return old, at < times.From || times.To <= at || !isRefilable(name) || !whole[name.Meter] && !found[reading{name, at}]
 	}
 	moved, err := r.Archive.amend(ctx, r.Manifest, change)
 	r.Moved += moved
 	return rest, err
+}
+
+// isRefilable leaves out the readings with no feeder, which are copied before they can leave. A delete may hand an exchange on to any feeder.
+func isRefilable(name keys.Series) bool {
+	return name.Feeder != "" || keys.IsExchangeChannel(name.Channel)
 }

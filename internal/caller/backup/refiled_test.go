@@ -13,14 +13,17 @@ func TestARefiledMeterIsBackedUpAsItsOwnReadHasIt(t *testing.T) {
 	const slots = 20
 	for seed := range uint64(40) {
 		random, whole := rand.New(rand.NewPCG(seed, 0)), seed%4 != 0
-		feeders := []string{"0", "1", "4", "9"}
+		feeders, channel := []string{"0", "1", "4", "9"}, "kw"
+		if seed%5 == 0 {
+			feeders, channel = append(feeders, ""), keys.ExchangeChannel(channel)
+		}
 		refiled := turns.Times{From: start + random.Int64N(slots/2)*step, To: start + (slots/2+random.Int64N(slots))*step}
 		read, now, want := model{}, model{}, model{}
 		for _, m := range []model{read, now, want} {
 			m.report(int(seed%3)*6, 0, slots)
 		}
 		for _, feeder := range feeders {
-			series := keys.Series{Feeder: feeder, Meter: "5a", Channel: "kw"}.Key()
+			series := keys.Series{Feeder: feeder, Meter: "5a", Channel: channel}.Key()
 			for at, chance := int64(start), random.IntN(3); at < start+2*slots*step; at += step {
 				was, is := random.IntN(2) < chance, random.IntN(2) == 0
 				inside := refiled.From <= at && at < refiled.To

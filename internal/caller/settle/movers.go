@@ -10,19 +10,24 @@ import (
 
 // Movers returns the feeders of each meter that has been on several named ones.
 func (l *LookUp) Movers() (map[string][]string, error) {
-	movers := map[string][]string{}
+	movers, err := l.MetersWhere(func(_ string, feeders []string) bool {
+		return len(feeders) > 2 || len(feeders) == 2 && !slices.Contains(feeders, "")
+	})
+	return Named(movers), err
+}
+
+// MetersWhere lists the directory, and returns the feeders of the meters that keep picks. It must pick any that it has picked with fewer feeders.
+func (l *LookUp) MetersWhere(keep func(meter string, feeders []string) bool) (map[string][]string, error) {
+	kept := map[string][]string{}
 	var meter string
 	var feeders []string
-	return movers, l.list(directory, func(entry keys.Series) bool {
+	return kept, l.list(directory, func(entry keys.Series) bool {
 		// An entry has its two ids the other way round.
 		if entry.Feeder != meter {
 			meter, feeders = entry.Feeder, nil
 		}
-		if entry.Meter != "" {
-			feeders = append(feeders, entry.Meter)
-		}
-		if len(feeders) > 1 {
-			movers[meter] = feeders
+		if feeders = append(feeders, entry.Meter); keep(meter, feeders) {
+			kept[meter] = feeders
 		}
 		return true
 	})
