@@ -304,8 +304,8 @@ func TestNodeThatMissedAMoveIsToldTheStepThatWorks(t *testing.T) {
 	}
 	start(movers...)
 	c.db = c.connect(movers...)
-	c.awaitProblem("needs an answer from " + late.name + ";")
-	check(t, c.command("node", "forget", late.name).is(0))
+	c.awaitProblem("needs an answer from "+late.name+";", "--disks-are-current")
+	check(t, c.command("node", "forget", late.name, "--disks-are-current").is(0))
 	live.write("meanwhile")
 
 	late.start()

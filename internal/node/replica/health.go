@@ -240,7 +240,7 @@ func (s *seat) awaitedProblem(silent []cluster.Seat) string {
 	if problem := s.keptApartProblem(silent); problem != "" {
 		return problem
 	}
-	return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`",
+	return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`, with --disks-are-current if no disk was rolled back",
 		nodeNames(silent), silent[0].Node.Name)
 }
 
