@@ -364,7 +364,6 @@ func (c *client) query(request route.Request, then func(error)) {
 	w := c.w
 	owed, began := w.ledger.owed(&request), w.ledger.tick()
 	var answer []reading
-	request.Unwatched = true // none of the ledger's readings moves
 	query := c.router.Query(c, request)
 	collect := func() {
 		for query.Next() {

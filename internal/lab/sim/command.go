@@ -16,7 +16,7 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror, polls bool
+	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror, polls, reserves bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
@@ -45,6 +45,9 @@ func Command() *cobra.Command {
 			if carry {
 				first |= CourierSeeds
 			}
+			if reserves {
+				first |= ReserveSeeds
+			}
 			if trace {
 				_, err := run(first, out)
 				return err
@@ -60,6 +63,7 @@ func Command() *cobra.Command {
 	command.Flags().BoolVar(&ids, "ids", false, "as --join, with an admin who changes the ids and is interrupted")
 	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
 	command.Flags().BoolVar(&carry, "carry", false, "the same, by way of couriers; adds 2^32 + 2^31")
+	command.Flags().BoolVar(&reserves, "reserves", false, "give the logs reserves, and fill disks more often; adds 2^30")
 	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
 	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
 	command.Flags().BoolVar(&mirror, "mirror", false, "as --erase or --join, with a copy of all points that is fed only by changes")

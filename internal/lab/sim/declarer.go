@@ -29,7 +29,7 @@ func RunDeclaring(seed uint64, trace io.Writer) (Counts, error) {
 		w.scaleIndexLife()
 		w.found()
 		j := w.newJoiners(declared.IDsUndeclared)
-		w.unique, w.idsChange, j.surveyed = true, true, true
+		w.unique, j.surveyed = true, true
 		for _, c := range j.clients {
 			j.work(c)
 		}

@@ -144,7 +144,11 @@ func (a *admin) work() {
 		return
 	}
 	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
-	switch w.rand.IntN(18) {
+	act := w.rand.IntN(18)
+	for w.plainErasures && 8 <= act && act <= 13 {
+		act = w.rand.IntN(18)
+	}
+	switch act {
 	case 0:
 		a.retain(pick[time.Duration](w, 0, 0, 6, 18)*w.shape.interval, next)
 	case 1, 2, 3:

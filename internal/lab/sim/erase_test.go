@@ -21,6 +21,16 @@ func TestErasingSeeds(t *testing.T) {
 	}
 }
 
+// None of these keeps real time, so all have fast timers.
+func TestPlainErasingSeeds(t *testing.T) {
+	for seed := uint64(1); seed <= 30; seed++ {
+		playSeed(t, seed, func(w *world) {
+			w.plainErasures = true
+			erasing(w, 0)
+		})
+	}
+}
+
 func (w *world) deleteAll() {
 	w.complain(w.await(func(then func(error)) {
 		w.admin.delete(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}, then)

@@ -270,6 +270,9 @@ func fillDisk(w *world) {
 }
 
 func (m *machine) makeRoom() {
+	if m.full && m.process != nil && m.node.Log.OnReserve() {
+		m.w.counts["full disks that took a reserve"]++
+	}
 	m.disk.SetCapacity(ampleDisk)
 	m.full = false
 }

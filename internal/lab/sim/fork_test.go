@@ -476,6 +476,10 @@ func TestASalvagedRangeIsNotHealthyUntilItHasThreeCopies(t *testing.T) {
 		for _, m := range r.keepers {
 			m.loseSegments(100)
 		}
+		directoryIsLeft := slices.ContainsFunc(w.running(), func(m *machine) bool {
+			st := m.node.Stores.Store(cluster.RootRange)
+			return st != nil && st.Status().Whole
+		})
 		w.until("the range is salvaged", func() bool {
 			w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: pointsRange}}})
 			return len(w.losses()) > 0
@@ -493,6 +497,9 @@ func TestASalvagedRangeIsNotHealthyUntilItHasThreeCopies(t *testing.T) {
 				return true
 			}
 			if len(salvaged.node.Stores.Store(cluster.RootRange).Status().Holes) > 0 {
+				if directoryIsLeft {
+					w.failf("the directory needs a loss accepted, though a whole copy of it was left")
+				}
 				w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: cluster.RootRange}}})
 			}
 			return false

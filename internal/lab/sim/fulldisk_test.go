@@ -73,25 +73,54 @@ func TestAKeeperWhoseDiskStaysStalledIsReplacedBeforeTheLogFills(t *testing.T) {
 func TestASeatThatIsElectedBeforeItHasSyncedItsRecoveryPassesTheLeadOn(t *testing.T) {
 	script(t, func(w *world) {
 		w.runFor(3 * w.shape.tuning.CheckpointAge) // a seat that misses the last checkpoint's entries cannot be elected
-		r := w.settled(pointsRange)
-		full := r.witnesses[0]
-		full.stop(false)
-		full.start()
-		full.fillDisk()
-		w.until("it is cleared", func() bool { return full.serves(pointsRange) })
-		w.runFor(time.Second)
-		led := false
-		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
-			if led = led || full.leads(r); !led && from != full && to != full {
-				e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange })
-			}
-			return false
-		}
-		r.leader.stop(true)
-		w.until("it leads", func() bool { return led })
+		w.until("it leads", w.favourAFullSeat())
 		w.runFor(failoverLimit)
 		w.requireService("beside a full disk")
 	})
+}
+
+// A checkpoint may come once the disk is full. If the seat then cannot be elected, the others get to hear each other.
+func TestServiceGoesOnIfADiskFillsBeforeItsRangeHasRested(t *testing.T) {
+	script(t, func(w *world) {
+		w.runUntil(30*time.Second, w.favourAFullSeat())
+		w.weather.withhold = nil
+		w.runFor(failoverLimit)
+		w.requireService("beside a full disk")
+	})
+}
+
+// favourAFullSeat restarts a witness on a full disk, and kills the leader. Until that seat has led, the others hear only it.
+func (w *world) favourAFullSeat() (hasLed func() bool) {
+	r := w.settled(pointsRange)
+	full := r.witnesses[0]
+	full.stop(false)
+	full.start()
+	full.fillDisk()
+	w.until("it is cleared", func() bool { return full.serves(pointsRange) })
+	w.runFor(time.Second)
+	led := false
+	w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+		if led = led || full.leads(r); !led && from != full && to != full {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange })
+		}
+		return false
+	}
+	r.leader.stop(true)
+	return func() bool { return led }
+}
+
+func TestReserveSeeds(t *testing.T) {
+	t.Parallel()
+	taken := 0
+	for seed := uint64(ReserveSeeds + 1); seed <= ReserveSeeds+30; seed++ {
+		counts, err := Run(seed, nil)
+		if taken += counts["full disks that took a reserve"]; err != nil {
+			t.Errorf("%v\nreplay: %s", err, ReplayCommand(seed, false))
+		}
+	}
+	if taken < 5 {
+		t.Errorf("only %d full disks took a reserve", taken)
+	}
 }
 
 // With no reserve, each seat that recovers answers read checks with entries that no majority can sync.

@@ -11,29 +11,59 @@ import (
 
 const headsBound = 512 << 10
 
-// tellWithManySeries begins a story with a log that has no checkpoint, and whose points would fill the heads several times.
+// smallHeads has a log with no checkpoint.
+func smallHeads(w *world) {
+	calm(w)
+	s := &w.shape
+	s.tuning.MaxHeadBytes, s.tuning.MessageBytes, s.tuning.MaxUnsyncedBytes = headsBound, 4096, 1<<20
+	s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 64<<20, time.Hour
+}
+
+// writeManySeries would fill the heads several times.
+func (w *world) writeManySeries() {
+	for write := range 30 {
+		var points []point
+		p := w.spread()[0]
+		for meter := range 100 {
+			p.Meter, p.Channel = fmt.Sprint(9000+meter), fmt.Sprint(strings.Repeat("c", 500), write)
+			points = append(points, p)
+		}
+		w.complain(w.write(w.clients[0], points))
+	}
+}
+
 func tellWithManySeries(t *testing.T, story func(*world)) {
 	t.Helper()
-	tellShaped(t, func(w *world) {
-		calm(w)
-		s := &w.shape
-		s.tuning.MaxHeadBytes, s.tuning.MessageBytes, s.tuning.MaxUnsyncedBytes = headsBound, 4096, 1<<20
-		s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 64<<20, time.Hour
-	}, func(w *world) {
+	tellShaped(t, smallHeads, func(w *world) {
 		// Full heads refuse some of these writes, and the balancer would answer that by changing the roles that the story sets.
 		for _, m := range w.machines {
 			m.node.FollowPause(func() {})
 		}
-		for write := range 30 {
-			var points []point
-			p := w.spread()[0]
-			for meter := range 100 {
-				p.Meter, p.Channel = fmt.Sprint(9000+meter), fmt.Sprint(strings.Repeat("c", 500), write)
-				points = append(points, p)
-			}
-			w.complain(w.write(w.clients[0], points))
-		}
+		w.writeManySeries()
 		story(w)
+	})
+}
+
+func TestHeadsStayNearTheirBoundWhileTheBalancerChangesRoles(t *testing.T) {
+	tellShaped(t, smallHeads, func(w *world) {
+		var watch func()
+		watch = func() {
+			for _, m := range w.running() {
+				if bytes := m.node.Stores.HeadBytes(); bytes > 2*headsBound {
+					w.failf("the heads of %s took %d bytes", m, bytes)
+				}
+			}
+			w.after(100*time.Millisecond, watch)
+		}
+		watch()
+		w.writeManySeries()
+		w.shape.slowFlush = 500 * time.Millisecond
+		w.insist(pointsRange, "a new keeper", func(r *target) bool {
+			return len(r.witnesses) == 0 || r.order(func(led *replica.LedRange) bool { return led.SetKeeper(r.seatOf(r.witnesses[0]), true) })
+		})
+		w.runFor(20 * time.Second)
+		w.requireHealth()
+		w.complain(w.read())
 	})
 }
 

@@ -51,6 +51,7 @@ func joining(w *world, seed uint64) {
 }
 
 func (w *world) newJoiners(ids declared.IDs) *joiners {
+	w.readingsMove = true
 	j := &joiners{w: w, book: readingBook{writes: map[settle.Reading][]*sending{}}}
 	j.book.beginRule(ids)
 	j.book.endRule()

@@ -90,7 +90,8 @@ func (l *layout) rule() (together []int, whole bool) {
 	case seatedAmong(l.stayed()) > 0: // every node remembers those addresses
 		return slices.Concat(l.stayed(), l.moved), true
 	}
-	return l.reach(0), seatedAmong(l.reach(0)) == cluster.Voters
+	// The seats remember the spares that stayed.
+	return l.reach(append(l.stayed(), 0)...), seatedAmong(l.reach(0)) == cluster.Voters
 }
 
 func (l *layout) play(w *world, nodes []*machine) {
@@ -123,7 +124,7 @@ func (l *layout) play(w *world, nodes []*machine) {
 		switch {
 		case isIn(m) && whole && (!m.node.Ready() || i < cluster.Voters && !m.serves(pointsRange)):
 			w.failf("%s does not serve: %s", m, m.node.Status().Fault.Message)
-		case isIn(m) && whole && m.node.Status().Status.Nodes < len(together):
+		case isIn(m) && whole && m.node.Status().Status.Nodes != len(together):
 			w.failf("%s does not count the %d nodes: %+v", m, len(together), m.node.Status())
 		case isIn(m) && whole && m.node.Lineage().Head() != nodes[0].node.Lineage().Head():
 			w.failf("%s is on another branch", m)

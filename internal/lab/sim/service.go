@@ -65,6 +65,11 @@ func (w *world) tryService(when string) error {
 		if err != nil && reader.restartIfStranded() {
 			err = call(query)
 		}
+		if w.readingsMove && errors.Is(err, route.ErrMoved) {
+			w.counts["checks that met a moving reading"]++
+			request.Unwatched = true // none of the ledger's readings moves
+			err = call(query)
+		}
 		return err
 	}
 	if err := failure("read by feeder", read(everything)); err != nil {
@@ -237,7 +242,7 @@ func (w *world) requireServiceInLull() {
 	impaired := func(m *machine) bool {
 		return !m.gone && (!m.sound() || slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }))
 	}
-	if w.inspect(); w.idsChange || !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
+	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
 		return
 	}
 	was, heals, judged := w.weather, w.heals, w.notePremise()

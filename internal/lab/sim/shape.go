@@ -86,3 +86,15 @@ func drawShape(w *world) shape {
 	}
 	return s
 }
+
+// ReserveSeeds is the bit of the seeds whose logs have reserves, as a real node's has, and whose disks fill more often.
+const ReserveSeeds = 1 << 30
+
+// stockReserves is for before the founding.
+func (w *world) stockReserves() {
+	s := &w.shape
+	s.log.Reserves = 4
+	for range 1 + len(s.faults)/8 {
+		s.faults = append(s.faults, fillDisk)
+	}
+}

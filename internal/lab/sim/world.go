@@ -18,6 +18,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
 )
 
 // violation is the value of the panic that ends a failed run.
@@ -57,8 +58,10 @@ type world struct {
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
 	unique bool
-	// idsChange means that a declaration may be half done, so that no service is owed in the storm.
-	idsChange bool
+	// plainErasures leaves out the admin's deletes that race late calls, so that retention and the other deletes come more often.
+	plainErasures bool
+	// readingsMove means that some clients send readings with no feeder, and again with one.
+	readingsMove bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
 	errands     []*errand
@@ -119,7 +122,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		w.gatherEverything()
 	}
 	if seed >= CourierSeeds {
-		w.couriers = 3
+		// A large cluster's pace makes clients and gatherers take other branches.
+		if w.couriers = 3; seed%8 >= 4 {
+			w.wavePace = protocol.MaxWavePace
+		}
+	}
+	if seed&ReserveSeeds != 0 {
+		w.stockReserves()
 	}
 	return w
 }
