@@ -223,6 +223,17 @@ func (c *cluster) awaitSilent(nodes ...*node) {
 	}
 }
 
+// awaitReplaced waits until some nodes have no seat, and the cluster is healthy without them.
+func (c *cluster) awaitReplaced(nodes ...*node) {
+	c.t.Helper()
+	seated := func(s span) bool { return len(without(s.seats, nodes...)) < len(s.seats) }
+	eventually(c.t, "the seats of lost nodes to be replaced", func() error {
+		all := slices.Concat(c.allRanges())
+		return expect(!slices.ContainsFunc(all, seated), "%v", layoutOf(all))
+	})
+	c.awaitHealthy()
+}
+
 // span is a range, with its seats as nodes.
 type span struct {
 	id, from, to   string

@@ -35,12 +35,14 @@ type localRun struct {
 	// faults run in the order given. With none, every possible one runs, in an order drawn from the seed.
 	faults []string
 	rounds int
+	// offers is set by record: how many the gatherers took since they last started.
+	offers int
 }
 
-func (l localRun) historyDir() string { return filepath.Join(l.cluster.Dir, "history") }
+func (l *localRun) historyDir() string { return filepath.Join(l.cluster.Dir, "history") }
 
 // record leaves a history behind. It fails only if it could not make one.
-func (l localRun) record(ctx context.Context, log io.Writer) error {
+func (l *localRun) record(ctx context.Context, log io.Writer) error {
 	rng := rand.New(rand.NewPCG(l.load.Seed, 2))
 	schedule, err := l.schedule(rng, log)
 	if err != nil {
@@ -59,7 +61,7 @@ func (l localRun) record(ctx context.Context, log io.Writer) error {
 		return err
 	}
 	defer cluster.Stop()
-	l.load.Addrs, l.load.Credentials = cluster.Addrs(), cluster.Credentials()
+	l.load.Addrs, l.load.Gateway, l.load.Credentials = cluster.Addrs(), cluster.Gateway(), cluster.Credentials()
 
 	return recordWhile(l.historyDir(), l.load, func(out *history.Writer, clients *record.Recorder) {
 		driver := testbed.Driver{Cluster: cluster, Clients: clients, Record: out, Rand: rng, Log: log}
@@ -72,11 +74,13 @@ func (l localRun) record(ctx context.Context, log io.Writer) error {
 		}
 		if ctx.Err() == nil {
 			time.Sleep(verify.Recovery)
+			l.offers = clients.Offers(ctx)
+			fmt.Fprintf(log, "the running nodes have gathered %d offers\n", l.offers)
 		}
 	})
 }
 
-func (l localRun) schedule(rng *rand.Rand, log io.Writer) ([]string, error) {
+func (l *localRun) schedule(rng *rand.Rand, log io.Writer) ([]string, error) {
 	if l.cluster.Nodes < minNodes {
 		return nil, fmt.Errorf("a fault run needs at least %d nodes", minNodes)
 	}

@@ -36,7 +36,7 @@ func TestShortFaultRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	run := localRun{
-		cluster: testbed.Config{Dir: dir, Nodes: 6, Args: []string{"--split-bytes", "64KiB", "--repair-after", "10s"}},
+		cluster: testbed.Config{Dir: dir, Nodes: 6, Gateway: true, Args: []string{"--split-bytes", "64KiB", "--repair-after", "10s"}},
 		load:    record.Config{Seed: 1, WritesPerSecond: 40, ReadsPerSecond: 80},
 		faults:  faults,
 		rounds:  1,
@@ -46,6 +46,9 @@ func TestShortFaultRun(t *testing.T) {
 	}
 	if err := judge(run.historyDir(), t.Output()); err != nil {
 		t.Fatalf("%v\nthe logs and the record are kept in %s", err, dir)
+	}
+	if run.offers < 20 {
+		t.Errorf("gatherers took only %d offers after the blackout", run.offers)
 	}
 	requireLossIsNoticed(t, run.historyDir())
 	if err := os.RemoveAll(dir); err != nil {
@@ -60,7 +63,9 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 		t.Fatal(err)
 	}
 	var lost *history.Run
+	byGateway := false
 	err = h.Writes(func(w *history.Write) {
+		byGateway = byGateway || w.Seatless && w.Outcome == history.Acknowledged
 		if lost == nil && w.Outcome == history.Acknowledged {
 			lost = &w.Runs[0]
 		}
@@ -82,6 +87,9 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 	}
 	if report.FollowedFeeders == 0 || report.FollowedMeters == 0 {
 		t.Errorf("clients' copies answered for %d feeders and %d meters", report.FollowedFeeders, report.FollowedMeters)
+	}
+	if !byGateway {
+		t.Error("the gateway saved no write")
 	}
 	if report.BySQL == 0 {
 		t.Error("no statement was answered")

@@ -45,6 +45,8 @@ type Call struct {
 	Start, End time.Duration
 	// Gateway is the node that took an HTTP request. It is empty for the Go client.
 	Gateway string
+	// Seatless marks a Gateway that is a process of its own. Like the Go client, it reaches every side of a partition.
+	Seatless bool
 	// Hasty marks a deadline that was too short on purpose, so no service was owed.
 	Hasty   bool
 	Outcome Outcome

@@ -27,6 +27,9 @@ type web struct {
 	scheme, token string
 }
 
+// seatless calls by HTTP, through Config.Gateway.
+type seatless struct{ *web }
+
 func newWeb(credentials string) (*web, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 32}
 	w := &web{client: &http.Client{Transport: transport}, scheme: "http"}

@@ -35,6 +35,8 @@ const (
 type Config struct {
 	// Addrs are the nodes of a cluster that holds no points yet, unless there is a Prefix.
 	Addrs []string
+	// Gateway, if set, is the address of a `meterline gateway`, which gets a quarter more calls.
+	Gateway string
 	// Prefix lets the record share a cluster with other data, which must
 	// have no feeder or meter that begins with it.
 	Prefix string
@@ -136,6 +138,12 @@ func (r *Recorder) Load(ctx context.Context) {
 	each(reads/40, func(time.Duration) { r.read(r.workload.figureQuery(r.workload.someRegister()), 0, nil) })
 	each(reads/40, func(now time.Duration) { r.read(r.workload.latestQuery(now), 0, nil) })
 	each(reads/10, r.askInSQL)
+	if r.config.Gateway != "" {
+		via := seatless{r.web}
+		each(writes/4, func(now time.Duration) { r.write(r.workload.nextWrite(now), via) })
+		each(reads/8, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0, via) })
+		each(reads/8, func(now time.Duration) { r.read(r.workload.liveQuery(now), 0, via) })
+	}
 	if r.config.Erase {
 		each(deletesPerSecond, r.delete)
 		loops.Go(func() { r.toggleRetention(ctx) })
@@ -226,6 +234,10 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, via caller, do f
 	switch n := rand.IntN(100); {
 	case via == firstGateway{r.web}:
 		if c.Gateway = (*r.nodes.Load())[0]; c.Hasty {
+			via = r.hastyWeb
+		}
+	case via == seatless{r.web}:
+		if c.Gateway, c.Seatless = r.config.Gateway, true; c.Hasty {
 			via = r.hastyWeb
 		}
 	case given:

@@ -3,6 +3,9 @@ package record
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strconv"
 	"sync"
 	"time"
 
@@ -31,4 +34,20 @@ func (r *Recorder) scatter(now time.Duration) {
 		})
 	}
 	writes.Wait()
+}
+
+var offersTaken = regexp.MustCompile(`(?m)^meterline_gathered_offers_total (\S+)$`)
+
+// Offers counts the parts of scattered writes that the nodes have gathered since they last started.
+func (r *Recorder) Offers(ctx context.Context) (sum int) {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	for _, node := range *r.nodes.Load() {
+		_, metrics, _ := r.web.do(ctx, http.MethodGet, node, "/metrics", nil) // a silent node adds none
+		if match := offersTaken.FindSubmatch(metrics); match != nil {
+			count, _ := strconv.ParseFloat(string(match[1]), 64)
+			sum += int(count)
+		}
+	}
+	return sum
 }

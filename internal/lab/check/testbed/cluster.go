@@ -41,6 +41,8 @@ type Config struct {
 	// Args are extra flags for every node.
 	Args []string
 	Init client.InitOptions
+	// Gateway adds a `meterline gateway` beside the clients. It dies in every blackout.
+	Gateway bool
 }
 
 // Cluster is for one goroutine at a time.
@@ -50,6 +52,8 @@ type Cluster struct {
 	nodes []*node
 	made  int
 	admin *client.Client
+	// gateways has one, if Config.Gateway is set.
+	gateways []*node
 }
 
 // Start founds a cluster and waits for it to be healthy. In a sandbox its nodes talk TLS.
@@ -82,8 +86,30 @@ func (c *Cluster) found(ctx context.Context) (err error) {
 	if err := c.admin.Init(ctx, c.config.Init); err != nil {
 		return err
 	}
+	if c.config.Gateway {
+		if err := c.addGateway(); err != nil {
+			return err
+		}
+	}
 	return c.awaitHealth(ctx)
 }
+
+// addGateway gives it a node's credentials, so that callers know it by the same name.
+func (c *Cluster) addGateway() error {
+	addr, err := freeLoopbackAddr(c.Addrs())
+	if err != nil {
+		return err
+	}
+	g := &node{addr: addr, disk: filepath.Join(c.config.Dir, "gateway"), program: c.config.Binary}
+	if g.args = []string{"gateway", "--listen", addr, "--addr", strings.Join(c.Addrs(), ",")}; Sandboxed() {
+		g.args = append(g.args, "--credentials", filepath.Join(c.Credentials(), "..", "node"))
+	}
+	c.gateways = []*node{g}
+	return g.start()
+}
+
+// Gateway returns the gateway's address, or nothing.
+func (c *Cluster) Gateway() string { return strings.Join(addrs(c.gateways), "") }
 
 // Credentials returns the admin's folder, or nothing if the nodes are plain.
 func (c *Cluster) Credentials() string {
@@ -98,7 +124,7 @@ func (c *Cluster) Addrs() []string { return addrs(c.nodes) }
 
 // Stop kills every node.
 func (c *Cluster) Stop() {
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.nodes, c.gateways) {
 		if n.process != nil {
 			_ = kill([]*node{n}) // It may have died already.
 		}
@@ -158,7 +184,7 @@ func freeLoopbackAddr(taken []string) (string, error) {
 
 // crashed reports a node that has died by itself.
 func (c *Cluster) crashed() error {
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.nodes, c.gateways) {
 		if n.process != nil && n.process.Failure() != nil {
 			return fmt.Errorf("node %s died by itself: %w", n.addr, n.process.Failure())
 		}

@@ -77,10 +77,18 @@ func find(name string) (scenario, error) {
 
 // crash kills nodes at once, and later starts them. The steps harm two disks at most, since no more is promised.
 func (d *Driver) crash(ctx context.Context, nodes []*node, lasts time.Duration, steps ...func(*node) error) error {
+	var gateways []*node
+	if len(nodes) == len(d.Cluster.nodes) {
+		gateways = d.Cluster.gateways
+	}
 	return d.inflict(ctx, harm{
 		down: nodes, lasts: lasts,
-		do:   func() error { return errors.Join(kill(nodes), each(nodes[:min(2, len(nodes))], steps...)) },
-		undo: func() error { return d.Cluster.start(nodes) },
+		do: func() error {
+			return errors.Join(kill(slices.Concat(nodes, gateways)), each(nodes[:min(2, len(nodes))], steps...))
+		},
+		undo: func() error {
+			return errors.Join(d.Cluster.start(nodes), each(gateways, func(g *node) error { return g.start() }))
+		},
 	})
 }
 

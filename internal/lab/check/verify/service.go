@@ -100,7 +100,7 @@ func (c *checker) checkMinority(w *history.Write) {
 		}
 		var writable []interval
 		for _, side := range f.Sides {
-			if w.Gateway == "" || slices.Contains(side, w.Gateway) {
+			if w.Gateway == "" || w.Seatless || slices.Contains(side, w.Gateway) {
 				writable = append(writable, c.timeline.rangesWith(side, f.start, w.End)...)
 			}
 		}
