@@ -56,7 +56,7 @@ Faults: ` + strings.Join(append(possible, impossible...), " "),
 	flags.StringSliceVar(&run.faults, "faults", nil, "these faults in this order (default: all, shuffled)")
 	flags.IntVar(&run.rounds, "rounds", 1, "how often to go through the faults")
 	flags.BoolVar(&run.cluster.Init.SkipDirectory, "skip-directory", false, "found the cluster with that flag; the rule no-service makes no allowance for it")
-	flags.BoolVar(&run.cluster.Gateway, "gateway", false, "also call through a gateway, which dies in every blackout")
+	flags.BoolVar(&run.cluster.Gateway, "gateway", false, "also call through a gateway, which dies when all nodes crash")
 	flags.StringVar(&splitBytes, "split-bytes", "256KiB", "the size at which a range splits")
 	flags.StringVar(&repairAfter, "repair-after", "10s", "the silence after which a node's seats move")
 	addLoadFlags(cmd, &run.load)

@@ -41,7 +41,7 @@ type Config struct {
 	// Args are extra flags for every node.
 	Args []string
 	Init client.InitOptions
-	// Gateway adds a `meterline gateway` beside the clients. It dies in every blackout.
+	// Gateway adds a `meterline gateway` beside the clients. It dies when all nodes crash.
 	Gateway bool
 }
 
