@@ -80,6 +80,46 @@ func TestResentSurveysTheEmptyFeederBeforeItLiftsItsMark(t *testing.T) {
 	}
 }
 
+// The empty feeder's range has had a loss before, and is marked again during the survey.
+func TestResentLiftsItsSurveysMarkButNoLaterLoss(t *testing.T) {
+	const earlier = 1
+	for _, epoch := range []uint64{earlier, earlier + 1} {
+		f := newFake(t, 5, plain)
+		var ordered atomic.Bool
+		var lifted [4]atomic.Bool
+		f.handle(func(c call) ([][]byte, error) {
+			switch c.method {
+			case protocol.MethodRoster:
+				reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}}
+				extent := protocol.Extent{Range: 2, Span: keys.EmptyFeeder, Epoch: earlier}
+				if ordered.Load() && !lifted[2].Load() {
+					extent.Epoch, reply.Losses = epoch, []protocol.Loss{{Range: 2, Span: keys.Meter("", "7"), Epoch: epoch}}
+				}
+				if !lifted[3].Load() {
+					reply.Losses = append(reply.Losses, protocol.Loss{Range: 3, Span: keys.NamedFeeders, Epoch: earlier + 1})
+				}
+				if routetest.Decode[protocol.RosterRequest](c.request).Extents {
+					reply.Extents = []protocol.Extent{extent, {Range: 3, Span: keys.NamedFeeders, Epoch: earlier + 1}}
+				}
+				return answer(reply)
+			case protocol.MethodMark, protocol.MethodJoin:
+				ordered.CompareAndSwap(false, routetest.Decode[protocol.EraseRequest](c.request).Resurvey)
+				return answer(&protocol.WriteResult{})
+			case protocol.MethodResent:
+				for _, loss := range routetest.Decode[protocol.ResentRequest](c.request).Losses {
+					lifted[loss.Range].Store(true)
+				}
+				return answer(&protocol.Fault{})
+			default:
+				return f.honest(c)
+			}
+		})
+		if err := f.client(t, client.Config{}).Resent(t.Context()); err != nil || !lifted[3].Load() || lifted[2].Load() != (epoch == earlier) {
+			t.Errorf("with a mark of epoch %d, lifted = %t, and it gave %v", epoch, lifted[2].Load(), err)
+		}
+	}
+}
+
 // A salvage is no fork, and moves the epoch on by one. The history that it gave up may have had a later change.
 func TestASalvageOfTheFirstRangeRevivesNoRetention(t *testing.T) {
 	for name, mend := range map[string]func(*client.Client) error{

@@ -106,7 +106,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if _, err := query.LossOnly(query.Read(ctx, c.remote, route.Request{Spans: []keys.Span{settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
-	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 		return err
 	}
 	last := len(chosen) == len(slices.DeleteFunc(slices.Clone(marked), inDirectory))
-	if chosen, err = c.dropCopiesUnder(ctx, chosen, marked, last); err != nil {
+	if chosen, err = c.dropCopiesUnder(ctx, chosen, nodes, last); err != nil {
 		return err
 	}
 	if err := c.lift(ctx, chosen, false); err != nil {

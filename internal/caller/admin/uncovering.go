@@ -17,8 +17,13 @@ import (
 
 func wasLost(loss protocol.Loss) bool { return loss.Epoch > 0 }
 
+// lostSince reports whether a mark may be of a later loss than the roster knows. A range keeps its epoch when its marks are lifted.
+func (r roster) lostSince(mark protocol.Loss) bool {
+	return wasLost(mark) && !slices.ContainsFunc(r.extents(), func(e protocol.Extent) bool { return e.Epoch == mark.Epoch && e.Span.Covers(mark.Span) })
+}
+
 // dropCopiesUnder takes the marks that are to be lifted, which may be the last on points, and returns them as they stand after that survey.
-func (c *Client) dropCopiesUnder(ctx context.Context, chosen, marked []protocol.Loss, last bool) ([]protocol.Loss, error) {
+func (c *Client) dropCopiesUnder(ctx context.Context, chosen []protocol.Loss, before roster, last bool) ([]protocol.Loss, error) {
 	var lifted, unsurveyed keys.Spans
 	for _, loss := range chosen {
 		if lifted = append(lifted, loss.Span); wasLost(loss) && last {
@@ -44,7 +49,7 @@ func (c *Client) dropCopiesUnder(ctx context.Context, chosen, marked []protocol.
 		return chosen, nil
 	}
 	if len(unsurveyed) > 0 {
-		if err := persist(ctx, func() error { return c.orderSurvey(ctx, unsurveyed, marked) }); err != nil {
+		if err := persist(ctx, func() error { return c.orderSurvey(ctx, unsurveyed, before.losses()) }); err != nil {
 			return nil, err
 		}
 	}
@@ -54,7 +59,7 @@ func (c *Client) dropCopiesUnder(ctx context.Context, chosen, marked []protocol.
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})
 	// Stopping a restore renews its marks, and a survey beside lost keys marks their meters on the empty feeder. A later loss has another epoch.
 	return slices.DeleteFunc(nodes.losses(), func(now protocol.Loss) bool {
-		isDoubt := last && !wasLost(now) && keys.EmptyFeeder.Covers(now.Span)
+		isDoubt := last && !before.lostSince(now) && keys.EmptyFeeder.Covers(now.Span)
 		return !isDoubt && !slices.ContainsFunc(chosen, func(loss protocol.Loss) bool {
 			return loss.Epoch == now.Epoch && (loss.Span.Covers(now.Span) || loss.Range == now.Range && loss.Span.Hull(keys.EmptyFeeder).Covers(now.Span))
 		})
