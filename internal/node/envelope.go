@@ -66,7 +66,7 @@ type Greeting struct {
 	// Reached is the cluster's version, for a receiver that does not speak it and must stop.
 	Reached format.Version `msg:",omitempty"`
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
-	// those, or of the other nodes that wait for a cluster to be founded.
+	// those, or of the other nodes that wait for a cluster to be founded. One that waits seeks only a node with an earlier program, for all to greet.
 	Seeking []string
 	Met     []cluster.Node
 	// Claim reserves the receiver for the founding of the cluster with this id.

@@ -37,6 +37,8 @@ type joining struct {
 	called bool
 	// copiedAt, until it joins, is the address of the last node that it could not join through, as that runs on a copied folder.
 	copiedAt string
+	// earliestAt is the address of a waiting node with an earlier program, which another has named. It is yet to be greeted.
+	earliestAt string
 	// required and listener are Config.Cluster and Config.Announce.
 	required string
 	listener func(cluster.Settings, lineage.Line)
@@ -163,6 +165,7 @@ func (n *Node) greet(to cluster.Node, g Greeting) {
 	g.Settings = n.settings
 	if n.settings.ID == "" {
 		g.Met, g.Unsure = n.met, n.called || n.required != "" || n.seeds.silent()
+		n.nameEarliest(&g)
 	}
 	n.post.addGreeting(to, &g)
 }
@@ -202,6 +205,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	for _, node := range append(g.Met, from) {
 		n.peers.Suggest(node)
 		n.meet(node)
+		if g.Settings.ID == "" && slices.Contains(g.Seeking, node.Name) {
+			n.earliestAt = node.Addr
+		}
 	}
 	if at := slices.IndexFunc(n.met, func(m cluster.Node) bool { return m.Name == from.Name }); at >= 0 {
 		n.met[at] = from // it may have moved
@@ -302,6 +308,9 @@ func (n *Node) tickJoining() {
 			n.remindSeeds()
 			return
 		}
+	} else if n.earliestAt != "" {
+		n.greet(cluster.Node{Addr: n.earliestAt}, g)
+		n.earliestAt = ""
 	}
 	for i, addr := range n.seeds.addrs {
 		g.Knock = n.seeds.knock(i)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/peers"
 	"meterline/internal/wire/protocol"
@@ -32,6 +33,7 @@ func (s *sharedVersion) set(v format.Version) { s.value.Store(uint32(v)) }
 
 type olderPeer struct {
 	protocol.OlderProgram
+	zone     string
 	calledAt time.Duration
 }
 
@@ -88,7 +90,7 @@ func (n *Node) canDealWith(e *Envelope) bool {
 	}
 	v.older = slices.DeleteFunc(v.older, func(p olderPeer) bool { return p.Name == from.Name || n.now-p.calledAt > outdatedLasts })
 	if e.Latest < v.spoken.Latest {
-		v.older = append(v.older, olderPeer{protocol.OlderProgram{Name: from.Name, Addr: from.Addr, Latest: e.Latest}, n.now})
+		v.older = append(v.older, olderPeer{protocol.OlderProgram{Name: from.Name, Addr: from.Addr, Latest: e.Latest}, from.Zone, n.now})
 	}
 	if e.Latest >= n.Seats.Version() {
 		return true
@@ -138,6 +140,18 @@ func (n *Node) commonVersion() format.Version {
 		common = min(common, p.Latest)
 	}
 	return common
+}
+
+// nameEarliest has a waiting node's greeting name the caller that speaks least. Any node may be asked to found the cluster, and
+// few are called by all. Each then hears from that one itself, so no rumour outlives it.
+func (n *Node) nameEarliest(g *Greeting) {
+	common := n.commonVersion()
+	for _, p := range slices.Backward(n.versions.older) {
+		if p.Latest == common {
+			g.Seeking, g.Met = []string{p.Name}, append(slices.Clip(g.Met), cluster.Node{Name: p.Name, Addr: p.Addr, Zone: p.zone})
+			return
+		}
+	}
 }
 
 func (n *Node) explainOutdated(name string) string {

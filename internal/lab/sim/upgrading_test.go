@@ -9,7 +9,6 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -235,7 +234,7 @@ func TestAClusterIsFoundedAtTheLatestVersionThatAllSpeak(t *testing.T) {
 }
 
 // A waiting node calls only some of the others, and the founder goes by its own callers.
-func TestKnownBugInitShutsOutAnEarlierProgramAmongMany(t *testing.T) {
+func TestInitShutsOutNoEarlierProgramAmongMany(t *testing.T) {
 	t.Parallel()
 	var symptom error
 	_, err := play(1, nil, func(w *world) {
@@ -255,5 +254,5 @@ func TestKnownBugInitShutsOutAnEarlierProgramAmongMany(t *testing.T) {
 		}
 	})
 	must(t, err)
-	knownbug.Shows(t, symptom)
+	must(t, symptom)
 }
