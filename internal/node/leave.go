@@ -21,6 +21,8 @@ const (
 	// blankQuiet takes its place for a node that has had no seat since it started. It may be wiped
 	// and cut off, and must wait until its status would show that it hears of no range.
 	blankQuiet = 20 * time.Second
+	// cleanPatience is how long a node that nobody needs tries to wipe its log on a disk that takes nothing. It then goes, and `purge` lists it.
+	cleanPatience = 30 * time.Second
 	// countLag is how long a node that has just been added, or has stopped leaving, may take to show.
 	countLag = 4 * time.Second
 )
@@ -33,6 +35,8 @@ type departure struct {
 	cancels   int
 	// neededAt is when a leaving node was last found to be of use, and downAt when any range was last down.
 	neededAt, downAt, refusedAt time.Duration
+	// writableAt is when its disk was last found neither full nor stalled.
+	writableAt time.Duration
 }
 
 // drain keeps a leave that has begun across restarts, as an empty file. The loop only sets what is wanted, since the disk may be why the node is leaving.
@@ -180,12 +184,18 @@ func (n *Node) Leave() protocol.LeaveReply {
 	if status.Status.RangesUnavailable > 0 {
 		d.downAt = n.now
 	}
-	d.neededAt = max(d.neededAt, n.Seats.AskedIfCleanAt()) // or `purge` would list it for good
+	if !n.full && !n.gauges.Stalled {
+		d.writableAt = n.now
+	}
+	neededAt := d.neededAt
+	if n.now < max(neededAt, d.writableAt)+cleanPatience {
+		neededAt = max(neededAt, n.Seats.AskedIfCleanAt()) // or `purge` would list it for good
+	}
 	quiet := blankQuiet
 	if d.wasSeated {
 		quiet = leaveQuiet
 	}
 	// Time spent paused shows nothing, and is noticed only at the next tick.
-	reply.Done = min(n.now, n.balanceAt) >= max(d.neededAt+quiet, d.downAt+leaveQuiet)
+	reply.Done = min(n.now, n.balanceAt) >= max(neededAt+quiet, d.downAt+leaveQuiet)
 	return reply
 }

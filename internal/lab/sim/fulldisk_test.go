@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 )
@@ -152,11 +150,11 @@ func TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte(t *testing.T) {
 	})
 }
 
-func TestKnownBugANodeWhoseDiskStaysFullCannotLeave(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, func(w *world) {
+func TestANodeWhoseDiskStaysFullLeavesAndStaysListed(t *testing.T) {
+	tellShaped(t, func(w *world) {
 		calm(w)
 		w.shape.log.Reserves = 4
-	}, func(w *world) (symptom error) {
+	}, func(w *world) {
 		w.spare()
 		full := w.settled(pointsRange).keepers[0]
 		full.disk.SetCapacity(1) // so that what it removes frees nothing
@@ -168,12 +166,13 @@ func TestKnownBugANodeWhoseDiskStaysFullCannotLeave(t *testing.T) {
 				return seated
 			})
 		})
-		left := func() bool { return full.gone }
-		if !w.runUntil(2*time.Minute, left) {
-			symptom = errors.New("two minutes after its last seat has moved, it may not be switched off")
+		if !w.runUntil(2*time.Minute, func() bool { return full.gone }) {
+			w.failf("two minutes after its last seat has moved, it may not be switched off")
 		}
-		full.makeRoom()
-		w.until("it leaves, once it has room", left)
-		return symptom
-	}))
+		if !slices.ContainsFunc(w.running(), func(m *machine) bool { return len(m.node.Seats.DepartedAmong([]string{full.self.Name})) > 0 }) {
+			w.failf("its log has points, and no range lists it for purge")
+		}
+		w.requireHealth()
+		w.requireService("without it")
+	})
 }
