@@ -321,3 +321,26 @@ func TestFullDiskShedsItsRanges(t *testing.T) {
 		f.finish()
 	})
 }
+
+func TestADiskWhoseReadsHangGivesUpLeadership(t *testing.T) {
+	c := startCluster(t, setup{faultyDisks: true, prepare: withColdFiles})
+	check(t, c.command("balance", "pause").is(0))
+	poll := func(via *node, second int) error {
+		return via.post(fmt.Sprintf("power,feeder=1,meter=1 kw=1 %d\npower,feeder=1,meter=2 kw=1 %[1]d", epoch+second)).is(http.StatusNoContent)
+	}
+	check(t, poll(c.nodes[0], 0))
+	// A delete leaves the meters' names in files alone.
+	check(t, c.command("delete", "--meter", "2", "--yes").is(0))
+	check(t, c.command("purge", "--wait").is(0))
+	ranges := c.settle()
+	hung := ranges[len(ranges)-1].leader
+	hung.setDisk(readsHang)
+	defer hung.setDisk(diskSound)
+	eventually(t, "a write", func() error { return poll(hung, 1) })
+	c.awaitProblem("DEGRADED", hung.name, "stalled")
+	hung.awaitMetric("meterline_leader_seats", zero)
+	check(t, poll(hung, 2))
+	hung.setDisk(diskSound)
+	c.awaitHealthy()
+	wantPoints(t, hung, "meter=1", "0=1", "1=1", "2=1")
+}

@@ -26,7 +26,9 @@ const (
 	// Other files are synced so often that they would hide a log that ignored its own failure.
 	logSyncFails diskState = ".log-sync-fails"
 	syncStalls   diskState = ".sync-stalls"
-	diskHasNone  diskState = ".no-space"
+	// readsHang needs withColdFiles.
+	readsHang   diskState = ".reads-hang"
+	diskHasNone diskState = ".no-space"
 	// diskHasNoBlock lets files be overwritten, as a full one does unless its file system copies on write.
 	diskHasNoBlock diskState = ".no-block"
 	overQuota      diskState = ".over-quota"
@@ -36,7 +38,7 @@ const (
 
 // setDisk needs a cluster with faultyDisks.
 func (n *node) setDisk(state diskState) {
-	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, diskHasNoBlock, overQuota, diskHasReserve} {
+	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, readsHang, diskHasNone, diskHasNoBlock, overQuota, diskHasReserve} {
 		check(n.t, os.RemoveAll(n.dir+string(old)))
 	}
 	if state != diskSound {
@@ -87,7 +89,11 @@ func (d faultyDisk) wrap(name string, open func(string) (vfs.File, error)) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	return faultyFile{file, d, strings.HasSuffix(name, ".wal")}, nil
+	faulty := faultyFile{file, d, strings.HasSuffix(name, ".wal")}
+	if d.is(filesAreCold) {
+		return coldFile{faulty}, nil
+	}
+	return faulty, nil
 }
 
 func (d faultyDisk) Space() (free, total int64, err error) {
@@ -129,4 +135,21 @@ func (f faultyFile) Sync() error {
 		return syscall.EIO
 	}
 	return f.File.Sync()
+}
+
+const filesAreCold = ".cold"
+
+// withColdFiles prepares a node whose files are never in memory.
+func withColdFiles(n *node) { check(n.t, os.WriteFile(n.dir+filesAreCold, nil, 0o600)) }
+
+type coldFile struct{ faultyFile }
+
+func (coldFile) Cached(_, _ int64) bool { return false }
+func (coldFile) Request(_, _ int64)     {}
+
+func (f coldFile) Await(_, _ int64) bool {
+	for f.disk.is(readsHang) {
+		time.Sleep(pollEvery)
+	}
+	return true
 }

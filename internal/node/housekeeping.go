@@ -32,7 +32,7 @@ type Gauges struct {
 	Refused int64
 	// Free and Total are the disk's bytes.
 	Free, Total int64
-	// Stalled means that a sync of the log is long overdue.
+	// Stalled means that a sync of the log, or a read of a file, is long overdue.
 	Stalled bool
 	// LongestSync is the longest since the last measurement, finished or not.
 	LongestSync time.Duration

@@ -14,7 +14,7 @@ import (
 
 const (
 	gaugeEvery = 250 * time.Millisecond
-	// stalledAfter is how long a sync may take before the node gives up leadership.
+	// stalledAfter is how long a sync or a read may take before the node gives up leadership.
 	stalledAfter = time.Second
 )
 
@@ -34,7 +34,7 @@ func (r *runner) gauge(ctx context.Context) error {
 			gauges.Free = 0
 		}
 		began := time.Duration(r.syncBegan.Load())
-		gauges.Stalled = began != 0 && now-began > stalledAfter
+		gauges.Stalled = r.node.Stores.CheckReads(int(stalledAfter/gaugeEvery)) || began != 0 && now-began > stalledAfter
 		if gauges.LongestSync = time.Duration(r.longestSync.Swap(0)); began != 0 {
 			gauges.LongestSync = max(gauges.LongestSync, now-began)
 		}

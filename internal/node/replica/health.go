@@ -160,7 +160,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	case len(full) > 0:
 		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))
 	case len(stalled) > 0:
-		return fmt.Sprintf("the disk of %s is stalled: a sync has taken over a second; check it, or stop the node", nodeNames(stalled))
+		return fmt.Sprintf("the disk of %s is stalled: a sync or a read has taken over a second; check it, or stop the node", nodeNames(stalled))
 	case len(jammed) > 0:
 		return fmt.Sprintf("%s answers, but gets none of the log's entries; check that large packets reach it, or stop the node", nodeNames(jammed))
 	case len(slow) > 0:

@@ -35,6 +35,7 @@ var (
 type Engine struct {
 	options    Options
 	files      *fileSet
+	reads      readWatch
 	heads      *head.Family
 	wake       chan struct{}
 	stores     atomic.Pointer[[]*Store] // by id; replaced, never changed

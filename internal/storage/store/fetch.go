@@ -12,6 +12,7 @@ type Waiter func(wait func())
 // fetcher gathers the reads that a reader's cursors are about to need, and issues them together.
 type fetcher struct {
 	waiter  Waiter // may be nil
+	watch   *readWatch
 	missing []stretch
 }
 
@@ -20,8 +21,17 @@ type stretch struct {
 	from, to int64
 }
 
+// watchedBytes is the most that counts as one read, so that a long one passes for no hang.
+const watchedBytes = 1 << 20
+
+func (f *fetcher) inSteps(s stretch, read func(from, to int64)) {
+	for from := s.from; from < s.to; from += watchedBytes {
+		f.watch.run(func() { read(from, min(from+watchedBytes, s.to)) })
+	}
+}
+
 // await leaves any error to the read that follows.
-func (s stretch) await() { s.file.Await(s.from, s.to) }
+func (f *fetcher) await(s stretch) { f.inSteps(s, func(from, to int64) { s.file.Await(from, to) }) }
 
 // maxRequests bounds one reader's share of the disk's queue, in which the log's syncs wait too.
 const maxRequests = 24
@@ -50,13 +60,13 @@ func (f *fetcher) fetch() {
 
 func (f *fetcher) read() {
 	for i, s := range f.missing {
-		s.file.Request(s.from, s.to)
+		f.inSteps(s, s.file.Request)
 		if i >= maxRequests {
-			f.missing[i-maxRequests].await()
+			f.await(f.missing[i-maxRequests])
 		}
 	}
 	for _, s := range f.missing[max(len(f.missing)-maxRequests, 0):] {
-		s.await()
+		f.await(s)
 	}
 }
 

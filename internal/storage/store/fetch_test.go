@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -17,6 +18,8 @@ type coldDisk struct {
 	waiting      bool
 	reads, bytes int64
 	readsInFront int
+	// hang, if set, holds up reads until it is closed.
+	hang chan struct{}
 }
 
 type coldFile struct {
@@ -41,6 +44,9 @@ func (f *coldFile) Cached(from, to int64) bool { return !slices.Contains(f.cache
 func (f *coldFile) Request(_, _ int64)         {}
 
 func (f *coldFile) Await(from, to int64) bool {
+	if f.disk.hang != nil {
+		<-f.disk.hang
+	}
 	if f.disk.reads, f.disk.bytes = f.disk.reads+1, f.disk.bytes+to-from; !f.disk.waiting {
 		f.disk.readsInFront++
 	}
@@ -118,4 +124,32 @@ func TestAColdScanWaitsAsideAndOnlyTwice(t *testing.T) {
 	if !errors.Is(err, io.EOF) || disk.readsInFront > 0 || disk.bytes > r.engine.DiskBytes() {
 		t.Errorf("a whole scan gave %v, and read %d bytes of %d", err, disk.bytes, r.engine.DiskBytes())
 	}
+}
+
+func TestAWriteDoesWithoutALookUpThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = 4
+		r, poll := newRig(t, Options{}), encode(feederReadings(1, 3, epoch, epoch+hour, hour))
+		r.store.Apply(r.next(), poll)
+		r.flush()
+		disk := &coldDisk{FS: r.disk, hang: make(chan struct{})}
+		e, err := Open(disk, storeDir, r.options)
+		must(t, err)
+		e.Store(1).ForgetNames()
+		e.CheckReads(patience)
+		answer := make(chan []uint32, 1)
+		go func() { answer <- e.Store(1).Unregistered(poll) }()
+		for range patience {
+			if synctest.Wait(); len(answer) > 0 || e.CheckReads(patience) {
+				t.Fatal("it gave up early")
+			}
+		}
+		if !e.CheckReads(patience) || len(<-answer) != poll.Len() || len(e.Store(1).Unregistered(poll)) != poll.Len() {
+			t.Error("while a read hangs, all meters must count as unknown")
+		}
+		close(disk.hang)
+		if synctest.Wait(); e.CheckReads(patience) || len(e.Store(1).Unregistered(poll)) > 0 {
+			t.Error("the files are not read again")
+		}
+	})
 }

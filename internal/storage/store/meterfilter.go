@@ -51,7 +51,13 @@ func (s *Store) ExpectEntries(count int) {
 	if f == nil {
 		return
 	}
-	if f.idle.Store(0); f.whole.Load() || !f.reading.TryLock() {
+	if f.idle.Store(0); !f.whole.Load() {
+		s.engine.reads.unlessHung(func() { s.readEntries(f, count) })
+	}
+}
+
+func (s *Store) readEntries(f *meterFilter, count int) {
+	if !f.reading.TryLock() {
 		return
 	}
 	defer f.reading.Unlock()

@@ -216,6 +216,7 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 	}
 	mapping := segment.Mapping{Bytes: data}
 	if paged, ok := handle.(vfs.Paged); ok {
+		r.fetcher.watch = &r.engine.reads
 		r.pagers = append(r.pagers, pager{&r.fetcher, paged})
 		mapping.Pager = &r.pagers[len(r.pagers)-1]
 	}
@@ -260,7 +261,9 @@ func (r *reader) borrow(f *file) ([]byte, vfs.File, error) {
 		handle vfs.File
 		err    error
 	}
-	r.fetcher.aside(func() { opened.data, opened.handle, opened.err = f.borrow(true) })
+	r.fetcher.aside(func() {
+		r.engine.reads.run(func() { opened.data, opened.handle, opened.err = f.borrow(true) })
+	})
 	return opened.data, opened.handle, opened.err
 }
 

@@ -20,7 +20,7 @@ const (
 // Unregistered returns the positions, among b's series, of those whose (feeder,
 // meter) pair the store is not known to hold. It may list a pair that has long
 // been silent, and never lists a directory entry. Any goroutine may call it; it
-// reads files only for series that are new since the last start or move.
+// reads files only for series that are new since the last start or move, and not while reads hang.
 func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
 	var unknown strangers
@@ -29,9 +29,15 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 		return nil
 	}
 	s.caughtUp()
-	unknown.dropHeld(s.engine, v, s.rosterFor(v, len(unknown.list)))
-	var positions []uint32
-	for _, stranger := range unknown.list {
+	all, left := unknown.positions(), unknown
+	if !s.engine.reads.unlessHung(func() { left.dropHeld(s.engine, v, s.rosterFor(v, len(all))) }) {
+		return all
+	}
+	return left.positions()
+}
+
+func (s *strangers) positions() (positions []uint32) {
+	for _, stranger := range s.list {
 		positions = append(positions, stranger.position)
 	}
 	return positions
