@@ -33,7 +33,7 @@ var (
 
 const meters, sweepEvery = 2000, 200 * time.Millisecond
 
-// config is that of docs/guide/collectors.md.
+// config has the input of docs/guide/collectors.md.
 const config = `
 [agent]
   omit_hostname = true

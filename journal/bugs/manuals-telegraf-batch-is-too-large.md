@@ -14,6 +14,6 @@ With 16 fields, no feeder and 15 ms syncs, one took over Telegraf's 5 s, and eac
 - Skipping the part of a repeat that is saved. Another write may have changed those points since.
 - 503 in place of 413. Telegraf would repeat a full batch for ever, and so lose all later readings too.
 
-**What remains.** Lines of over 470 bytes still need a smaller batch. By its source, Telegraf's version 2 output sends the second half of a refused batch even if the first has failed, so the first can be saved later.
+**What remained,** until [the settings changed again](telegraf-drops-batches.md). Lines of over 470 bytes still needed a smaller batch. By its source, Telegraf's version 2 output sends the second half of a refused batch even if the first has failed, so the first can be saved later.
 
 **Test.** `TestTurnsWithNoFeederGrowWhileTheyAreQuick`. Telegraf 1.39.3 with those settings then lost nothing beside a frozen node, or of a backlog of 400-byte lines by any output. That is one run of each.

@@ -1,0 +1,16 @@
+# A disk whose reads hung kept the lead
+
+**Found by** a model testing the core, with a FUSE file system.
+
+**How it showed.** One node's reads hung while its syncs went on. With balancing paused, every write to its range got 503 for 30 s, and `status` said healthy.
+
+**Cause.** Only syncs counted towards a stall. And a write's look-up of its meters in the files had no end, and held a core.
+
+**Fix.** The stores count their reads of files, and one that takes over a second is a stall too (`internal/storage/store/hang.go`). Writes then do without their look-ups, and list those meters in the directory again.
+A plain time limit on look-ups was rejected: on a starved node it would add work just when there is too much.
+
+**Cost.** Two atomic additions for each read from the disk, and a goroutine for each write with series that the head does not know. Neither was measured.
+
+**What remains.** A query that has gone to such a keeper still waits about a second before it asks another. No fix was tried, and no test shows it.
+
+**Tests.** `TestADiskWhoseReadsHangGivesUpLeadership` and `TestAWriteDoesWithoutALookUpThatHangs` both failed without the fix. On FUSE, all 29 writes of one run were then acknowledged, and `status` named the disk.
