@@ -77,7 +77,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
-		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
+		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay, Go: func(work func()) { go work() }}, Tuning: tuning, Policy: policy, Logger: s.Logger,
 		Log:  wal.Options{Reserves: logReserves},
 		Boot: r.thisBoot(), KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.announce, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())

@@ -133,6 +133,7 @@ func TestAWriteDoesWithoutALookUpThatHangs(t *testing.T) {
 		r.store.Apply(r.next(), poll)
 		r.flush()
 		disk := &coldDisk{FS: r.disk, hang: make(chan struct{})}
+		r.options.Go = func(work func()) { go work() }
 		e, err := Open(disk, storeDir, r.options)
 		must(t, err)
 		e.Store(1).ForgetNames()

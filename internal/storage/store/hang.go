@@ -38,9 +38,9 @@ func (e *Engine) CheckReads(patience int) (hang bool) {
 }
 
 // unlessHung does work that reads files, and that the caller can do without. If it reports false, the work may be going on still.
-func (w *readWatch) unlessHung(work func()) (done bool) {
-	hung := w.hung.Load()
-	if hung == nil {
+func (e *Engine) unlessHung(work func()) (done bool) {
+	hung := e.reads.hung.Load()
+	if hung == nil || e.options.Go == nil {
 		work()
 		return true
 	}
@@ -50,10 +50,10 @@ func (w *readWatch) unlessHung(work func()) (done bool) {
 	default:
 	}
 	ended := make(chan struct{})
-	go func() {
+	e.options.Go(func() {
 		work()
 		close(ended)
-	}()
+	})
 	select {
 	case <-ended:
 		return true

@@ -52,7 +52,7 @@ func (s *Store) ExpectEntries(count int) {
 		return
 	}
 	if f.idle.Store(0); !f.whole.Load() {
-		s.engine.reads.unlessHung(func() { s.readEntries(f, count) })
+		s.engine.unlessHung(func() { s.readEntries(f, count) })
 	}
 }
 

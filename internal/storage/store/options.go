@@ -48,6 +48,8 @@ type Options struct {
 	TiledSeries int
 	// GiveWay, if set, is called often during flushes and compaction, and may let more urgent work run.
 	GiveWay func()
+	// Go, if set, starts work beside the caller, so that a write can leave a read that hangs behind.
+	Go func(work func())
 	// OnDamage, if set, is told the name of a file in which a read has found new damage.
 	OnDamage func(name string)
 	// Tiers says how much time one file spans, by age.

@@ -30,7 +30,7 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	}
 	s.caughtUp()
 	all, left := unknown.positions(), unknown
-	if !s.engine.reads.unlessHung(func() { left.dropHeld(s.engine, v, s.rosterFor(v, len(all))) }) {
+	if !s.engine.unlessHung(func() { left.dropHeld(s.engine, v, s.rosterFor(v, len(all))) }) {
 		return all
 	}
 	return left.positions()
