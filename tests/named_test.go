@@ -87,12 +87,17 @@ func TestASeparatedCopyTakesNoUnnamedToken(t *testing.T) {
 	for _, n := range c.nodes {
 		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0))
 	}
+	gateway := c.startGateway(collector, "--credentials", c.secrets)
+	check(t, gateway.post(line, "Authorization", "Token "+early).is(http.StatusServiceUnavailable))
 	start(c.nodes...)
 	check(t, c.command("status", "--wait").is(0))
-	check(t, collector.post(line, "Authorization", "Token "+early).is(http.StatusServiceUnavailable, ".cluster-ID"))
 	info, err := c.connect(c.nodes...).Info(t.Context())
 	check(t, err)
-	check(t, collector.post(line, "Authorization", "Token "+auth.Named(early, info.Cluster)).is(http.StatusNoContent))
+	eventually(t, "the gateway to be ready", func() error { return gateway.get("/health").is(http.StatusOK) })
+	for _, door := range []*node{collector, gateway} {
+		check(t, door.post(line, "Authorization", "Token "+early).is(http.StatusServiceUnavailable, ".cluster-ID"))
+		check(t, door.post(line, "Authorization", "Token "+auth.Named(early, info.Cluster)).is(http.StatusNoContent))
+	}
 }
 
 func TestNewCredentialsOfAFoundedClusterNameIt(t *testing.T) {

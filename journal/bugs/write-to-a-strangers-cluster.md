@@ -22,6 +22,9 @@ The rule is in the id's suffix, since a gateway knows only the id when it checks
 **Fourth fix.** A separated copy always has its original's credentials, so from version 5 its nodes refuse such tokens too. Its collectors need the ending. `TestASeparatedCopyTakesNoUnnamedToken` failed without that.
 Giving its id the suffix would tell gateways too. But folders that two releases had separated would then get two ids, and never meet.
 
-**What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first. A separated copy's gateways take such tokens too.
+**Fifth fix.** A gateway learns of the separation from the node that it first meets. Until one has answered, it gives such tokens 503: it used to pass them, even to a cluster with the suffix.
+The same test now asks a gateway too, and failed without that.
+
+**What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first.
 Demanding the ending everywhere would close that, and stop every set-up that hands out its secrets before `init`.
 `TestAStrangerFoundedFromUnusedCredentialsTakesNoUnnamedToken` shows it.

@@ -80,7 +80,8 @@ func Run(ctx context.Context, config Config) error {
 	announce := func(ctx context.Context, node string) {
 		_ = security.Request(ctx, http.MethodPut, node, "/v1/gateways?listen="+url.QueryEscape(listener.Addr().String()), nil) // it is soon repeated
 	}
-	contact, gate := newContact(db, announce, config.Logger), admission.NewGate()
+	contact, gate := newContact(db, guard, announce, config.Logger), admission.NewGate()
+	guard.Met = contact.hasMet
 	go contact.keep(running)
 	api := httpapi.New(httpapi.Config{
 		Client: db, Reach: contact.check, Metrics: prometheus.NewRegistry(), Guard: guard, Gate: gate,

@@ -75,6 +75,8 @@ type Info struct {
 	Cluster string `json:"cluster"`
 	// Unjoined then says why not, and what to do.
 	Unjoined string `json:"unjoined,omitempty"`
+	// Separated says that the cluster was made from a copy of another.
+	Separated bool `json:"separated,omitempty"`
 	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
 	FeederTag string `json:"feeder_tag"`
 	MeterTag  string `json:"meter_tag"`
@@ -89,5 +91,5 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 		return Info{}, err
 	}
 	settings := hello.Settings
-	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, Unjoined: hello.Unjoined, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
+	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, Unjoined: hello.Unjoined, Separated: settings.SeparatedAs != "", FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
 }

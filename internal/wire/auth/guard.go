@@ -30,8 +30,10 @@ type Guard struct {
 	Logger *slog.Logger
 	// Member is the node's, and says which cluster a token may name.
 	Member *transport.Member
-	// Separated says that the cluster was made from a copy of another, and so has that one's credentials. No gateway knows it.
+	// Separated says that the cluster was made from a copy of another, and so has that one's credentials.
 	Separated atomic.Bool
+	// Met is set in a gateway, which learns those two from a node. It reports whether one has answered yet, and may wait for that.
+	Met func(context.Context) bool
 
 	dir    string
 	server *server
@@ -78,6 +80,8 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 		case errors.Is(err, errOtherCluster), errors.Is(err, errUnnamed):
 			w.Header().Set(transport.CauseHeader, transport.CauseCluster)
 			transport.Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
+		case errors.Is(err, errUnmet):
+			transport.Refuse(w, http.StatusServiceUnavailable, err.Error())
 		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Meterline: any user name, and a token as the password", charset="UTF-8"`)
 			transport.Refuse(w, http.StatusUnauthorized, err.Error())

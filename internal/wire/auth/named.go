@@ -21,12 +21,15 @@ var errOtherCluster = errors.New("this node does not belong to it")
 
 var errUnnamed = errors.New("this cluster has another's credentials, so a write token must name the one that it is for; add " + clusterMark + "ID to it, with the id that `meterline status` shows")
 
+var errUnmet = errors.New("no node of the cluster has answered this gateway yet")
+
 // checkMeant keeps a collector whose token was handed out before the first cluster's init from writing to a later one.
 func (g *Guard) checkMeant(r *http.Request, held *grant) error {
-	if held.Right != Write || !g.sharesCredentials() || transport.NamesCluster(r.Header) {
-		return nil
-	}
-	if _, named := SplitToken(tokenOf(r)); named == "" {
+	switch _, named := SplitToken(tokenOf(r)); {
+	case held.Right != Write || named != "" || transport.NamesCluster(r.Header):
+	case g.Met != nil && !g.Met(r.Context()):
+		return errUnmet
+	case g.sharesCredentials():
 		return errUnnamed
 	}
 	return nil
