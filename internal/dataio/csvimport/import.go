@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -327,8 +326,8 @@ func (r *reader) reject(row row, reason error) error {
 	return nil
 }
 
-func (r *reader) isTotals(cells []string) bool {
-	if len(cells) > r.timeColumn && strings.ContainsAny(cells[r.timeColumn], "0123456789") {
+func (l *layout) isTotals(cells []string) bool {
+	if len(cells) > l.timeColumn && strings.ContainsAny(cells[l.timeColumn], "0123456789") {
 		return false
 	}
 	return slices.ContainsFunc(cells, isTotal)
@@ -338,24 +337,19 @@ func isTotal(cell string) bool {
 	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, plainName(cell))
 }
 
-var thousands = regexp.MustCompile(`^-?[1-9]\d{0,2},\d{3}(\.\d*)?$`)
-
-// isOnlyPadded reports whether a row's cells past the table's are blank, and not because a comma has split a number before them.
-func (r *reader) isOnlyPadded(cells []string) bool {
-	split := func(v valueColumn) bool { return thousands.MatchString(cells[v.index] + "," + cells[v.index+1]) }
-	shorter := func(other row) bool { return len(other.cells) < len(cells) }
-	return (&row{cells: cells[len(r.names):]}).blank() &&
-		(r.separator != ',' || !slices.ContainsFunc(r.sample[:min(len(r.sample), 2)], shorter) || !slices.ContainsFunc(r.values, split))
-}
-
 // parse checks a whole row, and leaves its values in r.moments.
 func (r *reader) parse(record *row) error {
 	cells := record.cells
 	if r.separator == ' ' && record.width() < r.minWidth {
 		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", r.minWidth, record.width())
 	}
-	if len(cells) < r.minWidth || len(cells) > len(r.names) && !r.isOnlyPadded(cells) {
-		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
+	if len(cells) < r.minWidth || len(cells) > len(r.names) && !r.isPadded(cells) {
+		return r.wrongWidth(cells)
+	}
+	if r.separator == ',' && len(cells) > len(r.names) {
+		if err := r.checkPadding(cells); err != nil {
+			return err
+		}
 	}
 	if r.separator == ' ' && !r.options.NoBlankCells && !r.isTable { // ours has none
 		if err := r.checkSpacing(*record); err != nil {

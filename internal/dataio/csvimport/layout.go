@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 
 	"meterline/internal/points/keys"
@@ -55,6 +56,8 @@ type layout struct {
 	copies []int
 	// local means that the times may be those of a clock on the wall.
 	local bool
+	// widths looks through the file when it is first called.
+	widths func() widths
 }
 
 func findLayout(f *file, o *Options) (*layout, error) {
@@ -94,7 +97,7 @@ func findLayout(f *file, o *Options) (*layout, error) {
 			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
 	}
-	l.roles = l.findRoles()
+	l.roles, l.widths = l.findRoles(), sync.OnceValue(func() widths { return l.surveyWidths(f) })
 	return l, nil
 }
 
