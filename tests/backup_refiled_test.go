@@ -8,8 +8,18 @@ import (
 )
 
 func TestABackupBesideRefilingsHasEachReading(t *testing.T) {
+	backUpBesideRefilings(t, startCluster(t, setup{splitBytes: smallRanges}))
+}
+
+func TestABackupBesideRefilingsHasEachReadingWithIDsPerFeeder(t *testing.T) {
+	original := startCluster(t, setup{splitBytes: smallRanges})
+	check(t, original.command("declare", "ids", "per-feeder").is(0))
+	backUpBesideRefilings(t, original)
+}
+
+func backUpBesideRefilings(t *testing.T, original *cluster) {
 	const meters = 400
-	original, dest := startCluster(t, setup{splitBytes: smallRanges}), t.TempDir()
+	dest := t.TempDir()
 	filed := func(meter, moves int) client.Point {
 		return client.Point{Feeder: string("19"[(meter+moves)%2]), Meter: fmt.Sprint("m", meter), Channel: "kw", Time: slotTime(0), Value: float64(meter)}
 	}

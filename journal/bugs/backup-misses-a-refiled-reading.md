@@ -11,8 +11,11 @@ is read by meter, and that answer replaces its points of those times in the back
 
 **Afterwards,** a model testing the fix found that it left out exchanges, which deletes had just begun to hand on. A restored increase was 27 for 24. They are now read again too, also on the empty feeder.
 
+That model also found that it passed over clusters with ids per feeder, where a misfiled meter is mended in the same way. They are now treated alike.
+One id may be on every feeder there, so a meter with over a million points to read is read a part of its times at once.
+
 **Not taken.** Copying the parts again, or failing, would never end beside steady refilings.
 
-**Cost.** Two calls for each range. After a delete of several meters, the command lists the directory. It stores each piece with a refiled meter again. None of that was measured.
+**Cost.** Two calls for each range. After a delete of several meters, the command lists the directory. It stores each piece with a refiled meter again. With ids per feeder it reads the meter's namesakes too. None of that was measured.
 
-**Tests.** `TestABackupBesideRefilingsHasEachReading`, which failed without the fix, and `TestARefiledMeterIsBackedUpAsItsOwnReadHasIt`.
+**Tests.** `TestABackupBesideRefilingsHasEachReading` and its twin `WithIDsPerFeeder`, which failed without the fix, and `TestARefiledMeterIsBackedUpAsItsOwnReadHasIt`.

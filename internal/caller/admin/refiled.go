@@ -8,15 +8,11 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 // mendRefilings follows the copying of a backup, and returns the bytes that it has stored. See backup.Refiler.
 func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *backup.Manifest, filing query.Filing) (moved int64, err error) {
-	if saved, err := (&chosen{manifest: m}).savedDeclarations(); err != nil || saved.IDs == declared.IDsPerFeeder {
-		return 0, err
-	}
 	// Only a backup that says that it is partial may rest on a partial read.
 	partial := len(describeBackup(m, true, nil).Missing) > 0
 	r := backup.Refiler{Archive: archive, Manifest: m, Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
@@ -24,7 +20,10 @@ func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *
 	}}
 	err = persist(ctx, func() error {
 		removed, written, err := filing.Since()
-		if err != nil || len(removed) == 0 || len(written) == 0 {
+		removed = slices.DeleteFunc(slices.Clone(removed), func(left keys.Selection) bool {
+			return !slices.ContainsFunc(written, func(came keys.Selection) bool { return came.From < left.To && left.From < came.To })
+		})
+		if err != nil || len(removed) == 0 {
 			return err
 		}
 		if r.Movers, err = c.moversAmong(ctx, removed); err != nil {
@@ -66,7 +65,9 @@ func (c *Client) listMoversAmong(ctx context.Context, selections []keys.Selectio
 		spans = append(spans, each.Span)
 	}
 	spans = spans.Disjoint()
+	selected := false // by any of the meter's feeders so far, of which each call brings one more
 	return c.remote.LookUp(ctx).MetersWhere(func(meter string, feeders []string) bool {
-		return len(feeders) > 1 && slices.ContainsFunc(feeders, func(feeder string) bool { return len(spans.Near(keys.Meter(feeder, meter))) > 0 })
+		selected = selected && len(feeders) > 1 || len(spans.Near(keys.Meter(feeders[len(feeders)-1], meter))) > 0
+		return selected && len(feeders) > 1
 	})
 }

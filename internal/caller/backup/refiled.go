@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -22,6 +23,8 @@ type Refiler struct {
 	Read func(meter string, times turns.Times, visit Visitor) (whole bool, err error)
 	// Moved counts the bytes that it has stored.
 	Moved int64
+	// atOnce replaces comparedAtOnce in tests.
+	atOnce int
 }
 
 // Run takes what has been deleted and written since the copying began, and updates the manifest's parts.
@@ -36,8 +39,16 @@ func (r *Refiler) Run(ctx context.Context, removed, written []keys.Selection) (e
 // refiled bounds the times at which each meter was deleted under one feeder and written under another.
 func (m Movers) refiled(removed, written []keys.Selection) map[string]turns.Times {
 	pairs, refiled := m.keysOf(slices.Collect(maps.Keys(m))), map[string]turns.Times{}
-	arrivals := timesOf(pairs, written)
+	type departure struct {
+		meter string
+		times turns.Times
+	}
+	arrivals, tried := timesOf(pairs, written), map[departure]int{}
 	for from, left := range timesOf(pairs, removed) {
+		alike := departure{from.Meter, left}
+		if tried[alike]++; tried[alike] > 2 {
+			continue // any feeder differs from one of the first two
+		}
 		for _, feeder := range m[from.Meter] {
 			came := arrivals[keys.Series{Feeder: feeder, Meter: from.Meter}]
 			if both := (turns.Times{From: max(left.From, came.From), To: min(left.To, came.To)}); feeder != from.Feeder && both.From < both.To {
@@ -48,42 +59,79 @@ func (m Movers) refiled(removed, written []keys.Selection) map[string]turns.Time
 	return refiled
 }
 
-// replaceSome does as many of the first meters as memory allows, and returns the rest.
+// replaceSome does as much of the first meters as memory allows. It returns the rest, and leaves their remaining times in refiled.
 func (r *Refiler) replaceSome(ctx context.Context, meters []string, refiled map[string]turns.Times) (rest []string, err error) {
-	type reading struct {
-		keys.Series
-		time int64
-	}
 	var change amendment
-	read, whole, found := Movers{}, map[string]bool{}, map[reading]bool{}
-	for rest = meters; len(rest) > 0 && len(found) < comparedAtOnce; rest = rest[1:] {
+	feeders, done, reads := Movers{}, map[string]turns.Times{}, map[string]meterRead{}
+	for rest = meters; len(rest) > 0 && len(change.added) < r.room(); rest = rest[1:] {
 		meter := rest[0]
-		read[meter] = slices.Clone(r.Movers[meter])
-		if whole[meter], err = r.Read(meter, refiled[meter], func(name keys.Series, times []int64, values []float64) error {
-			if !isRefilable(name) {
-				return nil
-			}
-			if !slices.Contains(read[meter], name.Feeder) {
-				read[meter] = append(read[meter], name.Feeder) // it has been refiled again
-			}
-			series := name.Key()
-			for i, at := range times {
-				change.added, found[reading{name, at}] = append(change.added, point{keys.Key{Series: series, Time: at}, values[i]}), true
-			}
-			return nil
-		}); err != nil {
+		read, err := r.readFirst(meter, refiled[meter])
+		if err != nil {
 			return nil, err
+		}
+		for key, value := range read.values {
+			change.added = append(change.added, point{key, value})
+		}
+		feeders[meter], done[meter], reads[meter] = slices.Collect(maps.Keys(read.feeders)), read.times, read
+		if end := refiled[meter].To; read.times.To < end {
+			refiled[meter] = turns.Times{From: read.times.To, To: end}
+			break
 		}
 	}
 	slices.SortFunc(change.added, func(a, b point) int { return a.Compare(b.Key) })
-	change.wanted = read.piecesOf(meters[:len(meters)-len(rest)], refiled)
+	change.wanted = feeders.piecesOf(slices.Collect(maps.Keys(done)), done)
 	change.revise = func(name keys.Series, at int64, old float64) (float64, bool) {
-		times := refiled[name.Meter]
-		return old, at < times.From || times.To <= at || !isRefilable(name) || !whole[name.Meter] && !found[reading{name, at}]
+		read := reads[name.Meter]
+		if at < read.times.From || read.times.To <= at || !isRefilable(name) {
+			return old, true
+		}
+		_, found := read.values[keys.Key{Series: name.Key(), Time: at}]
+		return old, !read.whole && !found
 	}
 	moved, err := r.Archive.amend(ctx, r.Manifest, change)
 	r.Moved += moved
 	return rest, err
+}
+
+func (r *Refiler) room() int { return cmp.Or(r.atOnce, comparedAtOnce) }
+
+// meterRead is what one read has found of a meter at some times.
+type meterRead struct {
+	times   turns.Times
+	feeders map[string]bool
+	values  map[keys.Key]float64
+	whole   bool
+}
+
+var errCrowded = errors.New("too many points for one read")
+
+// readFirst reads as many of the first times as memory allows. With ids per feeder, an id may be on every feeder.
+func (r *Refiler) readFirst(meter string, times turns.Times) (read meterRead, err error) {
+	for {
+		read = meterRead{times: times, feeders: map[string]bool{}, values: map[keys.Key]float64{}}
+		for _, feeder := range r.Movers[meter] {
+			read.feeders[feeder] = true
+		}
+		seen := noTimes
+		read.whole, err = r.Read(meter, times, func(name keys.Series, times []int64, values []float64) error {
+			if !isRefilable(name) {
+				return nil
+			}
+			read.feeders[name.Feeder] = true // it may have been refiled again
+			series := name.Key()
+			for i, at := range times {
+				read.values[keys.Key{Series: series, Time: at}], seen = values[i], seen.Hull(turns.Times{From: at, To: at + 1})
+			}
+			if len(read.values) > r.room() && seen.From+1 < seen.To {
+				return errCrowded
+			}
+			return nil
+		})
+		if !errors.Is(err, errCrowded) {
+			return read, err
+		}
+		times.To = seen.From + int64(uint64(seen.To-seen.From)/2)
+	}
 }
 
 // isRefilable leaves out the readings with no feeder, which are copied before they can leave. A delete may hand an exchange on to any feeder.

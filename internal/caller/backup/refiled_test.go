@@ -55,6 +55,7 @@ func TestARefiledMeterIsBackedUpAsItsOwnReadHasIt(t *testing.T) {
 			})
 			return whole, err
 		}}
+		r.atOnce = []int{0, 0, 1, 12}[seed/10]
 		check(t, r.Run(t.Context(), []keys.Selection{keys.All(keys.Meter("9", "5a"))}, []keys.Selection{{Span: allPoints, From: refiled.From, To: refiled.To}}))
 		check(t, a.Finish(t.Context(), m))
 		check(t, a.Prune(t.Context(), m.ID, 1))
