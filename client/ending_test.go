@@ -173,10 +173,7 @@ func TestAnIncreaseOfSeveralFeedersIsServedWhileAnotherYearIsRestored(t *testing
 	}
 }
 
-func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
-	t.Parallel()
-	f, c := start(t, 5)
-	f.register("1", "m")
+func (f *fake) answerNoInquiryUntilRead() {
 	var back atomic.Bool
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		if routetest.Decode[protocol.ScanRequest](c.request).ChangesSince == 0 {
@@ -186,8 +183,35 @@ func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
 		}
 		return f.honest(c)
 	})
+}
+
+func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 5)
+	f.register("1", "m")
+	f.answerNoInquiryUntilRead()
 	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}})
 	if must(t, err); len(rows) != 11 {
 		t.Errorf("got %v", rows)
+	}
+}
+
+func TestAnEarlyEndChecksARangeThatWasDownAtFirst(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 5)
+	f.register("9", "m")
+	f.register("9", "n")
+	f.loadEvery(keys.Series{Feeder: "5", Meter: "1", Channel: "kw"}, 0, 1, 20_000, func(int) float64 { return 1 })
+	f.answerNoInquiryUntilRead()
+	answer := c.Run(t.Context(), &plan.Plan{Select: plan.Select{Feeders: []plan.FeederSpan{{First: "1", Last: "9"}}, To: keys.MaxTime}})
+	answer.Next()
+	f.register("1", "m")
+	for f.unfile("9", "m"); answer.Rows().Meter != "n"; {
+		if !answer.Next() {
+			t.Fatal(answer.Err())
+		}
+	}
+	if answer.End(); !errors.Is(answer.Err(), client.ErrUnavailable) {
+		t.Errorf("it ends with %v", answer.Err())
 	}
 }

@@ -28,7 +28,7 @@ func (s *source) conclude() {
 		return // what has been given was sure
 	}
 	if s.rows.conclude(); s.filing != nil {
-		s.filing.leaveOutSilent()
+		s.filing.leaveOutSilent(s.rows.Opened())
 	}
 	s.endRead(s.outcome())
 }

@@ -96,9 +96,9 @@ func (f *filing) leaveOut(holes keys.Spans) {
 	f.marks = kept
 }
 
-// leaveOutSilent is for a read that has stopped short of any range that is down.
-func (f *filing) leaveOutSilent() {
-	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 })
+// leaveOutSilent is for a read that has stopped early. It need not wait again for the ranges that were down, unless it came to them.
+func (f *filing) leaveOutSilent(read keys.Span) {
+	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 && !mark.Span.Overlaps(read) })
 }
 
 // advance moves the marks to the present, adds to written, and returns what has been deleted under named feeders.

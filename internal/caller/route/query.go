@@ -144,6 +144,7 @@ type Query struct {
 	meters []string
 
 	columns Columns
+	opened  keys.Span
 	gaps    []Gap
 	// losses, if not nil, collects those that the gaps come from. One gap may cover several.
 	losses map[lossID]bool
@@ -473,6 +474,9 @@ func (q *Query) Columns() *Columns { return &q.columns }
 
 // Reached returns a key of the one of Request.Selections that the current run is from.
 func (q *Query) Reached() keys.Key { return q.all.scan.legs[0].start }
+
+// Opened covers the keys that the answer has been made of so far.
+func (q *Query) Opened() keys.Span { return q.opened }
 
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.

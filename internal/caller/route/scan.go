@@ -168,6 +168,7 @@ func (s *scan) next() progress {
 }
 
 func (s *scan) open(f *frame) {
+	s.query.opened = s.query.opened.Hull(f.selection.Span)
 	if s.opened != nil {
 		s.opened(f)
 	}
