@@ -15,7 +15,10 @@ func (f *Frames) openChanges(request *protocol.ScanRequest, grant *replica.ReadG
 	narrows := request.View == protocol.AsStored && keys.OneMeter(asked.Span)
 	narrow := func() {
 		if taken, known := grant.Store.Taken(asked, since); known {
-			report.Narrow(since, taken)
+			report.NarrowRemoved(since, taken)
+		}
+		if written, known := grant.Store.Written(asked, since); known {
+			report.NarrowWritten(written)
 		}
 	}
 	f.changes = func() store.Piece {

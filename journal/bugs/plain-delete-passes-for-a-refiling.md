@@ -9,9 +9,12 @@
 **Fix.** A store holds its view from before a delete until its next compaction step, which notes the times of the points that went. A reader who has a suspect asks that meter's keeper for those.
 The question is an old one with another view, so an earlier program gives the coarse answer, and it needs no new version.
 
+**That was not enough.** The same two fault runs still had such failures, for two more reasons. A keeper lumps the times of over 256 points, and late readings under the other feeder fell between them.
+And a reading that had long been under both feeders passed for a new one, since a box of the record covered it. So a reader now also asks which points were really written, and then about each doubtful point alone.
+
 **Rejected.** Logging the last time that a delete removed is too coarse for a delete of a feeder, whose other meters are live. A time for each meter would not fit the record, and would not help once that blurs.
 
 **What it costs.** Each keeper reads up to a million points for each entry that deletes, and keeps 16 MiB in all. Past that it goes by its files' times.
 One that has restarted since the delete cannot tell, and the answer can then still fail.
 
-**Tests.** `TestAnOpenEndedDeleteOfAMovedMeterIsNoRefiling` and `TestManyDeletesOfOtherMetersAreNoRefiling`, both seen to fail without it, and those of `store/takings_test.go`.
+**Tests.** `TestAnOpenEndedDeleteOfAMovedMeterIsNoRefiling`, `TestManyDeletesOfOtherMetersAreNoRefiling` and `TestADeleteIsNoRefilingUnlessItsVeryReadingsAreWrittenMeanwhile`, all seen to fail without it, and those of `store/takings_test.go`.

@@ -27,8 +27,8 @@ type filing struct {
 	partial bool
 	// heedsCopies is for a read that is upset even if nothing is deleted.
 	heedsCopies bool
-	// marks have no Index for the keys that gave no answer.
-	marks []changes.Mark
+	// marks have no Index for the keys that gave no answer. first is what they were before any confirmation.
+	marks, first []changes.Mark
 	// written is what earlier confirmations have found.
 	written []keys.Selection
 	// harmless, if set, says that a refiling among a meter's keys cannot upset the read.
@@ -55,6 +55,7 @@ func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
 		f.marks = append(f.marks, changes.Mark{Span: span})
 	}
 	slices.SortFunc(f.marks, func(a, b changes.Mark) int { return a.Span.Start.Compare(b.Span.Start) })
+	f.first = slices.Clone(f.marks)
 	return f, err
 }
 
@@ -128,7 +129,6 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 
 // confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm() (down []route.Gap, err error) {
-	since := f.marks
 	removed, down, err := f.advance()
 	// Any other keys are of a feeder that a meter has come to since.
 	_, others := f.spans().Divide([]keys.Span{allPoints})
@@ -137,7 +137,7 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 		arrived = append(arrived, keys.All(span))
 	}
 	if err == nil {
-		err = f.findRefiled(since, removed, arrived)
+		err = f.findRefiled(removed, arrived)
 	}
 	if err == nil && f.heedsCopies {
 		err = f.findCopied()

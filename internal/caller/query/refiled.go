@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,12 +16,15 @@ import (
 )
 
 // The records of changes say only what deletes selected, and about what was written. That makes suspects. A reading has been refiled
-// if a keeper says that a delete took it from one feeder, and another has it, or has had it.
+// if the keepers say that a delete took it from one feeder, and that it was written under another, which has it or has had it.
 
 var errUnchecked = fmt.Errorf("%w (or they were only deleted, and the directory or another range cannot tell)", errRefiled)
 
 // maxCounterparts bounds the places in which refiled readings are sought. Past it, some are taken to be there.
 const maxCounterparts = 1 << 16
+
+// maxCloseLooks bounds in the same way those that are asked about one at a time.
+const maxCloseLooks = 64
 
 // byPair has selections for some meters, by the start of their keys on a feeder.
 type byPair map[string][]keys.Selection
@@ -28,35 +32,75 @@ type byPair map[string][]keys.Selection
 func (b byPair) pairs() []string { return slices.Sorted(maps.Keys(b)) }
 
 // findRefiled fails if a reading that has been removed since some marks may have come to another feeder, within arrived.
-func (f *filing) findRefiled(since []changes.Mark, removed, arrived []keys.Selection) error {
+func (f *filing) findRefiled(removed, arrived []keys.Selection) error {
 	suspects, known := f.counterparts(removed, arrived)
 	if !known {
 		return errUnchecked
 	}
+	looks := maxCloseLooks
+	return f.examine(suspects, &looks)
+}
+
+// examine asks again about ever shorter times, since keepers tell exactly of only a few points.
+func (f *filing) examine(suspects byPair, looks *int) error {
+	places, err := f.placesOfTaken(suspects)
+	if err != nil {
+		return err
+	}
+	arrivals, err := f.arrivalsIn(places)
+	if *looks -= len(arrivals); err != nil || *looks < 0 {
+		return cmp.Or(err, errRefiled)
+	}
+	for _, arrival := range arrivals {
+		if arrival.Span == f.within.Span && arrival.From == f.within.From && arrival.To == f.within.To {
+			return errRefiled
+		}
+		closer, fewer := filing{run: f.run, first: f.first, within: arrival}, byPair{}
+		for from, places := range suspects {
+			if parts := partsIn(places, arrival); len(parts) > 0 {
+				fewer[from] = parts
+			}
+		}
+		if err := closer.examine(fewer, looks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// placesOfTaken returns the parts of the suspects' places that deletes took from their own feeders. They are by the pair that each lies in.
+func (f *filing) placesOfTaken(suspects byPair) (byPair, error) {
 	places, count := byPair{}, 0
-	if !f.eachTaken(since, suspects.pairs(), func(from string, taken keys.Selection) {
+	if !f.askKeepers(suspects.pairs(), func(from string, taken, _ []keys.Selection) {
 		for _, place := range suspects[from] {
 			to := turns.PairOf(place.Span.Start.Series)
-			if part, some := changes.Intersect(place, refile(taken, from, to)); some && count <= maxCounterparts {
-				places[to], count = append(places[to], part), count+1
+			for _, part := range partsIn(taken, refile(place, to, from)) {
+				if count++; count <= maxCounterparts {
+					places[to] = append(places[to], refile(part, from, to))
+				}
 			}
 		}
 	}) || count > maxCounterparts {
-		return errUnchecked
+		return nil, errUnchecked
 	}
-	if err := f.findAny(places); err != nil {
-		return err
-	}
-	// Only after that look, since it may have gone on to a third feeder. The read's own watch sees to what leaves the empty one.
-	var err error
-	if !f.eachTaken(since, slices.DeleteFunc(places.pairs(), turns.Unnamed), func(to string, taken keys.Selection) {
-		if len(partsIn(places[to], taken)) > 0 {
-			err = errRefiled
+	return places, nil
+}
+
+// arrivalsIn covers the points that have been written in some places, also if they have gone on to a third feeder.
+func (f *filing) arrivalsIn(places byPair) (arrivals []keys.Selection, err error) {
+	present, err := f.pointsIn(places, maxCounterparts)
+	if err == nil && !f.askKeepers(places.pairs(), func(to string, taken, written []keys.Selection) {
+		had := slices.Clone(present[to])
+		for i := 0; i < len(taken) && !turns.Unnamed(to); i++ { // the read's own watch sees to what leaves the empty feeder
+			had = append(had, partsIn(places[to], taken[i])...)
+		}
+		for i := 0; i < len(written) && len(arrivals) <= maxCloseLooks; i++ {
+			arrivals = append(arrivals, partsIn(had, written[i])...)
 		}
 	}) {
-		return errUnchecked
+		return nil, errUnchecked
 	}
-	return err
+	return arrivals, err
 }
 
 // findCopied fails if a reading that has been written may be on another feeder too.
@@ -65,31 +109,43 @@ func (f *filing) findCopied() error {
 	if !known {
 		return errUnchecked
 	}
-	return f.findAny(places)
+	_, err := f.pointsIn(places, 0)
+	return err
 }
 
-// findAny fails unless the places have no point.
-func (f *filing) findAny(places byPair) error {
+// pointsIn fails if the places have more than so many.
+func (f *filing) pointsIn(places byPair, most int) (byPair, error) {
 	var all []keys.Selection
 	for _, pair := range places.pairs() {
 		all = append(all, places[pair]...)
 	}
 	if len(all) == 0 {
-		return nil
+		return nil, nil
 	}
 	rows := f.run.read(route.Request{Selections: all, From: f.within.From, To: f.within.To})
 	defer rows.Close()
-	if rows.Next() {
-		return errRefiled
-	} else if rows.Err() != nil {
-		return errUnchecked
+	points := byPair{}
+	for rows.Next() {
+		c := rows.Columns()
+		if most -= len(c.Times); most < 0 {
+			return nil, errRefiled
+		}
+		series := keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}.Key()
+		pair, span := turns.PairOf(series), spanOfSeries(series)
+		for _, at := range c.Times {
+			points[pair] = append(points[pair], keys.Selection{Span: span, From: at, To: at + 1})
+		}
 	}
-	return nil
+	if rows.Err() != nil {
+		return nil, errUnchecked
+	}
+	return points, nil
 }
 
-// eachTaken gives what deletes have taken from some ascending pairs since the marks, or ever if they have none. It reports whether all have answered.
-func (f *filing) eachTaken(since []changes.Mark, pairs []string, take func(pair string, taken keys.Selection)) bool {
+// askKeepers gives what has been taken from some ascending pairs and written there, since the first marks, or ever if they have none. It reports whether all have answered.
+func (f *filing) askKeepers(pairs []string, hear func(pair string, taken, written []keys.Selection)) bool {
 	var asked []changes.Mark
+	since := f.first
 	for _, pair := range pairs {
 		for rest := keys.Under(pair); !rest.Empty(); rest.Start = asked[len(asked)-1].Span.End {
 			mark := changes.Mark{Span: rest, Index: 1}
@@ -109,9 +165,7 @@ func (f *filing) eachTaken(since []changes.Mark, pairs []string, take func(pair 
 	down, err := f.ask(asked, protocol.AsStored, func(mark changes.Mark, report *changes.Report) {
 		within := f.within
 		within.Span = mark.Span
-		for _, taken := range report.Record.DeletedSince(mark.Index, within) {
-			take(turns.PairOf(mark.Span.Start.Series), taken)
-		}
+		hear(turns.PairOf(mark.Span.Start.Series), report.Record.DeletedSince(mark.Index, within), report.Record.WrittenSince(mark.Index, within))
 	})
 	return err == nil && len(down) == 0
 }

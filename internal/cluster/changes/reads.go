@@ -28,18 +28,6 @@ func (r *Record) DeletedSince(index uint64, within keys.Selection) []keys.Select
 	return deletes.Deletions(within)
 }
 
-// Narrow replaces the removals after an index by selections that cover all that those deletes took, unless they are too many to send.
-// The report is then good only for DeletedSince.
-func (r *Report) Narrow(since uint64, taken []keys.Selection) {
-	narrow := Record{Since: since}
-	for _, selection := range taken {
-		narrow.Removed = append(narrow.Removed, Removal{Selection: selection, Index: r.Index})
-	}
-	if narrow.removalsOver(DefaultLimit) == 0 {
-		r.Record = narrow
-	}
-}
-
 // WrittenSince is Reads in the same way.
 func (r *Record) WrittenSince(index uint64, within keys.Selection) []keys.Selection {
 	if r.Since > index {

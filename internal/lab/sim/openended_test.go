@@ -27,37 +27,54 @@ func (h busyHost) Drive(ctx context.Context) query.Driver {
 	return h.analyst.Drive(ctx)
 }
 
-// readBesideDeletes has a delete with no end come before each of a query's reads, while a meter reports on the feeder that it has moved to.
-// No reading is ever under both feeders.
-func readBesideDeletes(t *testing.T, deleted ...keys.Span) {
+// mover writes and deletes the readings of a meter that is on feeders 20 and 30.
+type mover struct {
+	*analyst
+	failure error
+}
+
+func (m *mover) write(feeder string, times ...int64) {
+	var points batch.Builder
+	for _, at := range times {
+		points.Add(keys.AppendSeries(nil, feeder, "moved", loadChannel), at, 1)
+	}
+	m.failure = cmp.Or(m.failure, m.errand.Write(&points, func(*route.Write) {}, passChecks))
+}
+
+func (m *mover) deleteBefore(to int64, spans ...keys.Span) {
+	m.errand.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+		return r.Erase(net, protocol.EraseRequest{Spans: spans, From: keys.MinTime, To: to}, patience)
+	})
+}
+
+// readBeside requires a query of both feeders to end well, with something before each of its reads.
+func readBeside(t *testing.T, first, meanwhile func(*mover)) {
 	t.Parallel()
 	_, err := play(1, nil, func(w *world) {
 		w.stage(calm)
-		a, ended := &analyst{w: w, client: w.newClient()}, false
-		var failure error
-		report := func(feeder string) {
-			var live batch.Builder
-			live.Add(keys.AppendSeries(nil, feeder, "moved", loadChannel), int64(w.now), 1)
-			failure = cmp.Or(failure, a.errand.Write(&live, func(*route.Write) {}, passChecks))
-		}
-		a.runErrand(time.Minute, func(c settle.Cluster) {
-			a.errand = c.(*errand)
-			report("20")
-			answer := query.Run(context.Background(), busyHost{a, func() {
-				c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
-					return r.Erase(net, protocol.EraseRequest{Spans: deleted, From: keys.MinTime, To: keys.MaxTime}, patience)
-				})
-				report("30")
-			}}, &plan.Plan{Select: plan.Select{Feeders: []plan.FeederSpan{{First: "20", Last: "30"}}, To: keys.MaxTime}})
+		m, ended := &mover{analyst: &analyst{w: w, client: w.newClient()}}, false
+		m.runErrand(time.Minute, func(c settle.Cluster) {
+			m.errand = c.(*errand)
+			first(m)
+			answer := query.Run(context.Background(), busyHost{m.analyst, func() { meanwhile(m) }},
+				&plan.Plan{Select: plan.Select{Feeders: []plan.FeederSpan{{First: "20", Last: "30"}}, To: keys.MaxTime}})
 			for answer.Next() {
 				continue
 			}
-			failure = cmp.Or(failure, answer.Err())
+			m.failure = cmp.Or(m.failure, answer.Err())
 		}, func() { ended = true })
 		w.until("the query has ended", func() bool { return ended })
-		w.complain(failure)
+		w.complain(m.failure)
 	})
 	must(t, err)
+}
+
+// readBesideDeletes has deletes with no end, while the meter reports on the feeder that it has moved to. No reading is ever under both.
+func readBesideDeletes(t *testing.T, deleted ...keys.Span) {
+	readBeside(t, func(m *mover) { m.write("20", int64(m.w.now)) }, func(m *mover) {
+		m.deleteBefore(keys.MaxTime, deleted...)
+		m.write("30", int64(m.w.now))
+	})
 }
 
 func TestAnOpenEndedDeleteOfAMovedMeterIsNoRefiling(t *testing.T) {
@@ -71,4 +88,23 @@ func TestManyDeletesOfOtherMetersAreNoRefiling(t *testing.T) {
 		others = append(others, keys.Meter("20", fmt.Sprintf("m%0120d", meter)))
 	}
 	readBesideDeletes(t, others...)
+}
+
+// Each delete takes hundreds of readings. One of them has been under the other feeder all along, and two others come there, just beside it.
+func TestADeleteIsNoRefilingUnlessItsVeryReadingsAreWrittenMeanwhile(t *testing.T) {
+	const stretch, stretches = 3000, 50
+	var from int64
+	readBeside(t, func(m *mover) {
+		for feeder, step := range []int64{10, stretch} {
+			var times []int64
+			for at := int64(10); at < stretches*stretch; at += step {
+				times = append(times, at)
+			}
+			m.write([]string{"20", "30"}[feeder], times...)
+		}
+	}, func(m *mover) {
+		m.write("30", from+9, from+11)
+		from += stretch
+		m.deleteBefore(from, keys.Meter("20", "moved"))
+	})
 }

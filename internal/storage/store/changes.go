@@ -167,7 +167,7 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 		return nil, through, ErrAhead
 	}
 	list, known := s.changes.between(since.Index, through)
-	if !known || since.Deletion != v.lastDeletion {
+	if !known || since.Deletion != anyDeletion && since.Deletion != v.lastDeletion {
 		return nil, 0, ErrTooFarBehind
 	}
 	if len(list) == 0 {
@@ -188,6 +188,14 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 		return nil, 0, ErrTooFarBehind
 	}
 	return points, through, nil
+}
+
+const anyDeletion = math.MaxUint64
+
+// Written returns the selected points that were written after an index, also if they have been deleted since. It knows only a few recent ones.
+func (s *Store) Written(sel keys.Selection, since uint64) (points batch.Batch, known bool) {
+	points, _, err := s.Changes(sel, Version{since, anyDeletion}, &Allowance{Read: 4 << 20, Reply: 1024 * replyPointBytes})
+	return points, err == nil
 }
 
 // addSelected reports whether the selected points fitted.

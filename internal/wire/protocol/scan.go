@@ -45,7 +45,7 @@ type ScanRequest struct {
 	// Unchecked lets a scan of the directory skip its read check. Its answer is then good only as a guess.
 	Unchecked bool
 	// ChangesSince, unless zero, asks for one frame that holds a changes.Report of the entries after that index, and no chunk.
-	// For one meter AsStored, the keeper may give what the deletes really took of the selection, in place of what they selected.
+	// For one meter AsStored, the keeper may give the very points of the selection that were deleted and written.
 	ChangesSince uint64
 	// AheadOf, unless zero, asks whether the selected series have readings from that time on.
 	AheadOf int64
