@@ -48,10 +48,13 @@ func (r *Record) Unname() {
 		return
 	}
 	for i := range r.Written {
-		for _, bound := range []*string{&r.Written[i].First, &r.Written[i].Last} {
-			if meters[*bound] {
-				*bound = keys.FirstID(*bound)
-			}
+		b := &r.Written[i]
+		if meters[b.First] {
+			b.First = keys.FirstID(b.First)
+		}
+		// Bounds are compared as they are, so this must sort after all of the feeder's meters.
+		if meters[b.Last] {
+			b.Last = keys.Under(keys.FirstID(b.Last)).End.Series
 		}
 	}
 	for _, at := range slices.Sorted(maps.Values(places)) {

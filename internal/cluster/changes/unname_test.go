@@ -43,3 +43,26 @@ func TestAnUnnamedRecordLacksErasedMetersAndIsNeverShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnnamedBoxLosesNoMeterWhenItIsWidenedOrJoined(t *testing.T) {
+	for _, limit := range []int{DefaultLimit, 300} {
+		r, stored := &Record{Limit: limit}, map[keys.Key]uint64{}
+		write := func(index uint64, at int64, meters ...int) {
+			var points []keys.Key
+			for _, meter := range meters {
+				points = append(points, keys.Key{Series: seriesOf(meter, "kw"), Time: at})
+				stored[points[len(points)-1]] = index
+			}
+			r.Write(index, outlineOf(points))
+		}
+		write(1, 99*quarter, 10, 20, 30, 40)
+		r.Remove(2, keys.Selection{Span: keys.Under(seriesOf(10, "")), To: 1}, keys.Selection{Span: keys.Under(seriesOf(40, "")), To: 1})
+		r.Unname()
+		for i := range int64(20) {
+			write(uint64(3+i), 1+(99+i*i)*quarter, 20)
+			if err := pull(r, 0, allPoints.Span, map[keys.Key]uint64{}, stored); err != nil {
+				t.Fatalf("with room for %d bytes, after %d writes: %v", limit, i+1, err)
+			}
+		}
+	}
+}
