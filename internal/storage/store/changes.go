@@ -163,11 +163,14 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 	if slices.ContainsFunc(v.holes, func(h Hole) bool { return h.meets(&sel) }) {
 		return nil, 0, ErrHole
 	}
+	if since.Deletion == anyDeletion {
+		since.Deletion = v.lastDeletion
+	}
 	if since.Index > through && since.Deletion == v.lastDeletion {
 		return nil, through, ErrAhead
 	}
 	list, known := s.changes.between(since.Index, through)
-	if !known || since.Deletion != anyDeletion && since.Deletion != v.lastDeletion {
+	if !known || since.Deletion != v.lastDeletion {
 		return nil, 0, ErrTooFarBehind
 	}
 	if len(list) == 0 {
