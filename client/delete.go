@@ -30,6 +30,14 @@ func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
 	return c.administration.PrepareDelete(ctx, q.selection())
 }
 
+// OfferDelete is PrepareDelete, for a Fence that is to be handed out. It lets a write go first that would void that at once.
+func (c *Client) OfferDelete(ctx context.Context, q Query) (Prepared, error) {
+	if err := q.ValidateDelete(); err != nil {
+		return Prepared{}, admin.NothingDeleted(err)
+	}
+	return c.administration.OfferDelete(ctx, q.selection())
+}
+
 // ValidateDelete returns the ErrInvalid that deleting the query's points would, if any.
 func (q Query) ValidateDelete() error {
 	switch {

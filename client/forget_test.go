@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/points/batch"
@@ -183,6 +184,39 @@ func TestALossIsAcceptedOnceItsNodesAreMissed(t *testing.T) {
 	f.kill(7)
 	if must(t, c.Forget(t.Context(), "n7", true)); told.Load() == 0 {
 		t.Error("no consent was given")
+	}
+}
+
+// No node takes the order from another, so one that goes without it leaves its ranges down.
+func TestForgettingPassesOverNoNodeThatOthersHear(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		f, c := start(t, 8)
+		var asked, told atomic.Int32
+		f.handle(func(c call) ([][]byte, error) {
+			switch {
+			case c.method == protocol.MethodForget:
+				told.Add(1)
+				return answer(&protocol.Fault{})
+			case c.method != protocol.MethodRoster:
+				return f.honest(c)
+			case c.node == 3 && !recovers:
+				return nil, errors.New("no answer")
+			case c.node == 3 && asked.Add(1) == 1:
+				time.Sleep(remote.QuickAnswer + 100*time.Millisecond)
+			}
+			reply := routetest.Decode[protocol.RosterReply](f.Handle(f.addrs[c.node], c.method, c.request)[0])
+			if reply.Heard = reply.Linked; c.node >= 1 && c.node <= 3 {
+				reply.Seats = append(reply.Seats, protocol.NamedSeat{Range: 77, Seat: 1, Node: cluster.Node{Name: "gone"}})
+				reply.Extents = append(reply.Extents, protocol.Extent{Range: 77, Span: keys.Everything})
+			}
+			return answer(reply)
+		})
+		if err := c.Forget(t.Context(), "gone", false); !recovers {
+			wantError(t, err, client.ErrUnavailable)
+			wantMention(t, err.Error(), "has not reached n3,")
+		} else if err != nil || told.Load() != 8 {
+			t.Errorf("%d of 8 nodes were told: %v", told.Load(), err)
+		}
 	}
 }
 

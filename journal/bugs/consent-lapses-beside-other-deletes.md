@@ -21,7 +21,10 @@ What voids a ticket is unchanged, so a late delete still takes no later write.
 **Cost.** A write, a split or a hand-over waits up to 1.25 s. A leader that fails between two ranges' parts still leaves a delete unfinished.
 
 **Still open.** At 20 deletes a second, through nine faults in five minutes, nine HTTP deletes and three writes failed that were owed service. Their causes were not traced one by one.
-A write that has waited its second voids every ticket, however fresh, and a new leader counts that second anew. `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` shows the former, and is expected to fail.
+A new leader voids all tickets, and counts a write's second anew.
+
+**A repeated question** got the standing ticket, though a write that had waited its second was about to void that. The leader could not tell it from an answer, which needs that very ticket.
+From version 5 a question says so, and waits for such a write. `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` was seen to fail without that. It used to ask that one ticket stand for 3 s, which two other tests forbid. The run above was not repeated.
 
 **Rejected.** A 409 in place of the 503 for a delete that stops half-way would only rename the failure. A gateway that renewed a ticket could not know that its caller is still there.
 

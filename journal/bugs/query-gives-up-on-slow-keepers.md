@@ -14,8 +14,9 @@ and no patience, however long, outlasted keepers that took over about 2 s.
 
 **Tests.** `TestAQueryWaitsForSlowKeepersThatAnswerOtherCalls`, `TestALongPatienceOutlastsSlowLinks`, `TestTheWaitForSlowKeepersEnds`, and over sockets `TestAQueryOutwaitsSlowKeepers`.
 
-**What is left.** Until a keeper's first word arrives, a client sees just what it would see if the keeper were dead. The manual promises an error after 3 s for that case, so no rule can serve both.
-`TestAQueryWaitsForKeepersThatAreOnlySlow`, with round trips of 3.2 s, is still expected to fail. Setting a patience now helps there.
+**Before a first word.** Round trips of 3.2 s still failed a query, as the client saw just what dead keepers would show. Their silence now counts only if some other node answers, or a call fails, and the witnesses are sent a Hello to find out.
+`TestAQueryWaitsForKeepersThatAreOnlySlow` failed until then. The cost is that a cluster which is paused as a whole fails a query after 30 s, not 3.
+A first try kept 3,878 calls open through such a pause, so a client with over 128 at a keeper gives up as before.
 
 **A failure that was not this one.** `meterlab check --erase --seed 270107` failed one call after 3 s. It was a feeder's increase, made while three of the five seats of a range of the directory were down.
 Such a query [needs the directory](transferred-meter-counts-on-both-feeders.md), as the promises say, and the checker did not yet know that.

@@ -19,6 +19,8 @@ type act struct {
 	prepare func(context.Context) (client.Prepared, error)
 	// offer, if set, comes before the preparation of a question.
 	offer func(context.Context) error
+	// question, if set, takes the place of that preparation.
+	question func(context.Context) (client.Prepared, error)
 }
 
 // consent is the value of yes. It has the time of the question, since a bound such as now-1h must mean the same in the answer.
@@ -91,6 +93,9 @@ func (a act) ask(ctx context.Context, w http.ResponseWriter, now time.Time, outc
 	}
 	if err == nil && a.offer != nil {
 		err = a.offer(ctx)
+	}
+	if a.question != nil {
+		a.prepare = a.question
 	}
 	if err == nil {
 		// This comes last, as the writes that would void it wait only briefly.

@@ -24,8 +24,9 @@ func (a *API) deletePoints(w http.ResponseWriter, r *http.Request) {
 	actOnConsent(w, r, f.Get("yes"), func(now time.Time) (act, error) {
 		q, err := f.selection().Deletion(now)
 		return act{
-			count:   func(ctx context.Context) (int64, error) { return a.config.Client.Count(ctx, q) },
-			prepare: func(ctx context.Context) (client.Prepared, error) { return a.config.Client.PrepareDelete(ctx, q) },
+			count:    func(ctx context.Context) (int64, error) { return a.config.Client.Count(ctx, q) },
+			prepare:  func(ctx context.Context) (client.Prepared, error) { return a.config.Client.PrepareDelete(ctx, q) },
+			question: func(ctx context.Context) (client.Prepared, error) { return a.config.Client.OfferDelete(ctx, q) },
 		}, err
 	})
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -64,8 +67,11 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		}
 	}
 	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
-	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {
+	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil {
 		return forgotten, err
+	}
+	if !options.AcceptLoss {
+		return forgotten, order.requireEnoughTold(nodes)
 	}
 	// An attempt may wait for the very ranges that need the order again.
 	repeating, stop := context.WithTimeout(ctx, lossPatience)
@@ -93,7 +99,7 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 	if options.AcceptLoss {
 		nodes, err = c.undividedRoster(ctx, options.Names)
 	} else {
-		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
+		nodes, err = c.patientRoster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
 	}
 	if err != nil {
 		return nil, nil, err
@@ -180,6 +186,20 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 		}
 	}
 	return requests
+}
+
+// requireEnoughTold fails if a range may stay down because running nodes have gone without the order. None takes it from another.
+func (o forgetOrder) requireEnoughTold(nodes roster) error {
+	untold := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes.passedOver())), func(name string) bool { return slices.Contains(o.names, name) })
+	all := nodes.soundLogs()
+	if len(untold) == 0 || !slices.ContainsFunc(nodes.rangesOf(o.names), func(id cluster.RangeID) bool {
+		logs := all[id]
+		return len(logs) > 0 && len(logs) < cluster.Quorum && !slices.ContainsFunc(logs, func(l soundLog) bool { return l.Led })
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%w: the order has not reached %s, which other nodes hear; their ranges may go on waiting, so run this again",
+		route.ErrUnavailable, strings.Join(untold, ", "))
 }
 
 const repeatOrderEvery = time.Second

@@ -36,9 +36,21 @@ func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
 
 // PrepareDelete changes nothing, and needs the admin right.
 func (c *Client) PrepareDelete(ctx context.Context, q plan.Select) (Prepared, error) {
+	return c.prepareDelete(ctx, q, false)
+}
+
+// OfferDelete is PrepareDelete, for a Fence that is to be handed out. It lets a write go first that would void that at once.
+func (c *Client) OfferDelete(ctx context.Context, q plan.Select) (Prepared, error) {
+	return c.prepareDelete(ctx, q, true)
+}
+
+func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (Prepared, error) {
 	request, err := c.deleteRequest(ctx, q)
 	if err != nil {
 		return Prepared{}, err
+	}
+	if fresh {
+		_ = request.Fresh.Set(c.remote.Router(), true) // version 4 goes without
 	}
 	tickets, err := c.tickets(ctx, request)
 	if err != nil {

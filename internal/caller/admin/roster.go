@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -23,6 +25,41 @@ type roster map[string]*protocol.RosterReply
 // roster asks every node, following each reply to the nodes that it names.
 // That takes a few round trips however many ranges there are, and needs none of them to be up.
 func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (roster, error) {
+	return c.extendRoster(ctx, roster{}, c.remote.Router().Contacts(remote.MaxContacts), map[string]bool{}, remote.QuickAnswer, request)
+}
+
+// busyAnswer is the wait for a node that has missed a quick one, though others hear it.
+const busyAnswer = 5 * remote.QuickAnswer
+
+// patientRoster asks again those that were passed over.
+func (c *Client) patientRoster(ctx context.Context, request protocol.RosterRequest) (roster, error) {
+	seen := map[string]bool{}
+	nodes, err := c.extendRoster(ctx, roster{}, c.remote.Router().Contacts(remote.MaxContacts), seen, remote.QuickAnswer, request)
+	if err != nil {
+		return nil, err
+	}
+	var again []string
+	for _, node := range nodes.passedOver() {
+		seen[node.Addr], again = false, append(again, node.Addr)
+	}
+	return c.extendRoster(ctx, nodes, again, seen, busyAnswer, request)
+}
+
+// passedOver returns, by name, the nodes that have not answered though another hears them.
+func (r roster) passedOver() map[string]cluster.Node {
+	answered, passed := r.answered(), map[string]cluster.Node{}
+	for _, reply := range r {
+		for _, node := range reply.Heard {
+			if !answered[node.Name] {
+				passed[node.Name] = node
+			}
+		}
+	}
+	return passed
+}
+
+// extendRoster begins at some addresses, and asks none that has been seen.
+func (c *Client) extendRoster(ctx context.Context, replies roster, addrs []string, seen map[string]bool, wait time.Duration, request protocol.RosterRequest) (roster, error) {
 	type outcome struct {
 		addr  string
 		reply protocol.RosterReply
@@ -30,14 +67,13 @@ func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (ro
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, seen := roster{}, map[string]bool{}
 	var due []string
 	meet := func(addr string) {
 		if addr != "" && !seen[addr] {
 			seen[addr], due = true, append(due, addr)
 		}
 	}
-	for _, addr := range c.remote.Router().Contacts(remote.MaxContacts) {
+	for _, addr := range addrs {
 		meet(addr)
 	}
 	outcomes := make(chan *outcome, nodesAtOnce)
@@ -46,7 +82,7 @@ func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (ro
 		for ; len(due) > 0 && asking < nodesAtOnce; due, asking = due[1:], asking+1 {
 			o := &outcome{addr: due[0]}
 			go func() {
-				o.err = c.remote.Ask(ctx, o.addr, remote.QuickAnswer, protocol.MethodRoster, &request, &o.reply)
+				o.err = c.remote.Ask(ctx, o.addr, wait, protocol.MethodRoster, &request, &o.reply)
 				outcomes <- o
 			}()
 		}

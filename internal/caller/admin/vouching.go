@@ -42,7 +42,7 @@ func (c *Client) exposeOldDisks(ctx context.Context, nodes roster) (roster, erro
 	if err := tell(ctx, c, protocol.MethodForget, behind); err != nil {
 		return nil, err
 	}
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true, Disk: true})
+	nodes, err := c.patientRoster(ctx, protocol.RosterRequest{Extents: true, Disk: true})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -31,6 +32,8 @@ type health struct {
 	// oldest is the slot to reuse when nodes is full.
 	oldest int
 	probes []string
+	// reachedAt is the latest of the nodes'.
+	reachedAt time.Duration
 	// probesDue says, without the lock, that probes is not empty.
 	probesDue atomic.Bool
 }
@@ -194,12 +197,37 @@ func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
 func (r *Router) probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n := call.node
+	r.health.probeIfDue(now, call.node)
+}
+
+func (r *Router) probeSeats(now time.Duration, route *cluster.Route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, seat := range route.Seats {
+		r.health.probeIfDue(now, r.health.node(seat.Node.Addr))
+	}
+}
+
+// openScans counts this client's at a call's node.
+func (r *Router) openScans(call *Call) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return call.node.scans
+}
+
+// lastWord returns when any node last answered.
+func (r *Router) lastWord() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(r.heardAt, r.health.reachedAt)
+}
+
+func (h *health) probeIfDue(now time.Duration, n *node) {
 	if max(n.heardAt, n.reachedAt) >= n.askedAt {
 		n.askGap = leastStillness / 4
 	}
 	// A node that is slow to answer has many clients waiting, so each asks ever more seldom.
-	if gap := min(2*n.askGap, flow.MaxPause); now >= n.askedAt+gap && r.health.probe(call.Addr) {
+	if gap := min(2*n.askGap, flow.MaxPause); now >= n.askedAt+gap && h.probe(n.addr) {
 		n.askedAt, n.askGap = now, gap
 	}
 }
@@ -225,6 +253,7 @@ func (r *Router) Reached(now time.Duration, addr string, answered bool) {
 	defer r.mu.Unlock()
 	if n := r.health.node(addr); answered {
 		n.doubts.settle(now)
+		r.health.reachedAt = now
 		n.strikes, n.reachedAt = min(n.strikes, suspectStrikes-1), now
 	} else {
 		n.strike(now, suspectStrikes)

@@ -20,6 +20,8 @@ const (
 	bulkAfter = 16
 	// maxOpenScans bounds the silent calls of one leg.
 	maxOpenScans = 8
+	// A client that hears nobody waits on only while a keeper has no more of its calls than this. They would all be due at once.
+	maxScansInSilence = 128
 	// In one of witnessEvery rounds in which all keepers have failed, the witnesses are asked too.
 	// If the keepers are gone, only they can say what an operator should do.
 	witnessEvery = 8
@@ -193,6 +195,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 }
 
 // grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault but that it is behind, and answers others.
+// Its silence tells nothing while no node answers, since this client's link may be what is slow.
 func (l *leg) grace() time.Duration {
 	r := l.env.router
 	if r.grace == 0 || l.env.waited-l.since < r.patience/3 {
@@ -207,11 +210,21 @@ func (l *leg) grace() time.Duration {
 		if l.env.now >= aliveAt+r.patience/3 {
 			r.probe(l.env.now, call.Call)
 		}
-		if aliveAt > sentAt && l.env.now < aliveAt+r.patience {
+		if aliveAt > sentAt && l.env.now < aliveAt+r.patience || l.hearsNobody() && r.openScans(call.Call) <= maxScansInSilence {
 			return r.grace
 		}
 	}
 	return 0
+}
+
+// hearsNobody reports whether the client has long had no word at all, nor this leg a failure. It sees that the witnesses are asked for one.
+func (l *leg) hearsNobody() bool {
+	r := l.env.router
+	if len(l.complaints) > 0 || l.env.now < r.lastWord()+r.patience/3 {
+		return false
+	}
+	r.probeSeats(l.env.now, l.calls[0].route)
+	return l.env.now >= r.lastWord()+r.patience*2/3
 }
 
 // leaveTimeForOthers is for when a call has failed. If no other keeper was asked while it was awaited, they get a third of the patience.

@@ -1,14 +1,12 @@
 package route_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -121,13 +119,10 @@ func TestAWalkListsEveryRangeInFewRoundTrips(t *testing.T) {
 	}
 }
 
-// Keepers that say nothing at all for the whole patience cannot be told from dead ones.
 func TestAQueryWaitsForKeepersThatAreOnlySlow(t *testing.T) {
 	w := warmWorld(t)
 	w.delay = func(string) time.Duration { return 1600 * ms }
 	k := w.startQuery(feeders(2, 2))
-	if w.run(); k.op.Err() != nil && !errors.Is(k.op.Err(), route.ErrUnavailable) {
-		t.Fatal(k.op.Err())
-	}
-	knownbug.Shows(t, k.op.Err())
+	w.run()
+	k.check(routetest.Answer(w.cluster.Rows(), feeders(2, 2)))
 }

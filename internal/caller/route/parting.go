@@ -81,19 +81,38 @@ func (c *cargo) ofSeries(p *piece, positions []uint32) []bool {
 	return named
 }
 
+// placesAmong takes marks for the points from an index on. It returns the indexes of a member's points there, and whether one is marked.
+func (c *cargo) placesAmong(m *member, from int, marks []bool) (places []int32, marked bool) {
+	places = c.placesOf(m)
+	first, _ := slices.BinarySearch(places, int32(from))
+	end, _ := slices.BinarySearch(places, int32(from+len(marks)))
+	places = places[first:end]
+	return places, slices.ContainsFunc(places, func(place int32) bool { return marks[int(place)-from] })
+}
+
+// barSendersOf bars a piece's points of each member that has one of the series at some positions.
+func (w *Wave) barSendersOf(p *piece, positions []uint32) {
+	named := w.ofSeries(p, positions)
+	for _, m := range w.members {
+		if places, marked := w.placesAmong(m, p.from, named); marked {
+			for _, place := range places {
+				w.bar(int(place), int(place)+1)
+			}
+		}
+	}
+}
+
 // ticketsBeside takes marks for the points from an index on. It marks all the points there of each member that has one marked,
 // since a receipt stands for them all, and returns the tickets of the members that have the rest.
 func (w *Wave) ticketsBeside(from int, aside []bool) *receipts.Tickets {
 	for {
 		tickets, spread := new(receipts.Tickets), false
 		for _, m := range w.members {
-			places := w.placesOf(m)
-			first, _ := slices.BinarySearch(places, int32(from))
-			end, _ := slices.BinarySearch(places, int32(from+len(aside)))
-			if places = places[first:end]; len(places) == 0 {
+			places, marked := w.placesAmong(m, from, aside)
+			if len(places) == 0 {
 				continue
 			}
-			if !slices.ContainsFunc(places, func(place int32) bool { return aside[int(place)-from] }) {
+			if !marked {
 				tickets.Add(m.ticket)
 				continue
 			}

@@ -2,11 +2,13 @@ package route_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -14,7 +16,8 @@ import (
 func (w *world) slowKeepers(takes time.Duration) {
 	w.serve = func(call *route.Call) reply {
 		answer := w.honest(call)
-		if call.Method == protocol.MethodScan {
+		isWitness := func(seat cluster.Seat) bool { return seat.Node.Addr == call.Addr && !seat.Keeper }
+		if call.Method == protocol.MethodScan && !slices.ContainsFunc(w.cluster.Route(feederKey(2)).Seats, isWitness) {
 			answer.takes = takes
 		}
 		return answer
@@ -57,13 +60,19 @@ func TestTheWaitForSlowKeepersEnds(t *testing.T) {
 			w.paused[addr] = true
 		}
 	}
+	pauseKeepers := func(w *world) {
+		for _, seat := range w.cluster.Route(feederKey(2)).Seats {
+			w.paused[seat.Node.Addr] = seat.Keeper
+		}
+	}
 	for name, c := range map[string]struct {
 		prepare     func(*world)
 		least, most time.Duration
 	}{
 		"they never finish":  {func(*world) {}, 30 * time.Second, 31 * time.Second},
-		"they are silent":    {pauseAll, 3 * time.Second, 3100 * ms},
-		"they fall silent":   {func(w *world) { w.after(5*time.Second, func() { pauseAll(w) }) }, 5 * time.Second, 8300 * ms},
+		"they are silent":    {pauseKeepers, 3 * time.Second, 3100 * ms},
+		"no node answers":    {pauseAll, 30 * time.Second, 31 * time.Second},
+		"they fall silent":   {func(w *world) { w.after(5*time.Second, func() { pauseKeepers(w) }) }, 5 * time.Second, 8300 * ms},
 		"a patience was set": {func(w *world) { w.restartClient(route.Config{Patience: 2 * time.Second}) }, 2 * time.Second, 2100 * ms},
 	} {
 		w := warmWorld(t)

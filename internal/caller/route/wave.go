@@ -17,7 +17,7 @@ import (
 //
 //   - It names only the entries that were known before its oldest ticket was given. Each sender wanted its points after those.
 //   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
-//     to a sequel that begins after that answer or registration.
+//     to a sequel that begins after that answer or registration. Keys that are contended even then are left to their senders.
 //   - It takes no turns. Points that need one are left to their senders.
 //   - Of two values for a key, it keeps that of the later ticket. A write that began after another was given up has the later one, unless it is a spare.
 //     If a spare's value would give way, the range's points all go back, to a sequel whose members overlap.
@@ -252,6 +252,10 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 	case protocol.Outdated, protocol.Overtaken, protocol.Forgotten:
 		if w.rounds.repeatable {
 			return false
+		}
+		// A sequel has no BeganBy, so rivals could overtake every one. A sender can show that it overlaps them.
+		if w.oldest.sequel && len(w.oldest.vouched) == 0 && len(result.Contended) > 0 {
+			w.barSendersOf(p, result.Contended)
 		}
 	case protocol.Unregistered:
 		// A registration for the rest of a piece would vouch for the points that are set aside, which its range has not judged with them.

@@ -7,8 +7,8 @@ var orderingBugs = []plantedBug{
 		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection", seeds: plainSeeds,
 	},
 	{
-		name: "give way to a write that may have been given up", file: "node/replica/ordering/trail.go", old: "later.wantedAfter > p.BeganBy",
-		new: "(BUG || later.wantedAfter > p.BeganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
+		name: "give way to a write that may have been given up", file: "node/replica/ordering/trail.go", old: "t.mayPrecede(p, later)",
+		new: "(BUG && p.BeganBy >= t.first || t.mayPrecede(p, later))", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
 	},
 	{
 		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "Unlisted: ",

@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -239,29 +238,22 @@ func TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait(t *testing.T) {
 	})
 }
 
-// The questions stand for deletes that overlap. A write that has waited its second goes ahead of every ticket.
+// The same question is asked over and over, so writes are always waiting, and each goes ahead when it has had its second.
 func TestAFreshConsentStandsAmongManyDeletesOfBusyKeys(t *testing.T) {
-	var symptom error
-	_, err := play(1, nil, func(w *world) {
-		calm(w)
-		w.found()
-		w.requireHealth()
+	script(t, func(w *world) {
 		w.holdDice(true)
 		defer w.writeWithoutRest()()
-		c := w.newClient()
-		ask := func() protocol.Ticket {
-			erase := c.router.GetTickets(c, deleteOfAll, queryPatience)
+		c, question := w.newClient(), deleteOfAll
+		w.complain(question.Fresh.Set(format.V5{}, true))
+		ask := func(request protocol.EraseRequest) protocol.Ticket {
+			erase := c.router.GetTickets(c, request, queryPatience)
 			w.complain(w.finish(c, erase))
 			return erase.Tickets()[0].ID
 		}
-		for asked, end := ask(), w.now+3*protocol.MaxHold; symptom == nil && w.now < end; {
-			if ask() != asked {
-				symptom = errors.New("a consent lapsed within its hold")
+		for end := w.now + 3*protocol.MaxHold; w.now < end; {
+			if ask(question) != ask(deleteOfAll) {
+				w.failf("a consent lapsed within its hold")
 			}
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, symptom)
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -45,14 +46,12 @@ type deleting struct {
 	// The pause ends at nextAt, or from hurriedAt on as soon as the last delete is in the leader's files.
 	nextAt, hurriedAt time.Duration
 	// heldSince outlasts an attempt, as each delete turns the write back, and it would wait anew for the next.
-	heldSince map[writeID]time.Duration
+	heldSince map[ordering.WriteID]time.Duration
 	// putOffAt is when a split or a hand-over began to wait for the deletes under way, or zero.
 	putOffAt time.Duration
 	// split is the proposal of the latest.
 	split uint64
 }
-
-type writeID struct{ writer, sequence uint64 }
 
 type eraseCall struct {
 	request *protocol.EraseRequest
@@ -161,7 +160,7 @@ func (d *deleting) putsOff(now time.Duration) bool {
 func (s *seat) takeDelete(call eraseCall) {
 	d := &s.leader.deleting
 	s.touch()
-	maps.DeleteFunc(d.heldSince, func(_ writeID, since time.Duration) bool { return s.host.now > since+2*longestDelete })
+	maps.DeleteFunc(d.heldSince, func(_ ordering.WriteID, since time.Duration) bool { return s.host.now > since+2*longestDelete })
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.id == call.request.Ticket && t.isFor(call.request) })
 	switch {
 	case call.request.Ticket == 0 && len(d.asking) < maxTickets:
@@ -200,7 +199,7 @@ func (s *seat) waitsForDelete(w *Write) bool {
 	if len(d.tickets) == 0 {
 		return false
 	}
-	id := writeID{w.Writer, w.Sequence}
+	id := w.id()
 	since := cmp.Or(d.heldSince[id], w.queuedAt)
 	waits := false
 	for _, t := range d.tickets {
@@ -260,6 +259,9 @@ func (s *seat) hasAppliedWritesTo(t *ticket) bool {
 func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 	d, request := &s.leader.deleting, call.request
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
+	if at >= 0 && !request.Fresh.IsZero() && s.followsWrite(call) {
+		return false
+	}
 	if at < 0 {
 		if d.owesWrites(request, s.host.now) || s.followsWrite(call) {
 			return false
@@ -280,7 +282,7 @@ func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 func (s *seat) followsWrite(call eraseCall) bool {
 	d, now, wanted := &s.leader.deleting, s.host.now, &ticket{selects: call.request}
 	return now < call.at+longestDelete && slices.ContainsFunc(s.leader.queued, func(w Write) bool {
-		since, held := d.heldSince[writeID{w.Writer, w.Sequence}]
+		since, held := d.heldSince[w.id()]
 		return held && since+protocol.MaxHold < now+min(call.request.Hold, protocol.MaxHold)/2 && w.voids(wanted)
 	})
 }

@@ -86,7 +86,7 @@ func (l *leader) progressOf(id cluster.SeatID) *progress {
 func (s *seat) takeLead() {
 	s.leader = &leader{
 		since: s.host.now, changeAt: s.host.now, term: s.raft.BasicStatus().GetTerm(), inherited: s.log.Last().Index,
-		progress: map[cluster.SeatID]*progress{}, deleting: deleting{heldSince: map[writeID]time.Duration{}}, woken: true,
+		progress: map[cluster.SeatID]*progress{}, deleting: deleting{heldSince: map[ordering.WriteID]time.Duration{}}, woken: true,
 		turning: turning{jobs: jobs{payments: map[uint64]payment{}}},
 	}
 	s.logger.Debug("leading", "term", s.leader.term)

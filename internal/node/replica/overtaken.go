@@ -55,7 +55,7 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 		deleted = w.deleted
 	}
 	placed, order := s.leader.trail.Place(&ordering.Piece{
-		Points: w.Batch, Footprint: w.footprint, Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted,
+		ID: w.id(), Points: w.Batch, Footprint: w.footprint, Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted,
 		// A write that has been turned back had all its entries by then.
 		Stores: w.Kind.Stores(), Firm: !w.ordinary(), Unlisted: w.Stored != 0 && w.BeganBy == 0,
 	}, s.lastMaybeCommitted()+1)
@@ -63,6 +63,10 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 		w.step, w.Batch, w.own = placed.Step, placed.Points, placed.Own
 	}
 	return order
+}
+
+func (w *Write) id() ordering.WriteID {
+	return ordering.WriteID{Writer: w.Writer, Sequence: w.Sequence}
 }
 
 // ordinary reports whether the points are a writer's own, and follow from nothing that it has read.
@@ -117,6 +121,8 @@ func (s *seat) turnBack(w *Write, commit uint64) {
 	var contended []uint32
 	if w.Tickets != nil {
 		contended = s.leader.trail.Contended(w.Batch, w.footprint, s.indexOf(w.Seen))
+	} else {
+		s.leader.trail.TurnBack(w.id(), s.lastMaybeCommitted())
 	}
 	w.Done(protocol.WriteResult{
 		Fault: s.fault(protocol.Overtaken, "later writes may have reached its keys"),

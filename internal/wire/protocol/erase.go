@@ -61,6 +61,8 @@ type EraseRequest struct {
 	Dispute format.Field[format.V5, Flag]
 	// Blind says that a delete's sender could not learn whether the empty feeder has copies of its readings. The range must then know that it has none.
 	Blind format.Field[format.V5, Flag]
+	// Fresh says that the sender has no earlier ticket to compare with, and so can wait for one that will stand for half of Hold.
+	Fresh format.Field[format.V5, Flag]
 }
 
 // Flag is the value of a format.Field that need only be set.

@@ -915,10 +915,10 @@ type plainEraseRequest EraseRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() && z.Blind.IsZero() {
+	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() {
 		return (*plainEraseRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -926,13 +926,14 @@ func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset EraseRequest
 	z.Dispute = unset.Dispute
 	z.Blind = unset.Blind
+	z.Fresh = unset.Fresh
 	if !format.IsExtended(b) {
 		return (*plainEraseRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() int {
-	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind))
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
 }

@@ -31,6 +31,7 @@ type Trail struct {
 	// entries counts those that have been ended.
 	entries uint64
 	deletes deletes
+	ranks   ranks
 }
 
 // Step is a write that has been given its place.
@@ -48,6 +49,7 @@ type Step struct {
 	at    time.Duration
 	// wantedAfter is the entry that its sender had seen, or zero if no write may give way to it.
 	wantedAfter uint64
+	rank        uint64
 }
 
 type fate uint8
@@ -60,6 +62,7 @@ const (
 
 // Piece is a write that waits for its place.
 type Piece struct {
+	ID        WriteID
 	Points    batch.Batch
 	Footprint *Footprint
 	// Seen and BeganBy are the indexes in a protocol.WritePiece. Deleted is the latest delete that the sender knew of.
@@ -95,7 +98,7 @@ type Placed struct {
 // It may count as earlier than a write whose sender was still there after it began, and then takes that one's
 // values. To turn it back each time could starve it. Any other may have been given up, and must not win.
 func (t *Trail) Place(p *Piece, mark uint64) (Placed, Order) {
-	later := t.steps[sort.Search(len(t.steps), func(i int) bool { return t.steps[i].mark > p.Seen }):]
+	later := t.steps[sort.Search(len(t.steps), func(i int) bool { return t.steps[i].mark > t.outlived(p) }):]
 	if t.meetsBlur(p) || p.Unlisted && t.meetsNewcomer(p, later) {
 		return Placed{}, TurnedBack
 	}
@@ -110,7 +113,7 @@ func (t *Trail) Place(p *Piece, mark uint64) (Placed, Order) {
 	if order == InThisEntry {
 		placed.Step = &Step{trail: t, mark: mark, entry: t.entries, Footprint: *p.Footprint, points: slices.Clone(placed.Points), bringsMeters: p.Footprint.pairs != nil}
 		if !p.Firm {
-			placed.Step.wantedAfter = p.Seen
+			placed.Step.wantedAfter, placed.Step.rank = p.Seen, t.rankOf(p)
 		}
 		t.steps = append(t.steps, placed.Step)
 		t.memory.keepFootprint(placed.Step)
@@ -169,14 +172,17 @@ func (t *Trail) Contended(points batch.Batch, f *Footprint, seen uint64) (positi
 
 func (t *Trail) placeAmong(p *Piece, rivals []*Step) (Placed, Order) {
 	points := batch.NewOverlay(p.Points)
-	// An earlier leader may not have known what was committed.
-	mayAdopt := p.BeganBy >= t.first
+	// Once it has given way to one step, it is before all that follow.
+	rank := t.rankOf(p)
+	for len(rivals) > 0 && rivals[0].rank != 0 && rivals[0].rank < rank {
+		rivals = rivals[1:]
+	}
 	for _, later := range rivals {
 		switch {
 		case later.fate == pending:
 		case later.points == nil:
 			return Placed{}, TurnedBack
-		case mayAdopt && later.wantedAfter > p.BeganBy:
+		case t.mayPrecede(p, later):
 			points.Adopt(later.points)
 		case points.Differs(later.points):
 			return Placed{}, TurnedBack
@@ -184,7 +190,7 @@ func (t *Trail) placeAmong(p *Piece, rivals []*Step) (Placed, Order) {
 	}
 	first := slices.IndexFunc(rivals, func(s *Step) bool { return s.fate == pending && points.Differs(s.points) })
 	switch {
-	case first >= 0 && !mayAdopt:
+	case first >= 0 && !t.mayPrecede(p, rivals[first]): // to wait for it would gain nothing
 		return Placed{}, TurnedBack
 	case first >= 0 && rivals[first].entry < t.entries:
 		return Placed{}, AfterThoseInFlight

@@ -1,8 +1,10 @@
 package ordering
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -91,6 +93,99 @@ func TestADeleteSparesItsMetersOtherTimes(t *testing.T) {
 	for at, want := range map[int64]bool{99: true, 100: false, 199: false, 200: true, 300: false, 400: true} {
 		if _, spared := trail.Spares(batchOf(1, point{1, 150}, point{2, 0}, point{2, at}, point{2, 500}), 5, 20); spared != want {
 			t.Errorf("a point at %d is spared: %t", at, spared)
+		}
+	}
+}
+
+// The leader's first entry is 10, and a write of the key is in flight as entry 12.
+func TestAWriteFollowsOnlyThoseInFlightWhenThisLeaderTurnedItBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		seen, beganBy uint64
+		want          Order
+	}{
+		"never turned back":                     {11, 0, TurnedBack},
+		"turned back before the other came":     {11, 11, TurnedBack},
+		"turned back by a leader with more log": {9, 15, TurnedBack},
+		"turned back after the other came":      {11, 12, InThisEntry},
+	} {
+		trail := (&Memory{MaxSeries: 100, MaxBytes: 1 << 20}).Begin(10, 0)
+		trail.Place(pieceOf(11, batchOf(1, point{})), 12)
+		trail.EndEntry()
+		piece := pieceOf(c.seen, batchOf(2, point{}))
+		piece.BeganBy = c.beganBy
+		if _, order := trail.Place(piece, 13); order != c.want {
+			t.Errorf("%s: order %d, want %d", name, order, c.want)
+		}
+	}
+}
+
+// Senders of one key give up at any moment, and their calls arrive in any order. Entries commit far more slowly than calls come.
+func TestContendersKeepTheirOrderAndAreSeldomTurnedBack(t *testing.T) {
+	type sender struct {
+		piece                   *Piece
+		began, ended, turnbacks int
+		nextBeganBy             uint64
+		placed                  Placed
+	}
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		trail := (&Memory{MaxSeries: 1 << 20, MaxBytes: 1 << 24}).Begin(1, 0)
+		var calling, inFlight []*sender
+		owners := map[string]*sender{}
+		commit, winnerBegan, commitEvery := uint64(1), 0, 2+r.IntN(30)
+		for now := 1; now < 600; now++ {
+			last := commit + uint64(len(inFlight))
+			switch {
+			case now%commitEvery == 0 && len(inFlight) > 0:
+				s := inFlight[0]
+				commit, inFlight = commit+1, inFlight[1:]
+				if s.placed.Step.Settle(0, commit, s.placed.Own); s.placed.Own == nil {
+					continue
+				}
+				if s.ended != 0 && s.ended < winnerBegan {
+					t.Fatalf("seed %d: a write that ended at %d has undone one that began at %d", seed, s.ended, winnerBegan)
+				}
+				winnerBegan = max(winnerBegan, s.began)
+			case len(calling) == 0 || len(calling) < 6 && r.IntN(3) == 0:
+				s := &sender{piece: pieceOf(commit-r.Uint64N(min(commit, 3)), batchOf(float64(now), point{})), began: now}
+				s.piece.ID.Writer, calling, owners[string(s.piece.Points)] = uint64(now), append(calling, s), s
+			case r.IntN(8) == 0:
+				s := slices.Concat(calling, inFlight)[r.IntN(len(calling)+len(inFlight))]
+				s.ended = cmp.Or(s.ended, now)
+			default:
+				at := r.IntN(len(calling))
+				s := calling[at]
+				placed, order := trail.Place(s.piece, last+1)
+				if trail.EndEntry(); order == TurnedBack {
+					trail.TurnBack(s.piece.ID, last)
+					s.piece.Seen, s.piece.BeganBy, s.nextBeganBy = commit, cmp.Or(s.nextBeganBy, last), last
+					if s.turnbacks++; s.turnbacks > 5 {
+						t.Fatalf("seed %d: a write was turned back %d times", seed, s.turnbacks)
+					}
+				} else if order == InThisEntry {
+					s.placed, inFlight = placed, append(inFlight, s)
+					if giver := owners[string(placed.Points)]; giver.ended != 0 && giver.ended < s.began {
+						t.Fatalf("seed %d: a write that began at %d gave way to one that ended at %d", seed, s.began, giver.ended)
+					}
+				}
+				if order == InThisEntry || order == TurnedBack && s.ended != 0 {
+					calling = slices.Delete(calling, at, at+1)
+				}
+			}
+		}
+	}
+}
+
+func TestWritesThatWereTurnedBackTogetherWaitForNoCommit(t *testing.T) {
+	trail := (&Memory{MaxSeries: 1000, MaxBytes: 1 << 20}).Begin(10, 0)
+	for writer := range uint64(6) {
+		trail.TurnBack(WriteID{Writer: writer}, 11)
+	}
+	for writer := range uint64(6) {
+		piece := pieceOf(11, batchOf(float64(writer), point{}))
+		piece.ID.Writer, piece.BeganBy = writer, 11
+		if _, order := trail.Place(piece, 12); order != InThisEntry {
+			t.Errorf("write %d has order %d", writer, order)
 		}
 	}
 }

@@ -1,0 +1,24 @@
+# Writes to contended keys timed out on idle cores
+
+**Found by** a model testing service, and by the project's fault runs.
+
+**How it showed.** Syncs took 0.25 s, no node was down, and six senders' batches shared ten readings. 8 of 104 writes got 503, with the cores 93% idle.
+
+**Cause.** Such a write went round up to five waves, which cannot show that they overlap their rivals. Its sender then needed about four commits to show that, since the leader told time only by committed entries.
+It also waited for rivals that were sure to turn it back, and held up the queue behind it.
+
+**Fix.** A key that is still contended in a sequel goes to its sender. The leader ranks writes as it first turns them back. Of two that have come again, the later was wanted after the earlier began, so it wins with no wait.
+A write that comes again also follows all that were in flight when it was turned back, and waits only for a rival whose value it can take. No message changes.
+
+| build, one run each | failed | slowest, s |
+|---|---|---|
+| Two waves, and following those in flight (three runs) | 3 of 73, 1 of 75, 4 of 71 | 3.5 |
+| Also ranks (two runs) | 0 of 113, 2 of 128 | 3.5 |
+| Also no wait in vain | 0 of 205 | 2.2 |
+
+We had guessed that the waves were most of it. Cutting them alone raised the median from 1.3 s to 2.
+
+**Cost.** A leader remembers up to 1,024 writes. Contended keys take more calls, and fewer commits.
+
+**Tests.** `TestAContendedKeyGoesRoundOnlyTwoWaves`, `TestWritesThatWereTurnedBackTogetherWaitForNoCommit` and `TestAWriteFollowsOnlyThoseInFlightWhenThisLeaderTurnedItBack` were seen to fail without the fix.
+`TestContendersKeepTheirOrderAndAreSeldomTurnedBack` checks that no write which was given up wins.
