@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -47,7 +46,7 @@ func TestARangeReturnsFromABlackoutWithoutOneMachine(t *testing.T) {
 
 // The others cannot tell that the move has ended, so to them three of six are down. The manual states this limit.
 func TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing(t *testing.T) {
-	must(t, symptomOf(t, calm, func(w *world) error {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
 		heir := w.spare()
 		r := w.settled(pointsRange)
 		old, ended := r.witnesses[0], false
@@ -64,14 +63,13 @@ func TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing(t *testing
 		for _, m := range []*machine{r.leader, r.keepers[0], old} {
 			m.stop(true)
 		}
-		if w.runFor(20 * time.Second); w.write(w.clients[0], w.spread()) == nil {
-			return errors.New("the range has gone on, so the manual's limit is out of date")
-		}
+		w.runFor(20 * time.Second)
+		symptom := w.write(w.clients[0], w.spread())
 		w.weather.withhold = nil
 		startAll(w.machines)
 		w.requireHealth()
 		w.requireService("once they are back")
-		return nil
+		return symptom
 	}))
 }
 

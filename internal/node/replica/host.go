@@ -229,7 +229,7 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 	if sender := (cluster.Seat{ID: m.From, Node: from}); s != nil && (!s.hearRanks(sender, m) || !s.countsWith(sender, m.Kind)) {
 		return
 	}
-	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.Route != nil && m.Route.Leader != m.From {
+	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.Route != nil && m.Route.Leader != m.From && !s.predatesTerm(m) {
 		s.leadsNoLonger(m.From)
 	}
 	switch {

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/whereabouts"
@@ -183,7 +185,19 @@ func (s *seat) noteVersion(at cluster.Position) {
 
 func (s *seat) sendNews(to cluster.Seat) {
 	route := s.route()
-	s.sendTo(to, Message{Kind: KindNews, Route: &route})
+	news := Message{Kind: KindNews, Route: &route}
+	if s.raft != nil && format.Require(s.host, format.V5{}.Version()) == nil {
+		status := s.raft.BasicStatus()
+		if news.Position.Term = status.GetTerm(); status.RaftState == raft.StateCandidate || status.RaftState == raft.StateLeader && s.leader == nil {
+			news.Position.Term-- // it may yet lead in this one
+		}
+	}
+	s.sendTo(to, news)
+}
+
+// predatesTerm reports whether news is from before the last election, which its sender may have won.
+func (s *seat) predatesTerm(m *Message) bool {
+	return m.Kind == KindNews && m.Position.Term != 0 && m.Position.Term < s.log.HardState().Term
 }
 
 // stepWithoutSeat takes a message for a seat that this node does not have.
