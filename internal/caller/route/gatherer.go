@@ -106,6 +106,8 @@ type issue struct {
 	// A sequel's tickets are for points that a wave has given back. vouched are the registrations which that made for them.
 	sequel  bool
 	vouched []voucher
+	// contended means that some of them have had rivals.
+	contended bool
 	// awaited counts the holders that have not come. apart is the latest wave to take only these.
 	awaited int
 	apart   *Wave
@@ -450,6 +452,7 @@ func (g *Gatherer) giveTickets(w *Wave, members []*member) {
 			if sequel == nil {
 				sequel = g.newIssue(w.now, at)
 				sequel.sequel, sequel.vouched = true, slices.Clone(w.vouching)
+				sequel.contended = w.contended || len(w.clashes) > 0
 			}
 			m.reply.Ticket = g.ticketOf(sequel)
 		} else if hasRoom && len(m.reply.Unsaved) == 0 {

@@ -47,6 +47,8 @@ type Wave struct {
 	gathering *gathering
 	// vouching are the registrations that it has made, for its sequel.
 	vouching []voucher
+	// contended means that a range has named series that later writes share.
+	contended bool
 
 	rounds rounds
 	// It had so many pieces left at the last step, and another number at movedAt.
@@ -254,7 +256,7 @@ func (w *Wave) takeRefusal(p *piece, result *protocol.WriteResult) bool {
 			return false
 		}
 		// A sequel has no BeganBy, so rivals could overtake every one. A sender can show that it overlaps them.
-		if w.oldest.sequel && len(w.oldest.vouched) == 0 && len(result.Contended) > 0 {
+		if w.contended = w.contended || len(result.Contended) > 0; w.oldest.contended {
 			w.barSendersOf(p, result.Contended)
 		}
 	case protocol.Unregistered:
