@@ -17,7 +17,7 @@ Four of those nine passed later: two once nginx was installed, one after `status
 Each was a long answer of several feeders, which ended as [refiled](bugs/refiled-reading-in-neither-place.md). That check is new, so this is a regression. It stays, since the bug that it mends gave wrong answers.
 By the code, a delete with no end is enough, if its meter reports on another of the query's feeders. The record of changes has the delete's selection, and not the times that it really took.
 
-Passing over a delete that covered both feeders would spare these calls. But a reading that is then sent again could count twice, so that was not built. It has [since been mended](bugs/plain-delete-passes-for-a-refiling.md).
+Passing over a delete that covered both feeders would spare these calls. But a reading that is then sent again could count twice, so that was not built. It has [since been mostly mended](bugs/plain-delete-passes-for-a-refiling.md).
 
 ## Leads that nobody has followed
 

@@ -94,13 +94,31 @@ func (f *filing) arrivalsIn(places byPair) (arrivals []keys.Selection, err error
 		for i := 0; i < len(taken) && !turns.Unnamed(to); i++ { // the read's own watch sees to what leaves the empty feeder
 			had = append(had, partsIn(places[to], taken[i])...)
 		}
-		for i := 0; i < len(written) && len(arrivals) <= maxCloseLooks; i++ {
-			arrivals = append(arrivals, partsIn(had, written[i])...)
+		var came []keys.Selection
+		for _, each := range joinMany(had) {
+			came = append(came, partsIn(written, each)...)
 		}
+		arrivals = append(arrivals, joinMany(came)...)
 	}) {
 		return nil, errUnchecked
 	}
 	return arrivals, err
+}
+
+// joinMany leaves one selection for each span if there are many, so that a backlog takes only one close look.
+func joinMany(selections []keys.Selection) (joined []keys.Selection) {
+	if len(selections) <= maxCloseLooks/2 {
+		return selections
+	}
+	places := map[keys.Span]int{}
+	for _, each := range selections {
+		if at, met := places[each.Span]; met {
+			joined[at] = keys.Selection{Span: each.Span, From: min(each.From, joined[at].From), To: max(each.To, joined[at].To)}
+		} else {
+			places[each.Span], joined = len(joined), append(joined, each)
+		}
+	}
+	return joined
 }
 
 // findCopied fails if a reading that has been written may be on another feeder too.

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -47,8 +48,8 @@ func (m *mover) deleteBefore(to int64, spans ...keys.Span) {
 	})
 }
 
-// readBeside requires a query of both feeders to end well, with something before each of its reads.
-func readBeside(t *testing.T, first, meanwhile func(*mover)) {
+// readBeside returns how a query of both feeders ends, with something before each of its reads.
+func readBeside(t *testing.T, first, meanwhile func(*mover)) (ending error) {
 	t.Parallel()
 	_, err := play(1, nil, func(w *world) {
 		w.stage(calm)
@@ -61,20 +62,21 @@ func readBeside(t *testing.T, first, meanwhile func(*mover)) {
 			for answer.Next() {
 				continue
 			}
-			m.failure = cmp.Or(m.failure, answer.Err())
+			ending = answer.Err()
 		}, func() { ended = true })
 		w.until("the query has ended", func() bool { return ended })
 		w.complain(m.failure)
 	})
 	must(t, err)
+	return ending
 }
 
 // readBesideDeletes has deletes with no end, while the meter reports on the feeder that it has moved to. No reading is ever under both.
 func readBesideDeletes(t *testing.T, deleted ...keys.Span) {
-	readBeside(t, func(m *mover) { m.write("20", int64(m.w.now)) }, func(m *mover) {
+	must(t, readBeside(t, func(m *mover) { m.write("20", int64(m.w.now)) }, func(m *mover) {
 		m.deleteBefore(keys.MaxTime, deleted...)
 		m.write("30", int64(m.w.now))
-	})
+	}))
 }
 
 func TestAnOpenEndedDeleteOfAMovedMeterIsNoRefiling(t *testing.T) {
@@ -94,7 +96,7 @@ func TestManyDeletesOfOtherMetersAreNoRefiling(t *testing.T) {
 func TestADeleteIsNoRefilingUnlessItsVeryReadingsAreWrittenMeanwhile(t *testing.T) {
 	const stretch, stretches = 3000, 50
 	var from int64
-	readBeside(t, func(m *mover) {
+	must(t, readBeside(t, func(m *mover) {
 		for feeder, step := range []int64{10, stretch} {
 			var times []int64
 			for at := int64(10); at < stretches*stretch; at += step {
@@ -106,5 +108,33 @@ func TestADeleteIsNoRefilingUnlessItsVeryReadingsAreWrittenMeanwhile(t *testing.
 		m.write("30", from+9, from+11)
 		from += stretch
 		m.deleteBefore(from, keys.Meter("20", "moved"))
-	})
+	}))
+}
+
+// A keeper lumps the readings on both sides of the gap.
+func TestABacklogInAGapOfADeletedHistoryIsNoRefiling(t *testing.T) {
+	const stretch = 1000
+	var from int64
+	timesFrom := func(first, count int64) (times []int64) {
+		for i := range count {
+			times = append(times, from+first+i)
+		}
+		return times
+	}
+	must(t, readBeside(t, func(*mover) {}, func(m *mover) {
+		m.write("20", append(timesFrom(0, 151), timesFrom(800, 156)...)...)
+		m.write("30", timesFrom(300, 100)...)
+		from += stretch
+		m.deleteBefore(from, keys.Meter("20", "moved"))
+	}))
+}
+
+// The reading is under both feeders at once, and never on neither, so any answer would be right.
+func TestKnownBugAFreshCopyThatIsDeletedPassesForARefiling(t *testing.T) {
+	knownbug.Shows(t, readBeside(t, func(*mover) {}, func(m *mover) {
+		at := int64(m.w.now)
+		m.write("30", at)
+		m.write("20", at)
+		m.deleteBefore(keys.MaxTime, keys.Meter("20", "moved"))
+	}))
 }
