@@ -1,16 +1,21 @@
 # What the fixes since a8378ce3 cost
 
-`meterlab bench --duration 20s --long-meters 2 --past-feeders 2` ran three times on each commit, in turn, on an idle 32-core machine. Each run had 2,037 queries and 40 writes, and none failed or was wrong.
+`meterlab bench --duration 20s --long-meters 2 --past-feeders 2` ran three times on each commit of a pair, in turn, on an idle 32-core machine. Each run had 2,037 queries and 40 writes, and none failed or was wrong.
 
-| ms, in each run | a8378ce3 | 2e084e08 |
-|---|---|---|
-| Queries, median | 1.45, 1.38, 1.32 | 1.40, 1.30, 1.52 |
-| Queries, p99 | 14.5, 15.1, 14.4 | 12.6, 12.3, 13.4 |
-| Writes, median | 3.94, 4.10, 4.05 | 3.96, 4.37, 4.13 |
-| The slowest write | 10.3, 7.70, 5.97 | 8.47, 10.2, 10.0 |
+| in each run | a8378ce3 | 2e084e08 | a8378ce3 again | 1021ce2e |
+|---|---|---|---|---|
+| Queries, median ms | 1.45, 1.38, 1.32 | 1.40, 1.30, 1.52 | 1.57, 1.37, 1.46 | 1.65, 1.76, 1.41 |
+| Queries, p99 ms | 14.5, 15.1, 14.4 | 12.6, 12.3, 13.4 | 15.2, 12.8, 15.2 | 14.1, 14.4, 12.7 |
+| Writes, median ms | 3.94, 4.10, 4.05 | 3.96, 4.37, 4.13 | 4.76, 3.83, 3.73 | 4.42, 4.48, 3.56 |
+| The slowest write, ms | 10.3, 7.70, 5.97 | 8.47, 10.2, 10.0 | 8.60, 6.76, 6.59 | 9.11, 9.92, 8.70 |
+| CPU seconds, the driver's too | | | 31.3, 27.3, 29.0 | 32.7, 32.9, 28.8 |
 
-The ranges overlap. But that load is light, and has none of the calls that became dearer, which were not timed:
+At 1021ce2e the middle run's medians are 13% higher for queries and 15% for writes, and its CPU 13%. Those ranges overlap, so three runs do not settle it. The slowest write is slower in every run.
+
+That load is light, and has none of the calls that became dearer, which were not timed:
 
 - A query of several feeders makes two more calls to each range, and waits twice for one that is down.
 - An increase of some feeders looks its meters up once more.
-- The first polls of meters that have left a feeder [can fail after the upgrade](bugs/finish-fails-the-first-polls.md).
+- A backup reads again the meters that were refiled while it ran.
+
+Each bug's file has what its fix costs in availability.
