@@ -9,6 +9,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -116,6 +117,46 @@ func TestResentLiftsItsSurveysMarkButNoLaterLoss(t *testing.T) {
 		})
 		if err := f.client(t, client.Config{}).Resent(t.Context()); err != nil || !lifted[3].Load() || lifted[2].Load() != (epoch == earlier) {
 			t.Errorf("with a mark of epoch %d, lifted = %t, and it gave %v", epoch, lifted[2].Load(), err)
+		}
+	}
+}
+
+// A restore moves no epoch on, so its mark looks like the survey's own, or like the one that was to be lifted.
+func TestResentLiftsNoMarkOfARestoreThatBeganDuringItsSurvey(t *testing.T) {
+	lost := protocol.Loss{Range: 3, Span: keys.NamedFeeders, Epoch: 2}
+	for name, claimed := range map[string]protocol.Loss{
+		"the empty feeder":              {Range: 2, Span: keys.EmptyFeeder, Accepted: 9},
+		"the empty feeder after a loss": {Range: 2, Span: keys.EmptyFeeder, Accepted: 9, Epoch: 1},
+		"the lost keys":                 {Range: lost.Range, Span: lost.Span, Accepted: 9, Epoch: lost.Epoch},
+	} {
+		f := newFake(t, 5, plain)
+		var begun, lifted atomic.Bool
+		f.handle(func(c call) ([][]byte, error) {
+			switch c.method {
+			case protocol.MethodRoster:
+				reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}}
+				reply.Extents = []protocol.Extent{{Range: claimed.Range, Span: claimed.Span, Epoch: claimed.Epoch}}
+				if !lifted.Load() {
+					if reply.Losses = []protocol.Loss{lost}; begun.Load() {
+						reply.Losses = append(reply.Losses, claimed)
+					}
+				}
+				return answer(reply)
+			case protocol.MethodMark, protocol.MethodJoin:
+				if begun.CompareAndSwap(false, routetest.Decode[protocol.EraseRequest](c.request).Resurvey) {
+					return answer(&protocol.WriteResult{})
+				}
+				holds := []restoring.Hold{{Span: claimed.Span, From: keys.MinTime, To: keys.MaxTime}}
+				return answer(&protocol.WriteResult{Restores: restoring.Marks{{Name: restoring.Name{Backup: "7"}, Run: 1, Phase: restoring.Loading, Holds: holds}}})
+			case protocol.MethodResent:
+				lifted.Store(true)
+				return answer(&protocol.Fault{})
+			default:
+				return f.honest(c)
+			}
+		})
+		if err := f.client(t, client.Config{}).Resent(t.Context()); lifted.Load() || err == nil || !strings.Contains(err.Error(), "the restore of backup 7") {
+			t.Errorf("beside a restore of %s, lifted = %t, and it gave %v", name, lifted.Load(), err)
 		}
 	}
 }

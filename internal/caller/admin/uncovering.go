@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
@@ -57,13 +58,44 @@ func (c *Client) dropCopiesUnder(ctx context.Context, chosen []protocol.Loss, be
 		return nil, fmt.Errorf("the marks stay until the empty feeder is rid of replaced copies; see `meterline status`, and repeat this with a longer --timeout: %w", err)
 	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	if err != nil {
+		return nil, err
+	}
 	// Stopping a restore renews its marks, and a survey beside lost keys marks their meters on the empty feeder. A later loss has another epoch.
-	return slices.DeleteFunc(nodes.losses(), func(now protocol.Loss) bool {
+	renewed := slices.DeleteFunc(nodes.losses(), func(now protocol.Loss) bool {
 		isDoubt := last && !before.lostSince(now) && keys.EmptyFeeder.Covers(now.Span)
 		return !isDoubt && !slices.ContainsFunc(chosen, func(loss protocol.Loss) bool {
 			return loss.Epoch == now.Epoch && (loss.Span.Covers(now.Span) || loss.Range == now.Range && loss.Span.Hull(keys.EmptyFeeder).Covers(now.Span))
 		})
-	}), err
+	})
+	return renewed, c.requireNoOtherRestore(ctx, renewed, restores)
+}
+
+// requireNoOtherRestore asks the ranges, as a mark does not say who made it. It must follow the reading of the marks:
+// a restore that begins after that renews them, so that they are not lifted.
+func (c *Client) requireNoOtherRestore(ctx context.Context, losses []protocol.Loss, givenUp restoring.Marks) error {
+	var spans keys.Spans
+	for _, loss := range losses {
+		spans = append(spans, loss.Span)
+	}
+	if spans = spans.Disjoint().Within(keys.Space(keys.SpacePoints)); len(spans) == 0 {
+		return nil
+	}
+	marks, err := c.lookAtRestores().tell(ctx, spans...)
+	for _, m := range marks {
+		if !hasRestore(givenUp, m.Name) {
+			return route.Invalid(fmt.Errorf("%s has begun meanwhile, so the marks stay; repeat this once it has finished", m.Name))
+		}
+	}
+	return err
+}
+
+func (c *Client) lookAtRestores() *restore {
+	return &restore{client: c, order: restoring.Order{Step: restoring.Look, Run: rand.Uint64() | 1, Strict: true}}
+}
+
+func hasRestore(marks restoring.Marks, name restoring.Name) bool {
+	return slices.ContainsFunc(marks, func(m restoring.Mark) bool { return m.Name == name })
 }
 
 // orderSurvey makes up for the turns and drops that an accepted loss or a restore may have left out.
@@ -83,7 +115,7 @@ func (c *Client) orderSurvey(ctx context.Context, spans keys.Spans, marked []pro
 // stopRestores shuts out the writes of the restores that hold any of some keys, by taking them up as a later run would.
 // It returns their marks there and on the empty feeder, which stay.
 func (c *Client) stopRestores(ctx context.Context, spans keys.Spans) (restoring.Marks, error) {
-	r := restore{client: c, order: restoring.Order{Step: restoring.Look, Run: rand.Uint64() | 1, Strict: true}}
+	r := c.lookAtRestores()
 	met, err := r.tell(ctx, spans...)
 	if err != nil || len(met) == 0 {
 		return nil, err
@@ -92,9 +124,7 @@ func (c *Client) stopRestores(ctx context.Context, spans keys.Spans) (restoring.
 	if err != nil {
 		return nil, err
 	}
-	marks = slices.DeleteFunc(marks, func(m restoring.Mark) bool {
-		return !slices.ContainsFunc(met, func(other restoring.Mark) bool { return other.Name == m.Name })
-	})
+	marks = slices.DeleteFunc(marks, func(m restoring.Mark) bool { return !hasRestore(met, m.Name) })
 	for _, m := range marks {
 		if m.Phase == restoring.Loading {
 			r.order.Step, r.order.Name, r.order.Holds = restoring.Claim, m.Name, m.Holds
