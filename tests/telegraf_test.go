@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/lab/knownbug"
 )
 
 // telegrafSettings are one table of Telegraf's configuration.
@@ -41,26 +43,35 @@ func TestTheGuidesOutputsAvoidTelegrafsLosses(t *testing.T) {
 	check(t, expect(strings.Contains(tables["outputs.influxdb_v3"]["metricpass"], "math.isFinite"), "a NaN reaches the version 3 output"))
 }
 
+// wideBatch has a line for each second from the epoch.
+func wideBatch(lines, lineBytes int) string {
+	const fields = 25
+	head, end := "power,feeder=1,meter=1 kw=1", len(fmt.Sprintf(" %d\n", epoch))
+	for left := fields; left > 0; left-- {
+		head += fmt.Sprintf(",%0*d=1", (lineBytes-end-len(head))/left-len(",=1"), left)
+	}
+	var batch strings.Builder
+	for second := range lines {
+		fmt.Fprintf(&batch, "%s %d\n", head, epoch+second)
+	}
+	return batch.String()
+}
+
 func TestTheGuidesBatchOfWideLinesIsSavedBesideAFrozenNode(t *testing.T) {
-	const lineBytes, fields = 3300, 25
+	const lineBytes = 3300
 	lines, err := strconv.Atoi(guidesTelegraf(t)["agent"]["metric_batch_size"])
 	check(t, err)
 	c, visitor := startSecured(t)
 	own, token := filepath.Join(c.secrets, "gateway"), secret(t, c.secrets, "write", "token")
 	g := c.startGateway(visitor, "--credentials", own)
 
-	head, end := "power,feeder=1,meter=1 kw=1", len(fmt.Sprintf(" %d\n", epoch))
-	for left := fields; left > 0; left-- {
-		head += fmt.Sprintf(",%0*d=1", (lineBytes-end-len(head))/left-len(",=1"), left)
-	}
-	var batch strings.Builder
+	batch := wideBatch(lines, lineBytes)
 	var want []string
 	for second := range lines {
-		fmt.Fprintf(&batch, "%s %d\n", head, epoch+second)
 		want = append(want, fmt.Sprintf("%d=1", second))
 	}
-	check(t, expect(batch.Len() == lines*lineBytes, "the batch has %d bytes", batch.Len()))
-	body, ranges := zipped(batch.String()), c.settle()
+	check(t, expect(len(batch) == lines*lineBytes, "the batch has %d bytes", len(batch)))
+	body, ranges := zipped(batch), c.settle()
 	frozen := ranges[len(ranges)-1].leader
 	frozen.pause()
 	defer frozen.resume()
@@ -70,4 +81,16 @@ func TestTheGuidesBatchOfWideLinesIsSavedBesideAFrozenNode(t *testing.T) {
 		return answer.is(http.StatusNoContent)
 	})
 	wantPoints(t, without(c.nodes, frozen)[0], "meter=1&channel=power.kw", want...)
+}
+
+// Telegraf's version 1 output drops a batch on a 413.
+func TestKnownBugTheGuidesBatchOfVeryWideLinesIsRefused(t *testing.T) {
+	lines, err := strconv.Atoi(guidesTelegraf(t)["agent"]["metric_batch_size"])
+	check(t, err)
+	answer := startCluster(t, setup{}).nodes[0].post(zipped(wideBatch(lines, 3400)), "Content-Encoding", "gzip")
+	symptom := answer.is(http.StatusNoContent)
+	if symptom != nil {
+		check(t, answer.is(http.StatusRequestEntityTooLarge))
+	}
+	knownbug.Shows(t, symptom)
 }

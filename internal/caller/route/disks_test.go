@@ -10,6 +10,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -130,6 +131,29 @@ func TestASilentKeeperDelaysOldDataNoLongerThanNew(t *testing.T) {
 	if w.run(); k.op.Err() != nil || k.took > flow.Silence+ms {
 		t.Errorf("the query took %v: %v", k.took, k.op.Err())
 	}
+}
+
+// Its node answers probes, and has room for the scan, which never ends.
+func TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang(t *testing.T) {
+	w := coldWorld(t)
+	w.serve = nil
+	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
+	w.serve = func(call *route.Call) reply {
+		answer := w.honest(call)
+		if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
+			answer.takes = time.Minute
+		}
+		return answer
+	}
+	k := w.startQuery(feeders(0, 0))
+	if w.run(); k.op.Err() != nil || len(k.rows) != 1 || k.took > 1100*ms {
+		t.Fatalf("the query has %d rows after %v: %v", len(k.rows), k.took, k.op.Err())
+	}
+	var symptom error
+	if k.took > flow.Silence+ms {
+		symptom = fmt.Errorf("the query took %v", k.took)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 // The other keepers have lately been congested, so none is raced against it.

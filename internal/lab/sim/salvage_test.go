@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
@@ -91,6 +92,34 @@ func TestTheSalvagersOldDiskBringsBackNothing(t *testing.T) {
 		w.runFor(5 * time.Second)
 		w.requireKeepersAlike()
 	})
+}
+
+func TestKnownBugARangeStopsIfItsSalvagerGetsItsOldDiskBackAtOnce(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.writeTimes(30)
+		w.runFor(5 * time.Second)
+		r, old := w.settled(pointsRange), w.cloneDisks()
+		w.lossAccepted, w.weather.intercept = true, blockCopies
+		for _, m := range append(r.keepers, r.leader) {
+			w.empty(m)
+		}
+		w.runFor(5 * time.Second)
+		w.consent()
+		w.until("a keeper is salvaged from", func() bool { return len(w.wholeKeepers(pointsRange)) == 1 })
+		w.ledger.writeOff()
+		w.runFor(2 * time.Second)
+		salvager := w.wholeKeepers(pointsRange)[0]
+		salvager.restartOn(old[salvager])
+		w.weather.intercept = nil
+		w.runFor(30 * time.Second)
+		symptom := w.read()
+		if !says(symptom, "still copying that history") {
+			symptom = nil
+		}
+		w.consent() // the remedy
+		w.requireKeepersAlike()
+		return symptom
+	}))
 }
 
 func TestAnOldDiskBringsBackNothingOnceASalvageHasLeftTheLog(t *testing.T) {
