@@ -11,6 +11,8 @@ A plain time limit on look-ups was rejected: on a starved node it would add work
 
 **Cost.** Two atomic additions for each read from the disk, and a goroutine for each write with series that the head does not know. Neither was measured.
 
-**What remains.** A query that has gone to such a keeper still waits about a second before it asks another. No fix was tried, and no test shows it.
+**What remains.** A query that has gone to such a keeper still waits about a second before it asks another, against the promised 200 ms: 1.03 s in two runs of two.
+A keeper whose order suits the scan is not raced while its node answers probes, since that would spread an overload of the disks. So only `leg.relief` helps, after a second.
+No fix was tried. `TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang` shows it on a mock cluster.
 
 **Tests.** `TestADiskWhoseReadsHangGivesUpLeadership` and `TestAWriteDoesWithoutALookUpThatHangs` both failed without the fix. On FUSE, all 29 writes of one run were then acknowledged, and `status` named the disk.

@@ -9,7 +9,10 @@ The batch was large because Telegraf waits out its one `timeout` at each silent 
 
 **Fix.** Telegraf writes to a gateway on its own machine, which avoids silent nodes. So the batch can be 10,000 lines, and the time a minute. The version 2 output comes first, and version 3 gets a `metricpass` that keeps such metrics from it.
 
-**Cost.** One more process, with a gateway's credentials, or else a load balancer. Existing settings must be changed by hand. Lines that average over 3,300 bytes still need a smaller batch, as the guide says.
+**Cost.** One more process, with a gateway's credentials, or else a load balancer. Existing settings must be changed by hand.
+
+**Still open.** A full batch of lines that average over 3,355 bytes exceeds 32 MiB, so it gets 413 and the version 1 output drops it. The guide says to lower the batch, which is no fix.
+`TestKnownBugTheGuidesBatchOfVeryWideLinesIsRefused` shows the 413, and does not run Telegraf.
 
 **Rejected,** from Telegraf's source.
 
