@@ -15,10 +15,21 @@ The habit is therefore no longer capped at 100 times the usual step. That cap ma
 **Sound meters.** That home's use and generation were tried as registers, counters and `net`, read every ½, 1, 6 and 24 hours, with up to 300 times its panels, and so were four days of UK-DALE's house 1.
 None of these has more estimated days than before.
 
-**Cost.** A daily cycle of a lossless battery is estimated, if it charges or discharges in a single step, or at over 100 times the steps beside it. Registers with a fall or a declaration take another pass, which was not timed.
+**Afterwards,** a model testing the fix found two wrong figures with no mark. Both tests failed before these changes. The Ausgrid home, as `net` with up to 300 times its panels, has no estimated day before or after.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A false fall of 3,000 kWh in three steps was measured, which was new | A rare export had no bound | It is at most 100 times the habit | `TestIncredibleFallsAreNoExport` |
+| A solar home that read 50 low each morning | Sunrise bent the course | Incredible leaps that cancel need no course | `TestADailyOffsetIsMarkedThoughTheSunRisesInIt` |
+
+Runs that fill half of every day turned out to be missed almost only where the series begins or ends in one. Such an end is now marked if the two excursions beside it share a leap. `TestFalseReadingsThatFillHalfOfEveryDayAreMarked` failed before.
+
+**Cost.** A daily cycle of a battery that loses under a tenth is estimated, if it charges or discharges in a single step, or at over 100 times the steps beside it.
+It has the very readings of a daily false offset, and a needless mark is the lesser harm (`TestKnownBugABatteryThatCyclesInSingleStepsIsEstimated`). Registers with a fall or a declaration take another pass, which was not timed.
 
 **Still open.** A counter's false readings need not come back, if they last until its reset. One that uses 0.25 kW and gains a false 7 kWh in each hour from 18:00 has the very readings of a sound one that charges a car each evening.
 Any rule gives both one answer, so it marks a steady meter every day or misses the fault. `TestKnownBugFalseReadingsThatLastUntilEachResetPassForUse` builds both.
-Also missed are some runs that fill half of every day, or that a series begins or ends in, since they leave no course to return to. A true `--max-rate` catches those that pass it.
+Also missed are some other runs that a series begins or ends in, since they leave no course to return to, and read like a swapped meter (`TestKnownBugFalseReadingsThatHaveYetToEndPassForUse`).
+So was one hour in the middle of 20 undeclared series with random values for half of each day. A true `--max-rate` catches those that pass it.
 
 **Test.** `TestFalseReadingsThatComeBackAreMarkedHoweverManyDaysHaveThem`, which fails without the fix.

@@ -62,7 +62,9 @@ func (a *account) returnsToCourse(earlier movement, away []movement, later movem
 	off := to.value - from.value - (earlier.rate+later.rate)/2*between(from.time, to.time)
 	// A battery gives back what it took, but does each for a while, and at no incredible pace.
 	battery := away[1].by/out.by*plainPace > 1 && away[len(away)-2].by/back.by*plainPace > 1 && leap <= jumpPace*max(earlier.size, later.size)
-	return uint64(to.time-from.time) <= longestInterval && math.Abs(off)*heavyPace < leap && !battery
+	// The course may bend meanwhile, as at sunrise. An incredible leap that another undoes needs none.
+	undone := math.Abs(out.by+back.by)*heavyPace < leap && leap > jumpPace*min(earlier.size, later.size) && leap > heavyPace*max(away[1].size, away[len(away)-2].size)
+	return uint64(to.time-from.time) <= longestInterval && (math.Abs(off)*heavyPace < leap && !battery || undone)
 }
 
 // discountExcursions has their wild changes show no pace, and no habit.
@@ -79,12 +81,27 @@ func (a *account) discountExcursions(l *levels) {
 // estimateExcursions takes an account that leaves out no reading, and marks all of each excursion in which that has a doubt.
 // Its leaps may have passed for use by those of other days. A counter's use and reset only look like one.
 func (a *account) estimateExcursions(whole *account) {
+	var marked period
 	for _, e := range whole.excursions() {
 		from, to := whole.Times[e.out], whole.Times[e.back+1]
 		last, _ := slices.BinarySearch(a.Times, to)
 		reset := 0 < last && last <= len(a.verdicts) && a.verdicts[last-1].kind == newMeter && a.Values[last] <= heavyPace*e.calm
 		if !reset && slices.ContainsFunc(whole.verdicts[e.out:e.back+1], func(v verdict) bool { return v.doubtful }) {
-			a.estimate(from, to)
+			if a.estimate(from, to); marked.from < from && marked.to == whole.Times[e.out+1] {
+				a.estimateEnds(whole.Times, marked, period{from, to})
+			}
+			marked = period{from, to}
 		}
+	}
+}
+
+// estimateEnds takes two excursions that share a leap, so either may be the true course.
+// The readings may then begin or end in one more, if what is left is no longer than the last of its kind.
+func (a *account) estimateEnds(times []int64, first, second period) {
+	if between(times[0], first.from) < between(second.from, second.to) {
+		a.estimate(times[0], first.from)
+	}
+	if end := times[len(times)-1]; between(second.to, end) < between(first.from, first.to) {
+		a.estimate(second.to, end)
 	}
 }

@@ -34,14 +34,15 @@ func (l *levels) habit() pace {
 	return pace{rate: rates[(len(rates)-1)/2], step: sizes[(len(sizes)-1)/2]}
 }
 
-// isExport reports whether a fit is several falls and nothing else, which no rise in sight could undo. False readings come back, and a swap falls once.
-func (a *account) isExport(fit []int) bool {
+// isExport reports whether a fit is several credible falls and nothing else, which no rise in sight could undo. False readings come back, and a swap falls once.
+func (a *account) isExport(fit []int, habit pace) bool {
 	first, last, fall := fit[0], fit[len(fit)-1], 0.0
 	if len(fit) < vouchers || first == 0 || last+1 == len(a.verdicts) {
 		return false
 	}
 	for _, i := range fit {
-		if v := &a.verdicts[i]; v.doubtful || v.kind != used || v.growth > 0 {
+		most := jumpPace * habit.expected(readingAt(a.Points, i), readingAt(a.Points, i+1))
+		if v := &a.verdicts[i]; v.doubtful || v.kind != used || v.growth > 0 || -v.growth > most {
 			return false
 		}
 		fall -= a.verdicts[i].growth
@@ -79,7 +80,7 @@ func (a *account) discountFits(l *levels, habit pace) (exports periods) {
 		if len(fit) == 0 || i+1 < len(a.verdicts) && l.of(i)-l.of(fit[len(fit)-1]) < usualReach {
 			continue
 		}
-		if a.isExport(fit) {
+		if a.isExport(fit, habit) {
 			exports, fell = exports.with(period{a.Times[fit[0]], a.Times[fit[len(fit)-1]+1]}), false
 		}
 		for _, step := range fit {

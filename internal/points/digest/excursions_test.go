@@ -1,0 +1,96 @@
+package digest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
+)
+
+// wrongAndSure returns the first day whose figure is wrong and unmarked.
+func wrongAndSure(rule Rule, every time.Duration, kw, offset func(hour float64) float64) error {
+	values, used := metered(rule, every, 5000, kw)
+	for i := range values {
+		values[i] += offset(float64(i) * every.Hours())
+	}
+	for d, got := range daysBy(rule, every, values) {
+		if got.Estimated == 0 && math.Abs(got.Sum-used[d]) > 1e-6 {
+			return fmt.Errorf("day %d used %.1f, and is %.1f", d, used[d], got.Sum)
+		}
+	}
+	return nil
+}
+
+func TestIncredibleFallsAreNoExport(t *testing.T) {
+	fall := func(hour float64) float64 { return -1000 * min(max(hour-50, 0), 3) }
+	if err := wrongAndSure(Rule{Kind: declared.Net}, time.Hour, func(float64) float64 { return 0.08 }, fall); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADailyOffsetIsMarkedThoughTheSunRisesInIt(t *testing.T) {
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		// The days begin at sunrise, so that each has one leap of two different runs.
+		sun := func(hour float64) float64 {
+			return 0.04 + 0.08*r.Float64() - 4.8*math.Sin(min(math.Mod(hour, 24)/11, 1)*math.Pi)*[]float64{1, 1, 0.2}[r.IntN(3)]
+		}
+		low := func(hour float64) float64 {
+			return -(50 + math.Floor((hour+1.5)/24)) * float64(oneIf(math.Mod(hour+1.5, 24) < 5 && 12 < hour && hour < 24*meteredDays-12))
+		}
+		if err := wrongAndSure(Rule{Kind: declared.Net}, 15*time.Minute, sun, low); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestFalseReadingsThatFillHalfOfEveryDayAreMarked(t *testing.T) {
+	for _, name := range []string{"ten times", "a wrong bit"} {
+		for _, rule := range []Rule{{}, {Kind: declared.Register}, {Kind: declared.Net}} {
+			for phase := range 24 {
+				r := rand.New(rand.NewPCG(uint64(phase), 0))
+				if err := wrongHour(rule, func(i int, truth float64) float64 {
+					if n := (i + phase) % 24; n < 12 {
+						return falsehoods[name](r, n, truth)
+					}
+					return truth
+				}); err != nil {
+					t.Errorf("%s, %q, phase %d: %v", name, rule.Kind, phase, err)
+				}
+			}
+		}
+	}
+}
+
+// wrongHour returns the first whose figure is wrong and unmarked, for a meter that uses 1 in each.
+func wrongHour(rule Rule, read func(hour int, truth float64) float64) error {
+	values, _ := metered(rule, time.Hour, 5000, func(float64) float64 { return 1 })
+	for i := range values {
+		values[i] = read(i, values[i])
+	}
+	for i, got := range bucketsBy(rule, time.Hour, 3600, values) {
+		if got.Estimated == 0 && math.Abs(got.Sum-1) > 1e-6 {
+			return fmt.Errorf("hour %d is %v", i, got.Sum)
+		}
+	}
+	return nil
+}
+
+// These are also the readings of a meter that is 18 too high for 15 hours of each day.
+func TestKnownBugABatteryThatCyclesInSingleStepsIsEstimated(t *testing.T) {
+	battery := func(hour float64) float64 { return map[float64]float64{2: 18, 17: -18}[math.Mod(hour, 24)] }
+	knownbug.Shows(t, unmeasured(declared.Net, time.Hour, battery))
+}
+
+func TestKnownBugFalseReadingsThatHaveYetToEndPassForUse(t *testing.T) {
+	knownbug.Shows(t, wrongHour(Rule{}, func(hour int, truth float64) float64 {
+		if (hour+23)%24 >= 12 {
+			return 65535
+		}
+		return truth
+	}))
+}
