@@ -1,12 +1,15 @@
 package sql
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 func post(t *testing.T, wantStatus int, format, text string) string {
@@ -86,4 +89,16 @@ func TestNoFormatTurnsAValueIntoAnother(t *testing.T) {
 		}
 		post(t, http.StatusOK, format, "select 1e30 a, 1/3.0 b, -1152921504606846976::numeric c")
 	}
+}
+
+// PostgreSQL also adds up the squares, which overflow.
+func TestKnownBugAvgAnswersWherePostgreSQLOverflows(t *testing.T) {
+	response, err := http.Post("http://"+gateway+"/v1/sql", "text/plain", strings.NewReader("select avg(x) from (values (1e200::float8), (-1e200)) v(x)"))
+	check(t, err)
+	defer response.Body.Close()
+	var symptom error
+	if response.StatusCode == http.StatusOK {
+		symptom = fmt.Errorf("got %s", response.Status)
+	}
+	knownbug.Shows(t, symptom)
 }

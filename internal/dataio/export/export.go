@@ -102,6 +102,10 @@ func copyTo(rows Rows, newWriter func() Writer) (points int64, err error) {
 	}
 	if text, ok := w.(*textWriter); ok && text.syntax == (jsonSyntax{}) {
 		text.syntax = jsonSyntax{ahead: Ahead(rows)}
+	} else if columns, ok := w.(*pointColumns); ok && Ahead(rows) {
+		if parquet, ok := columns.columnWriter.(*parquetWriter); ok {
+			parquet.file.SetKeyValueMetadata("meterline.ahead", "true")
+		}
 	}
 	return points, conclude(w, cmp.Or(err, rows.Err()))
 }
