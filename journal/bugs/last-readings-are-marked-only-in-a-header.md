@@ -2,7 +2,7 @@
 
 **Open. Found by** a model that read the journal against the promises.
 
-**How it shows.** If the asker's clock and most nodes' are slow, last readings with no `to` leave out saved points. In CSV, Arrow and Parquet only a header, or a note on standard error, says so.
+**How it shows.** If the asker's clock and most nodes' are slow, last readings with no `to` leave out saved points. In CSV and Arrow only a header, or a note on standard error, says so.
 
 **Cause.** Keepers tell only that the selection has a later reading, which may be known only once the rows have been written.
 
@@ -16,7 +16,7 @@ A mark that a reader of CSV sees changes the table that it reads, in ordinary us
 | A first line | Fails | Fails | Fails | Right |
 
 The column is the least harmful, but needs a release that may change the format. It must also be known before the first row, which takes a second query for a long answer.
-Arrow's and Parquet's metadata could carry the mark harmlessly, though programs see that no more than a header. That was not tried.
+Parquet's metadata now carries the mark, as it is written last (`TestParquetSaysThatLaterReadingsAreLeftOut`), though programs see that no more than a header. Arrow's schema goes before the mark is known.
 [Other designs](../the-present.md#options) were rejected before.
 
 **Test.** `TestKnownBugOnlyAHeaderSaysThatLaterReadingsAreLeftOut`.

@@ -13,3 +13,6 @@ Their readings were corrected, and then the rest arrived. All got 204, and all 2
 Chunks are left alone, since a program that pipes its output into a request may pause every time. So a stalled body in chunks can still undo a correction.
 
 **Test.** `TestABodyThatStallsIsRefusedUnlessItIsMadeAsItIsSent`, which was seen to fail without the fix.
+
+**Afterwards,** a model testing the fix stalled a request in its headers. After 4 s it undid a correction, as only the body was timed. After 5 s Go's server took the cut line for a bad one and answered 400, on which a collector drops its batch.
+The connection now times the headers too, and is closed with no answer if they time out. `TestAWriteWhoseHeadersStallIsToBeSentAgain` has both cases, and the first was seen to fail without the fix.

@@ -84,7 +84,7 @@ func (a *API) receive(r *http.Request, lease *lease) ([]byte, error) {
 	body, err := a.readAll(arrival, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
 	// A sender who states the length has all the bytes, so a stall is a fault on their way. One who sends chunks may be waiting for more.
 	if err == nil && r.ContentLength > 0 && arrival.longest >= a.savingTime() {
-		err = errBodyStalled
+		err = errRequestStalled
 	}
 	if !slow.Stop() {
 		if <-aside; err == nil && lease.pass.Resume(r.Context(), time.Now().Add(a.savingTime())) != nil {
@@ -176,7 +176,7 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
 	case errors.Is(err, errNoLength):
 		refuse(w, http.StatusLengthRequired, err.Error())
-	case errors.Is(err, errNotArrived), errors.Is(err, errBodyStalled), errors.Is(err, errBusy):
+	case errors.Is(err, errNotArrived), errors.Is(err, errRequestStalled), errors.Is(err, errBusy):
 		unavailable(w, err)
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))

@@ -19,8 +19,8 @@ import (
 const refusalTime = 150 * time.Millisecond
 
 var (
-	errSenderGone  = errors.New("the sender has closed its connection")
-	errBodyStalled = errors.New("the body stalled on its way, so its sender may have given it up; nothing was saved, so send it again")
+	errSenderGone     = errors.New("the sender has closed its connection")
+	errRequestStalled = errors.New("the request stalled on its way, so its sender may have given it up; nothing was saved, so send it again")
 )
 
 // whileSenderWaits guards a handler that changes something.
@@ -47,10 +47,13 @@ func whileWanted(ctx context.Context) context.Context {
 // deadlineOf returns the last time for the cluster to save what has arrived of a request.
 func (a *API) deadlineOf(ctx context.Context) (time.Time, error) {
 	now := time.Now()
-	silence := transport.SenderOf(ctx).Silence
-	left := a.savingTime() - silence
+	sender := transport.SenderOf(ctx)
+	if sender.Stall >= a.savingTime() {
+		return now, errRequestStalled
+	}
+	left := a.savingTime() - sender.Silence
 	if left <= 0 {
-		return now, fmt.Errorf("the request has waited %v at this node, so its sender may have given it up; nothing was saved, so send it again", silence)
+		return now, fmt.Errorf("the request has waited %v at this node, so its sender may have given it up; nothing was saved, so send it again", sender.Silence)
 	}
 	return now.Add(left), nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/wire/transport"
 )
 
 func TestARefusalComesWithinThePatience(t *testing.T) {
@@ -73,6 +74,39 @@ func TestABodyThatStallsIsRefusedUnlessItIsMadeAsItIsSent(t *testing.T) {
 				}
 			}
 			await(c.status)
+		})
+	}
+}
+
+// A collector drops its batch on 400. It sends it again on 503, or if it gets no answer.
+func TestAWriteWhoseHeadersStallIsToBeSentAgain(t *testing.T) {
+	t.Parallel()
+	limits := defaultLimits
+	limits.patience = time.Second
+	for pause, want := range map[time.Duration]string{4 * limits.patience: "HTTP/1.1 503", 0: ""} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			var saved atomic.Bool
+			g := newGateway(t, limits, func(a *API) {
+				a.save = func(context.Context, *client.Batch) error { saved.Store(true); return nil }
+			})
+			listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			port := transport.NewServer(transport.ServerConfig{HTTP: g.API})
+			defer port.Close()
+			go func() { _ = port.Serve(listener) }()
+			g.url = "http://" + listener.Addr().String()
+			conn := g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-")
+			if pause > 0 { // otherwise the rest never comes
+				time.Sleep(pause)
+				_, _ = fmt.Fprintf(conn, "Length: %d\r\n\r\n%s", len(goodLine), goodLine) // on busy cores it may be too late
+			}
+			status := make([]byte, len("HTTP/1.1 503"))
+			if n, _ := io.ReadFull(conn, status); saved.Load() || n > 0 && string(status) != want {
+				t.Errorf("got %q, and saved is %v", status, saved.Load())
+			}
 		})
 	}
 }

@@ -12,12 +12,15 @@ type Sender struct {
 	Gone bool
 	// Silence is the time since its last byte arrived. It is zero where the kernel does not say.
 	Silence time.Duration
+	// Stall is the longest pause within the request's headers.
+	Stall time.Duration
 }
 
 // SenderOf takes a request's context. It returns the zero Sender unless the request came to a Server.
 func SenderOf(ctx context.Context) (sender Sender) {
-	if sock := socketOf(ctx); sock != nil {
-		sock.control(func(fd int) { sender = senderOn(fd) })
+	if c, ok := ctx.Value(connKey{}).(*webConn); ok {
+		c.sock.control(func(fd int) { sender = senderOn(fd) })
+		sender.Stall = time.Duration(c.stall.Load())
 	}
 	return sender
 }

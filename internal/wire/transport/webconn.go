@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/admission"
@@ -22,6 +24,9 @@ type webConn struct {
 	started func()
 	// between means that the next read begins a request, used that there has been one, and spared that it was not refused for load.
 	between, used, spared bool
+	// heading means that the request's headers are still coming, and stall is the longest wait for more of them.
+	heading bool
+	stall   atomic.Int64
 	// idledAt is when idleAnew last moved the deadlines, or zero while they are net/http's.
 	idledAt time.Duration
 }
@@ -97,15 +102,20 @@ func AddrOf(ctx context.Context) (from netip.Addr) {
 // noteState is the http.Server's ConnState.
 func noteState(conn net.Conn, state http.ConnState) {
 	c := asWebConn(conn)
-	c.between = state == http.StateNew || state == http.StateIdle
+	c.between, c.heading = state == http.StateNew || state == http.StateIdle, false
+	if c.between {
+		c.stall.Store(0)
+	}
 	c.server.idle.note(c.sock, c.between)
 }
 
 func (c *webConn) Read(p []byte) (int, error) {
-	if !c.between {
+	if c.heading {
+		return c.readHeaders(p)
+	} else if !c.between {
 		return c.Conn.Read(p)
 	}
-	c.between = false
+	c.between, c.heading = false, true
 	c.started()
 	// Clients keep spare connections that they have never used, and a write fails if it meets the closing of one.
 	if !c.used {
@@ -131,6 +141,16 @@ func (c *webConn) Read(p []byte) (int, error) {
 			return n, c.handOver()
 		}
 	}
+}
+
+// readHeaders hangs up if they time out. net/http would answer a cut line with 400, on which a collector drops its batch.
+func (c *webConn) readHeaders(p []byte) (int, error) {
+	began := now()
+	n, err := c.Conn.Read(p)
+	if c.stall.Store(max(c.stall.Load(), int64(now()-began))); errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = c.sock.Close()
+	}
+	return n, err
 }
 
 // handOver readies the connection for net/http to read a request.
