@@ -55,15 +55,13 @@ func TestAFloodOverHTTPIsServedAtCapacity(t *testing.T) {
 	}
 	eventually(t, "the write", func() error { return n.post(lines.String()).is(http.StatusNoContent) })
 	const path = "/v1/points?feeder=1"
-	const leastRounds, mostRounds = 4, 30
+	const rounds = 10
 	var capacity, served int64
-	for round := 0; round < leastRounds || served < capacity*9/10; round++ {
-		if round == mostRounds {
-			t.Fatalf("900 connections were served %d reads, and 16 were served %d", served, capacity)
-		}
+	for range rounds {
 		capacity += readsServed(t, n, path, 16)
 		served += readsServed(t, n, path, 900)
 		n.awaitMetric(`meterline_http_in_flight_requests{kind="query"}`, zero)
 	}
 	t.Logf("the flood was served at %d%% of capacity", 100*served/capacity)
+	check(t, expect(served >= capacity*9/10, "900 connections were served %d reads, and 16 were served %d", served, capacity))
 }
