@@ -40,6 +40,8 @@ The bug had shown in one run of some 45, so that alone proves little.
 A draft instead asked last any keeper that had been slow to refuse. We dropped it because the model did not need it, and learnt too late that it had mended the simulator's seed 6442451059.
 A node now says that it is stopping, and gets no seat, copy or lead. A move that has already begun is given up (`TestANodeThatIsStoppingIsGivenNoSeat`).
 
+A third cause came later: [stopping a node could kill the recorder's SQL parser](bugs/stopping-a-node-killed-the-sql-parser.md).
+
 ## The slow piece
 
 `TestAPieceThatIsSlowToSendIsSentOnce` failed 8 of 8 under the race detector on busy cores. Its model has one lock, and held that for 1 to 2 s while it stored 100,000 points, so it answered no probe.
@@ -82,7 +84,7 @@ The whole took 573 s.
 `.ci/run` passed ten times in a row: six at d46c6303, and one each at 9bbe7a14, b25f45da, 8ea03208 and 928d0417. Each took 642 to 844 s.
 Other work filled the same cores during all of them, at a lower priority, and kept its files in memory.
 
-That is no proof for a starved machine. Run below such work, with nodes frozen for up to 7 s, eight process tests failed. And `TestAFloodOverHTTPIsServedAtCapacity` still adds rounds until it passes.
+That is no proof for a starved machine. Run below such work, with nodes frozen for up to 7 s, eight process tests failed. And `TestAFloodOverHTTPIsServedAtCapacity` added rounds until it passed, which has [since ended](restored-checks.md).
 
 ## Three paths, tried by hand
 

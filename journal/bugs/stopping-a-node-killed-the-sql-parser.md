@@ -13,7 +13,7 @@ No node or gateway ends a thread, so only the test was harmed.
 
 **Fix.** The goroutine unlocks its thread. It costs nothing, and the upgrade test is unchanged.
 
-**Test.** `TestStoppingProgramsEndsNoThread` failed 5 times of 5 without the fix.
+**Test.** `TestStoppingProgramsEndsNoThread` failed 5 times of 5 without the fix. With it, the upgrade test passed 5 runs of 5 on the same cores, and each had one parser from start to end.
 
 **A wrong guess.** We first suspected that the parser leaked until it passed its limit on memory. It stayed at 38 MB through 3,000 statements.
 
