@@ -15,4 +15,4 @@ Chunks are left alone, since a program that pipes its output into a request may 
 **Test.** `TestABodyThatStallsIsRefusedUnlessItIsMadeAsItIsSent`, which was seen to fail without the fix.
 
 **Afterwards,** a model testing the fix stalled a request in its headers. After 4 s it undid a correction, as only the body was timed. After 5 s Go's server took the cut line for a bad one and answered 400, on which a collector drops its batch.
-The connection now times the headers too, and is closed with no answer if they time out. `TestAWriteWhoseHeadersStallIsToBeSentAgain` has both cases, and the first was seen to fail without the fix.
+The connection now times the headers too, and is closed with no answer if they time out. `TestAWriteWhoseHeadersStallIsToBeSentAgain` has both cases, and each was seen to fail without the fix.
