@@ -24,23 +24,34 @@ func FirstClash(c Cluster) (*Reading, error) {
 func FirstCopy(c Cluster) (*Reading, error) {
 	l := LookUp{Cluster: c}
 	return l.firstShared(func(points []stored, feeders map[string][]string) (copies []Reading, err error) {
-		var replaced []Reading
-		var meters []string
-		var replacements keys.Spans
-		if err := l.Find(readingsOf(points), feeders, func(feeder string, r Reading, _ float64) {
-			replaced, meters, replacements = append(replaced, r), append(meters, r.Meter), append(replacements, keys.Meter(feeder, r.Meter))
-		}); err != nil || len(replaced) == 0 {
-			return nil, err
+		var replacements []stored
+		err = l.Find(readingsOf(points), feeders, func(feeder string, r Reading, value float64) {
+			replacements = append(replacements, stored{r, feeder, value})
+		})
+		if err == nil {
+			replacements, err = l.withLastingCopies(replacements)
 		}
-		// This waits for their debts.
-		request := allTimes(replacements.Disjoint()...)
-		request.Digest, request.Partial, request.Unwatched = &digest.Spec{Kind: digest.Latest}, true, true
-		if err := unread(c.Read(request, func(*route.Query) bool { return true })); err != nil {
-			return nil, err
-		}
-		err = l.Find(replaced, onlyEmptyFeeder(meters), func(_ string, r Reading, _ float64) { copies = append(copies, r) })
-		return copies, err
+		return readingsOf(replacements), err
 	})
+}
+
+// withLastingCopies returns those points of named feeders whose readings the empty one still holds once their debts are paid.
+func (l *LookUp) withLastingCopies(named []stored) ([]stored, error) {
+	if len(named) == 0 {
+		return nil, nil
+	}
+	var meters []string
+	var pairs keys.Spans
+	for _, p := range named {
+		meters, pairs = append(meters, p.Meter), append(pairs, keys.Meter(p.feeder, p.Meter))
+	}
+	settled := allTimes(pairs.Disjoint()...)
+	settled.Digest, settled.Partial, settled.Unwatched = &digest.Spec{Kind: digest.Latest}, true, true
+	if err := unread(l.Cluster.Read(settled, func(*route.Query) bool { return true })); err != nil {
+		return nil, err
+	}
+	holders, err := l.HoldersAmong(readingsOf(named), onlyEmptyFeeder(meters))
+	return slices.DeleteFunc(named, func(p stored) bool { return holders[p.Reading] == nil }), err
 }
 
 // firstShared gives pick the empty feeder's points whose meters have named feeders too, until it returns some.

@@ -135,11 +135,16 @@ func (l *LookUp) eachLook(spans keys.Spans, times turns.Times, visit func([]stor
 // dropUndisputed takes points of the empty feeder, and returns the keys of the copies that it spares.
 func (l *LookUp) dropUndisputed(job *turns.Job, points []stored, feeders map[string][]string) (spared keys.Spans, err error) {
 	doubtful := slices.DeleteFunc(slices.Clone(points), func(p stored) bool { return !job.Wary && len(job.Disputed.Near(p.span())) == 0 })
+	var clashing []stored
+	if err = l.eachClash(doubtful, feeders, func(_, rival stored) { clashing = append(clashing, rival) }); err != nil {
+		return nil, err
+	}
+	differs := setOf(readingsOf(clashing))
+	clashing, err = l.withLastingCopies(clashing)
 	var rivals keys.Spans
-	differs := map[Reading]bool{}
-	err = l.eachClash(doubtful, feeders, func(own, rival stored) {
-		spared, rivals, differs[own.Reading] = append(spared, own.span()), append(rivals, rival.span()), true
-	})
+	for _, rival := range clashing {
+		spared, rivals = append(spared, spanOf(rival.on(""))), append(rivals, rival.span())
+	}
 	if err == nil && len(rivals) > 0 && !job.Wary {
 		err = Dispute(l.Cluster, format.V5{}, turns.Disputes{}.With(rivals).Spans...)
 	}

@@ -107,7 +107,17 @@ func TestAMergedRowHidesNoDelete(t *testing.T) {
 }
 
 func TestAWritesOwnYieldsDoNotTurnItBack(t *testing.T) {
-	f := crowd(t, "7", true)
+	if err := moveCrowds(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAtVersion4AWritesOwnYieldsTurnItBack(t *testing.T) {
+	knownbug.Shows(t, moveCrowds(t, false))
+}
+
+func moveCrowds(t *testing.T, raised bool) error {
+	f := crowd(t, "7", raised)
 	for round := range 8 {
 		var yields keys.Spans
 		var pairs []string
@@ -119,12 +129,13 @@ func TestAWritesOwnYieldsDoNotTurnItBack(t *testing.T) {
 		registered := f.at
 		f.Record = f.yielding(f.next(), yields.Disjoint())
 		if needs := f.Needs(pollOf(crowdEnded, pairs...)); needs.Registered > registered {
-			t.Fatalf("write %d was registered at %d, and needs %+v", round, registered, needs)
+			return fmt.Errorf("write %d was registered at %d, and needs %+v", round, registered, needs)
 		}
 		if f.take(crowdEnded, pairs...); bytesOf(f.Rows) > f.room().Rows+f.room().Yields+f.room().Unpaid {
 			t.Fatalf("the rows take %d bytes", bytesOf(f.Rows))
 		}
 	}
+	return nil
 }
 
 func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A stranger comes to the empty feeder under merged rows of version 4, and a reading that its feeder holds is then corrected.
@@ -62,5 +64,29 @@ func TestALeaderOfVersion4HidesNoCorrection(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestTheUpgradeDisputesNoReadingThatIsOnlyMoving(t *testing.T) {
+	if err := symptomOf(t, calmBeforeUpgrade, func(w *world) (err error) {
+		j := w.newJoiners(declared.IDsUndeclared)
+		w.splitAt(pointsRange, keys.EmptyFeeder.End)
+		j.mustWrite(j.point("", 0, 0), j.point("", 0, 1))
+		resume := j.owe(j.point("20", 0, 0))
+		holds := w.holdsUpJobs
+		w.holdsUpJobs = func(call *route.Call) bool {
+			if call.Method == protocol.MethodJoin {
+				err = errors.New("the survey has disputed the reading")
+			}
+			return holds(call)
+		}
+		w.finishUpgrade()
+		w.runFor(time.Second)
+		resume()
+		w.runFor(10 * time.Second)
+		j.requireOnly(j.point("", 0, 1), j.point("20", 0, 0))
+		return err
+	}); err != nil {
+		t.Error(err)
 	}
 }

@@ -18,10 +18,10 @@ func (s *State) Amends() bool {
 	return s.Turns.Rule.IDs == declared.IDsUnique && (s.Turns.Rule.Everywhere || !s.HearsEnds())
 }
 
-// RuleForWriters has a version that rises only when the ids change, since a write may fail for that.
+// RuleForWriters has a version that rises only when the ids change, since a write may fail for that. It is everywhere once payers amend.
 func (s *State) RuleForWriters() turns.Rule {
 	changedBy, _ := s.Turns.ChangedBy.Get()
-	return turns.Rule{Version: changedBy.Version, IDs: s.Turns.Rule.IDs, Everywhere: s.Turns.Rule.Everywhere}
+	return turns.Rule{Version: changedBy.Version, IDs: s.Turns.Rule.IDs, Everywhere: s.Amends()}
 }
 
 // endEarlierRule is for the entry that brings version 5. Nobody would tell the range that a rule from before is everywhere.
