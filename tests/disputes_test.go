@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 // hiddenCorrections has the folders and a backup of release a8378ce3. Its 12,000 meters were on feeder 7, and went on with none.
@@ -138,4 +139,25 @@ func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T)
 		})
 		check(t, c.command("upgrade", "finish").is(0))
 	}
+}
+
+func TestKnownBugABackupOfVersion4DisputesAMovingCorrection(t *testing.T) {
+	const meters = 1000
+	old, dest := newCluster(t, setup{prepare: unzip(hiddenCorrections)}), t.TempDir()
+	old.awaitHealthy()
+	var ids []string
+	var lines strings.Builder
+	for meter := range meters {
+		ids = append(ids, "m"+strconv.Itoa(meter))
+		lines.WriteString(copyLines(ids[meter], "@0=1"))
+	}
+	check(t, old.nodes[0].post(lines.String()).is(http.StatusNoContent))
+	done := old.beginSlowBackup(dest)
+	for i := 0; len(done) == 0; i++ {
+		old.send(ids[i%meters], "9@0=2")
+	}
+	check(t, <-done)
+	c := newCluster(t, setup{}).found()
+	check(t, c.command("restore", dest).is(0))
+	knownbug.MayShow(t, c.command("query", "--meter", strings.Join(ids, ",")).is(0))
 }

@@ -15,19 +15,25 @@ import (
 // A stranger comes to the empty feeder under merged rows of version 4, and a reading that its feeder holds is then corrected.
 func TestALeaderOfVersion4HidesNoCorrection(t *testing.T) {
 	t.Parallel()
+	depose := func(w *world) {
+		leader := w.quietRange().leader
+		w.weather.cut.part([]*machine{leader}, w.machines)
+		w.runFor(5 * time.Second)
+	}
 	for name, meanwhile := range map[string]func(*world){
 		"the same leader": func(*world) {},
-		"another leader": func(w *world) {
-			leader := w.quietRange().leader
-			w.weather.cut.part([]*machine{leader}, w.machines)
-			w.runFor(5 * time.Second)
+		"another leader":  depose,
+		"a split":         func(w *world) { w.splitAt(pointsRange, keys.EmptyFeeder.Start) },
+		"the finish": func(w *world) {
+			w.until("the finish is ordered", func() bool { w.orderFinish(); return w.finishOrdered })
+			w.runFor(2 * time.Second)
+			depose(w)
 		},
-		"a split":    func(w *world) { w.splitAt(pointsRange, keys.EmptyFeeder.Start) },
-		"the finish": func(w *world) { w.orderFinish(); w.runFor(2 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if err := symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+				w.rollForward(w.machines)
 				j := w.newJoiners(declared.IDsUndeclared)
 				w.splitAt(pointsRange, keys.EmptyFeeder.End)
 				poll := func(feeder string, at int, meters ...int) (points []point) {
@@ -56,9 +62,9 @@ func TestALeaderOfVersion4HidesNoCorrection(t *testing.T) {
 				w.after(time.Second, func() { w.holdsUpJobs = nil })
 				correction := poll("", 1, stranger)
 				j.insist("correcting", func(c *client, then func(error)) { j.writeUnwarily(c, correction, then) })
-				if err := j.tryRead(route.Request{Meters: []string{correction[0].Meter}}); err != nil {
-					return err
-				}
+				j.insist("reading after any survey", func(c *client, then func(error)) {
+					j.read(c, route.Request{Meters: []string{correction[0].Meter}}, then)
+				})
 				return j.book.checkOneValue(j.clients[0].answer)
 			}); err != nil {
 				t.Error(err)
@@ -69,6 +75,7 @@ func TestALeaderOfVersion4HidesNoCorrection(t *testing.T) {
 
 func TestTheUpgradeDisputesNoReadingThatIsOnlyMoving(t *testing.T) {
 	if err := symptomOf(t, calmBeforeUpgrade, func(w *world) (err error) {
+		w.rollForward(w.machines)
 		j := w.newJoiners(declared.IDsUndeclared)
 		w.splitAt(pointsRange, keys.EmptyFeeder.End)
 		j.mustWrite(j.point("", 0, 0), j.point("", 0, 1))
@@ -81,9 +88,8 @@ func TestTheUpgradeDisputesNoReadingThatIsOnlyMoving(t *testing.T) {
 			return holds(call)
 		}
 		w.finishUpgrade()
-		w.runFor(time.Second)
+		w.runFor(2 * time.Second)
 		resume()
-		w.runFor(10 * time.Second)
 		j.requireOnly(j.point("", 0, 1), j.point("20", 0, 0))
 		return err
 	}); err != nil {
