@@ -78,3 +78,11 @@ func TestADeleteTakesTheExchangeOfItsOwnReadings(t *testing.T) {
 	check(t, c.say("delete --feeder 14 --yes").is(0))
 	c.wantExchanges("")
 }
+
+func TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt(t *testing.T) {
+	c := startRefiled(t, "unique", "14")
+	earlier := strings.SplitAfter(hourlyLines("2", func(h int64) int64 { return 5000 + h }), "\n")[:13]
+	check(t, c.nodes[0].post(strings.ReplaceAll(strings.Join(earlier, ""), "=14", "=7")).is(http.StatusNoContent))
+	check(t, c.say("delete --feeder 14 --to 2026-01-01T13:00:00Z --yes").is(0))
+	c.wantIncrease(24, 0)
+}

@@ -18,6 +18,12 @@ In a cluster the copy is an amendment, so it replaces no later declaration. A re
 - A restore by feeder reads the empty feeder's files. With unique ids it reads the feeders that the manifest names too, or all of a backup from before version 5.
 - A backup with unique ids lists the exchanges of moved meters.
 
-**Not ordered.** A withdrawal that overlaps the delete can miss the new copy, and an increase that overlaps it can see the delete without the copy. Neither has been shown.
+**Two mistakes,** found by a model testing this fix.
 
-**Tests.** `tests/exchanges_test.go`. All but its last were seen to fail without the fix. That one holds a delete to taking the exchange of its own readings.
+- If only the deleted feeder had readings on both sides, nobody got a copy. Now that is so only if one side is left with none. `TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt`.
+- An increase read its own feeder before the copy, and the old one after the delete. We had thought that too brief to matter, but beside a run of deletes 29% of answers were wrong.
+  An increase now reads the exchanges twice, unless ids are per feeder. One by feeder does so only for moved meters. `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
+
+**Not ordered.** A withdrawal or a listing that overlaps the delete can miss the new copy, as can an increase if one exchange is handed on during each of its reads. None has been shown.
+
+**Tests.** `tests/exchanges_test.go`. All were seen to fail without their fixes, but for the one that holds a delete to taking the exchange of its own readings.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"meterline/internal/caller/route"
@@ -17,6 +18,8 @@ type exchangeSearch struct {
 	stored []digest.Exchange
 	// unsought are meters whose feeders outside the increase have yet to be read.
 	unsought []keys.Series
+	// joined covers, by feeder, the meters that were sought and have joined feeders.
+	joined map[string]keys.Span
 }
 
 // looksOutside reports whether the increase leaves out feeders that may be joined to its own.
@@ -48,7 +51,13 @@ func (s *exchangeSearch) seekOutside() error {
 	var outside []keys.Series
 	for _, meter := range meters {
 		for _, feeder := range feeders[meter.Meter] {
-			if turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder) && !takesIn(s.increase, feeder) {
+			if !turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder) {
+				continue
+			}
+			for _, on := range []string{meter.Feeder, feeder} {
+				s.joined[on] = s.joined[on].Hull(keys.Meter(on, meter.Meter))
+			}
+			if !takesIn(s.increase, feeder) {
 				outside = append(outside, keys.Series{Feeder: feeder, Meter: meter.Meter})
 			}
 		}
@@ -64,10 +73,36 @@ func (s *exchangeSearch) seekOutside() error {
 	return s.endRead(rows)
 }
 
+// seekAgain finds those that a delete has handed on, from a feeder that had yet to be read to one that had been.
+func (s *exchangeSearch) seekAgain() error {
+	r := s.increase
+	request := route.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, Partial: r.Partial}
+	if s.looksOutside() {
+		if request.Meters, request.Spans = nil, keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint(); len(request.Spans) == 0 {
+			return nil
+		}
+	}
+	request.From, request.To = r.Digest.Margins()
+	known := make(map[keys.Key]bool, len(s.stored))
+	for _, e := range s.stored {
+		known[keys.Key{Series: e.Series, Time: e.Time}] = true
+	}
+	rows := s.run.read(settle.ExchangesOf(request))
+	for _, e := range appendExchanges(nil, rows, digest.SeriesSet{All: true}) {
+		if !known[keys.Key{Series: e.Series, Time: e.Time}] {
+			s.stored = append(s.stored, e)
+		}
+	}
+	return s.endRead(rows)
+}
+
 // finish gives the increase its exchanges.
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekOutside()
+	if err == nil && spec.JoinsFeeders() {
+		err = s.seekAgain()
+	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {
 		err = s.spread()
 	}

@@ -125,7 +125,7 @@ func (s *outageSearch) scout() error {
 	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
-	exchanges := exchangeSearch{outageSearch: s}
+	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}}
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}

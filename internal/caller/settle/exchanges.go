@@ -48,6 +48,8 @@ type Parting struct {
 	// Gone are the ascending keys whose exchanges are deleted, or are not restored.
 	Gone keys.Spans
 
+	// spared says on which sides of its exchanges a delete may leave readings in those keys.
+	spared sides
 	// events are by meter and channel.
 	events map[keys.Series][]*event
 }
@@ -125,17 +127,34 @@ func (p *Parting) loses(e *event, feeder string) bool {
 	})
 }
 
-// Due returns the copies that keep every increase as it was. They go to the feeders with readings on both sides, or if there are none, on either.
-// Where a step was in doubt, its copy has no final reading, and so keeps the mark.
+// heirs are the feeders that stay and have readings on both sides, or if there are none, on either.
+// But an exchange goes with its own readings, if that leaves none on one side.
+func (p *Parting) heirs(e *event, feeders []string) []string {
+	var left sides
+	var oneThatStaysSpans, oneThatGoesSpans bool
+	for feeder, s := range e.sides {
+		if p.isGone(e, feeder) {
+			oneThatGoesSpans, s = oneThatGoesSpans || s == bothSides, sides{s.before && p.spared.before, s.after && p.spared.after}
+		} else {
+			oneThatStaysSpans = oneThatStaysSpans || s == bothSides
+		}
+		left = sides{left.before || s.before, left.after || s.after}
+	}
+	if oneThatGoesSpans && left != bothSides {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(feeders), func(feeder string) bool {
+		s := e.sides[feeder]
+		return s == sides{} || oneThatStaysSpans && s != bothSides || !p.loses(e, feeder)
+	})
+}
+
+// Due returns the copies that keep every increase as it was. Where a step was in doubt, its copy has no final reading, and so keeps the mark.
 func (p *Parting) Due() (due []declared.Exchange) {
 	for _, events := range p.events {
 		for _, e := range events {
 			feeders := slices.Sorted(maps.Keys(e.sides))
-			spanned := slices.ContainsFunc(feeders, func(feeder string) bool { return e.sides[feeder] == bothSides })
-			for _, feeder := range feeders {
-				if s := e.sides[feeder]; s == (sides{}) || spanned && s != bothSides || !p.loses(e, feeder) {
-					continue
-				}
+			for _, feeder := range p.heirs(e, feeders) {
 				held, _ := ExchangeOn(feeder, feeders, p.Before, e.copies)
 				due = append(due, declared.Exchange{Feeder: feeder, Meter: e.Meter, Channel: e.Channel, Time: time.Unix(0, e.Time), Final: held.Final, Initial: held.Initial})
 			}

@@ -24,6 +24,7 @@ var errRedeclared = fmt.Errorf("%w: an exchange has been declared or withdrawn m
 func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
 	l, gone := LookUp{Cluster: c}, keys.Spans(request.Spans).Disjoint()
 	of := route.Request{Spans: some, Channels: request.Channels, From: request.From, To: request.To}
+	spared := sides{request.From > keys.MinTime, request.To < keys.MaxTime}
 	for len(of.Spans) > 0 {
 		meters, gaps, failure := l.nextExchanged(&of)
 		if unread = append(unread, gaps...).Disjoint(); failure != nil {
@@ -31,7 +32,7 @@ func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans
 				return nil, failure
 			}
 		}
-		if err := l.handOn(Parting{Before: l.Standing.IDs, After: l.Standing.IDs, Gone: gone}, meters, of); err != nil {
+		if err := l.handOn(Parting{Before: l.Standing.IDs, After: l.Standing.IDs, Gone: gone, spared: spared}, meters, of); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +54,7 @@ func HandOnBetween(c Cluster, before, after declared.IDs) error {
 	return nil
 }
 
-// ExchangesOf returns the request for the exchanges of another's series and times. It needs no watch, since they stay where they are when readings move.
+// ExchangesOf returns the request for the exchanges of another's series and times. It can miss one that is handed on meanwhile, which a second read then finds.
 func ExchangesOf(of route.Request) route.Request {
 	return route.Request{
 		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
