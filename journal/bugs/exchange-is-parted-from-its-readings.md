@@ -22,7 +22,7 @@ In a cluster the copy is an amendment, so it replaces no later declaration. A re
 
 - If only the deleted feeder had readings on both sides, nobody got a copy. Now that is so only if one side is left with none. `TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt`.
 - An increase read its own feeder before the copy, and the old one after the delete. We had thought that too brief to matter, but beside a run of deletes 29% of answers were wrong.
-  An increase now reads the exchanges twice, unless ids are per feeder. One by feeder does so only for moved meters. `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
+  An increase now reads the exchanges twice, unless ids are per feeder. One by feeder does so only for moved meters, and one of all only for the empty feeder. A whole second pass took it past its limit of round trips. `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
 
 **Not ordered.** A withdrawal or a listing that overlaps the delete can miss the new copy, as can an increase if one exchange is handed on during each of its reads. None has been shown.
 

@@ -20,6 +20,8 @@ type exchangeSearch struct {
 	unsought []keys.Series
 	// joined covers, by feeder, the meters that were sought and have joined feeders.
 	joined map[string]keys.Span
+	// twice is what the extra read has found.
+	twice []digest.Exchange
 }
 
 // looksOutside reports whether the increase leaves out feeders that may be joined to its own.
@@ -73,26 +75,35 @@ func (s *exchangeSearch) seekOutside() error {
 	return s.endRead(rows)
 }
 
-// seekAgain finds those that a delete has handed on, from a feeder that had yet to be read to one that had been.
-func (s *exchangeSearch) seekAgain() error {
-	r := s.increase
-	request := route.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, Partial: r.Partial}
-	if s.looksOutside() {
-		if request.Meters, request.Spans = nil, keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint(); len(request.Spans) == 0 {
-			return nil
-		}
+// A delete may hand an exchange on from a feeder that has yet to be read to one that has been. So some are read twice.
+
+// begin is enough for an increase of all, which hears of deletes under named feeders as refilings.
+func (s *exchangeSearch) begin() error {
+	if !s.increase.Digest.JoinsFeeders() || !readsAll(s.increase) {
+		return nil
 	}
-	request.From, request.To = r.Digest.Margins()
+	return s.readTwice(route.Request{Spans: []keys.Span{keys.EmptyFeeder}})
+}
+
+func (s *exchangeSearch) seekAgain() (err error) {
+	if r := s.increase; len(s.joined) > 0 {
+		err = s.readTwice(route.Request{Spans: keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint()})
+	} else if !s.looksOutside() && !readsAll(r) {
+		err = s.readTwice(route.Request{Meters: r.Meters, Spans: r.Spans})
+	}
 	known := make(map[keys.Key]bool, len(s.stored))
 	for _, e := range s.stored {
 		known[keys.Key{Series: e.Series, Time: e.Time}] = true
 	}
+	s.stored = append(s.stored, slices.DeleteFunc(s.twice, func(e digest.Exchange) bool { return known[keys.Key{Series: e.Series, Time: e.Time}] })...)
+	return err
+}
+
+func (s *exchangeSearch) readTwice(request route.Request) error {
+	request.Channels, request.Partial = s.increase.Channels, s.increase.Partial
+	request.From, request.To = s.increase.Digest.Margins()
 	rows := s.run.read(settle.ExchangesOf(request))
-	for _, e := range appendExchanges(nil, rows, digest.SeriesSet{All: true}) {
-		if !known[keys.Key{Series: e.Series, Time: e.Time}] {
-			s.stored = append(s.stored, e)
-		}
-	}
+	s.twice = appendExchanges(nil, rows, digest.SeriesSet{All: true})
 	return s.endRead(rows)
 }
 

@@ -126,6 +126,9 @@ func (s *outageSearch) scout() error {
 		names, ends.Group = new(naming), digest.EachMeter
 	}
 	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}}
+	if err := exchanges.begin(); err != nil {
+		return err
+	}
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}
