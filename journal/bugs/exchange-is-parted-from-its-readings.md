@@ -6,7 +6,7 @@
 
 **Cause.** An increase finds an exchange on any joined feeder. Each of those acts removed that feeder, or the join. So did the end of unique ids, and a restore into a cluster whose ids join less.
 
-**Fix.** Each first hands the exchange on, by one rule (`settle.Parting`). It goes to the joined feeders with readings on both sides of it, or if there are none, on either. A step that was in doubt gets a copy with no final reading, which keeps its mark.
+**Fix.** Each first hands the exchange on, by one rule (`settle.Parting`). It goes to the joined feeders with readings on both sides of it, or with one next to it. A step that was in doubt gets a copy with no final reading, which keeps its mark.
 In a cluster the copy is an amendment, so it replaces no later declaration. A restore finds the exchanges in its backup, also in one of an earlier release.
 
 **Not taken.** A payer could copy exchanges as readings move. That would slow every move, and miss those that had moved before, old backups, and a meter that just goes on under its new feeder.
@@ -20,10 +20,11 @@ In a cluster the copy is an amendment, so it replaces no later declaration. A re
 
 **Two mistakes,** found by a model testing this fix.
 
-- If only the deleted feeder had readings on both sides, nobody got a copy. Now that is so only if one side is left with none. `TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt`.
+- If only the deleted feeder had readings on both sides, nobody got a copy. Giving one to every feeder with readings then let a mistaken exchange outlive the delete of its day. Only the readings next to it count now. `TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt`.
 - An increase read its own feeder before the copy, and the old one after the delete. We had thought that too brief to matter, but beside a run of deletes 29% of answers were wrong.
   An increase now reads the exchanges twice, unless ids are per feeder. One by feeder does so only for moved meters, and one of all only for the empty feeder. A whole second pass took it past its limit of round trips. `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
 
-**Not ordered.** A withdrawal or a listing that overlaps the delete can miss the new copy, as can an increase if one exchange is handed on during each of its reads. None has been shown.
+**Not ordered.** Nothing fences a delete's look at exchanges, so a copy that another delete brings meanwhile goes with it. A listing beside deletes missed an exchange in 11% of tries.
+A withdrawal can miss the new copy. So can an increase, if an exchange is handed on during each of its reads, or in one of all with undeclared ids, to the empty feeder. Those have not been shown.
 
 **Tests.** `tests/exchanges_test.go`. All were seen to fail without their fixes, but for the one that holds a delete to taking the exchange of its own readings.

@@ -77,9 +77,9 @@ func (s *exchangeSearch) seekOutside() error {
 
 // A delete may hand an exchange on from a feeder that has yet to be read to one that has been. So some are read twice.
 
-// begin is enough for an increase of all, which hears of deletes under named feeders as refilings.
+// begin spares an increase of all a whole second pass, where named feeders are not joined.
 func (s *exchangeSearch) begin() error {
-	if !s.increase.Digest.JoinsFeeders() || !readsAll(s.increase) {
+	if !s.increase.Digest.JoinsFeeders() || !readsAll(s.increase) || s.increase.Digest.HasUniqueIDs() {
 		return nil
 	}
 	return s.readTwice(route.Request{Spans: []keys.Span{keys.EmptyFeeder}})
@@ -88,7 +88,7 @@ func (s *exchangeSearch) begin() error {
 func (s *exchangeSearch) seekAgain() (err error) {
 	if r := s.increase; len(s.joined) > 0 {
 		err = s.readTwice(route.Request{Spans: keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint()})
-	} else if !s.looksOutside() && !readsAll(r) {
+	} else if !s.looksOutside() && (!readsAll(r) || r.Digest.HasUniqueIDs()) {
 		err = s.readTwice(route.Request{Meters: r.Meters, Spans: r.Spans})
 	}
 	known := make(map[keys.Key]bool, len(s.stored))

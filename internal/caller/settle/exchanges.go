@@ -48,8 +48,8 @@ type Parting struct {
 	// Gone are the ascending keys whose exchanges are deleted, or are not restored.
 	Gone keys.Spans
 
-	// spared says on which sides of its exchanges a delete may leave readings in those keys.
-	spared sides
+	// deleted, if set, are the only times at which those keys lose their readings.
+	deleted *turns.Times
 	// events are by meter and channel.
 	events map[keys.Series][]*event
 }
@@ -62,10 +62,20 @@ type event struct {
 	sides map[string]sides
 }
 
-// sides says whether a feeder has readings before an exchange, and after it.
-type sides struct{ before, after bool }
+// sides are the times of the readings next to an exchange.
+type sides struct{ before, after int64 }
 
-var bothSides = sides{true, true}
+var noSides = sides{keys.MinTime, keys.MaxTime}
+
+func (s sides) both() bool { return s.before != noSides.before && s.after != noSides.after }
+
+func (s sides) nearest(other sides) sides {
+	return sides{max(s.before, other.before), min(s.after, other.after)}
+}
+
+func (s sides) hasOneOf(other sides) bool {
+	return s.before != noSides.before && s.before == other.before || s.after != noSides.after && s.after == other.after
+}
 
 // AddExchanges takes stored points, and passes over readings.
 func (p *Parting) AddExchanges(name keys.Series, times []int64, values []float64) {
@@ -77,7 +87,7 @@ func (p *Parting) AddExchanges(name keys.Series, times []int64, values []float64
 		e := p.eventOf(Reading{name.Meter, keys.Exchanged(name.Channel), at})
 		if e.copyOn(name.Feeder) == nil {
 			e.copies = append(e.copies, StoredExchange{name.Feeder, digest.Exchange{Time: at, Final: math.NaN(), Initial: math.NaN()}})
-			e.sides[name.Feeder] = sides{}
+			e.sides[name.Feeder] = noSides
 		}
 		if c := e.copyOn(name.Feeder); initial {
 			c.Initial = values[i]
@@ -110,8 +120,17 @@ func (e *event) copyOn(feeder string) *StoredExchange {
 // AddReadings takes ascending times of a series, once all exchanges have been added.
 func (p *Parting) AddReadings(name keys.Series, times []int64) {
 	for _, e := range p.events[keys.Series{Meter: name.Meter, Channel: name.Channel}] {
-		s := e.sides[name.Feeder]
-		e.sides[name.Feeder] = sides{s.before || times[0] < e.Time, s.after || times[len(times)-1] > e.Time}
+		s, known := e.sides[name.Feeder]
+		if !known {
+			s = noSides
+		}
+		if at, _ := slices.BinarySearch(times, e.Time); at > 0 {
+			s.before = max(s.before, times[at-1])
+		}
+		if at, _ := slices.BinarySearch(times, e.Time+1); at < len(times) {
+			s.after = min(s.after, times[at])
+		}
+		e.sides[name.Feeder] = s
 	}
 }
 
@@ -127,25 +146,20 @@ func (p *Parting) loses(e *event, feeder string) bool {
 	})
 }
 
-// heirs are the feeders that stay and have readings on both sides, or if there are none, on either.
-// But an exchange goes with its own readings, if that leaves none on one side.
+// heirs have readings on both sides of an exchange, or one that is next to it, now or among those that are left on both sides.
 func (p *Parting) heirs(e *event, feeders []string) []string {
-	var left sides
-	var oneThatStaysSpans, oneThatGoesSpans bool
+	now, left := noSides, noSides
 	for feeder, s := range e.sides {
-		if p.isGone(e, feeder) {
-			oneThatGoesSpans, s = oneThatGoesSpans || s == bothSides, sides{s.before && p.spared.before, s.after && p.spared.after}
-		} else {
-			oneThatStaysSpans = oneThatStaysSpans || s == bothSides
+		if now = now.nearest(s); !p.isGone(e, feeder) {
+			left = left.nearest(s)
+		} else if p.deleted != nil {
+			left = left.nearest(sides{min(s.before, p.deleted.From), max(s.after, p.deleted.To)})
 		}
-		left = sides{left.before || s.before, left.after || s.after}
-	}
-	if oneThatGoesSpans && left != bothSides {
-		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(feeders), func(feeder string) bool {
 		s := e.sides[feeder]
-		return s == sides{} || oneThatStaysSpans && s != bothSides || !p.loses(e, feeder)
+		needs := s.both() || s.hasOneOf(now) || left.both() && s.hasOneOf(left)
+		return !needs || !p.loses(e, feeder)
 	})
 }
 

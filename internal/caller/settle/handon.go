@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -24,7 +25,7 @@ var errRedeclared = fmt.Errorf("%w: an exchange has been declared or withdrawn m
 func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
 	l, gone := LookUp{Cluster: c}, keys.Spans(request.Spans).Disjoint()
 	of := route.Request{Spans: some, Channels: request.Channels, From: request.From, To: request.To}
-	spared := sides{request.From > keys.MinTime, request.To < keys.MaxTime}
+	deleted := &turns.Times{From: request.From, To: request.To}
 	for len(of.Spans) > 0 {
 		meters, gaps, failure := l.nextExchanged(&of)
 		if unread = append(unread, gaps...).Disjoint(); failure != nil {
@@ -32,7 +33,7 @@ func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans
 				return nil, failure
 			}
 		}
-		if err := l.handOn(Parting{Before: l.Standing.IDs, After: l.Standing.IDs, Gone: gone, spared: spared}, meters, of); err != nil {
+		if err := l.handOn(Parting{Before: l.Standing.IDs, After: l.Standing.IDs, Gone: gone, deleted: deleted}, meters, of); err != nil {
 			return nil, err
 		}
 	}
@@ -177,7 +178,7 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 				continue
 			}
 			for _, register.Feeder = range feeders[e.Meter] {
-				e.sides[register.Feeder] = sides{}
+				e.sides[register.Feeder] = noSides
 				reads[0], reads[n+1] = append(reads[0], register.Span()), append(reads[n+1], keys.Span{Start: register.Span().Start, End: e.on(register.Feeder)})
 			}
 		}
@@ -189,6 +190,31 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 			last := q.Columns()
 			p.AddReadings(keys.Series{Feeder: last.Feeder, Meter: last.Meter, Channel: last.Channel}, last.Times)
 			return true
+		}); err != nil {
+			return err
+		}
+	}
+	for _, events := range p.events {
+		for _, e := range events {
+			if err := l.findNext(p, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findNext finds the first readings after an exchange, if several feeders have any. Their last ones have stood in for those.
+func (l *LookUp) findNext(p *Parting, e *event) error {
+	later := slices.DeleteFunc(slices.Sorted(maps.Keys(e.sides)), func(feeder string) bool { return e.sides[feeder].after == noSides.after })
+	if len(later) < 2 {
+		return nil
+	}
+	for _, feeder := range later {
+		name := keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}
+		if _, err := l.read(allTimes(keys.Span{Start: e.on(feeder).Next(), End: name.Span().End}), func(q *route.Query) bool {
+			p.AddReadings(name, q.Columns().Times)
+			return false
 		}); err != nil {
 			return err
 		}
