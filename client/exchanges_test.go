@@ -8,6 +8,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -146,34 +147,48 @@ func TestAnExchangeThatWasGivenItsFeederHoldsOnceIDsAreUnique(t *testing.T) {
 	f.expectSwapHours("1", 12)
 }
 
-// A delete copies the exchange to the readings' feeder, and then removes it. That comes just before the first read of the old feeder.
 func TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
 	t.Parallel()
 	for i, q := range swapHours("3") {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			f, at := newRandomFleet(t, 1), swap.Time.UnixNano()
-			must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
-			f.fileSwapped("3", 0, 72)
-			f.declareSwap("8", swap.Final)
-			f.Split(keys.Feeders("8", "8").Start)
-			ownRead := make(chan struct{})
-			noteOwnRead, handOn := sync.OnceFunc(func() { close(ownRead) }), sync.OnceFunc(func() {
-				<-ownRead
-				f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{swap.Final, swap.Initial})
-				f.Delete(keys.Feeders("8", "8"))
-			})
-			f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-				scan := routetest.Decode[protocol.ScanRequest](c.request)
-				switch span := scan.Selection.Span; {
-				case scan.Digest == nil || scan.Digest.Kind != digest.Ends && scan.Digest.Kind != digest.ExchangePoints:
-				case span.Overlaps(keys.Meter("8", "1")):
-					handOn()
-				case span.Overlaps(keys.Meter("3", "1")):
-					defer noteOwnRead()
-				}
-				return f.honest(c)
-			})
+			f := handingOn(t)
 			f.expectMeasured(q, []string{"1"}, func(string, time.Time, time.Time) float64 { return 12 })
 		})
 	}
+}
+
+func TestKnownBugAListingMissesAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
+	t.Parallel()
+	list, err := handingOn(t).client.Exchanges(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "3", Last: "8"}}})
+	if must(t, err); len(list) == 0 {
+		err = fmt.Errorf("the listing has %d exchanges", len(list))
+	}
+	knownbug.Shows(t, err)
+}
+
+// A delete copies the exchange to the readings' feeder, and then removes it. That comes just before the first read of the old feeder.
+func handingOn(t *testing.T) randomFleet {
+	f, at := newRandomFleet(t, 1), swap.Time.UnixNano()
+	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
+	f.fileSwapped("3", 0, 72)
+	f.declareSwap("8", swap.Final)
+	f.Split(keys.Feeders("8", "8").Start)
+	ownRead := make(chan struct{})
+	noteOwnRead, handOn := sync.OnceFunc(func() { close(ownRead) }), sync.OnceFunc(func() {
+		<-ownRead
+		f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{swap.Final, swap.Initial})
+		f.Delete(keys.Feeders("8", "8"))
+	})
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		scan := routetest.Decode[protocol.ScanRequest](c.request)
+		switch span := scan.Selection.Span; {
+		case scan.Digest == nil || scan.Digest.Kind != digest.Ends && scan.Digest.Kind != digest.ExchangePoints:
+		case span.Overlaps(keys.Meter("8", "1")):
+			handOn()
+		case span.Overlaps(keys.Meter("3", "1")):
+			defer noteOwnRead()
+		}
+		return f.honest(c)
+	})
+	return f
 }
