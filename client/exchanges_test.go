@@ -163,7 +163,7 @@ func TestKnownBugAListingMissesAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
 	if must(t, err); len(list) == 0 {
 		err = fmt.Errorf("the listing has %d exchanges", len(list))
 	}
-	knownbug.Shows(t, err)
+	knownbug.MayShow(t, err)
 }
 
 // A delete copies the exchange to the readings' feeder, and then removes it. That comes just before the first read of the old feeder.

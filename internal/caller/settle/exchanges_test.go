@@ -1,11 +1,13 @@
 package settle
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/internal/cluster/turns"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -33,4 +35,17 @@ func TestAnExchangeGoesToTheFeedersOfTheReadingsNextToIt(t *testing.T) {
 			t.Errorf("%+v: it goes to %v", c, heirs)
 		}
 	}
+}
+
+func TestKnownBugADeletesBoundsPassForReadings(t *testing.T) {
+	p := Parting{Before: declared.IDsUnique, After: declared.IDsUnique, Gone: keys.Spans{keys.Feeders("8", "8")}, deleted: &turns.Times{From: 50, To: 150}}
+	p.AddExchanges(keys.Series{Feeder: "8", Meter: "m", Channel: keys.ExchangeChannel("kwh")}, []int64{100, 101}, []float64{1, 2})
+	for feeder, times := range map[string][]int64{"7": {5}, "8": {90, 110}, "9": {195}} {
+		p.AddReadings(keys.Series{Feeder: feeder, Meter: "m", Channel: "kwh"}, times)
+	}
+	var lost error
+	if len(p.Due()) == 0 {
+		lost = errors.New("the step from feeder 7 to 9 loses its exchange")
+	}
+	knownbug.Shows(t, lost)
 }
