@@ -38,13 +38,13 @@ Four stories still hold moves for balance, or wait out splits, since they arrang
 | `modelcheck` | **12 wrong increases.** Each first differs by an extra row with a sum and a count of 0. We think that those are the marked rows which 6259c352 added, and that its model is out of date. It is not adapted. |
 | `storecheck` | **Failed.** With two keepers down, a total got "no answer" from the third for about 90 s. Its client has a patience of 1 s, so we suspect a slow scan on two cores, but did not trace it. The same seed was clean at b5ddab3f, which does not show that it is mended. |
 | `skip-directory` | **One `no-service`**, as in `doctor`. **One `needless-mark`**, just after a blackout: an even meter's first bucket had the right figure, and was estimated. Not traced. |
-| `udp-lossy` | **Failed:** violations [needless-mark:1]. |
+| `udp-lossy` | **One `needless-mark`:** a total that took 7.5 s had the right figure, with all 47 meters estimated where at most 21 may be. Not traced. |
 
 Not run: `udp-closed`, `udp-one-way`, `heavy`, and the seven large scale scripts. In these runs 48 to 70% of the rows of totals had one right answer; the checker now requires a quarter.
 
 ## Others' changes to tests
 
-The same model read every change that took lines from a test between da8a36c1 and 36543d5e. It had written none of them, and ran none for this. All are as strict or stricter, but for these.
+The same model read every change that took lines from a test between da8a36c1 and 558ca2c0. It had written none of them, and ran none for this. All are as strict or stricter, but for these.
 
 | test | difference |
 |---|---|
@@ -55,3 +55,4 @@ The same model read every change that took lines from a test between da8a36c1 an
 | `TestABlindDeleteUncoversNoCopy` | As before, any error of the delete counts as the refusal. That matters more now that it passes the test. |
 | `kill-all-forget-one`, `TestNodeThatMissedAMoveIsToldTheStepThatWorks` | They now say that the disks are current, as the product requires. Their checks are the same. |
 | `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing`, `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection` | The same outcome is required, and now called a known bug. |
+| `TestALeaderOfVersion4HidesNoCorrection`, which is new | Its case of the finish now waits for that order, and changes leader. **Its last read may now be repeated** in all four cases. The value is judged as before. |
