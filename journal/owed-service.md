@@ -44,6 +44,9 @@ The throttle is untouched, and [its model](couriers.md#the-model) drains as befo
 | Seed 910, on four cores, with all of the fixes above | **1,170 `no-service`.** One came in the first five minutes, while the machine was quiet. The rest came after ten minutes, when other work may have shared the cores; the nodes logged 130 times that they were held up. We could not tell that from the run's own saturation. |
 | Seed 9102, with two overloads and full disks | **858 `no-service`.** By the kernel's counts it mostly had under one of its four cores, with 10 to 28 threads waiting. |
 | Seed 9101 | Stopped after seven minutes, as it had about one core. |
+| Seed 950 at da8a36c1, on four cores | **41,113 `no-service`.** Most followed [a `node forget` that failed](bugs/forget-passes-over-busy-nodes.md), which also left the read-back inconclusive. The 3,967 before it began at 789 s, with the cores under 2% idle from the fourth minute. |
+| Seed 950 at 1021ce2e | Stopped after 210 s, to free the cores. Clean until then. |
+| Seed 4701 at d71674ad, five kinds of fault in 170 s | Clean, with 69,540 owed calls. |
 
 That one call was refused at once, 2 s after an overload, though its line was gone a second later. A model does the same if an answer is still late now and then, so that the gate is not calm.
 So no write is now refused early while the gate is widening. In the model, up to 20 of 200 failed before, and none does now. No fault run has followed that change.

@@ -10,13 +10,19 @@ It also waited for rivals that were sure to turn it back, and held up the queue 
 **Fix.** A key that is still contended in a sequel goes to its sender. The leader ranks writes as it first turns them back. Of two that have come again, the later was wanted after the earlier began, so it wins with no wait.
 A write that comes again also follows all that were in flight when it was turned back, and waits only for a rival whose value it can take. No message changes.
 
-| build, one run each | failed | slowest, s |
+| build | failed | slowest, s |
 |---|---|---|
 | Two waves, and following those in flight (three runs) | 3 of 73, 1 of 75, 4 of 71 | 3.5 |
 | Also ranks (two runs) | 0 of 113, 2 of 128 | 3.5 |
 | Also no wait in vain | 0 of 205 | 2.2 |
+| **Kept:** a key leaves the waves only once contended twice (two runs) | **1 of 125,** 0 of 309 | 3.5 |
+| Or once, in a sequel, while entries are in flight | 0 of 220 | 3.1 |
 
 We had guessed that the waves were most of it. Cutting them alone raised the median from 1.3 s to 2.
+
+The third build also sent a new gatherer's senders to the ranges, which `TestANewGathererHasTimeToConnect` caught.
+
+**Still open.** In the slow writes that we traced, the sender was turned back only once, but began after 1.5 to 2.4 s of waves.
 
 **Cost.** A leader remembers up to 1,024 writes. Contended keys take more calls, and fewer commits.
 
