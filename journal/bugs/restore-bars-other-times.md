@@ -9,6 +9,7 @@
 **Fix,** from version 5. The record keeps the times too. A survey reads only those, and bars only those. It still has every meter yield, and ends no dispute unless it has read all times.
 
 **Left.** At the restored times, the empty feeder's keys of those meters are barred until the survey has passed them. Before `upgrade finish` so are all times. `TestKnownBugTheSurveyOfARestoreBarsTimesThatHaveNoCopy` shows it.
-Barring only the scans that meet a point there would do, and has not been tried. Commands wait for a survey by the very listing with which a query of several feeders begins, so that needs a new field.
+[A trial](../../experiments/turns/pass-a-survey.patch) bars only the scans that meet a point there. It needs a new field, since commands wait for a survey by the very listing with which a query of several feeders begins.
+It passed the 400 simulator tests that ran. It is not merged, since it opens a barrier against wrong answers, and has met neither the planted bugs nor a tester.
 
 **Test.** `TestTheSurveyOfARestoreBarsOnlyItsTimes`.
