@@ -14,7 +14,7 @@ A model that read the changes from abbebab to a8378ce3 listed checks that had be
 | Storms had no log reserves. | `sim --reserves`, and 30 such seeds, in which five reserves must be taken | Passed |
 | Retention and plain deletes were a third rarer, and half of the seeds lacked fast timers. | `TestPlainErasingSeeds` has the old mix, for 30 seeds. | Passed |
 | `sim --ids` owed no service in a lull. | It does. | 99 of 100 seeds; see the next row |
-| The simulator's queries did not watch for moving readings. | They do. Where readings really move, a check of service that is refused for that reads again unwatched. | Seed 45 of `--ids` showed the need for that. |
+| The simulator's queries did not watch for moving readings. | They do. In runs whose meters can change feeder, a check of service that is refused for that reads again unwatched, so a false refusal passes there. | Seed 45 of `--ids` showed the need for that. |
 | The stories of full heads paused the balancer. | An unpaused twin bounds every node's heads throughout. | Passed |
 | A story of a full disk had gained a wait. | A twin requires service with the old timing. | Passed its eight seeds |
 | A story of salvage accepted a loss of the directory. | It fails if a whole copy was left. | Passed |
@@ -40,7 +40,7 @@ Four stories still hold moves for balance, or wait out splits, since they arrang
 | `skip-directory` | **One `no-service`**, as in `doctor`. **One `needless-mark`**, just after a blackout: an even meter's first bucket had the right figure, and was estimated. Not traced. |
 | `udp-lossy` | **One `needless-mark`:** a total that took 7.5 s had the right figure, with all 47 meters estimated where at most 21 may be. Not traced. |
 
-Not run: `udp-closed`, `udp-one-way`, `heavy`, and the seven large scale scripts. In these runs 48 to 70% of the rows of totals had one right answer; the checker now requires a quarter.
+Not run: `udp-closed`, `udp-one-way`, `heavy`, and the seven large scale scripts. In these runs 48 to 82% of the rows of totals had one right answer; the checker now requires a quarter.
 
 ## Others' changes to tests
 
@@ -56,3 +56,10 @@ The same model read every change that took lines from a test between da8a36c1 an
 | `kill-all-forget-one`, `TestNodeThatMissedAMoveIsToldTheStepThatWorks` | They now say that the disks are current, as the product requires. Their checks are the same. |
 | `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing`, `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection` | The same outcome is required, and now called a known bug. |
 | `TestALeaderOfVersion4HidesNoCorrection`, which is new | Its case of the finish now waits for that order, and changes leader. **Its last read may now be repeated** in all four cases. The value is judged as before. |
+
+## An outside reading
+
+A model that wrote none of the restored checks read them. One thing is looser: a storm's query that ends in `ErrMoved` is no longer checked for completeness.
+
+It also decoded the records of `skip-directory` and `udp-lossy`. Both marks were made while the declarations could not be read, or just after, when the manual has every figure estimated.
+So `needless-mark` is probably wrong: it should excuse a wholly marked answer whose asker could not reach the settings. `modelcheck` should require the marked rows of 0. Neither is adapted yet.
