@@ -12,6 +12,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -337,6 +338,36 @@ func TestWhileDeclarationsCannotBeReadFiguresComeAsEstimated(t *testing.T) {
 	if day := daysIncrease(ctx, t, f.client(t, client.Config{Patience: time.Minute})); day.Estimated != 2 {
 		t.Errorf("for a new client, it is %+v", day)
 	}
+}
+
+// The settings' range is back before the figure's first point is read.
+func TestKnownBugAFigureThatOutlastsAnOutageIsEstimated(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 5)
+	f.Split(keys.EmptyFeeder.Start)
+	f.loadDay("2", 500, 505, 510)
+	var back, returning atomic.Bool
+	f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
+		if !readsSettings(call) && returning.Load() {
+			back.Store(true)
+		}
+		if readsSettings(call) && !back.Load() {
+			return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
+		}
+		return f.honest(call)
+	})
+	daysIncrease(t.Context(), t, c)
+	returning.Store(true)
+	defer time.AfterFunc(2*time.Second, func() { back.Store(true) }).Stop()
+	day := daysIncrease(t.Context(), t, c)
+	if day.Sum != 10 {
+		t.Fatalf("got %+v", day)
+	}
+	var symptom error
+	if day.Estimated != 0 {
+		symptom = fmt.Errorf("got %+v", day)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 // It rises on its own feeder, and reads lower only while it is on another, as a second register there would.
