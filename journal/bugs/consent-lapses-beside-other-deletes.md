@@ -21,7 +21,7 @@ What voids a ticket is unchanged, so a late delete still takes no later write.
 **Cost.** A write, a split or a hand-over waits up to 1.25 s. A leader that fails between two ranges' parts still leaves a delete unfinished.
 
 **Still open.** At 20 deletes a second, through nine faults in five minutes, nine HTTP deletes and three writes failed that were owed service. Their causes were not traced one by one.
-A new leader voids all tickets, and counts a write's second anew.
+A new leader voids all tickets, and counts a write's second anew. `TestKnownBugAFailedLeaderEndsAConsent` shows the first.
 
 **A repeated question** got the standing ticket, though a write that had waited its second was about to void that. The leader could not tell it from an answer, which needs that very ticket.
 From version 5 a question says so, and waits for such a write. `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` was seen to fail without that. It used to ask that one ticket stand for 3 s, which two other tests forbid. The run above was not repeated.

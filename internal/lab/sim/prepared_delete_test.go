@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -256,4 +257,16 @@ func TestAFreshConsentStandsAmongManyDeletesOfBusyKeys(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A new leader voids all tickets, and a gateway may renew none.
+func TestKnownBugAFailedLeaderEndsAConsent(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.holdDice(true)
+		r, c, request := w.quietRange(), w.newClient(), deleteOfNothing(allPoints.Spans...)
+		asked := c.router.GetTickets(c, request, queryPatience)
+		w.complain(w.finish(c, asked))
+		r.leader.stop(true)
+		return w.finish(c, c.router.UseTickets(c, request, asked.Tickets(), queryPatience))
+	}))
 }

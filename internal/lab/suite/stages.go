@@ -52,7 +52,11 @@ func (s stage) deal(names []string) [][]string {
 	if !s.shared {
 		return [][]string{names}
 	}
-	shares := make([][]string, max(1, min(len(names)/leastShare, mostShares, s.atOnce())))
+	count := min(len(names)/leastShare, s.atOnce())
+	if !s.race { // whose few packages would leave most cores idle
+		count = min(count, mostShares)
+	}
+	shares := make([][]string, max(1, count))
 	for i, name := range names {
 		shares[i%len(shares)] = append(shares[i%len(shares)], name)
 	}
