@@ -8,7 +8,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -157,13 +156,12 @@ func TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
 	}
 }
 
-func TestKnownBugAListingMissesAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
+func TestAListingFindsAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
 	t.Parallel()
 	list, err := handingOn(t).client.Exchanges(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "3", Last: "8"}}})
-	if must(t, err); len(list) == 0 {
-		err = fmt.Errorf("the listing has %d exchanges", len(list))
+	if must(t, err); len(list) != 1 {
+		t.Errorf("the listing has %v", list)
 	}
-	knownbug.MayShow(t, err)
 }
 
 // A delete copies the exchange to the readings' feeder, and then removes it. That comes just before the first read of the old feeder.

@@ -1,9 +1,12 @@
 package tests
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/client"
 )
@@ -85,4 +88,40 @@ func TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt(t *testing.T) {
 	check(t, c.nodes[0].post(strings.ReplaceAll(strings.Join(earlier, ""), "=14", "=7")).is(http.StatusNoContent))
 	check(t, c.say("delete --feeder 14 --to 2026-01-01T13:00:00Z --yes").is(0))
 	c.wantIncrease(24, 0)
+}
+
+// Feeder 8 has the exchange, and the readings of some hours around it. Those of 12:00 and 13:00 are deleted.
+func TestADeleteOfSomeTimesGoesByTheReadingsThatItLeaves(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.say("declare ids unique").is(0))
+	for hours, heirs := range map[[2]int][]string{{12, 14}: {"7", "9"}, {11, 14}: {"9"}, {12, 16}: {"7"}, {10, 16}: nil} {
+		lines := strings.SplitAfter(hourlyLines("2", func(h int64) int64 { return 5000 + h + h/13*8 }), "\n")
+		for feeder, some := range map[string][]string{"=7": lines[:hours[0]], "=8": slices.Concat(lines[:1], lines[hours[0]:hours[1]], lines[24:]), "=9": lines[hours[1]:]} {
+			check(t, c.nodes[0].post(strings.ReplaceAll(strings.Join(some, ""), "=14", feeder)).is(http.StatusNoContent))
+		}
+		check(t, c.say("declare exchange --feeder 8 --meter 2 --channel e.kwh --time 2026-01-01T12:30:00Z --final 5012.5 --initial 5020.5").is(0))
+		check(t, c.say("delete --feeder 8 --from 2026-01-01T12:00:00Z --to 2026-01-01T13:30:00Z --yes").is(0))
+		var want string
+		for _, feeder := range heirs {
+			want += feeder + strings.TrimPrefix(theExchange, "14")
+		}
+		c.wantExchanges(want)
+		check(t, c.say("delete --meter 2 --yes").is(0))
+	}
+}
+
+func TestAWithdrawalBesideADeleteLeavesNoCopy(t *testing.T) {
+	c := startRefiled(t, "unique", "7")
+	e := []client.Exchange{{Feeder: "7", Meter: "2", Channel: "e.kwh", Time: time.Unix(epoch+45000, 0), Final: 5012.5, Initial: 5020.5}}
+	for try := range 20 {
+		check(t, c.db.DeclareExchanges(t.Context(), e))
+		deleted := make(chan error, 1)
+		go func() {
+			deleted <- c.db.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("7")}})
+		}()
+		time.Sleep(time.Duration(try*try) * 50 * time.Microsecond)
+		check(t, errors.Join(c.db.WithdrawExchanges(t.Context(), e), <-deleted))
+		left, err := c.db.Exchanges(t.Context(), client.Query{All: true})
+		check(t, expect(err == nil && len(left) == 0, "try %d leaves %v: %v", try, left, err))
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 // DeclareExchanges stores exchanges beside their meters' readings, and needs the admin right. Each replaces any at the same time, also on joined feeders.
@@ -31,7 +32,7 @@ func (c *Client) WithdrawExchanges(ctx context.Context, exchanges []declared.Exc
 }
 
 func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchange, withdraw bool) error {
-	placed, err := c.exchangesToStore(ctx, exchanges, withdraw)
+	placed, heirs, err := c.exchangesToStore(ctx, exchanges, withdraw)
 	if err != nil {
 		return unfinished{route.ErrRefused, "no exchange was changed", err}
 	}
@@ -39,39 +40,50 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	for _, e := range placed {
 		e.Points(points.Add)
 	}
-	return c.remote.Write(ctx, &points)
+	if err := c.remote.Write(ctx, &points); err != nil || len(heirs) == 0 {
+		return err
+	}
+	// A delete may have read them just before. This removes any copy that it has handed on since, and voids one that is on its way.
+	if err := c.tellRanges(ctx, protocol.EraseRequest{Note: "any copies of withdrawn exchanges", Spans: heirs, From: keys.MinTime, To: keys.MaxTime}).Err(); err != nil {
+		return unfinished{route.ErrUnknown, "the withdrawal is unfinished, and safe to repeat", err}
+	}
+	return nil
 }
 
-// exchangesToStore checks them, and returns each for its own feeders and for the joined ones that have a copy. A withdrawal goes only where one is stored.
-func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (all []declared.Exchange, err error) {
+// exchangesToStore checks them, and returns each for its own feeders and for the joined ones that have a copy.
+// A withdrawal goes only where one is stored. Its heirs are its keys on the other joined feeders.
+func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (all []declared.Exchange, heirs keys.Spans, err error) {
 	if len(exchanges) > query.MaxExchanges {
-		return nil, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
+		return nil, nil, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
 	}
 	for i, e := range exchanges {
 		if err := e.Check(); err != nil {
-			return nil, route.Invalid(fmt.Errorf("exchange %d: %w", i+1, err))
+			return nil, nil, route.Invalid(fmt.Errorf("exchange %d: %w", i+1, err))
 		}
 	}
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var unplaced []declared.Exchange
 	for some := range slices.Chunk(exchanges, query.MetersPerLook) {
 		placed, err := c.placeExchanges(ctx, some, facts)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		holders, err := c.holdersOf(ctx, placed, facts.IDs, withdraw)
+		holders, vacant, err := c.holdersOf(ctx, placed, facts.IDs, withdraw)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if withdraw {
+			heirs = append(heirs, vacant...)
 		}
 		for i, e := range placed {
 			switch {
 			case !withdraw && !slices.Contains(holders[i], e.Feeder):
 				all = append(all, e)
 			case withdraw && len(holders[i]) == 0:
-				return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", e.Meter, e.Channel, keys.TimeText(e.Time.UnixNano())))
+				return nil, nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", e.Meter, e.Channel, keys.TimeText(e.Time.UnixNano())))
 			case withdraw:
 				e = e.Withdrawn()
 			}
@@ -85,11 +97,11 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 			}
 		}
 	}
-	return append(unplaced, all...), nil
+	return append(unplaced, all...), heirs, nil
 }
 
-// holdersOf returns, for each exchange, those of its own and joined feeders that store one of its channel and time.
-func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs, withdraw bool) (holders [][]string, err error) {
+// holdersOf returns, for each exchange, those of its own and joined feeders that store one of its channel and time. vacant are its keys on the others.
+func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs, withdraw bool) (holders [][]string, vacant keys.Spans, err error) {
 	var entries map[string][]string
 	if ids != declared.IDsPerFeeder {
 		meters := make([]string, len(placed))
@@ -97,7 +109,7 @@ func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids 
 			meters[i] = e.Meter
 		}
 		if entries, err = c.remote.LookUp(ctx).FeedersOfMeters(meters); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	var sought []keys.Series
@@ -117,11 +129,14 @@ func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids 
 	for i, e := range placed {
 		holders[i] = slices.DeleteFunc(holders[i], func(feeder string) bool {
 			other, has := byKey[keys.Key{Series: keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), Time: e.Time.UnixNano()}]
+			if !has {
+				vacant = append(vacant, e.SpanOn(feeder))
+			}
 			mayBeANamesakes := ids == declared.IDsUndeclared && feeder == "" && e.Feeder != "" && len(entries[e.Meter]) > 2
 			return !has || mayBeANamesakes && !withdraw && (other.Final != e.Final || other.Initial != e.Initial)
 		})
 	}
-	return holders, err
+	return holders, vacant, err
 }
 
 // placeExchanges gives a feeder to those that have none.
@@ -195,16 +210,14 @@ func (c *Client) Exchanges(ctx context.Context, of plan.Select) ([]declared.Exch
 
 // EachExchange is Exchanges, one at a time.
 func (c *Client) EachExchange(ctx context.Context, of plan.Select, take func(declared.Exchange) error) error {
-	rows := query.ReadExchanges(ctx, c.remote, query.Request(&of))
-	defer rows.Close()
-	for rows.Next() {
-		for _, each := range asDeclared(digest.AppendExchanges(nil, rows.Digested().Series, rows.Digested().Rows)) {
+	return query.EachExchange(ctx, c.remote, query.Request(&of), func(some []digest.Exchange) error {
+		for _, each := range asDeclared(some) {
 			if err := take(each); err != nil {
 				return err
 			}
 		}
-	}
-	return rows.Err()
+		return nil
+	})
 }
 
 // asDeclared leaves out those that are withdrawn.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,40 +17,118 @@ const MaxExchanges = 1_000_000
 
 var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
 
-// ReadExchanges starts the read of Exchanges.
-func ReadExchanges(ctx context.Context, host Host, of route.Request) *Reader {
-	return Read(ctx, host, settle.ExchangesOf(of))
-}
+// heldExchanges are held back by a listing, so that it can still take in those that are handed on.
+const heldExchanges = 1 << 16
 
-// Exchanges returns those that are stored for a request's series and times.
-func Exchanges(ctx context.Context, host Host, of route.Request) (stored []digest.Exchange, err error) {
-	rows := ReadExchanges(ctx, host, of)
-	defer rows.Close()
-	if stored = appendExchanges(nil, rows, digest.SeriesSet{All: true}); len(stored) > MaxExchanges {
-		return nil, errManyExchanges
+var errHandedOn = fmt.Errorf("%w (a delete may have handed an exchange on)", errRefiled)
+
+// EachExchange gives those that are stored for a request's series and times, some at a time. A long list fails if one may have been handed on meanwhile.
+func EachExchange(ctx context.Context, host Host, of route.Request, take func([]digest.Exchange) error) error {
+	r := exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}, overflow: take}
+	if err := r.read(); err != nil {
+		return err
 	}
-	return stored, rows.Err()
+	return outcomeOf(take(r.list), r.gaps)
 }
 
-// ExchangesOfMeters is Exchanges for some meters, each on one feeder.
-func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) (stored []digest.Exchange, err error) {
+// Exchanges returns them all at once.
+func Exchanges(ctx context.Context, host Host, of route.Request) ([]digest.Exchange, error) {
+	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}}).all()
+}
+
+// ExchangesOfMeters is Exchanges for some meters, each on one feeder. It may add those of their other feeders.
+func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) ([]digest.Exchange, error) {
 	among := setOfMeters(meters)
-	rows := Read(ctx, host, settle.ExchangesOf(route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}))
-	defer rows.Close()
-	if stored = appendExchanges(nil, rows, among); len(stored) > MaxExchanges {
-		return nil, errManyExchanges
-	}
-	return stored, rows.Err()
+	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}, among: among}).all()
 }
 
-// appendExchanges stops once the list is too long.
-func appendExchanges(list []digest.Exchange, rows *Reader, among digest.SeriesSet) []digest.Exchange {
-	for len(list) <= MaxExchanges && rows.Next() {
-		if d := rows.Digested(); among.Has(keyOfMeter(d.Series)) {
-			list = digest.AppendExchanges(list, d.Series, d.Rows)
+// exchangeRead finds every exchange, though a delete may hand it on from a feeder that has yet to be read to one that has been.
+// The empty feeder is read first. The meters that any other may have handed on are read again by meter, which follows them.
+type exchangeRead struct {
+	run *run
+	of  route.Request
+	// feeders are whole ones, to which exchanges are followed, or none for all.
+	feeders keys.Spans
+	among   digest.SeriesSet
+	// overflow, if set, takes the list whenever it has grown long.
+	overflow   func([]digest.Exchange) error
+	overflowed bool
+
+	list []digest.Exchange
+	gaps []route.Gap
+}
+
+func (r *exchangeRead) all() ([]digest.Exchange, error) {
+	err := r.read()
+	if len(r.list) > MaxExchanges {
+		return nil, errManyExchanges
+	}
+	return r.list, outcomeOf(err, r.gaps)
+}
+
+// read stops once the list is over MaxExchanges.
+func (r *exchangeRead) read() (err error) {
+	request := settle.ExchangesOf(r.of)
+	var noted *filing
+	if _, one := keys.OneFeeder(keys.Spans(request.Spans).Hull()); !one && len(request.Meters) == 0 && request.From < request.To {
+		if noted, err = r.run.noteFiling(&request, request.Spans); err != nil {
+			return err
+		}
+		noted.feeders = slices.Clone(r.feeders).Disjoint()
+	}
+	rows := r.run.read(request)
+	if err := r.take(rows); err != nil || noted == nil || !rows.SharesIDs() || len(r.list) > MaxExchanges {
+		return err
+	}
+	noted.leaveOut(spansOf(r.gaps))
+	meters, down, err := noted.suspects()
+	if r.addGaps(down); err != nil || len(meters) == 0 {
+		return err
+	}
+	return r.readAgain(meters)
+}
+
+func (r *exchangeRead) take(rows *Reader) error {
+	defer rows.Close()
+	for len(r.list) <= MaxExchanges && rows.Next() {
+		if d := rows.Digested(); r.among.Has(keyOfMeter(d.Series)) {
+			r.list = digest.AppendExchanges(r.list, d.Series, d.Rows)
+		}
+		// The last may still lack its second point.
+		if last := len(r.list) - 1; r.overflow != nil && last >= heldExchanges {
+			if err := r.overflow(r.list[:last]); err != nil {
+				return err
+			}
+			r.list, r.overflowed = slices.Delete(r.list, 0, last), true
 		}
 	}
-	return list
+	r.addGaps(rows.Gaps())
+	return rows.Query.Err()
+}
+
+func (r *exchangeRead) addGaps(gaps []route.Gap) {
+	for _, gap := range gaps {
+		r.gaps = route.AddGap(r.gaps, gap, true)
+	}
+}
+
+// readAgain replaces what the list has of some ascending meters.
+func (r *exchangeRead) readAgain(meters []string) error {
+	again, request := exchangeRead{among: digest.SeriesSet{All: true}}, settle.ExchangesOf(r.of)
+	request.Meters, request.Spans = meters, r.feeders
+	if err := again.take(r.run.read(request)); err != nil {
+		return err
+	}
+	if r.addGaps(again.gaps); r.overflowed && len(again.list) > 0 {
+		return errHandedOn
+	}
+	r.list = append(slices.DeleteFunc(r.list, func(e digest.Exchange) bool {
+		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+		_, replaced := slices.BinarySearch(meters, name.Meter)
+		return replaced
+	}), again.list...)
+	slices.SortStableFunc(r.list, func(a, b digest.Exchange) int { return cmp.Compare(a.Series, b.Series) })
+	return nil
 }
 
 func keyOfMeter(series keys.Series) string {

@@ -130,17 +130,41 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 // confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm() (down []route.Gap, err error) {
 	removed, down, err := f.advance()
-	// Any other keys are of a feeder that a meter has come to since.
-	_, others := f.spans().Divide([]keys.Span{allPoints})
-	arrived := slices.Clone(f.written)
-	for _, span := range others {
-		arrived = append(arrived, keys.All(span))
-	}
 	if err == nil {
-		err = f.findRefiled(removed, arrived)
+		err = f.findRefiled(removed, f.arrived())
 	}
 	if err == nil && f.heedsCopies {
 		err = f.findCopied()
 	}
 	return down, err
+}
+
+// arrived covers what has been written. Any keys with no mark are of a feeder that a meter has come to since.
+func (f *filing) arrived() []keys.Selection {
+	_, others := f.spans().Divide([]keys.Span{allPoints})
+	arrived := slices.Clone(f.written)
+	for _, span := range others {
+		arrived = append(arrived, keys.All(span))
+	}
+	return arrived
+}
+
+// suspects is confirm for a reader that can read some meters again. It returns those, in ascending order.
+func (f *filing) suspects() (meters []string, down []route.Gap, err error) {
+	removed, down, err := f.advance()
+	if err != nil {
+		return nil, nil, err
+	}
+	found, known := f.counterparts(removed, f.arrived())
+	if !known && !f.partial {
+		return nil, nil, errUnchecked
+	} else if !known {
+		return nil, append(down, route.Gap{Span: directory, Reason: errUnchecked.Error()}), nil
+	}
+	for pair := range found {
+		name, _ := keys.ParseSeries(pair) // it was made by Series.Key
+		meters = append(meters, name.Meter)
+	}
+	slices.Sort(meters)
+	return slices.Compact(meters), down, nil
 }

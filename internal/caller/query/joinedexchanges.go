@@ -20,8 +20,8 @@ type exchangeSearch struct {
 	unsought []keys.Series
 	// joined covers, by feeder, the meters that were sought and have joined feeders.
 	joined map[string]keys.Span
-	// twice is what the extra read has found.
-	twice []digest.Exchange
+	// deletions hears of any that may have handed one on during those reads.
+	deletions *route.DeletionWatch
 }
 
 // looksOutside reports whether the increase leaves out feeders that may be joined to its own.
@@ -70,48 +70,42 @@ func (s *exchangeSearch) seekOutside() error {
 	among := setOfMeters(outside)
 	request := route.Request{Spans: route.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
 	request.From, request.To = s.increase.Digest.Margins()
-	rows := s.run.read(settle.ExchangesOf(request))
-	s.stored = appendExchanges(s.stored, rows, among)
-	return s.endRead(rows)
+	request = settle.ExchangesOf(request)
+	request.Deletions = s.deletions
+	read := exchangeRead{among: among, list: s.stored}
+	err = read.take(s.run.read(request))
+	s.stored = read.list
+	s.leaveOut(read.gaps)
+	return err
 }
 
-// A delete may hand an exchange on from a feeder that has yet to be read to one that has been. So some are read twice.
-
-// begin spares an increase of all a whole second pass, where named feeders are not joined.
-func (s *exchangeSearch) begin() error {
-	if !s.increase.Digest.JoinsFeeders() || !readsAll(s.increase) || s.increase.Digest.HasUniqueIDs() {
+// seekAgain adds those that a delete has handed on from a feeder that had yet to be read to one that had been.
+func (s *exchangeSearch) seekAgain() error {
+	r := s.increase
+	again := exchangeRead{run: s.run, of: route.Request{Channels: r.Channels, Partial: r.Partial}, among: digest.SeriesSet{All: true}}
+	switch again.of.From, again.of.To = r.Digest.Margins(); {
+	case !s.looksOutside():
+		again.of.Meters, again.of.Spans, again.feeders = r.Meters, r.Spans, r.Spans
+	case len(s.joined) == 0:
 		return nil
+	default:
+		again.of.Spans = keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint()
 	}
-	return s.readTwice(route.Request{Spans: []keys.Span{keys.EmptyFeeder}})
-}
-
-func (s *exchangeSearch) seekAgain() (err error) {
-	if r := s.increase; len(s.joined) > 0 {
-		err = s.readTwice(route.Request{Spans: keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint()})
-	} else if !s.looksOutside() && (!readsAll(r) || r.Digest.HasUniqueIDs()) {
-		err = s.readTwice(route.Request{Meters: r.Meters, Spans: r.Spans})
-	}
+	err := again.read()
+	s.leaveOut(again.gaps)
 	known := make(map[keys.Key]bool, len(s.stored))
 	for _, e := range s.stored {
 		known[keys.Key{Series: e.Series, Time: e.Time}] = true
 	}
-	s.stored = append(s.stored, slices.DeleteFunc(s.twice, func(e digest.Exchange) bool { return known[keys.Key{Series: e.Series, Time: e.Time}] })...)
+	s.stored = append(s.stored, slices.DeleteFunc(again.list, func(e digest.Exchange) bool { return known[keys.Key{Series: e.Series, Time: e.Time}] })...)
 	return err
-}
-
-func (s *exchangeSearch) readTwice(request route.Request) error {
-	request.Channels, request.Partial = s.increase.Channels, s.increase.Partial
-	request.From, request.To = s.increase.Digest.Margins()
-	rows := s.run.read(settle.ExchangesOf(request))
-	s.twice = appendExchanges(nil, rows, digest.SeriesSet{All: true})
-	return s.endRead(rows)
 }
 
 // finish gives the increase its exchanges.
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekOutside()
-	if err == nil && spec.JoinsFeeders() {
+	if err == nil && spec.JoinsFeeders() && s.deletions.Heard() {
 		err = s.seekAgain()
 	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {

@@ -125,16 +125,14 @@ func (s *outageSearch) scout() error {
 	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
-	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}}
-	if err := exchanges.begin(); err != nil {
-		return err
-	}
+	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}, deletions: s.run.host.Router().WatchDeletions()}
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}
 	from, to := spec.Margins()
 	rows := s.run.read(route.Request{
 		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
+		Deletions: exchanges.deletions,
 	})
 	defer rows.Close()
 	var batch []openSeries
@@ -409,10 +407,14 @@ func (s *outageSearch) endRead(rows *Reader) error {
 	if !s.increase.Partial || rows.Query.Err() != nil {
 		return err
 	}
-	for _, gap := range rows.Gaps() {
+	s.leaveOut(rows.Gaps())
+	return nil
+}
+
+func (s *outageSearch) leaveOut(gaps []route.Gap) {
+	for _, gap := range gaps {
 		if !gap.Lost {
 			s.increase.Far.Gaps = route.AddGap(s.increase.Far.Gaps, gap, true)
 		}
 	}
-	return nil
 }

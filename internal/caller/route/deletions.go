@@ -50,3 +50,24 @@ func (d *deletions) hear(in cluster.RangeID, era protocol.Era, earlier uint64) (
 	}
 	return 0
 }
+
+// DeletionWatch tells whether a range can have had a deletion between its own start and some reads of that range, which run one at a time. It makes no call.
+type DeletionWatch struct {
+	known *deletions
+	began uint64
+	heard bool
+}
+
+// WatchDeletions starts one.
+func (r *Router) WatchDeletions() *DeletionWatch {
+	return &DeletionWatch{known: &r.deletions, began: r.deletions.moment.Load()}
+}
+
+// Heard reports whether a frame has named one that the client did not know of at the start.
+func (w *DeletionWatch) Heard() bool { return w.heard }
+
+func (w *DeletionWatch) hear(f *frame) {
+	if w != nil && w.known.hear(f.in, f.at.Era, w.began) < f.at.Era.Deletion {
+		w.heard = true
+	}
+}

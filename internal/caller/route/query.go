@@ -60,6 +60,8 @@ type Request struct {
 	BothValues bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
 	Unwatched bool
+	// Deletions, if set, is shown every frame.
+	Deletions *DeletionWatch
 	// Mended has a watched summary bear that too, at the price of reading the empty feeder as points.
 	Mended bool
 	// Looked, if set, is the ended Look of the same request. The answer is then watched from that on.
@@ -130,8 +132,9 @@ type Query struct {
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
 	// watch is set if a reading could move between the keys that it reads. rereads says that one has, within a meter.
-	watch   *watch
-	rereads bool
+	watch     *watch
+	rereads   bool
+	deletions *DeletionWatch
 	// given, if set, may spare the watch its second look.
 	given *given
 	// mender, if set, reads through all.
@@ -162,7 +165,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
-		exchanges: request.Exchanges, bothValues: request.BothValues,
+		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions,
 		digest:   request.Digest,
 		stepped:  request.Stepped,
 		done:     request.From >= request.To,

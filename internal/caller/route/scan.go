@@ -105,8 +105,8 @@ func (s *scan) step() {
 
 func (s *scan) begun() []*leg {
 	legs := s.legs[:min(len(s.legs), legsAhead+s.wider)]
-	// The empty feeder goes first, since a reading leaves it only once it is on another.
-	if watched, _ := s.query.Watched(); watched || s.query.view == protocol.Listed {
+	// The empty feeder goes first, since a reading or an exchange leaves it only once it is on another.
+	if watched, _ := s.query.Watched(); watched || s.query.view == protocol.Listed || digest.KindOf(s.digest) == digest.ExchangePoints {
 		if named := slices.IndexFunc(legs, func(l *leg) bool { return keys.NamedFeeders.Contains(l.start) }); named > 0 {
 			return legs[:named]
 		}
@@ -169,7 +169,7 @@ func (s *scan) next() progress {
 
 func (s *scan) open(f *frame) {
 	s.query.opened = s.query.opened.Hull(f.selection.Span)
-	if s.opened != nil {
+	if s.query.deletions.hear(f); s.opened != nil {
 		s.opened(f)
 	}
 	if s.reading = true; s.digest != nil {

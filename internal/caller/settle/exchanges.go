@@ -58,14 +58,31 @@ type Parting struct {
 type event struct {
 	Reading
 	copies []StoredExchange
-	// sides has each known feeder of the meter.
-	sides map[string]sides
+	// sides has each known feeder of the meter. spared is the same outside the deleted times.
+	sides, spared byFeeder
 }
 
 // sides are the times of the readings next to an exchange.
 type sides struct{ before, after int64 }
 
 var noSides = sides{keys.MinTime, keys.MaxTime}
+
+type byFeeder map[string]sides
+
+// add takes a feeder's ascending times, but for those in a gap.
+func (b byFeeder) add(feeder string, times []int64, gap turns.Times) {
+	s, known := b[feeder]
+	if !known {
+		s = noSides
+	}
+	if at, _ := slices.BinarySearch(times, gap.From); at > 0 {
+		s.before = max(s.before, times[at-1])
+	}
+	if at, _ := slices.BinarySearch(times, gap.To); at < len(times) {
+		s.after = min(s.after, times[at])
+	}
+	b[feeder] = s
+}
 
 func (s sides) both() bool { return s.before != noSides.before && s.after != noSides.after }
 
@@ -105,7 +122,7 @@ func (p *Parting) eventOf(r Reading) *event {
 	if p.events == nil {
 		p.events = map[keys.Series][]*event{}
 	}
-	e := &event{Reading: r, sides: map[string]sides{}}
+	e := &event{Reading: r, sides: byFeeder{}, spared: byFeeder{}}
 	p.events[register] = append(p.events[register], e)
 	return e
 }
@@ -120,17 +137,9 @@ func (e *event) copyOn(feeder string) *StoredExchange {
 // AddReadings takes ascending times of a series, once all exchanges have been added.
 func (p *Parting) AddReadings(name keys.Series, times []int64) {
 	for _, e := range p.events[keys.Series{Meter: name.Meter, Channel: name.Channel}] {
-		s, known := e.sides[name.Feeder]
-		if !known {
-			s = noSides
+		if e.sides.add(name.Feeder, times, turns.Times{From: e.Time, To: e.Time + 1}); p.deleted != nil {
+			e.spared.add(name.Feeder, times, *p.deleted)
 		}
-		if at, _ := slices.BinarySearch(times, e.Time); at > 0 {
-			s.before = max(s.before, times[at-1])
-		}
-		if at, _ := slices.BinarySearch(times, e.Time+1); at < len(times) {
-			s.after = min(s.after, times[at])
-		}
-		e.sides[name.Feeder] = s
 	}
 }
 
@@ -152,8 +161,8 @@ func (p *Parting) heirs(e *event, feeders []string) []string {
 	for feeder, s := range e.sides {
 		if now = now.nearest(s); !p.isGone(e, feeder) {
 			left = left.nearest(s)
-		} else if p.deleted != nil {
-			left = left.nearest(sides{min(s.before, p.deleted.From), max(s.after, p.deleted.To)})
+		} else if spared, some := e.spared[feeder]; some {
+			left = left.nearest(spared)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(feeders), func(feeder string) bool {

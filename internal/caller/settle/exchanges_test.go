@@ -1,13 +1,11 @@
 package settle
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/internal/cluster/turns"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -37,15 +35,13 @@ func TestAnExchangeGoesToTheFeedersOfTheReadingsNextToIt(t *testing.T) {
 	}
 }
 
-func TestKnownBugADeletesBoundsPassForReadings(t *testing.T) {
+func TestADeletesBoundsAreNoReadings(t *testing.T) {
 	p := Parting{Before: declared.IDsUnique, After: declared.IDsUnique, Gone: keys.Spans{keys.Feeders("8", "8")}, deleted: &turns.Times{From: 50, To: 150}}
 	p.AddExchanges(keys.Series{Feeder: "8", Meter: "m", Channel: keys.ExchangeChannel("kwh")}, []int64{100, 101}, []float64{1, 2})
 	for feeder, times := range map[string][]int64{"7": {5}, "8": {90, 110}, "9": {195}} {
 		p.AddReadings(keys.Series{Feeder: feeder, Meter: "m", Channel: "kwh"}, times)
 	}
-	var lost error
-	if len(p.Due()) == 0 {
-		lost = errors.New("the step from feeder 7 to 9 loses its exchange")
+	if due := p.Due(); len(due) != 2 {
+		t.Errorf("the step from feeder 7 to 9 gets %v", due)
 	}
-	knownbug.Shows(t, lost)
 }

@@ -55,7 +55,7 @@ func HandOnBetween(c Cluster, before, after declared.IDs) error {
 	return nil
 }
 
-// ExchangesOf returns the request for the exchanges of another's series and times. It can miss one that is handed on meanwhile, which a second read then finds.
+// ExchangesOf returns the request for the exchanges of another's series and times. Unless it is by meter, it can miss one that a named feeder hands on meanwhile.
 func ExchangesOf(of route.Request) route.Request {
 	return route.Request{
 		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
@@ -168,7 +168,8 @@ func (p *Parting) agrees(earlier *Parting, check route.Check) bool {
 // findSides looks around each exchange that one of its meter's feeders would lose.
 func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 	// A read gives one last reading of a series. So the first is of all times, and the n-th after it ends at each register's n-th exchange.
-	reads := []keys.Spans{nil}
+	// The last ends where the deleted times begin.
+	reads, spared := []keys.Spans{nil}, keys.Spans{}
 	for register, events := range p.events {
 		for n, e := range events {
 			if len(reads) < n+2 {
@@ -180,10 +181,13 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 			for _, register.Feeder = range feeders[e.Meter] {
 				e.sides[register.Feeder] = noSides
 				reads[0], reads[n+1] = append(reads[0], register.Span()), append(reads[n+1], keys.Span{Start: register.Span().Start, End: e.on(register.Feeder)})
+				if p.deleted != nil && p.deleted.From > keys.MinTime && p.isGone(e, register.Feeder) {
+					spared = append(spared, keys.Span{Start: register.Span().Start, End: keys.Key{Series: register.Key(), Time: p.deleted.From}})
+				}
 			}
 		}
 	}
-	for _, spans := range slices.DeleteFunc(reads, func(spans keys.Spans) bool { return len(spans) == 0 }) {
+	for _, spans := range slices.DeleteFunc(append(reads, spared), func(spans keys.Spans) bool { return len(spans) == 0 }) {
 		request := allTimes(spans.Disjoint()...)
 		request.Digest = &digest.Spec{Kind: digest.Latest}
 		if _, err := l.read(request, func(q *route.Query) bool {
@@ -204,7 +208,7 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 	return nil
 }
 
-// findNext finds the first readings after an exchange, if several feeders have any. Their last ones have stood in for those.
+// findNext finds the first readings after an exchange, and after the deleted times, if several feeders have any. Their last ones have stood in for those.
 func (l *LookUp) findNext(p *Parting, e *event) error {
 	later := slices.DeleteFunc(slices.Sorted(maps.Keys(e.sides)), func(feeder string) bool { return e.sides[feeder].after == noSides.after })
 	if len(later) < 2 {
@@ -212,14 +216,23 @@ func (l *LookUp) findNext(p *Parting, e *event) error {
 	}
 	for _, feeder := range later {
 		name := keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}
-		if _, err := l.read(allTimes(keys.Span{Start: e.on(feeder).Next(), End: name.Span().End}), func(q *route.Query) bool {
-			p.AddReadings(name, q.Columns().Times)
-			return false
-		}); err != nil {
+		err := l.findFirst(p, name, e.Time+1)
+		if err == nil && p.deleted != nil && p.isGone(e, feeder) && e.spared[feeder].after != noSides.after {
+			err = l.findFirst(p, name, p.deleted.To)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *LookUp) findFirst(p *Parting, name keys.Series, from int64) error {
+	_, err := l.read(allTimes(keys.Span{Start: keys.Key{Series: name.Key(), Time: from}, End: name.Span().End}), func(q *route.Query) bool {
+		p.AddReadings(name, q.Columns().Times)
+		return false
+	})
+	return err
 }
 
 // Lenders takes the result of Movers. It returns, for each feeder, the ascending others that store an exchange of its meters of which it has no copy.

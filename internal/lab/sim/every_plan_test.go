@@ -74,7 +74,7 @@ func (r refiling) carryOut(j *joiners, meter int) {
 }
 
 // tellRefiling gives each feeder a range. A story tries every moment by itself, so each refiling has just one seed.
-func tellRefiling(t *testing.T, story func(*joiners, refiling)) {
+func tellRefiling(t *testing.T, refilings map[string]refiling, story func(*joiners, refiling)) {
 	t.Parallel()
 	for i, name := range slices.Sorted(maps.Keys(refilings)) {
 		t.Run(name, func(t *testing.T) {
@@ -175,7 +175,7 @@ func sumOf(figures []float64) (sum float64) {
 }
 
 func TestEveryPlanHasItsReadingsOnceWithAMoveBeforeAnyScan(t *testing.T) {
-	tellRefiling(t, func(j *joiners, r refiling) {
+	tellRefiling(t, refilings, func(j *joiners, r refiling) {
 		a, meter := &analyst{w: j.w, client: j.w.newClient()}, 0
 		for _, name := range slices.Sorted(maps.Keys(everyPlan(keys.Series{}))) {
 			var got, want float64
@@ -222,7 +222,7 @@ func (a *analyst) pullInto(copied map[point]bool, of plan.Select, cursor *string
 }
 
 func TestAWholePullLeavesEachReadingOnceWithAMoveBeforeAnyScan(t *testing.T) {
-	tellRefiling(t, func(j *joiners, r refiling) {
+	tellRefiling(t, refilings, func(j *joiners, r refiling) {
 		a, meter := &analyst{w: j.w, client: j.w.newClient()}, 0
 		for _, c := range []struct{ pulledBefore, writtenAgain, inOrder bool }{{}, {true, false, false}, {true, true, false}, {true, true, true}} {
 			for scans, more := 0, true; more; scans++ {

@@ -35,6 +35,12 @@ func (e Exchange) Points(add func(series []byte, time int64, value float64)) {
 	add(series, e.Time.UnixNano()+1, e.Initial)
 }
 
+// SpanOn returns the keys that those have on a feeder.
+func (e Exchange) SpanOn(feeder string) keys.Span {
+	series := keys.Series{Feeder: feeder, Meter: e.Meter, Channel: keys.ExchangeChannel(e.Channel)}.Key()
+	return keys.Span{Start: keys.Key{Series: series, Time: e.Time.UnixNano()}, End: keys.Key{Series: series, Time: e.Time.UnixNano() + 2}}
+}
+
 // Withdrawn returns what is stored in its place.
 func (e Exchange) Withdrawn() Exchange {
 	e.Final, e.Initial = math.NaN(), math.NaN()
