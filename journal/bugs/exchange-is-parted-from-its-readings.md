@@ -22,9 +22,10 @@ In a cluster the copy is an amendment, so it replaces no later declaration. A re
 
 - If only the deleted feeder had readings on both sides, nobody got a copy. Giving one to every feeder with readings then let a mistaken exchange outlive the delete of its day. Only the readings next to it count now. `TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt`.
 - An increase read its own feeder before the copy, and the old one after the delete. We had thought that too brief to matter, but beside a run of deletes 29% of answers were wrong.
-  An increase now reads the exchanges twice, unless ids are per feeder. One by feeder does so only for moved meters, and one of all only for the empty feeder. A whole second pass took it past its limit of round trips. `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
+  An increase then read the exchanges twice, which was [not enough](exchange-is-missed-while-it-is-handed-on.md). `TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile`.
 
-**Not ordered.** Nothing fences a delete's look at exchanges, so a copy that another delete brings meanwhile goes with it. A listing beside deletes missed an exchange in 11% of tries.
-A withdrawal can miss the new copy. So can an increase, if an exchange is handed on during each of its reads, or in one of all with undeclared ids, to the empty feeder. Those have not been shown.
+A third was that [a delete's bounds passed for readings](deletes-bounds-pass-for-readings.md).
+
+**Still open.** Nothing fences a delete's look at exchanges, so one that is declared or brought there meanwhile goes with it. Two deletes at once can each count on the other's feeder.
 
 **Tests.** `tests/exchanges_test.go`. All were seen to fail without their fixes, but for the one that holds a delete to taking the exchange of its own readings.

@@ -1,11 +1,13 @@
 package settle
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/internal/cluster/turns"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -44,4 +46,22 @@ func TestADeletesBoundsAreNoReadings(t *testing.T) {
 	if due := p.Due(); len(due) != 2 {
 		t.Errorf("the step from feeder 7 to 9 gets %v", due)
 	}
+}
+
+// Feeders 6 and 8 each have the exchange and the readings next to it. Each delete looks before the other erases.
+func TestKnownBugTwoDeletesAtOnceLeaveAnExchangeToEachOther(t *testing.T) {
+	lost := errors.New("the step from feeder 7 to 9 loses its exchange")
+	for _, gone := range []string{"6", "8"} {
+		p := Parting{Before: declared.IDsUnique, After: declared.IDsUnique, Gone: keys.Spans{keys.Feeders(gone, gone)}}
+		for _, feeder := range []string{"6", "8"} {
+			p.AddExchanges(keys.Series{Feeder: feeder, Meter: "m", Channel: keys.ExchangeChannel("kwh")}, []int64{100, 101}, []float64{1, 2})
+		}
+		for feeder, times := range map[string][]int64{"6": {90, 110}, "7": {5}, "8": {90, 110}, "9": {195}} {
+			p.AddReadings(keys.Series{Feeder: feeder, Meter: "m", Channel: "kwh"}, times)
+		}
+		if len(p.Due()) > 0 {
+			lost = nil
+		}
+	}
+	knownbug.Shows(t, lost)
 }
