@@ -76,9 +76,10 @@ func (a *analyst) readersOfExchanges(name keys.Series, r refiling) map[string]fu
 	one.Select.Feeders = []plan.FeederSpan{{First: r.to, Last: r.to}}
 	plans["increase of one feeder"] = one
 	for kind, p := range plans {
-		if p.Source == plan.Increases {
+		switch p.Source {
+		case plan.Increases:
 			readers[kind] = func() (float64, error) { return a.gist(p) }
-		} else if p.Source == plan.ChannelNames {
+		case plan.ChannelNames:
 			readers["exchanges beside the "+kind] = func() (float64, error) {
 				return some(query.Exchanges(context.Background(), a, query.Request(&p.Select)))
 			}
