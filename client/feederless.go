@@ -76,6 +76,7 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 		err = c.remote.Send(ctx, &b.points, b.limit, nil) // only points with no feeder are checked
 		return b.Len(), nil, err
 	}
+	b.points.Unsort() // an earlier write of the batch has sorted it
 	p, err := c.place(ctx, b)
 	if err != nil {
 		return 0, nil, err

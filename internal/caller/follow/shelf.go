@@ -235,7 +235,9 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 			p.Checked = fill.round
 		}
 		for _, w := range f.waiters {
-			if w.Meter != "" && w.lookUp == nil {
+			if w.lookUp != nil { // the meter may have been refiled between its look-up and this scan
+				w.beginLookUp()
+			} else if w.Meter != "" {
 				w.after = s.round // a scan brings no record
 			}
 		}

@@ -134,3 +134,36 @@ func TestTheQueriesThatWaitForCopiesAreBounded(t *testing.T) {
 		t.Error("a query was refused after the lines had gone")
 	}
 }
+
+func TestALookUpFromBeforeACopyWasFetchedAnswersNoQuery(t *testing.T) {
+	d := newDesk(1 << 30)
+	d.ask(t, 14)
+	d.ask(t, 14)
+	w := &Waiter{Meter: "1", Wake: func() {}}
+	if !d.Join(d.now, w) {
+		t.Fatal("the meter's feeder is not followed")
+	}
+	lookUp := func(feeders ...string) {
+		var entries []string
+		for _, feeder := range feeders {
+			entries = append(entries, string(keys.AppendDirectoryEntry(nil, keys.Meter(feeder, w.Meter).Start.Series)))
+		}
+		needs, round := d.NextRound(nil, true)
+		for _, need := range needs {
+			if need.Copy == nil {
+				d.LookedUp(need, round, entries)
+			}
+		}
+		d.Settle(d.now)
+	}
+	lookUp("14")
+	d.Stale(d.feeders["14"].copy) // the meter has been sent under feeder 15, and deleted here
+	fill := d.NextFill()
+	empty := NewBuilder(fill.Feeder, fill.From)
+	empty.Cover(keys.Feeders(fill.Feeder, fill.Feeder), protocol.Bookmark{})
+	d.Filled(d.now, fill, empty.Finish(), 0, 0)
+	lookUp("14", "15")
+	if table, decided := w.Outcome(); table != nil || !decided {
+		t.Errorf("the query did not go the plain way: decided is %v", decided)
+	}
+}

@@ -44,6 +44,8 @@ func (s *Shelf) Resumed(now time.Duration, w *Waiter) { s.strain.note(max(now-w.
 // Leave says that the query waits no longer, so that no call is made for it.
 func (w *Waiter) Leave() { w.left.Store(true) }
 
+func (w *Waiter) beginLookUp() { w.lookUp = &Part{Span: keys.Directory(w.Meter)} }
+
 // lacks reports whether the query needs a part, which has had no check since it came.
 func (w *Waiter) lacks(p *Part) bool {
 	return p.Checked <= w.after && (w.Meter == "" || p.Span.Overlaps(w.span))
@@ -111,7 +113,7 @@ func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	}
 	if w.Meter != "" {
 		if w.span, w.feeder = keys.Meter(f.name, w.Meter), f; !f.vouched {
-			w.lookUp = &Part{Span: keys.Directory(w.Meter)}
+			w.beginLookUp()
 		}
 		f.worth.add(now, meterWorth)
 	} else {

@@ -127,7 +127,7 @@ func (t *twins) goBy(rule turns.Rule) {
 	case t.fewRounds && t.layers > fewLayers:
 		t.rounds.fail(ErrManyFeeders)
 	case t.ruled:
-		giveLastValues(t.rounds.points)
+		t.rounds.setPoints(withLastValues(t.rounds.points))
 	}
 }
 
@@ -158,8 +158,9 @@ func (t *twins) close() {
 	}
 }
 
-func giveLastValues(points *batch.Builder) {
-	last := map[twinKey]int{}
+// withLastValues leaves the caller's points as they are, since they may be written again under another rule.
+func withLastValues(given *batch.Builder) *batch.Builder {
+	points, last := given.Subset(func(int) bool { return true }), map[twinKey]int{}
 	for i, key := range mayBeTwins(points) {
 		if other, seen := last[key]; !seen || points.AddedAfter(i, other) {
 			last[key] = i
@@ -169,6 +170,7 @@ func giveLastValues(points *batch.Builder) {
 		_, _, value := points.Point(last[key])
 		points.SetValue(i, value)
 	}
+	return points
 }
 
 // twinKey is a point's key without its feeder.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	"meterline/internal/points/keys"
@@ -14,7 +15,9 @@ type Builder struct {
 	points   []point
 	names    []byte // series keys, shared by points added one after another
 	unsorted bool
-	sorter   sorter
+	// reordered means that Sort has taken the points out of the order of adding.
+	reordered bool
+	sorter    sorter
 }
 
 type point struct {
@@ -26,6 +29,7 @@ type point struct {
 // Reset empties b and keeps its memory.
 func (b *Builder) Reset() {
 	b.points, b.names, b.unsorted, b.sorter.words = b.points[:0], b.names[:0], false, b.sorter.words[:0]
+	b.reordered = false
 }
 
 // Add adds a point. It copies series.
@@ -68,8 +72,20 @@ func (b *Builder) Len() int { return len(b.points) }
 func (b *Builder) Sort() {
 	if b.unsorted {
 		b.sort()
-		b.unsorted = false
+		b.unsorted, b.reordered = false, true
 	}
+}
+
+// Unsort puts the series back in the order of adding. Whoever relies on that order calls it between Sort and Add.
+func (b *Builder) Unsort() {
+	if b.reordered {
+		b.unsort()
+	}
+}
+
+func (b *Builder) unsort() {
+	slices.SortStableFunc(b.points, func(x, y point) int { return cmp.Compare(x.series.start, y.series.start) })
+	b.unsorted, b.reordered = true, false
 }
 
 // Key returns the key of point i.

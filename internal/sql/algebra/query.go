@@ -47,7 +47,18 @@ type (
 	}
 	// Append is the rows of each query in turn.
 	Append []*Query
+	// Common is one use of a WITH that reads the cluster.
+	Common struct {
+		Query *Query
+		With  *With
+	}
 )
+
+// With is what the uses of one WITH share.
+type With struct {
+	// Held has them all take the rows of one read, since a second could differ.
+	Held bool
+}
 
 func (Scan) source()   {}
 func (Remote) source() {}
@@ -57,6 +68,7 @@ func (Unnest) source() {}
 func (Series) source() {}
 func (Join) source()   {}
 func (Append) source() {}
+func (Common) source() {}
 
 // Step is one of the types below.
 type Step interface {

@@ -100,6 +100,9 @@ type column struct {
 type commonTable struct {
 	node
 	outer *link
+	with  *algebra.With
+	// uses has the places in the statement that name it.
+	uses map[int]bool
 }
 
 // sibling returns the scope of a subquery in FROM, which does not see the tables beside it.

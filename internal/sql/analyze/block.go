@@ -241,10 +241,32 @@ func (b *block) number(width int) {
 		}
 		return e.Map(lift)
 	}
+	algebra.Map(b.outputs, lift) // only to find them, as their columns depend on their order
+	windows = b.alikeTogether(windows)
 	b.outputs = algebra.Map(b.outputs, lift)
 	for _, window := range windows {
 		b.add(algebra.Number{Window: window})
 	}
+}
+
+// alikeTogether puts windows that sort alike side by side, so that no other's sort reorders their ties.
+func (b *block) alikeTogether(windows []*expr) []*expr {
+	var kinds [][]*expr
+	for _, window := range windows {
+		b.env.Budget.Step(len(kinds) + window.Size())
+		if i := slices.IndexFunc(kinds, func(kind []*expr) bool { return sortAlike(kind[0], window) }); i >= 0 {
+			kinds[i] = append(kinds[i], window)
+		} else {
+			kinds = append(kinds, []*expr{window})
+		}
+	}
+	return slices.Concat(kinds...)
+}
+
+func sortAlike(a, b *expr) bool {
+	return slices.EqualFunc(a.Over.Keys, b.Over.Keys, func(x, y algebra.SortKey) bool {
+		return x.Descending == y.Descending && x.NullsFirst == y.NullsFirst && a.Args[x.Index].Equal(b.Args[y.Index])
+	})
 }
 
 func (b *block) sort() {

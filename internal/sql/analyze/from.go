@@ -32,7 +32,7 @@ func (s *scope) fromItem(n node) (*algebra.Query, []column) {
 	var name string
 	switch n.Kind {
 	case "RangeVar":
-		q, name = s.table(n.Text("schemaname"), n.Text("relname")), n.Text("relname")
+		q, name = s.table(n), n.Text("relname")
 	case "RangeSubselect":
 		q = s.sibling().query(n.Get("subquery"))
 	case "RangeFunction":
@@ -86,7 +86,8 @@ func (s *scope) join(left *algebra.Query, columns []column, item, how node, scan
 	}, both.columns
 }
 
-func (s *scope) table(schema, name string) *algebra.Query {
+func (s *scope) table(n node) *algebra.Query {
+	schema, name, scans := n.Text("schemaname"), n.Text("relname"), s.scans
 	for i, common := range slices.Backward(s.with) {
 		if schema != "" || common.Text("ctename") != name {
 			continue
@@ -96,8 +97,12 @@ func (s *scope) table(schema, name string) *algebra.Query {
 			inner.outer = s.outer
 		}
 		q := inner.query(common.Get("ctequery"))
-		rename(q, common.Names("aliascolnames"))
-		return q
+		if rename(q, common.Names("aliascolnames")); s.scans == scans {
+			return q
+		}
+		common.uses[n.Int("location")] = true
+		common.with.Held = len(common.uses) > 1 && common.Text("ctematerialized") != "CTEMaterializeNever"
+		return &algebra.Query{Source: algebra.Common{Query: q, With: common.with}, Columns: slices.Clone(q.Columns)}
 	}
 	switch table := catalog.Find(schema, name); {
 	case table == nil && (strings.HasPrefix(name, "pg_") || schema == "information_schema"):

@@ -37,7 +37,7 @@ func (s *scope) block(n node) *block {
 		if query := table.Get("ctequery"); query.Kind != "SelectStmt" {
 			panic(sqlerr.Unsupported("%s within WITH", query.Words()))
 		}
-		s.with = append(s.with, commonTable{table, s.outer})
+		s.with = append(s.with, commonTable{table, s.outer, new(algebra.With), map[int]bool{}})
 	}
 	b := &block{scope: s}
 	switch {

@@ -17,13 +17,20 @@ const (
 	maxPatternSize, instructionBytes = 20_000, 256
 )
 
+// noASCIIFolds hides the long s and the kelvin sign, which Go takes for cases of s and k. The C collation does not.
+var noASCIIFolds = strings.NewReplacer("\u017f", "\ufffd", "\u212a", "\ufffd")
+
 func (l library) addPatterns() {
 	l.binary("like_escape", value.Text, value.Text, value.Text, withBackslashes)
 	for name, translate := range map[string]func(string) string{"~~": fromLike, "~": fromPOSIX} {
 		for _, operator := range []string{name, name + "*", "!" + name, "!" + name + "*"} {
 			l.add(operator, types{value.Text, value.Text}, value.Bool, func(env *value.Env, v []value.Value) value.Value {
 				pattern := compiled(env, operator, v[1].Text, translate)
-				return value.OfBool(matches(env.Budget, pattern, v[0].Text) != (operator[0] == '!'))
+				text := v[0].Text
+				if strings.HasSuffix(operator, "*") {
+					text = noASCIIFolds.Replace(text)
+				}
+				return value.OfBool(matches(env.Budget, pattern, text) != (operator[0] == '!'))
 			})
 		}
 	}

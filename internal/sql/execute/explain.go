@@ -44,6 +44,8 @@ func describe(q *algebra.Query) (lines []string) {
 		lines = algebra.Map(pushdown.Describe(source.Plan), func(line string) string { return "Keepers: " + line })
 	case algebra.Join:
 		nest("join on "+source.On.String(), source.Left, source.Right)
+	case algebra.Common:
+		nest("read once, and hold for each use", source.Query)
 	case algebra.Append:
 		nest("append", source...)
 	default:

@@ -13,8 +13,14 @@ import (
 // prepare computes all that is the same for each row, and then turns each scan into a plan.
 func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 	ready := *q
+	if common, ok := q.Source.(algebra.Common); ok && !common.With.Held {
+		ready.Source, ready.Steps = common.Query.Source, slices.Concat(common.Query.Steps, q.Steps)
+		return r.prepare(&ready)
+	}
 	ready.Steps = algebra.Map(q.Steps, func(step algebra.Step) algebra.Step { return step.Map(r.fold) })
 	switch source := q.Source.(type) {
+	case algebra.Common:
+		ready.Source = algebra.Common{Query: r.prepare(source.Query), With: source.With}
 	case algebra.Scan:
 		source.Args = algebra.Map(source.Args, r.fold)
 		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone)

@@ -46,6 +46,7 @@ type Run struct {
 	outer []row
 	// members has long constant arrays as sets.
 	members        map[*expr]map[string]bool
+	held           map[*algebra.With][]row
 	key            []byte
 	made, received int
 	totalled       bool

@@ -37,6 +37,8 @@ func (r *Run) source(source algebra.Source) rows {
 			array := memory.keep(row{r.eval(source.Array, nil)})[0]
 			r.paced(slices.Chunk(array.Elements(), 1))(yield)
 		}
+	case algebra.Common:
+		return func(yield func(row) bool) { r.paced(slices.Values(r.heldRows(source)))(yield) }
 	case algebra.Series:
 		return r.series(source)
 	case algebra.Join:
@@ -53,6 +55,19 @@ func (r *Run) source(source algebra.Source) rows {
 		}
 	}
 	panic(fmt.Sprintf("a %T was not prepared", source))
+}
+
+// heldRows reads a WITH at its first use, and keeps its rows until the statement ends.
+func (r *Run) heldRows(common algebra.Common) []row {
+	all, read := r.held[common.With]
+	if !read {
+		all = slices.Collect(each(r.rows(common.Query), (&account{run: r}).keep))
+		if r.held == nil {
+			r.held = map[*algebra.With][]row{}
+		}
+		r.held[common.With] = all
+	}
+	return all
 }
 
 // topOrAll leaves all rows to the sort that follows, if too many have the same first key. That keeps only what its limit reaches.

@@ -63,10 +63,13 @@ func (r *Run) sorter(keys algebra.Sort) func([]row) {
 	order := keys.Order()
 	return func(list []row) {
 		meanBytes := r.Env.Budget.Held() / max(len(list), 1)
-		slices.SortFunc(list, func(a, b row) int {
+		compare := func(a, b row) int {
 			r.Env.Budget.Step(meanBytes)
 			return order(a, b)
-		})
+		}
+		if !slices.IsSortedFunc(list, compare) { // the functions of one window must see its ties in one order
+			slices.SortFunc(list, compare)
+		}
 	}
 }
 
