@@ -113,7 +113,7 @@ func (s *Summaries) Next() bool {
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
-		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last, 0, 0})
+		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), plainNaN(r.Min), plainNaN(r.Max), plainNaN(r.Sum), r.First, r.Last, 0, 0})
 		if r.Estimated {
 			s.run.Summaries[i].Estimated = 1
 		}
@@ -122,6 +122,14 @@ func (s *Summaries) Next() bool {
 		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, int64(l.Estimated)})
 	}
 	return true
+}
+
+// plainNaN drops the bits that arithmetic has left in a NaN, which CSV would print.
+func plainNaN(figure float64) float64 {
+	if math.IsNaN(figure) {
+		return math.NaN()
+	}
+	return figure
 }
 
 // Run returns the current run. Its slice is valid until Next; its strings may be kept.
