@@ -10,6 +10,7 @@ import (
 
 	engine "meterline/internal/caller/query"
 	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -146,6 +147,13 @@ func TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork(t *testing.T) {
 		}
 		if trips > 2*job.passes*ranges/nodes || w.mostHeld > 4<<20 {
 			t.Errorf("%s took %d round trips, and held %d bytes", job.name, trips, w.mostHeld)
+		}
+		if job.passes > 3 { // which is all that release a8378ce3 needed
+			var symptom error
+			if trips > 2*3*ranges/nodes {
+				symptom = fmt.Errorf("%s took %d round trips", job.name, trips)
+			}
+			knownbug.Shows(t, symptom)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -54,12 +56,26 @@ func TestALongPatienceOutlastsSlowLinks(t *testing.T) {
 	}
 }
 
-func TestTheWaitForSlowKeepersEnds(t *testing.T) {
-	pauseAll := func(w *world) {
-		for _, addr := range w.addrs {
-			w.paused[addr] = true
-		}
+func pauseAll(w *world) {
+	for _, addr := range w.addrs {
+		w.paused[addr] = true
 	}
+}
+
+// Release a8378ce3 kept this limit.
+func TestKnownBugAQueryWaitsHalfAMinuteIfEveryNodeIsSilent(t *testing.T) {
+	w := warmWorld(t)
+	w.slowKeepers(time.Hour)
+	pauseAll(w)
+	k := w.startQuery(feeders(2, 2))
+	var symptom error
+	if w.run(); k.took > 3100*ms {
+		symptom = fmt.Errorf("the query ended after %v", k.took)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestTheWaitForSlowKeepersEnds(t *testing.T) {
 	pauseKeepers := func(w *world) {
 		for _, seat := range w.cluster.Route(feederKey(2)).Seats {
 			w.paused[seat.Node.Addr] = seat.Keeper
@@ -73,6 +89,7 @@ func TestTheWaitForSlowKeepersEnds(t *testing.T) {
 		"they are silent":    {pauseKeepers, 3 * time.Second, 3100 * ms},
 		"no node answers":    {pauseAll, 30 * time.Second, 31 * time.Second},
 		"they fall silent":   {func(w *world) { w.after(5*time.Second, func() { pauseKeepers(w) }) }, 5 * time.Second, 8300 * ms},
+		"all fall silent":    {func(w *world) { w.after(5*time.Second, func() { pauseAll(w) }) }, 5 * time.Second, 8300 * ms},
 		"a patience was set": {func(w *world) { w.restartClient(route.Config{Patience: 2 * time.Second}) }, 2 * time.Second, 2100 * ms},
 	} {
 		w := warmWorld(t)

@@ -152,8 +152,12 @@ func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {
 			f.audit(Outcome{Pair: pair, From: 2 * crowdEnded})
 		}
 		f.raise()
-		if needs := f.Needs(pollOf(crowdEnded, pair)); needs.Registered == 0 || feeder != "" && needs.Registered != f.at {
-			t.Errorf("feeder %q keeps a turn that it never took", feeder)
+		// The empty feeder's turn was truly taken, at the first entry. Only its time was false.
+		want, correction := map[string]whereabouts.Stamp{"": 1, "7": f.at}[feeder], pollOf(2*crowdEnded-1, pair)
+		for _, poll := range []batch.Batch{pollOf(crowdEnded, pair), correction} {
+			if needs := f.Needs(poll); needs.Registered != want {
+				t.Errorf("feeder %q keeps a turn that it never took: %+v", feeder, needs)
+			}
 		}
 	}
 }

@@ -390,7 +390,8 @@ func (c *client) query(request route.Request, then func(error)) {
 		default:
 			w.counts["queries whole"]++
 		}
-		if err == nil {
+		// That error comes after the last point, and none of the ledger's readings moves.
+		if err == nil || errors.Is(err, route.ErrMoved) {
 			w.complain(checkComplete(&request, w.ledger.undisturbed(owed, began), answer, query.Gaps()))
 		}
 		then(err)

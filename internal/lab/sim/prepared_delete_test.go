@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -269,4 +270,48 @@ func TestKnownBugAFailedLeaderEndsAConsent(t *testing.T) {
 		r.leader.stop(true)
 		return w.finish(c, c.router.UseTickets(c, request, asked.Tickets(), queryPatience))
 	}))
+}
+
+// The answer comes as late as the manual allows, while others ask the same question.
+func TestAFreshConsentWaitsForItsAnswerAmongManyDeletesOfBusyKeys(t *testing.T) {
+	script(t, func(w *world) { w.complain(w.answerBusyQuestionsAfter(protocol.MaxHold / 4)) })
+}
+
+func TestKnownBugASlowConsentLapsesOnBusyKeys(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.answerBusyQuestionsAfter(3 * protocol.MaxHold) }))
+}
+
+func (w *world) answerBusyQuestionsAfter(delay time.Duration) error {
+	w.holdDice(true)
+	defer w.writeWithoutRest()()
+	c, other, question, asking := w.newClient(), w.newClient(), deleteOfAll, true
+	defer func() { asking = false }()
+	w.complain(question.Fresh.Set(format.V5{}, true))
+	ask := func(c *client, request protocol.EraseRequest, then func(protocol.Ticket)) {
+		erase := c.router.GetTickets(c, request, queryPatience)
+		c.run(erase, math.MaxInt64/2, func() {}, func() {
+			w.complain(erase.Err())
+			then(erase.Tickets()[0].ID)
+		})
+	}
+	var keepAsking func()
+	keepAsking = func() {
+		if asking {
+			ask(other, question, func(protocol.Ticket) { w.after(50*time.Millisecond, keepAsking) })
+		}
+	}
+	keepAsking()
+	for end := w.now + 3*protocol.MaxHold; w.now < end; {
+		var asked, answered protocol.Ticket
+		w.complain(w.await(func(then func(error)) {
+			ask(c, question, func(id protocol.Ticket) {
+				asked = id
+				w.after(delay, func() { ask(c, deleteOfAll, func(id protocol.Ticket) { answered = id; then(nil) }) })
+			})
+		}))
+		if answered != asked {
+			return fmt.Errorf("a consent lapsed within %v", delay)
+		}
+	}
+	return nil
 }
