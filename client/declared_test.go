@@ -12,7 +12,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -340,34 +339,43 @@ func TestWhileDeclarationsCannotBeReadFiguresComeAsEstimated(t *testing.T) {
 	}
 }
 
-// The settings' range is back before the figure's first point is read.
-func TestKnownBugAFigureThatOutlastsAnOutageIsEstimated(t *testing.T) {
+// The settings' range has just failed a query, and is back only once the next has come to its points.
+func TestAFigureThatOutlastsAnOutageGoesByTheDeclarations(t *testing.T) {
 	t.Parallel()
-	f, c := start(t, 5)
-	f.Split(keys.EmptyFeeder.Start)
-	f.loadDay("2", 500, 505, 510)
-	var back, returning atomic.Bool
-	f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
-		if !readsSettings(call) && returning.Load() {
-			back.Store(true)
-		}
-		if readsSettings(call) && !back.Load() {
-			return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
-		}
-		return f.honest(call)
-	})
-	daysIncrease(t.Context(), t, c)
-	returning.Store(true)
-	defer time.AfterFunc(2*time.Second, func() { back.Store(true) }).Stop()
-	day := daysIncrease(t.Context(), t, c)
-	if day.Sum != 10 {
-		t.Fatalf("got %+v", day)
+	for name, settings := range map[string]struct{ lag, delay time.Duration }{
+		"back with the points": {},
+		"back a second later":  {lag: time.Second},
+		"back but slow":        {delay: 400 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, c := start(t, 5)
+			f.Split(keys.EmptyFeeder.Start)
+			f.loadDay("1", 500, 498, 496)
+			must(t, f.client(t, client.Config{}).DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet}))
+			var back, returning atomic.Bool
+			f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
+				switch {
+				case !readsSettings(call):
+					if returning.Swap(false) {
+						time.AfterFunc(settings.lag, func() { back.Store(true) })
+					}
+				case !back.Load():
+					return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
+				default:
+					time.Sleep(settings.delay)
+				}
+				return f.honest(call)
+			})
+			if day := daysIncrease(t.Context(), t, c); day.Estimated != 1 {
+				t.Errorf("in the outage it is %+v", day)
+			}
+			returning.Store(true)
+			if day := daysIncrease(t.Context(), t, c); day.Sum != -4 || day.Estimated != 0 {
+				t.Errorf("at its end it is %+v", day)
+			}
+		})
 	}
-	var symptom error
-	if day.Estimated != 0 {
-		symptom = fmt.Errorf("got %+v", day)
-	}
-	knownbug.Shows(t, symptom)
 }
 
 // It rises on its own feeder, and reads lower only while it is on another, as a second register there would.

@@ -22,19 +22,29 @@ type Answer struct {
 
 // Next moves to the next rows. After it returns false, check Err.
 func (a *Answer) Next() bool {
-	switch {
-	case a.closed:
-	case a.source.steps != nil:
-		if a.source.steps.next() {
-			a.given += int64(len(a.Rows().Times))
-			return true
-		}
-	case a.source.next():
-		a.given += int64(a.source.size())
-		return true
+	if a.closed {
+		return false
 	}
-	a.Close()
-	return false
+	rows, more := a.advance()
+	if a.source.undeclared && a.source.err == nil {
+		if a.source.undeclared = false; a.redeclare() {
+			rows, more = a.advance()
+		}
+	}
+	if a.given += int64(rows); !more {
+		a.Close()
+	}
+	return more
+}
+
+func (a *Answer) advance() (rows int, more bool) {
+	switch s := &a.source; {
+	case s.steps == nil && s.next():
+		return s.size(), true
+	case s.steps != nil && s.steps.next():
+		return len(a.Rows().Times), true
+	}
+	return 0, false
 }
 
 // Rows returns the current rows. Their slices are valid until Next or Close; their strings may be kept.

@@ -27,6 +27,8 @@ type Host interface {
 	Charge(ctx context.Context, bytes int) error
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.
 	Declarations(context.Context) (declared.Facts, Explanation)
+	// AwaitDeclarations is a last and patient try for those that were acknowledged before a time of Now.
+	AwaitDeclarations(ctx context.Context, since time.Duration) (declared.Facts, Explanation)
 }
 
 // Driver carries the calls of one read, and does its waiting.
@@ -57,22 +59,43 @@ func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
 func Failed(err error) *Answer { return &Answer{source: source{err: err}, closed: true} }
 
 func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) *Answer {
+	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
+	a.begin(request, nil)
+	return a
+}
+
+// begin gives the answer a new source, which reads the declarations if it needs them and is given none.
+func (a *Answer) begin(request route.Request, facts *declared.Facts) {
+	p := a.plan
 	rest, err := p.Steps()
 	if err != nil {
-		return Failed(route.Invalid(err))
+		*a = *Failed(route.Invalid(err))
+		return
 	}
-	addHints(&request, time.Unix(0, host.TimeOfDay()))
-	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
-	a.source = source{run: &a.run, request: request, near: p.Select.Near, enough: enoughOf(p)}
+	addHints(&request, time.Unix(0, a.run.host.TimeOfDay()))
+	a.source = source{run: &a.run, request: request, near: p.Select.Near, enough: enoughOf(p), charged: a.source.charged, listsCharged: a.source.listsCharged}
 	if rest != nil {
 		a.source.steps = &steps{plan: p, steps: rest, source: &a.source}
 	}
-	if err := a.source.prepare(p); err != nil {
+	if err := a.source.prepare(p, facts); err != nil {
 		a.source.lackPresent(err)
 	} else {
 		a.source.begin()
 	}
-	return a
+}
+
+// redeclare is for an answer that has given nothing yet, and would be estimated throughout for want of the declarations.
+// Their range may have come back with those of its points. It reports whether the answer has begun anew with them.
+func (a *Answer) redeclare() bool {
+	facts, spent := a.run.host.AwaitDeclarations(a.run.ctx, a.began)
+	request, err := compile(a.plan)
+	if facts.Unsure || err != nil {
+		return false
+	}
+	a.source.stop(nil)
+	a.run.shared = spent
+	a.begin(request, &facts)
+	return true
 }
 
 // Count returns how many readings a selection has. The keepers do the counting.

@@ -49,6 +49,8 @@ type source struct {
 	doubted []route.Gap
 	// fleet, if set, does that for a total, of which rows is then only the last read.
 	fleet *fleet
+	// undeclared says that it goes by declarations that are Unsure, and has yet to try for better ones.
+	undeclared bool
 	// untrusted says that no later read is to rely on the directory.
 	untrusted bool
 	// banded says that it is a band of a total, or has tried those.
@@ -74,7 +76,7 @@ type piece struct {
 }
 
 // prepare asks the cluster what the request depends on. It fails only if the present is not known.
-func (s *source) prepare(p *plan.Plan) (err error) {
+func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 	r, request := s.run, &s.request
 	switch {
 	case p.Source == plan.Latest && p.Select.UntilNow:
@@ -83,9 +85,12 @@ func (s *source) prepare(p *plan.Plan) (err error) {
 		request.To = max(request.To, r.host.TimeOfDay())
 		request.AheadOf = request.To
 	case p.Source == plan.Loads || p.Source == plan.Increases:
-		var facts declared.Facts
-		facts, r.shared = r.host.Declarations(r.ctx)
-		request.Digest.Declare(facts, request.Channels)
+		if facts == nil {
+			facts = new(declared.Facts)
+			*facts, r.shared = r.host.Declarations(r.ctx)
+		}
+		s.undeclared = facts.Unsure
+		request.Digest.Declare(*facts, request.Channels)
 		if r.outages, s.search = (route.Outages{}), r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar
 			err = r.setPresent(request)

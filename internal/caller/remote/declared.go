@@ -16,7 +16,7 @@ import (
 // DeclarationsSetting has an entry for each declared.Change. All of them count, where another setting has only its last.
 const DeclarationsSetting = "declarations"
 
-// For failureMemory after a read of the declarations has failed, a query waits only briefWait for the next.
+// For failureMemory after a read of the declarations has failed, a query turns to its points after briefWait, and does its waiting afterwards.
 const failureMemory, briefWait = 5 * time.Second, 250 * time.Millisecond
 
 // factReader has one read of the declarations under way at most, however many queries need them.
@@ -36,19 +36,33 @@ type factsRead struct {
 
 // Declarations returns all that were acknowledged before the call. If they cannot be read, it returns the last
 // that it knew as Unsure, since a query of sound ranges is owed an answer. The result is shared, and must not be changed.
-func (c *Cluster) Declarations(ctx context.Context) (facts declared.Facts, spent query.Explanation) {
-	asked, wait := c.Now(), c.Timeout
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = time.Until(deadline) / 2
-	}
+func (c *Cluster) Declarations(ctx context.Context) (declared.Facts, query.Explanation) {
+	asked, wait := c.Now(), c.timeForFacts(ctx)
 	if last := c.facts.last.Load(); last != nil && last.failed && asked-last.ended < failureMemory {
 		wait = min(wait, briefWait)
 	}
+	return c.factsSince(ctx, asked, wait)
+}
+
+// AwaitDeclarations is Declarations as of an earlier time. It waits for their range as for any, though that has just failed.
+func (c *Cluster) AwaitDeclarations(ctx context.Context, since time.Duration) (declared.Facts, query.Explanation) {
+	return c.factsSince(ctx, since, c.timeForFacts(ctx))
+}
+
+// timeForFacts leaves a query half of its time for its points.
+func (c *Cluster) timeForFacts(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) / 2
+	}
+	return c.Timeout
+}
+
+func (c *Cluster) factsSince(ctx context.Context, since, wait time.Duration) (facts declared.Facts, spent query.Explanation) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var read *factsRead
-	admission.TurnOf(ctx).Aside(func() { read = c.awaitFacts(ctx, asked) })
-	if read != nil && !read.failed {
+	admission.TurnOf(ctx).Aside(func() { read = c.awaitFacts(ctx, since) })
+	if read != nil {
 		return read.facts, read.spent
 	}
 	if last := c.facts.last.Load(); last != nil {
@@ -58,18 +72,29 @@ func (c *Cluster) Declarations(ctx context.Context) (facts declared.Facts, spent
 	return facts, spent
 }
 
-// awaitFacts returns a read that has failed, or began after a time. It returns nil if ctx ends first.
+// awaitFacts returns a read that began after a time, and succeeded. It returns nil if ctx ends first, or one fails and the patience is over.
 func (c *Cluster) awaitFacts(ctx context.Context, since time.Duration) *factsRead {
-	for {
+	var givenUp <-chan time.Time
+	read, asked := c.facts.last.Load(), c.Now()
+	until := asked + c.router.Patience()
+	for read == nil || read.failed || read.began < since {
 		select {
 		case outcome := <-c.facts.reading.DoChan("", func() (any, error) { return c.readFacts(), nil }):
-			if read := outcome.Val.(*factsRead); read.failed || read.began >= since {
-				return read
-			}
+			read = outcome.Val.(*factsRead)
+		case <-givenUp:
+			return nil
 		case <-ctx.Done():
 			return nil
 		}
+		if read.failed {
+			// Another query's read may have had little of its patience left.
+			if read.began >= asked || read.ended >= until {
+				return nil
+			}
+			givenUp = time.After(until - c.Now())
+		}
 	}
+	return read
 }
 
 func (c *Cluster) readFacts() *factsRead {

@@ -40,6 +40,10 @@ func (h *engineHost) Present(context.Context) (now, latest int64, err error) {
 	return h.TimeOfDay(), h.TimeOfDay(), nil
 }
 
+func (h *engineHost) AwaitDeclarations(ctx context.Context, _ time.Duration) (declared.Facts, engine.Explanation) {
+	return h.Declarations(ctx)
+}
+
 func (h *engineHost) Declarations(context.Context) (declared.Facts, engine.Explanation) {
 	return declared.Facts{IDs: h.cluster.IDs}, engine.Explanation{}
 }

@@ -103,6 +103,10 @@ func (a *analyst) Declarations(context.Context) (facts declared.Facts, _ query.E
 	return facts, query.Explanation{}
 }
 
+func (a *analyst) AwaitDeclarations(ctx context.Context, _ time.Duration) (declared.Facts, query.Explanation) {
+	return a.Declarations(ctx)
+}
+
 func (a *analyst) Stopped() error {
 	if a.errand.done {
 		return errErrandEnded
