@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -134,5 +135,28 @@ func TestAHoldThatIsOnlyAssumedIsEstimatedInEveryWindow(t *testing.T) {
 	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}, From: minute(1800), To: minute(1800 + 1440)}
 	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); rows[0].Estimated != 1 {
 		t.Errorf("got %+v", rows[0])
+	}
+}
+
+// Each window begins after the time that the nodes tell, and the meter's last reading holds in it.
+func TestAWindowBeyondADoubtfulPresentHasItsHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead, from, length time.Duration
+		rows               int
+	}{
+		"all are slow, and it runs until now": {0, 10 * time.Minute, 0, 1},
+		"the nodes are behind the user":       {-30 * time.Minute, -20 * time.Minute, time.Minute, 1},
+		"it is only in the future":            {0, 10 * time.Minute, time.Minute, 0},
+	} {
+		f, first := withClocksFrom(t, 0, c.lead, func(int) bool { return true })
+		f.loadEvery(keys.Series{Feeder: "2", Meter: "2", Channel: "kw"}, first.UnixNano(), time.Hour, 12, func(i int) float64 { return float64(i) })
+		q := client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}, From: time.Now().Add(c.from).Truncate(time.Second)}
+		if c.length > 0 {
+			q.To = q.From.Add(c.length)
+		}
+		rows := totalRows(t, f.client(t, client.Config{Addrs: f.addrs}), client.SummaryQuery{Query: q, Months: 1200, Total: true})
+		if len(rows) != c.rows || c.rows > 0 && (rows[0].Estimated != 1 || math.Abs(rows[0].Max-11) > 1e-9) {
+			t.Errorf("%s: got %+v", name, rows)
+		}
 	}
 }

@@ -42,7 +42,12 @@ const clockSlack = int64(3 * time.Second)
 func (r *run) setPresent(total *route.Request) error {
 	own := r.host.TimeOfDay()
 	now, latest, err := r.host.Present(r.ctx)
-	total.Digest.Window.Now, total.PresentInDoubt = now, max(own-now, latest-now, r.host.Dissent()) > clockSlack
+	w := &total.Digest.Window
+	w.Now, total.PresentInDoubt = now, max(own-now, latest-now, r.host.Dissent()) > clockSlack
+	// A present before the window leaves no row to mark. Whoever asks from a time until now says that it has come.
+	if total.PresentInDoubt && w.From >= now || w.To == keys.MaxTime && w.From > now+clockSlack {
+		w.Now, _ = total.Digest.Horizon() // so every reading holds in full, as an estimate
+	}
 	return err
 }
 
