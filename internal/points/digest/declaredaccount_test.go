@@ -38,12 +38,12 @@ func daysBy(rule Rule, every time.Duration, values []float64) []Load {
 	return bucketsBy(rule, every, day, values)
 }
 
-// bucketsBy has a counter reset at each bucket's start.
+// bucketsBy has a counter reset at each midnight.
 func bucketsBy(rule Rule, every time.Duration, seconds int64, values []float64) []Load {
 	spec := &Spec{Increase: true, Buckets: Buckets{Seconds: seconds, Zone: []Shift{{}}}, Window: Window{To: meteredDays * day * 1e9, Now: keys.MaxTime}}
 	r, s := register{declared: declaration{Rule: rule}}, shares{spec: spec}
 	if rule.Kind == declared.Counter {
-		r.declared.resets = &spec.Buckets
+		r.declared.resets = &Buckets{Seconds: day, Zone: []Shift{{}}}
 	}
 	for i, value := range values {
 		r.add(int64(i)*int64(every), value)
