@@ -33,6 +33,5 @@ Passing over a delete that covered both feeders would spare these calls. But a r
 - A restore overrides an acknowledged `declare ids undeclared`.
 - A `--partial` restore that begins and ends within the survey of `loss resent` can have its mark lifted.
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0.
-- A counter of a car charger, with tenfold false readings, had eight wrong hours with no mark.
 - Just after a blackout, points 6 and 15 s past the retention were acknowledged.
 - Nobody has aimed at abandoned writes to contended keys across changes of leader (`ordering/ranks.go`).
