@@ -8,8 +8,16 @@
 
 **Fix,** from version 5. The record keeps the times too. A survey reads only those, and bars only those. It still has every meter yield, and ends no dispute unless it has read all times.
 
-**Left.** At the restored times, the empty feeder's keys of those meters are barred until the survey has passed them. Before `upgrade finish` so are all times. `TestKnownBugTheSurveyOfARestoreBarsTimesThatHaveNoCopy` shows it.
-[A trial](../../experiments/turns/pass-a-survey.patch) bars only the scans that meet a point there. It needs a new field, since commands wait for a survey by the very listing with which a query of several feeders begins.
-It passed the 400 simulator tests that ran. It is not merged, since it opens a barrier against wrong answers, and has met neither the planted bugs nor a tester.
+**A second fix.** At the restored times, every scan of those meters' keys on the empty feeder was still barred, though most clusters have no point there. A keeper now looks, and bars only a scan that has one.
+That takes a field in the request, since commands wait for a survey by the very listing with which a query of several feeders begins.
 
-**Test.** `TestTheSurveyOfARestoreBarsOnlyItsTimes`.
+A second model read the first trial of this, and changed two things:
+
+- It looked in a newer view of the store than the scan's own. A copy that was dropped in between would have been served.
+- It passed surveys of all times too. During those a delete leaves no stamp, so a reading could come twice, and the upgrade's would have marked answers as disputed.
+
+**Cost.** During such a survey, each reply from the empty feeder takes one more scan, up to its first point. That was not measured.
+
+**Left.** A query that has a reading with no feeder, among those keys and times, waits even if that is no copy: only the survey can tell. `TestKnownBugTheSurveyOfARestoreBarsReadingsThatAreNoCopies` shows it. Before `upgrade finish`, all times are barred.
+
+**Tests.** `TestTheSurveyOfARestoreBarsOnlyItsTimes`, which catches the planted bug "pass a survey with a copy", and `TestAScanWouldGiveWhatWasDeletedAfterItBegan`. `TestTheSurveyOfARestoreBarsNoTimesWithoutPoints` failed without the second fix.

@@ -206,7 +206,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	request := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}}
+	request := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
 	for {
 		rows := query.ReadWhatIsLeft(ctx, c.remote, request)
 		if rows.Next() {

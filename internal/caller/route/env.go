@@ -63,6 +63,8 @@ type env struct {
 	ahead bool
 	// disputed is for Query.Disputed.
 	disputed keys.Span
+	// passesSurvey is for each ScanRequest.
+	passesSurvey bool
 	// These are the Request's.
 	aheadOf    int64
 	view       protocol.View

@@ -316,11 +316,15 @@ func (l *leg) call(at place) {
 	addr := l.choose(at.route, keepers)
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
-	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, &protocol.ScanRequest{
+	request := &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span).WithExtras(l.env.router), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view, Elsewhere: elsewhere, Unchecked: l.unchecked,
 		ChangesSince: l.env.inquiry.since(l.selection.Span.Start), AheadOf: l.env.aheadOf,
-	})
+	}
+	if l.env.passesSurvey && l.selection.Span.Overlaps(keys.EmptyFeeder) {
+		_ = request.PassesSurvey.Set(l.env.router, true) // until then, it waits
+	}
+	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class(), forRange: at.route.ID}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
 }

@@ -56,6 +56,8 @@ type Request struct {
 	Stepped func(entries []byte) error
 	// AsStored waits for no unfinished write, and so may give a reading twice. See protocol.View.
 	AsStored bool
+	// AwaitsSurvey waits for one of the empty feeder even where that has no point.
+	AwaitsSurvey bool
 	// BothValues gives those of a reading that has kept two under unique ids, with no gap.
 	BothValues bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
@@ -158,7 +160,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near, view: request.view(), aheadOf: request.AheadOf},
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near, view: request.view(), aheadOf: request.AheadOf, passesSurvey: !request.AwaitsSurvey},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),

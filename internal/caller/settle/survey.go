@@ -192,7 +192,7 @@ func AwaitSurvey(c Cluster) error {
 
 // awaitSurveyOf returns the keys there that are lost or disputed.
 func awaitSurveyOf(c Cluster, times turns.Times, spans ...keys.Span) (marked keys.Spans, err error) {
-	request := route.Request{Spans: spans, From: times.From, To: times.To, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true}
+	request := route.Request{Spans: spans, From: times.From, To: times.To, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, AwaitsSurvey: true}
 	query := c.Read(request, func(*route.Query) bool { return true })
 	for _, gap := range query.Gaps() {
 		if gap.WrittenOff() {

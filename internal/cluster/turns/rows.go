@@ -98,7 +98,7 @@ func (r *Record) Removing(at whereabouts.Stamp, selections []keys.Selection, dro
 			next.Rows = slices.Clone(r.Rows)
 		}
 		// No query has read unsurveyed keys. So an earlier release's entries change nothing, whichever of them a seat replays.
-		if !dropped && (!r.Unsurveyed.Covers(span) || r.TimesToSurvey() != AllTimes) {
+		if !dropped && (!r.Unsurveyed.Covers(span) || r.SurveyIsPassable()) {
 			next.Deleted = at
 		}
 		if span.Start.Series == span.End.Series {

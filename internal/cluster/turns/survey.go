@@ -25,6 +25,19 @@ func (r *Record) AwaitsSurvey(selection *keys.Selection) bool {
 	return r.Unsurveyed.Overlaps(selection.Span) && times.From < selection.To && selection.From < times.To
 }
 
+// UnsurveyedPart returns the keys and times of a selection that await the survey, or nil.
+func (r *Record) UnsurveyedPart(selection *keys.Selection) *keys.Selection {
+	if !r.AwaitsSurvey(selection) {
+		return nil
+	}
+	times := r.TimesToSurvey()
+	return &keys.Selection{Span: selection.Span.Intersect(r.Unsurveyed), From: max(selection.From, times.From), To: min(selection.To, times.To)}
+}
+
+// SurveyIsPassable reports whether a scan may go on if it has no point in that part.
+// A survey of all times bars every scan: deletes leave no stamp meanwhile, and it may take all its keys for disputed.
+func (r *Record) SurveyIsPassable() bool { return r.TimesToSurvey() != AllTimes }
+
 func (r *Record) addUnsurveyed(span keys.Span, times Times) {
 	if !r.Unsurveyed.Empty() {
 		times = times.Hull(r.TimesToSurvey())

@@ -119,6 +119,10 @@ var rowBugs = []plantedBug{
 		name: "survey all times after a restore", file: "cluster/turns/survey.go", old: "if times != AllTimes &&",
 		new: "if !BUG && times != AllTimes &&", story: "TestTheSurveyOfARestoreBarsOnlyItsTimes",
 	},
+	{
+		name: "pass a survey with a copy", file: "node/frames.go", old: "part != nil {",
+		new: "!BUG && part != nil {", story: "TestTheSurveyOfARestoreBarsOnlyItsTimes",
+	},
 }
 
 func TestABlindDeleteUncoversNoCopy(t *testing.T) {

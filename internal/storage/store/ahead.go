@@ -22,16 +22,29 @@ func (sc *Scan) HasWithin(span keys.Span, from, to int64) (bool, error) {
 	if later.span != span {
 		return false, ErrNotCovered
 	}
-	later.SetWaiter(sc.reader.fetcher.waiter)
-	var first anyReading
+	return sc.findsIn(later, anyReading{})
+}
+
+// WouldGive reports whether the scan has a reading or an exchange among some of its keys and times. One that was deleted after it began counts.
+func (sc *Scan) WouldGive(span keys.Span, from, to int64) (bool, error) {
+	part := sc.store.startScan(sc.view, keys.Selection{Span: span.Intersect(sc.span), From: from, To: to, Channels: sc.reader.sel.Channels}, everyLayer)
+	if part == nil {
+		return false, ErrNotCovered
+	}
+	defer part.Close()
+	return sc.findsIn(part, anyReading{orExchange: true})
+}
+
+func (sc *Scan) findsIn(other *Scan, first anyReading) (_ bool, err error) {
+	other.SetWaiter(sc.reader.fetcher.waiter)
 	for piece := (Piece{}); err == nil && !first.found && !piece.Last; {
-		piece, err = later.NextDigest(&first)
+		piece, err = other.NextDigest(&first)
 	}
 	return first.found, err
 }
 
 // anyReading is a Digester that ends its piece at the first reading.
-type anyReading struct{ found bool }
+type anyReading struct{ orExchange, found bool }
 
 func (*anyReading) Kind() digest.Kind            { return digest.Channels }
 func (*anyReading) HasSteps() bool               { return false }
@@ -39,7 +52,7 @@ func (*anyReading) Begin(keys.Key)               {}
 func (*anyReading) End(keys.Key) ([]byte, error) { return nil, nil }
 
 func (a *anyReading) Add(r *run.Run) (skipTo []byte, err error) {
-	a.found = a.found || !keys.HoldsExchanges(r.Series)
+	a.found = a.found || a.orExchange || !keys.HoldsExchanges(r.Series)
 	return nil, nil
 }
 

@@ -49,6 +49,8 @@ type ScanRequest struct {
 	ChangesSince uint64
 	// AheadOf, unless zero, asks whether the selected series have readings from that time on.
 	AheadOf int64
+	// PassesSurvey lets a scan go on during a survey, if it has no point that the survey could drop.
+	PassesSurvey format.Field[format.V5, Flag]
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.

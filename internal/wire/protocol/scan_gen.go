@@ -169,145 +169,6 @@ func (z *Hole) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Generation)
-	o, err = z.Selection.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Selection")
-		return
-	}
-	if z.Digest == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Digest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-	}
-	o = msgp.AppendUint32(o, z.Bytes)
-	o = msgp.AppendBool(o, z.Whereabouts)
-	o = msgp.AppendBool(o, z.Popular)
-	o = msgp.AppendUint8(o, uint8(z.View))
-	o = msgp.AppendBool(o, z.Elsewhere)
-	o = msgp.AppendBool(o, z.Unchecked)
-	o = msgp.AppendUint64(o, z.ChangesSince)
-	o = msgp.AppendInt64(o, z.AheadOf)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
-		return
-	}
-	bts, err = z.Range.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generation")
-		return
-	}
-	bts, err = z.Selection.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Selection")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Digest = nil
-	} else {
-		if z.Digest == nil {
-			z.Digest = new(digest.Spec)
-		}
-		bts, err = z.Digest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-	}
-	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Whereabouts, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Whereabouts")
-		return
-	}
-	z.Popular, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Popular")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "View")
-			return
-		}
-		z.View = View(zb0002)
-	}
-	z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Elsewhere")
-		return
-	}
-	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unchecked")
-		return
-	}
-	z.ChangesSince, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ChangesSince")
-		return
-	}
-	z.AheadOf, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AheadOf")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
-	if z.Digest == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Digest.Msgsize()
-	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -623,6 +484,145 @@ func (z *plainScanFrame) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *plainScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.Selection.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	if z.Digest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Digest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Whereabouts)
+	o = msgp.AppendBool(o, z.Popular)
+	o = msgp.AppendUint8(o, uint8(z.View))
+	o = msgp.AppendBool(o, z.Elsewhere)
+	o = msgp.AppendBool(o, z.Unchecked)
+	o = msgp.AppendUint64(o, z.ChangesSince)
+	o = msgp.AppendInt64(o, z.AheadOf)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
+	}
+	bts, err = z.Range.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	bts, err = z.Selection.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Digest = nil
+	} else {
+		if z.Digest == nil {
+			z.Digest = new(digest.Spec)
+		}
+		bts, err = z.Digest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+	}
+	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Whereabouts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Whereabouts")
+		return
+	}
+	z.Popular, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Popular")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "View")
+			return
+		}
+		z.View = View(zb0002)
+	}
+	z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unchecked")
+		return
+	}
+	z.ChangesSince, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ChangesSince")
+		return
+	}
+	z.AheadOf, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AheadOf")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainScanRequest) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
+	if z.Digest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Digest.Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
 type plainScanFrame ScanFrame
 
 // MarshalMsg implements msgp.Marshaler
@@ -646,4 +646,29 @@ func (z *ScanFrame) UnmarshalMsg(b []byte) ([]byte, error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFrame) Msgsize() int {
 	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed))
+}
+
+type plainScanRequest ScanRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ScanRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.PassesSurvey.IsZero() {
+		return (*plainScanRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ScanRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset ScanRequest
+	z.PassesSurvey = unset.PassesSurvey
+	if !format.IsExtended(b) {
+		return (*plainScanRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ScanRequest) Msgsize() int {
+	return format.SizeExtended((*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
 }
