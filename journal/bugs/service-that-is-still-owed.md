@@ -8,7 +8,6 @@
 | The log fills while a third keeper is missing. | Count a keeper that lacks old history towards the floor. | The missing one could then no longer become whole from the log. If both others lost their disks, no whole copy would be left. An unbounded log would break `--memory`. | `TestKnownBugALogThatLacksAKeeperFillsOnRoomyDisks` |
 | Two deaths stall writes while the other keepers catch up. | Slow the leader to its slowest seat. | Seats that return from an outage lag all the same, as in the test. | `TestKnownBugWritesWaitForKeepersThatLag` |
 | The old seat counts just after a move. | [None is safe.](old-seat-counts-after-a-move.md) | | `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing` |
-| A saved write ends unknown after two splits, if its writer is forgotten. | Follow its debt through each further split. | No time. | `TestKnownBugTwoSplitsLeaveAForgottenWritersDebtUnknown` |
 
 Three more have no test, as we have no quick way to show them: 90-day queries that time out on 350 servers, [blocked datagrams](closed-datagrams-cost-leaders.md), and scattered batches beside a partition.
 A model testing service tried blocked datagrams and paused gatherers on processes, and no batch failed. Slow recovery after [a flood over HTTP](../flood-roofline.md) is unchanged.

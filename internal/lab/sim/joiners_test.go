@@ -70,6 +70,10 @@ var turnBugs = []plantedBug{
 		new: "case (BUG || !halvesOwe) &&", story: "TestAWriteThatAwaitsItsDebtOutlastsASplitAndItsWritersEviction",
 	},
 	{
+		name: "follow a debt through one split only", file: "node/replica/turns.go", old: "call.halves[at] = *left",
+		new: "if call.halves[at] = *left; BUG {\ncontinue\n}", story: "TestAForgottenWritersDebtIsFollowedThroughTwoSplits",
+	},
+	{
 		name: "send a reading with two values", file: "caller/route/twins.go", old: "case t.ruled:",
 		new: "case !BUG && t.ruled:", story: "TestABatchsLastValueWinsThoughItsFirstIsSavedLater",
 	},

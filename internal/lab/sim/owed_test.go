@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -113,26 +114,43 @@ func TestKnownBugWritesWaitForKeepersThatLag(t *testing.T) {
 	}))
 }
 
-func TestKnownBugTwoSplitsLeaveAForgottenWritersDebtUnknown(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.shape.tuning.RetryWriters = 8 }, func(w *world) (symptom error) {
-		j, named := w.newJoiners(declared.IDsUndeclared), w.splitAt(pointsRange, keys.EmptyFeeder.End)
-		j.mustWrite(j.point("", 0, 0))
-		held, ended := false, false
-		w.holdsUpJobs = func(call *route.Call) bool {
-			held = held || call.Method == protocol.MethodTicket
-			return call.Method == protocol.MethodTicket
+// The second split leaves the debt with the first one's new half, or passes it on.
+func TestAForgottenWritersDebtIsFollowedThroughTwoSplits(t *testing.T) {
+	for _, feeder := range []string{"20", "30"} {
+		if err := symptomOf(t, func(w *world) { calm(w); w.shape.tuning.RetryWriters = 8 }, func(w *world) (outcome error) {
+			j, named := w.newJoiners(declared.IDsUndeclared), w.splitAt(pointsRange, keys.EmptyFeeder.End)
+			j.mustWrite(j.point("", 0, 0))
+			held, ended, calls := false, false, map[*route.Call]bool{}
+			w.holdsUpJobs = func(call *route.Call) bool {
+				held, calls[call] = held || call.Method == protocol.MethodTicket, true
+				return call.Method == protocol.MethodTicket
+			}
+			j.write(j.clients[1], []point{j.point(feeder, 0, 0)}, func(err error) {
+				if outcome, ended = err, true; err == nil && w.holdsUpJobs != nil {
+					w.failf("a write is acknowledged before its debt is paid")
+				}
+			})
+			w.until("the payer is held up", func() bool { return held })
+			writing := 2 * w.shape.tuning.RetryWriters
+			for range writing {
+				w.newClient().write(readingOn("5", "7"), func(error) { writing-- })
+			}
+			w.until("the writer is evicted", func() bool { return writing == 0 })
+			// Only the payers of the halves that have passed the debt on may finish.
+			early := maps.Clone(calls)
+			middle := w.splitAt(named, keys.Feeders("20", "20").Start)
+			if feeder == "30" {
+				early = maps.Clone(calls)
+			}
+			w.splitAt(middle, keys.Feeders("30", "30").Start)
+			w.holdsUpJobs = func(call *route.Call) bool { return call.Method == protocol.MethodTicket && !early[call] }
+			w.runFor(300 * time.Millisecond)
+			w.holdsUpJobs = nil
+			w.until("the write has ended", func() bool { return ended })
+			j.requireOnly(j.point(feeder, 0, 0))
+			return outcome
+		}); err != nil {
+			t.Errorf("on feeder %s: %v", feeder, err)
 		}
-		j.write(j.clients[1], []point{j.point("30", 0, 0)}, func(err error) { symptom, ended = err, true })
-		w.until("the payer is held up", func() bool { return held })
-		writing := 2 * w.shape.tuning.RetryWriters
-		for range writing {
-			w.newClient().write(readingOn("5", "7"), func(error) { writing-- })
-		}
-		w.until("the writer is evicted", func() bool { return writing == 0 })
-		w.splitAt(w.splitAt(named, keys.Feeders("20", "20").Start), keys.Feeders("30", "30").Start)
-		w.runFor(100 * time.Millisecond)
-		w.holdsUpJobs = nil
-		w.until("the write has ended", func() bool { return ended })
-		return symptom
-	}))
+	}
 }

@@ -142,9 +142,7 @@ func (s *seat) descriptorChanged() {
 
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
-	if s.leader != nil {
-		s.leader.turning.noteSplit(right)
-	}
+	h.noteSplit(&s.state.Descriptor, right)
 	// The store must split now: the right half's seat would otherwise make an empty one.
 	s.feedAll(regardless)
 	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}

@@ -200,7 +200,7 @@ func (s *seat) answerOwing() {
 	t.owing = slices.DeleteFunc(t.owing, func(call owingCall) bool {
 		switch halvesOwe, known := s.host.halvesOwe(&call); {
 		case !known:
-			call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, "the range has split, and its other half has split again or moved")})
+			call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, "the range has split, and its other half has moved")})
 		case !halvesOwe && !call.awaitsAny(unpaid):
 			call.done(call.result)
 		case s.host.now >= call.until:
@@ -216,11 +216,26 @@ func (c *owingCall) awaitsAny(unpaid []uint64) bool {
 	return slices.ContainsFunc(c.debts, func(index uint64) bool { return slices.Contains(unpaid, index) })
 }
 
-// noteSplit has calls wait for the new half too. If they were sent to ask it, it might have forgotten their writers.
-func (t *turning) noteSplit(half *rangestate.State) {
-	for i, call := range t.owing {
-		if len(half.Turns.Owed(call.debts, half.Descriptor.Span)) > 0 {
-			t.owing[i].halves = append(call.halves, half.Descriptor)
+// noteSplit has the calls that waited for a range wait for its new half too. If they were sent to ask that, it might have forgotten their writers.
+func (h *Host) noteSplit(left *cluster.Descriptor, right *rangestate.State) {
+	whole := left.Span.Hull(right.Descriptor.Span)
+	hasSplit := func(half cluster.Descriptor) bool {
+		return half.ID == left.ID && half.Epoch == left.Epoch && half.Span == whole
+	}
+	for _, s := range h.ordered {
+		if s.leader == nil {
+			continue
+		}
+		for i := range s.leader.turning.owing {
+			call := &s.leader.turning.owing[i]
+			if at := slices.IndexFunc(call.halves, hasSplit); at >= 0 {
+				call.halves[at] = *left
+			} else if s.rangeID != left.ID {
+				continue
+			}
+			if len(right.Turns.Owed(call.debts, right.Descriptor.Span)) > 0 {
+				call.halves = append(call.halves, right.Descriptor)
+			}
 		}
 	}
 }
