@@ -92,6 +92,14 @@ func IsExtended(data []byte) bool {
 	return len(data) >= extensionHeader && data[0] == extension32 && data[extensionHeader-1] == extensionType
 }
 
+// Unwrapped returns data from where the struct without its Fields begins, in either encoding.
+func Unwrapped(data []byte) []byte {
+	if IsExtended(data) {
+		return data[extensionHeader:]
+	}
+	return data
+}
+
 // ReadExtended decodes what IsExtended, and returns what follows it.
 func ReadExtended(data []byte, plain Codec, slots ...Slot) (rest []byte, err error) {
 	if rest, err = msgp.Skip(data); err != nil {

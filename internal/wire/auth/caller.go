@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"meterline/internal/base/format"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -70,19 +71,24 @@ const pollPause = 5 * time.Second
 func (g *Guard) Audit(next transport.Handler) transport.Handler {
 	return func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
 		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method, request) {
-			var detail strings.Builder
-			// What follows a request's first value may be secret, and a long request is cut short.
-			secret, err := msgp.Skip(request)
-			if err != nil {
-				secret = nil
-			}
-			_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request)-len(secret), maxDetailBytes)])
-			if err := AdminAct(reply.Access(), act, detail.String()); err != nil {
+			if err := AdminAct(reply.Access(), act, detailOf(request)); err != nil {
 				return err
 			}
 		}
 		return next(ctx, method, request, reply)
 	}
+}
+
+// detailOf gives only a request's first value, since what follows may be secret. A long one is cut short.
+func detailOf(request []byte) string {
+	request = format.Unwrapped(request)
+	secret, err := msgp.Skip(request)
+	if err != nil {
+		secret = nil
+	}
+	var detail strings.Builder
+	_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request)-len(secret), maxDetailBytes)])
+	return detail.String()
 }
 
 // poll is a call that its client repeats until it is done.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"meterline/internal/base/format"
 	"meterline/internal/wire/protocol"
 )
 
@@ -38,5 +39,16 @@ func TestOnlyARepeatedRequestGoesUnlogged(t *testing.T) {
 		if request, _ := step.MarshalMsg(nil); guard.continuesPoll(caller{}, protocol.MethodLeave, request) != step.repeats {
 			t.Errorf("call %d is logged: %v", i, step.repeats)
 		}
+	}
+}
+
+func TestAnActWithALaterVersionsFieldIsLoggedAsText(t *testing.T) {
+	act := protocol.EraseRequest{Note: "feeder 7"}
+	if err := act.Blind.Set(format.V5{}, true); err != nil {
+		t.Fatal(err)
+	}
+	request, _ := act.MarshalMsg(nil)
+	if detail := detailOf(append(request, "\xa6secret"...)); !strings.Contains(detail, act.Note) || strings.Contains(detail, "secret") {
+		t.Error(detail)
 	}
 }
