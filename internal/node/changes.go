@@ -14,11 +14,16 @@ func (f *Frames) openChanges(request *protocol.ScanRequest, grant *replica.ReadG
 	// Only a reader who names the meter is told, since it may have been purged.
 	narrows := request.View == protocol.AsStored && keys.OneMeter(asked.Span)
 	narrow := func() {
+		recorded := report.Record.Since <= since
 		if taken, known := grant.Store.Taken(asked, since); known {
 			report.NarrowRemoved(since, taken)
 		}
 		if written, known := grant.Store.Written(asked, since); known {
 			report.NarrowWritten(written)
+		}
+		fresh, knownSince := grant.Store.TookOnlyFresh(asked, since)
+		if fresh && recorded && (grant.FirstRemoval == 0 || grant.FirstRemoval > knownSince) {
+			report.MarkFresh()
 		}
 	}
 	f.changes = func() store.Piece {

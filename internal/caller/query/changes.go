@@ -40,6 +40,8 @@ type Pull struct {
 	moves   *pullMoves
 	feeders keys.Spans
 	filing  *filing
+	// gaveUnique says that it has given points of unique ids.
+	gaveUnique bool
 
 	deletions, reads []keys.Selection
 	deletion         *keys.Selection
@@ -214,6 +216,7 @@ func (p *Pull) passRun() bool {
 	if !p.rows.SharesIDs() {
 		p.moves, p.filing = nil, nil
 	}
+	p.gaveUnique = p.gaveUnique || p.rows.HasUniqueIDs()
 	if p.moves != nil && p.moves.pass(p.rows.Columns()) {
 		p.parts[0].after = p.parts[0].during
 	}
@@ -249,6 +252,7 @@ func (p *Pull) goOn() {
 	case len(p.ahead) > 0:
 		p.inquire()
 	case p.filing != nil:
+		p.filing.sparesFresh = !p.gaveUnique
 		_, p.err = p.filing.confirm()
 		p.filing = nil
 	default:

@@ -3,6 +3,8 @@ package query
 import (
 	"errors"
 	"slices"
+
+	"meterline/internal/points/digest"
 )
 
 // Every answer has one ending, also if its reader stops early. It is not whole until all that its read relied on has been checked again.
@@ -60,6 +62,8 @@ func (s *source) confirmFiling() (err error) {
 	}
 	s.filing.leaveOut(spansOf(s.rows.Gaps()))
 	s.filing.heedsCopies = s.rows.Forgot() && s.rows.HasUniqueIDs()
+	// An answer that can still be read again takes no such liberty.
+	s.filing.sparesFresh = (s.streaming || s.reads >= maxReads) && !s.rows.HasUniqueIDs() && digest.KindOf(s.request.Digest) != digest.Totals
 	s.doubted, err = s.filing.confirm()
 	return err
 }

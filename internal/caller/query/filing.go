@@ -27,6 +27,8 @@ type filing struct {
 	partial bool
 	// heedsCopies is for a read that is upset even if nothing is deleted.
 	heedsCopies bool
+	// sparesFresh is for one that may have a reading on any feeders, or on none, if that was first written while it ran.
+	sparesFresh bool
 	// marks have no Index for the keys that gave no answer. first is what they were before any confirmation.
 	marks, first []changes.Mark
 	// written is what earlier confirmations have found.

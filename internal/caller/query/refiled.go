@@ -53,9 +53,12 @@ func (f *filing) examine(suspects byPair, looks *int) error {
 	}
 	for _, arrival := range arrivals {
 		if arrival.Span == f.within.Span && arrival.From == f.within.From && arrival.To == f.within.To {
-			return errRefiled
+			if !f.sparesFresh || !f.isFresh() {
+				return errRefiled
+			}
+			continue
 		}
-		closer, fewer := filing{run: f.run, first: f.first, within: arrival}, byPair{}
+		closer, fewer := filing{run: f.run, first: f.first, feeders: f.feeders, sparesFresh: f.sparesFresh, within: arrival}, byPair{}
 		for from, places := range suspects {
 			if parts := partsIn(places, arrival); len(parts) > 0 {
 				fewer[from] = parts
@@ -66,6 +69,21 @@ func (f *filing) examine(suspects byPair, looks *int) error {
 		}
 	}
 	return nil
+}
+
+// isFresh is for a filing within one meter. It reports whether all that deletes have taken there, from any of its feeders, was written since the marks.
+// The answer was not owed those points. Earlier deletes count too, since the marks were not all noted at one moment.
+func (f *filing) isFresh() bool {
+	var pairs []string
+	fresh := keys.OneMeter(f.within.Span) && f.run.eachMeter(entriesOf([]keys.Selection{f.within}), func(names []keys.Series, _ bool) bool {
+		pairs = keysWithin(names, f.feeders)
+		return true
+	})
+	if slices.Sort(pairs); !fresh || len(pairs) == 0 {
+		return false
+	}
+	answered := f.askAbout(pairs, func(_ changes.Mark, report *changes.Report) { fresh = fresh && report.TookOnlyFresh() })
+	return answered && fresh
 }
 
 // placesOfTaken returns the parts of the suspects' places that deletes took from their own feeders. They are by the pair that each lies in.
@@ -162,6 +180,15 @@ func (f *filing) pointsIn(places byPair, most int) (byPair, error) {
 
 // askKeepers gives what has been taken from some ascending pairs and written there, since the first marks, or ever if they have none. It reports whether all have answered.
 func (f *filing) askKeepers(pairs []string, hear func(pair string, taken, written []keys.Selection)) bool {
+	return f.askAbout(pairs, func(mark changes.Mark, report *changes.Report) {
+		within := f.within
+		within.Span = mark.Span
+		hear(turns.PairOf(mark.Span.Start.Series), report.Record.DeletedSince(mark.Index, within), report.Record.WrittenSince(mark.Index, within))
+	})
+}
+
+// askAbout is askKeepers for their whole reports.
+func (f *filing) askAbout(pairs []string, hear func(changes.Mark, *changes.Report)) bool {
 	var asked []changes.Mark
 	since := f.first
 	for _, pair := range pairs {
@@ -180,11 +207,7 @@ func (f *filing) askKeepers(pairs []string, hear func(pair string, taken, writte
 	if len(asked) == 0 {
 		return true
 	}
-	down, err := f.ask(asked, protocol.AsStored, func(mark changes.Mark, report *changes.Report) {
-		within := f.within
-		within.Span = mark.Span
-		hear(turns.PairOf(mark.Span.Start.Series), report.Record.DeletedSince(mark.Index, within), report.Record.WrittenSince(mark.Index, within))
-	})
+	down, err := f.ask(asked, protocol.AsStored, hear)
 	return err == nil && len(down) == 0
 }
 

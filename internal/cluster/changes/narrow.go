@@ -1,6 +1,8 @@
 package changes
 
 import (
+	"slices"
+
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -37,4 +39,25 @@ func (r *Report) NarrowWritten(points batch.Batch) {
 	if sizeOf(boxes) <= DefaultLimit/2 {
 		r.Record.Written = boxes
 	}
+}
+
+// onlyFresh stands in a report's Limit, for which that has no other use.
+const onlyFresh = -1
+
+// MarkFresh follows any narrowing, and makes TookOnlyFresh true.
+func (r *Report) MarkFresh() { r.Record.Limit = onlyFresh }
+
+// TookOnlyFresh reports whether the keeper knows that deletes have taken no point of those asked for, unless it was first written after the index that was asked for.
+func (r *Report) TookOnlyFresh() bool { return r.Record.Limit == onlyFresh }
+
+// FirstRemoval returns an index that none of the record's removals of some points is before, or zero if it has none.
+func (r *Record) FirstRemoval(of keys.Selection) (index uint64) {
+	for _, removal := range slices.Backward(r.Removed) {
+		if _, meets := Intersect(removal.Selection, of); meets && removal.Blurred {
+			return 1
+		} else if meets {
+			index = removal.Index
+		}
+	}
+	return index
 }

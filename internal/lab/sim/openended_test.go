@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -130,11 +130,34 @@ func TestABacklogInAGapOfADeletedHistoryIsNoRefiling(t *testing.T) {
 }
 
 // The reading is under both feeders at once, and never on neither, so any answer would be right.
-func TestKnownBugAFreshCopyThatIsDeletedPassesForARefiling(t *testing.T) {
-	knownbug.Shows(t, readBeside(t, func(*mover) {}, func(m *mover) {
+func TestAFreshCopyThatIsDeletedIsNoRefiling(t *testing.T) {
+	must(t, readBeside(t, func(*mover) {}, func(m *mover) {
 		at := int64(m.w.now)
 		m.write("30", at)
 		m.write("20", at)
 		m.deleteBefore(keys.MaxTime, keys.Meter("20", "moved"))
 	}))
+}
+
+func TestAReadingThatIsSentAgainIsNotFresh(t *testing.T) {
+	var times []int64
+	for at := range int64(200) {
+		times = append(times, at+1)
+	}
+	for name, first := range map[string]func(*mover){
+		"it is still there":    func(m *mover) { m.write("20", times...) },
+		"it has left a feeder": func(m *mover) { m.write("25", times...); m.deleteBefore(keys.MaxTime, keys.Meter("25", "moved")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var at int64
+			if err := readBeside(t, first, func(m *mover) {
+				at++
+				m.write("20", at)
+				m.write("30", at)
+				m.deleteBefore(at+1, keys.Meter("20", "moved"))
+			}); !errors.Is(err, route.ErrUnavailable) {
+				t.Errorf("it ends with %v", err)
+			}
+		})
+	}
 }

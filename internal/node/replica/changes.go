@@ -18,7 +18,9 @@ func (h *Host) reportingChanges(request *protocol.ScanRequest, done func(ReadGra
 				Epoch: s.state.Descriptor.Epoch, Index: s.state.Applied.Index, Branches: past.BackTo(request.ChangesSince, s.state.Branches), Restored: s.state.RestoreMarked,
 				Record: *s.state.Changes.Part(request.Selection.Span, request.ChangesSince),
 			}
-			grant.Recorded = s.state.Descriptor.Span
+			if grant.Recorded = s.state.Descriptor.Span; request.View == protocol.AsStored {
+				grant.FirstRemoval = s.state.Changes.FirstRemoval(request.Selection)
+			}
 		}
 		done(grant)
 	}

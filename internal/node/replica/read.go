@@ -33,6 +33,8 @@ type ReadGrant struct {
 	// Changes is set for a scan that asks for them. It is of the keys in Recorded.
 	Changes  *changes.Report
 	Recorded keys.Span
+	// FirstRemoval is that of the whole record, for such a scan AsStored.
+	FirstRemoval uint64
 	// UnexpiredFrom, unless zero, is the time before which points should have been removed.
 	UnexpiredFrom int64
 	// Counter takes what the read cost, for the balancer.

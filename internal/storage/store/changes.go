@@ -25,6 +25,8 @@ var ErrAhead = fmt.Errorf("%w: it is yet to come", ErrTooFarBehind)
 const (
 	// A store keeps its share of Options.ChangeBytes, and at most 1/leastChangeShares of it.
 	leastChangeShares = 16
+	// spareBytes bounds the batches that are searched for a reading's first write.
+	spareBytes = 16 << 20
 	// changeOverhead is the memory of a change, less its batch.
 	changeOverhead = 48
 )
@@ -36,6 +38,8 @@ type changes struct {
 	// list is only added to and cut at the front, so a reader may keep a slice of it.
 	list  []*keptChange
 	bytes int64
+	// trimmed is that of the last change that was cut from the list.
+	trimmed timeBound
 	// written is the bytes added of late, and earned what it may keep for them beyond its share.
 	written, earned int64
 }
@@ -45,8 +49,15 @@ type change struct {
 	batch batch.Batch
 }
 
+// timeBound says that the entries in (since, through] have no point after newest.
+type timeBound struct {
+	since, through uint64
+	newest         int64
+}
+
 type keptChange struct {
 	change
+	bound timeBound
 	// extent is noted by the first reader, so that the others pass over a batch of other feeders, or a backlog, at a glance.
 	extent atomic.Pointer[extent]
 }
@@ -79,13 +90,13 @@ func (e *Engine) shareChanges() {
 	}
 }
 
-func (c *changes) add(index uint64, b batch.Batch, limit int64) {
+func (c *changes) add(index uint64, b batch.Batch, bound timeBound, limit int64) {
 	if int64(len(b)) > limit {
 		c.restart(index)
 		return
 	}
 	c.mu.Lock()
-	c.list, c.bytes = append(c.list, &keptChange{change: change{index, slices.Clone(b)}}), c.bytes+int64(len(b))+changeOverhead
+	c.list, c.bytes = append(c.list, &keptChange{change: change{index, slices.Clone(b)}, bound: bound}), c.bytes+int64(len(b))+changeOverhead
 	c.written += int64(len(b))
 	over := c.bytes > limit+c.earned
 	c.mu.Unlock()
@@ -103,7 +114,7 @@ func (c *changes) trim(limit int64) {
 	}
 	for c.bytes > limit-limit/4 {
 		c.since, c.bytes = max(c.since, c.list[0].index), c.bytes-int64(len(c.list[0].batch))-changeOverhead
-		c.list = c.list[1:]
+		c.trimmed, c.list = c.list[0].bound, c.list[1:]
 	}
 	c.list = slices.Clone(c.list)
 }
@@ -133,6 +144,24 @@ func (c *changes) between(since, through uint64) (list []*keptChange, known bool
 		return sort.Search(len(c.list), func(i int) bool { return c.list[i].index > index })
 	}
 	return c.list[after(since):after(through)], true
+}
+
+// spare reports whether the entries in (since, through] are known to have written none of a selection.
+func (c *changes) spare(sel *keys.Selection, since, through uint64) bool {
+	c.mu.Lock()
+	if b := c.trimmed; b.since <= since && b.newest < sel.From && (len(c.list) == 0 || c.list[0].index > b.through) {
+		since = max(since, b.through)
+	}
+	c.mu.Unlock()
+	if since >= through {
+		return true
+	}
+	list, known := c.between(since, through)
+	var written batch.Builder
+	left := Allowance{Read: spareBytes} // which has room for no point
+	return known && !slices.ContainsFunc(list, func(each *keptChange) bool {
+		return each.bound.newest >= sel.From && !each.addSelected(&written, sel, &left)
+	})
 }
 
 // Version says how current a read is. It shows all writes through Index, and all deletions through Deletion and none after.

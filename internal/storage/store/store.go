@@ -123,7 +123,7 @@ func (s *Store) apply(index uint64, b batch.Batch) {
 	v.head.Apply(b, untilSample, s.load.add)
 	s.excerpts.spoil(b)
 	s.noteEntries(index, b)
-	s.changes.add(index, b, s.engine.changeShare())
+	s.changes.add(index, b, timeBound{v.checkpoint, index, v.head.Newest()}, s.engine.changeShare())
 	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -36,10 +37,11 @@ type found struct {
 	bytes  int
 }
 
-// takenRun has a block with no values.
+// takenRun has a block with no values. Its points were written after index since.
 type takenRun struct {
 	series string
 	times  block.Block
+	since  uint64
 }
 
 var noValues [block.MaxPoints]float64
@@ -48,6 +50,19 @@ func compareTaken(a, b takenRun) int {
 	first, _ := a.times.Times()
 	other, _ := b.times.Times()
 	return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(first, other))
+}
+
+// near returns what it has found of a span's series. It may wait for the disk.
+func (t *taking) near(span keys.Span) (runs []takenRun, unread []keys.Selection) {
+	t.once.Do(t.look)
+	f := cmp.Or(t.found.Load(), &found{unread: t.selected.parts})
+	for _, part := range f.unread {
+		if part.Span.Overlaps(span) {
+			unread = append(unread, part)
+		}
+	}
+	rest := f.runs[sort.Search(len(f.runs), func(i int) bool { return f.runs[i].series >= span.Start.Series }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].series > span.End.Series })], unread
 }
 
 // look waits for the disk.
@@ -70,7 +85,7 @@ func (t *taking) look() {
 	}
 	for _, l := range slices.Backward(v.layers) {
 		for part := range t.selected.near(l.span) {
-			if l.meets(part) && (left <= 0 || t.read(l, *part, &timesTaker{f: f, part: part, left: &left}) != nil) {
+			if l.meets(part) && (left <= 0 || t.read(l, *part, &timesTaker{f: f, part: part, since: l.since, left: &left}) != nil) {
 				leaveUnread(part, l.writes())
 			}
 		}
@@ -106,6 +121,7 @@ func (t *taking) read(l *layer, part keys.Selection, taker *timesTaker) error {
 type timesTaker struct {
 	f      *found
 	part   *keys.Selection
+	since  uint64
 	left   *int
 	points run.Points
 }
@@ -125,7 +141,7 @@ func (t *timesTaker) Add(r *run.Run) (skipTo []byte, err error) {
 		return nil, err
 	}
 	for times := range slices.Chunk(t.points.Between(t.part.Window(r.Series)).Times, block.MaxPoints) {
-		taken := takenRun{string(r.Series), slices.Clone(block.Append(nil, times, noValues[:len(times)]))}
+		taken := takenRun{string(r.Series), slices.Clone(block.Append(nil, times, noValues[:len(times)])), t.since}
 		t.f.runs, t.f.bytes = append(t.f.runs, taken), t.f.bytes+takingOverhead+len(taken.series)+len(taken.times)
 	}
 	return nil, nil

@@ -1,9 +1,8 @@
 package store
 
 import (
-	"cmp"
+	"math"
 	"slices"
-	"sort"
 	"sync"
 
 	"meterline/internal/points/keys"
@@ -109,31 +108,59 @@ func bytesOfSelections(selections []keys.Selection) (bytes int) {
 // It must be of named feeders. The store cannot tell if it has since missed entries, been opened again, or had very many deletions.
 // It may wait for the disk.
 func (s *Store) Taken(within keys.Selection, since uint64) (taken []keys.Selection, known bool) {
+	later, knownSince := s.takingsAfter(within.Span, since)
+	if knownSince > since {
+		return nil, false
+	}
+	var runs []takenRun
+	for _, each := range later {
+		some, unread := each.near(within.Span)
+		runs, taken = append(runs, some...), append(taken, unread...)
+	}
+	slices.SortStableFunc(runs, compareTaken)
+	return append(taken, stretchesOf(runs, &within)...), true
+}
+
+// TookOnlyFresh reports whether each selected point that has been deleted after knownSince was first written after an index. It may wait for the disk.
+func (s *Store) TookOnlyFresh(within keys.Selection, since uint64) (fresh bool, knownSince uint64) {
+	all, knownSince := s.takingsAfter(within.Span, 0)
+	earliest := since
+	for _, each := range all {
+		runs, unread := each.near(within.Span)
+		if slices.ContainsFunc(unread, func(part keys.Selection) bool { return part.From < within.To && within.From < part.To }) {
+			return false, knownSince
+		}
+		for _, r := range runs {
+			if !r.meets(&within) {
+				continue
+			} else if each.selected.index <= since {
+				return false, knownSince
+			}
+			earliest = min(earliest, r.since)
+		}
+	}
+	return s.changes.spare(&within, earliest, since), knownSince
+}
+
+// takingsAfter returns those near a span. It lacks none that came after knownSince.
+func (s *Store) takingsAfter(span keys.Span, index uint64) (later []*taking, knownSince uint64) {
 	t := &s.engine.takings
 	t.mu.Lock()
-	known = s.takenSince <= since && s.view.Load().span.Covers(within.Span) && s.engine.Store(s.id) == s && keys.NamedFeeders.Covers(within.Span)
-	var later []*taking
+	defer t.mu.Unlock()
+	if !s.view.Load().span.Covers(span) || s.engine.Store(s.id) != s || !keys.NamedFeeders.Covers(span) {
+		return nil, math.MaxUint64
+	}
 	for _, each := range t.all {
-		if known && each.selected.index > since && each.selected.bounds.Span.Overlaps(within.Span) {
+		if each.selected.index > index && each.selected.bounds.Span.Overlaps(span) {
 			later = append(later, each)
 		}
 	}
-	t.mu.Unlock()
+	return later, s.takenSince
+}
 
-	var runs []takenRun
-	for _, each := range later {
-		each.once.Do(each.look)
-		f := cmp.Or(each.found.Load(), &found{unread: each.selected.parts})
-		for _, part := range f.unread {
-			if part.Span.Overlaps(within.Span) {
-				taken = append(taken, part)
-			}
-		}
-		rest := f.runs[sort.Search(len(f.runs), func(i int) bool { return f.runs[i].series >= within.Span.Start.Series }):]
-		runs = append(runs, rest[:sort.Search(len(rest), func(i int) bool { return rest[i].series > within.Span.End.Series })]...)
-	}
-	slices.SortStableFunc(runs, compareTaken)
-	return append(taken, stretchesOf(runs, &within)...), known
+func (r takenRun) meets(sel *keys.Selection) bool {
+	first, last := r.times.Times()
+	return first < sel.To && sel.From <= last && len(stretchesOf([]takenRun{r}, sel)) > 0
 }
 
 // stretchesOf covers the selected points of ascending runs, with equally many in each stretch.

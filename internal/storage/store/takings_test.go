@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -107,5 +108,47 @@ func TestAStoreNeverTakesWhatItCannotKnowForNothing(t *testing.T) {
 		if taken, known := r.store.Taken(wholeMeter("7").Selection, since); known && !isTaken(taken, gone.key) || !known && name == "a split" {
 			t.Errorf("after %s it gives %v, %v", name, taken, known)
 		}
+	}
+}
+
+// With room for all its batches, a store knows. With little, it may only err towards no.
+func TestAStoreTellsWhetherItsDeletionsTookOnlyFreshPoints(t *testing.T) {
+	for seed := range uint64(40) {
+		roomy := seed%2 == 0
+		r, dice := newRig(t, Options{ChangeBytes: map[bool]int64{false: 4 << 10}[roomy]}), rand.New(rand.NewPCG(seed, 0))
+		stored, taken := map[int64]uint64{}, map[int64]uint64{} // the indexes of first writes
+		for step := range int64(100) {
+			at := epoch + (step/3-dice.Int64N(3))*hour
+			one := keys.Selection{Span: keys.Meter("1", "7"), From: at, To: at + 1}
+			switch dice.IntN(12) {
+			case 0:
+				r.flush()
+				settle(t, r.engine)
+			case 1, 2:
+				r.delete(Deletion{Selection: one})
+				taken[at], stored[at] = cmp.Or(taken[at], stored[at]), 0
+			default:
+				r.write(readings(seriesKey(1, 7, "kw"), at, at+hour, hour)...)
+				stored[at] = cmp.Or(stored[at], r.index)
+			}
+			for since := range r.index {
+				fresh, _ := r.store.TookOnlyFresh(one, since)
+				if want := taken[at] == 0 || taken[at] > since; fresh != want && (fresh || roomy) {
+					t.Fatalf("seed %d: fresh is %v since %d, for a point that was written at %d", seed, fresh, since, taken[at])
+				}
+			}
+		}
+	}
+}
+
+func TestALiveReadingIsFreshThoughTheHeadHasOutgrownTheKeptBatches(t *testing.T) {
+	r := newRig(t, Options{ChangeBytes: 4 << 10})
+	for at := epoch - 100*hour; at <= epoch; at += hour {
+		r.write(readings(seriesKey(1, 7, "kw"), at, at+hour, hour)...)
+	}
+	since := r.index - 1
+	r.delete(wholeMeter("7"))
+	if fresh, _ := r.store.TookOnlyFresh(keys.Selection{Span: keys.Meter("1", "7"), From: epoch, To: epoch + 1}, since); !fresh {
+		t.Error("it is not")
 	}
 }

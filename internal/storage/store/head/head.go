@@ -80,6 +80,9 @@ func (h *Head) Series() int { return int(h.series.Load()) }
 // Bytes returns the memory that writes to h have taken.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
 
+// Newest returns a time that no point is after. It is for the writer.
+func (h *Head) Newest() int64 { return h.maxTime }
+
 // Apply adds a batch. It shows pick the point after the first skip, and goes on
 // by as many points as pick returns. Pick must not call h.
 func (h *Head) Apply(b batch.Batch, skip int, pick func(series []byte, time int64) int) {
