@@ -29,7 +29,7 @@ Passing over a delete that covered both feeders would spare these calls. But a r
 ## Leads that nobody has followed
 
 - With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended.
-- A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them.
+- A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them. That has [since been mended](bugs/partial-backup-doubles-a-refiled-reading.md).
 - A restore overrides an acknowledged `declare ids undeclared`.
 - A `--partial` restore that begins and ends within the survey of `loss resent` can have its mark lifted.
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0.

@@ -7,7 +7,7 @@
 **Cause.** Its parts are read at different moments, and only the empty feeder's were put in order.
 
 **Fix.** The command notes each range's index first, as a query of several feeders does. At the end it asks what was deleted and written since. Each meter that has both, at the same times under two feeders,
-is read by meter, and that answer replaces its points of those times in the backup. A partial read only adds. The format is unchanged.
+is read by meter, and that answer replaces its points of those times in the backup. A partial read [removes less](partial-backup-doubles-a-refiled-reading.md). The format is unchanged.
 
 **Afterwards,** a model testing the fix found that it left out exchanges, which deletes had just begun to hand on. A restored increase was 27 for 24. They are now read again too, also on the empty feeder.
 

@@ -23,7 +23,7 @@ A backlog in a gap of the deleted history then still had too many such points, s
 
 No run had a loss or a wrong answer. All but the first shared their four cores with other tests. Of seed 827101's other failures, those that it printed were writes that timed out.
 
-**Still open.** A reading that is sent under two feeders and deleted under one, all during the query, fails it. That was seed 827103's one call. Two ranges' logs do not say whether the delete came before the other write, in which case the answer could have it twice.
+Seed 827103's one call was for [a fresh copy](fresh-copy-passes-for-a-refiling.md).
 
 **Rejected.** Logging the last time that a delete removed is too coarse for a delete of a feeder, whose other meters are live. A time for each meter would not fit the record, and would not help once that blurs.
 

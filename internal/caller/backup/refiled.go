@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"meterline/internal/cluster/turns"
@@ -23,13 +24,17 @@ type Refiler struct {
 	Read func(meter string, times turns.Times, visit Visitor) (whole bool, err error)
 	// Moved counts the bytes that it has stored.
 	Moved int64
+	// deleted bounds the times that were deleted of each meter on each feeder.
+	deleted map[keys.Series]turns.Times
 	// atOnce replaces comparedAtOnce in tests.
 	atOnce int
 }
 
 // Run takes what has been deleted and written since the copying began, and updates the manifest's parts.
 func (r *Refiler) Run(ctx context.Context, removed, written []keys.Selection) (err error) {
-	refiled := r.Movers.refiled(removed, written)
+	pairs := r.Movers.keysOf(slices.Collect(maps.Keys(r.Movers)))
+	r.deleted = timesOf(pairs, removed)
+	refiled := r.Movers.refiled(r.deleted, timesOf(pairs, written))
 	for meters := r.Movers.inOrder(refiled); len(meters) > 0 && err == nil; {
 		meters, err = r.replaceSome(ctx, meters, refiled)
 	}
@@ -37,14 +42,13 @@ func (r *Refiler) Run(ctx context.Context, removed, written []keys.Selection) (e
 }
 
 // refiled bounds the times at which each meter was deleted under one feeder and written under another.
-func (m Movers) refiled(removed, written []keys.Selection) map[string]turns.Times {
-	pairs, refiled := m.keysOf(slices.Collect(maps.Keys(m))), map[string]turns.Times{}
+func (m Movers) refiled(deleted, arrivals map[keys.Series]turns.Times) map[string]turns.Times {
 	type departure struct {
 		meter string
 		times turns.Times
 	}
-	arrivals, tried := timesOf(pairs, written), map[departure]int{}
-	for from, left := range timesOf(pairs, removed) {
+	refiled, tried := map[string]turns.Times{}, map[departure]int{}
+	for from, left := range deleted {
 		alike := departure{from.Meter, left}
 		if tried[alike]++; tried[alike] > 2 {
 			continue // any feeder differs from one of the first two
@@ -86,7 +90,9 @@ func (r *Refiler) replaceSome(ctx context.Context, meters []string, refiled map[
 			return old, true
 		}
 		_, found := read.values[keys.Key{Series: name.Key(), Time: at}]
-		return old, !read.whole && !found
+		deleted := r.deleted[keys.Series{Feeder: name.Feeder, Meter: name.Meter}]
+		moved := deleted.From <= at && at < deleted.To && !read.whole && read.hasCopy(name, at, old)
+		return old, !read.whole && !found && !moved
 	}
 	moved, err := r.Archive.amend(ctx, r.Manifest, change)
 	r.Moved += moved
@@ -101,6 +107,16 @@ type meterRead struct {
 	feeders map[string]bool
 	values  map[keys.Key]float64
 	whole   bool
+}
+
+// hasCopy reports whether any feeder has a point's reading, with the same value.
+func (r meterRead) hasCopy(name keys.Series, at int64, value float64) bool {
+	for name.Feeder = range r.feeders {
+		if other, found := r.values[keys.Key{Series: name.Key(), Time: at}]; found && math.Float64bits(other) == math.Float64bits(value) {
+			return true
+		}
+	}
+	return false
 }
 
 var errCrowded = errors.New("too many points for one read")

@@ -73,3 +73,24 @@ func TestARefiledMeterIsBackedUpAsItsOwnReadHasIt(t *testing.T) {
 		mustRestore(t, a, 0, now)
 	}
 }
+
+// Feeder 9's first reading has gone to 1, and its second may have been lost. Nothing was deleted on 4, which the read may have missed.
+func TestAPartialReadMovesAReadingThatItFindsOnAnotherFeeder(t *testing.T) {
+	on := func(feeder string) keys.Series { return keys.Series{Feeder: feeder, Meter: "5a", Channel: "kw"} }
+	read, want := model{}, model{}
+	read.put(on("9").Key(), start, 1)
+	want.put(on("1").Key(), start, 1)
+	for _, m := range []model{read, want} {
+		m.put(on("4").Key(), start, 1)
+		m.put(on("9").Key(), start+step, 1)
+	}
+	a := openArchive(t, t.TempDir())
+	m, _, err := attempt(t.Context(), a, &Worker{Points: read}, keys.Feeders("5", "5").Start)
+	check(t, err)
+	r := Refiler{Archive: a, Manifest: m, Movers: Movers{"5a": {"1", "4", "9"}}, Read: func(_ string, _ turns.Times, visit Visitor) (bool, error) {
+		return false, visit(on("1"), []int64{start}, []float64{1})
+	}}
+	check(t, r.Run(t.Context(), []keys.Selection{keys.All(keys.Meter("9", "5a"))}, []keys.Selection{keys.All(allPoints)}))
+	check(t, a.Finish(t.Context(), m))
+	mustRestore(t, a, 0, want)
+}
