@@ -12,12 +12,12 @@ import (
 // outcome is that of a read that has no more to give.
 func (s *source) outcome() error {
 	err := s.rows.Query.Err()
-	for _, check := range []func() error{s.confirmEnough, s.confirmShared, s.confirmPlaces, s.confirmFiling} {
+	for _, check := range []func() error{s.confirmEnough, s.confirmShared, s.confirmPlaces, s.confirmFiling, s.confirmPasses} {
 		if err == nil {
 			err = check()
 		}
 	}
-	if errors.Is(err, errRefiled) && s.request.Partial && (s.streaming || s.reads >= maxReads) {
+	if errors.Is(err, errRefiled) && s.request.Partial && (s.streaming || s.reads >= s.mostReads()) {
 		s.doubted = s.allAsGaps(err)
 		return nil
 	}

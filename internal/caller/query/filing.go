@@ -27,6 +27,8 @@ type filing struct {
 	partial bool
 	// heedsCopies is for a read that is upset even if nothing is deleted.
 	heedsCopies bool
+	// heedsUnnamed is for one that has no watch of the empty feeder. lateMarks says that readings may have come before the marks, but not before first.
+	heedsUnnamed, lateMarks bool
 	// sparesFresh is for one that may have a reading on any feeders, or on none, if that was first written while it ran.
 	sparesFresh bool
 	// marks have no Index for the keys that gave no answer. first is what they were before any confirmation.
@@ -61,8 +63,10 @@ func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
 	return f, err
 }
 
-func (f *filing) spans() (spans keys.Spans) {
-	for _, mark := range f.marks {
+func (f *filing) spans() keys.Spans { return spansOfMarks(f.marks) }
+
+func spansOfMarks(marks []changes.Mark) (spans keys.Spans) {
+	for _, mark := range marks {
 		spans = append(spans, mark.Span)
 	}
 	return spans.Disjoint()
@@ -104,7 +108,7 @@ func (f *filing) leaveOutSilent(read keys.Span) {
 	f.marks = slices.DeleteFunc(f.marks, func(mark changes.Mark) bool { return mark.Index == 0 && !mark.Span.Overlaps(read) })
 }
 
-// advance moves the marks to the present, adds to written, and returns what has been deleted under named feeders.
+// advance moves the marks to the present, adds to written, and returns what has been deleted.
 func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err error) {
 	if !f.partial {
 		clear(f.run.outages) // the read has got past any range that was down
@@ -119,8 +123,9 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 		within.Span = mark.Span
 		f.marks = append(f.marks, changes.Mark{Span: mark.Span, Index: report.Index})
 		f.written = append(f.written, report.Record.WrittenSince(mark.Index, within)...)
-		// The read's own watch sees to what leaves the empty feeder.
-		within.Span = mark.Span.Intersect(keys.NamedFeeders)
+		if !f.heedsUnnamed {
+			within.Span = mark.Span.Intersect(keys.NamedFeeders)
+		}
 		removed = append(removed, report.Record.DeletedSince(mark.Index, within)...)
 	})
 	if err == nil && len(down) > 0 && !f.partial {
@@ -143,6 +148,9 @@ func (f *filing) confirm() (down []route.Gap, err error) {
 
 // arrived covers what has been written. Any keys with no mark are of a feeder that a meter has come to since.
 func (f *filing) arrived() []keys.Selection {
+	if f.lateMarks {
+		return []keys.Selection{keys.All(allPoints)}
+	}
 	_, others := f.spans().Divide([]keys.Span{allPoints})
 	arrived := slices.Clone(f.written)
 	for _, span := range others {

@@ -20,8 +20,6 @@ type exchangeSearch struct {
 	unsought []keys.Series
 	// joined covers, by feeder, the meters that were sought and have joined feeders.
 	joined map[string]keys.Span
-	// deletions hears of any that may have handed one on during those reads.
-	deletions *route.DeletionWatch
 }
 
 // looksOutside reports whether the increase leaves out feeders that may be joined to its own.
@@ -70,10 +68,8 @@ func (s *exchangeSearch) seekOutside() error {
 	among := setOfMeters(outside)
 	request := route.Request{Spans: route.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
 	request.From, request.To = s.increase.Digest.Margins()
-	request = settle.ExchangesOf(request)
-	request.Deletions = s.deletions
 	read := exchangeRead{among: among, list: s.stored}
-	err = read.take(s.run.read(request))
+	err = read.take(s.run.read(settle.ExchangesOf(request)))
 	s.stored = read.list
 	s.leaveOut(read.gaps)
 	return err
@@ -105,7 +101,7 @@ func (s *exchangeSearch) seekAgain() error {
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekOutside()
-	if err == nil && spec.JoinsFeeders() && s.deletions.Heard() {
+	if err == nil && spec.JoinsFeeders() && s.run.deletions.Heard() {
 		err = s.seekAgain()
 	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {
@@ -123,7 +119,7 @@ func (s *exchangeSearch) spread() error {
 	for _, e := range s.stored {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
 		event := settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: e.Time}
-		if copies[event] == nil {
+		if s.run.heed(name); copies[event] == nil {
 			events = append(events, event)
 		}
 		copies[event] = append(copies[event], settle.StoredExchange{Feeder: name.Feeder, Exchange: e})

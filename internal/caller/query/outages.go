@@ -125,14 +125,13 @@ func (s *outageSearch) scout() error {
 	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
-	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}, deletions: s.run.host.Router().WatchDeletions()}
+	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}}
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}
 	from, to := spec.Margins()
 	rows := s.run.read(route.Request{
 		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
-		Deletions: exchanges.deletions,
 	})
 	defer rows.Close()
 	var batch []openSeries
@@ -311,7 +310,7 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 		return several || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
 	}
 	for _, open := range batch {
-		if wanders(open) {
+		if s.run.heed(open.Series); wanders(open) {
 			meters = append(meters, open.Series)
 		}
 	}

@@ -47,6 +47,7 @@ type source struct {
 	// filing is set if readings could be refiled among the keys that are read. doubted are those of a partial answer for which it cannot vouch.
 	filing  *filing
 	doubted []route.Gap
+	passes  *passes
 	// fleet, if set, does that for a total, of which rows is then only the last read.
 	fleet *fleet
 	// undeclared says that it goes by declarations that are Unsure, and has yet to try for better ones.
@@ -131,13 +132,13 @@ func (s *source) begin() {
 	}
 	// Rows that a keeper has made of a meter cannot be taken back if it comes to another feeder.
 	metersRows := len(s.request.Meters) > 0 && digest.KindOf(s.request.Digest).Buckets()
-	if s.streaming = !watched && !metersRows && s.relied == nil && s.narrowed == nil && s.filing == nil && !s.mayYield; !s.streaming || s.steps != nil {
+	if s.streaming = !watched && !metersRows && s.relied == nil && s.narrowed == nil && s.filing == nil && s.passes == nil && !s.mayYield; !s.streaming || s.steps != nil {
 		s.stopped = s.rows.driver.Stopped
 	}
 }
 
 func (s *source) read() {
-	s.reads, s.relied, s.fleet, s.narrowed, s.filing, s.doubted = s.reads+1, nil, nil, nil, nil, nil
+	s.reads, s.relied, s.fleet, s.narrowed, s.filing, s.doubted, s.passes = s.reads+1, nil, nil, nil, nil, nil, nil
 	if request, err := s.nextRequest(); err == nil {
 		s.rows = s.run.read(request)
 	} else if s.mayReadAgain(err) {
@@ -206,7 +207,7 @@ func (s *source) complete(request *route.Request) error {
 	request.Digest = new(*request.Digest)
 	s.spareListing(request)
 	s.mayYield = request.YieldsCensus
-	return s.search(request)
+	return s.searchWatched(request)
 }
 
 // charge takes the memory that is held now.
@@ -235,10 +236,10 @@ func (s *source) mayReadAgain(err error) bool {
 		s.manyMeters = true
 	case s.wantsBands(err) && s.readInBands():
 		return false
-	case errors.Is(err, errRefiled) && !s.streaming && s.reads < maxReads:
+	case errors.Is(err, errRefiled) && !s.streaming && s.reads < s.mostReads():
 		s.ready = nil
 		return true
-	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads == maxReads && !s.request.Partial:
+	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads >= maxReads && !s.request.Partial:
 		s.stop(err)
 		return false
 	case s.reads >= maxReads:

@@ -1,10 +1,14 @@
 package route
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/wire/protocol"
 )
 
@@ -56,18 +60,58 @@ type DeletionWatch struct {
 	known *deletions
 	began uint64
 	heard bool
+	met   map[cluster.RangeID]*metRange
+}
+
+// metRange covers the points that have been read in a range. Its Index is that of the earliest frame, and deletion the latest that any has named.
+type metRange struct {
+	changes.Mark
+	deletion uint64
 }
 
 // WatchDeletions starts one.
 func (r *Router) WatchDeletions() *DeletionWatch {
-	return &DeletionWatch{known: &r.deletions, began: r.deletions.moment.Load()}
+	return &DeletionWatch{known: &r.deletions, began: r.deletions.moment.Load(), met: map[cluster.RangeID]*metRange{}}
 }
 
 // Heard reports whether a frame has named one that the client did not know of at the start.
 func (w *DeletionWatch) Heard() bool { return w.heard }
 
 func (w *DeletionWatch) hear(f *frame) {
-	if w != nil && w.known.hear(f.in, f.at.Era, w.began) < f.at.Era.Deletion {
-		w.heard = true
+	if w == nil || f.report != nil || !pointSpace.Overlaps(f.selection.Span) {
+		return
 	}
+	deletion := f.at.Era.Deletion
+	w.heard = w.known.hear(f.in, f.at.Era, w.began) < deletion || w.heard
+	if w.met[f.in] == nil {
+		w.met[f.in] = &metRange{Mark: changes.Mark{Index: math.MaxUint64}}
+	}
+	met := w.met[f.in]
+	met.Span, met.deletion = met.Span.Hull(f.selection.Span), max(met.deletion, deletion)
+	met.Index = min(met.Index, max(f.at.Index, deletion, 1))
+}
+
+// ranges ascend. Those that overlap after a split are one, since a key's indexes only rise.
+func (w *DeletionWatch) ranges() (joined []metRange) {
+	for _, met := range slices.SortedFunc(maps.Values(w.met), func(a, b *metRange) int { return a.Span.Start.Compare(b.Span.Start) }) {
+		if n := len(joined) - 1; n >= 0 && joined[n].Span.Overlaps(met.Span) {
+			joined[n] = metRange{changes.Mark{Span: joined[n].Span.Hull(met.Span), Index: min(joined[n].Index, met.Index)}, max(joined[n].deletion, met.deletion)}
+		} else {
+			joined = append(joined, *met)
+		}
+	}
+	return joined
+}
+
+// Marks says how far the ranges had come when they were first read.
+func (w *DeletionWatch) Marks() (marks []changes.Mark) {
+	for _, met := range w.ranges() {
+		marks = append(marks, met.Mark)
+	}
+	return marks
+}
+
+// Stirred reports whether a range has been read both before and after a deletion.
+func (w *DeletionWatch) Stirred() bool {
+	return slices.ContainsFunc(w.ranges(), func(met metRange) bool { return met.deletion > met.Index })
 }

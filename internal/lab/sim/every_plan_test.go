@@ -48,12 +48,18 @@ var refilings = map[string]refiling{
 const registerReadings = 5
 
 func (j *joiners) mustWriteRegister(feeder string, meter int) {
-	j.insist("writing", func(c *client, then func(error)) {
-		var points batch.Builder
+	j.mustWriteBatch(func(points *batch.Builder) {
 		for at := range registerReadings {
 			p := j.point(feeder, meter, at)
 			points.Add([]byte(p.Key()+p.Meter), p.time, float64(100+at))
 		}
+	})
+}
+
+func (j *joiners) mustWriteBatch(fill func(*batch.Builder)) {
+	j.insist("writing", func(c *client, then func(error)) {
+		var points batch.Builder
+		fill(&points)
 		var err error
 		c.runErrand(time.Minute, func(cluster settle.Cluster) {
 			var p *settle.Placement

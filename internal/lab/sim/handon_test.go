@@ -24,17 +24,18 @@ import (
 
 // moveExchange does to it what a delete does, and leaves the readings.
 func (j *joiners) moveExchange(e declared.Exchange, from, to string) {
-	j.insist("handing on", func(c *client, then func(error)) {
-		var points batch.Builder
-		e.Feeder = to
-		e.Points(points.Add)
+	e.Feeder = to
+	j.mustWriteBatch(func(points *batch.Builder) { e.Points(points.Add) })
+	j.mustErase(e.SpanOn(from), keys.MaxTime)
+}
+
+func (j *joiners) mustErase(span keys.Span, before int64) {
+	j.insist("deleting", func(c *client, then func(error)) {
 		var err error
 		c.runErrand(time.Minute, func(cluster settle.Cluster) {
-			if err = cluster.Write(&points, func(*route.Write) {}, passChecks); err == nil {
-				err = cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
-					return r.Erase(net, protocol.EraseRequest{Spans: []keys.Span{e.SpanOn(from)}, From: keys.MinTime, To: keys.MaxTime}, patience)
-				}).Err()
-			}
+			err = cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+				return r.Erase(net, protocol.EraseRequest{Spans: []keys.Span{span}, From: keys.MinTime, To: before}, patience)
+			}).Err()
 		}, func() { then(err) })
 	})
 }

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+const dayLong = 24 * time.Hour
+
+// passesCase is a meter with a reading on each of some days, and a plan that reads them several times.
+type passesCase struct {
+	refiling
+	// moved are refiled, and kept stay on feeder 20.
+	moved, kept []int
+	exchanged   bool
+	// feeder is the last that is asked for, from 20 on. With none, the meter is.
+	feeder   string
+	source   plan.Source
+	from, to int
+}
+
+func (j *joiners) mustWriteDays(feeder string, meter int, days []int) {
+	if len(days) == 0 {
+		return
+	}
+	j.mustWriteBatch(func(points *batch.Builder) {
+		p := j.point(feeder, meter, 0)
+		for _, day := range days {
+			points.Add([]byte(p.Key()+p.Meter), int64(day-100)*int64(dayLong), float64(1000+24*day))
+		}
+	})
+}
+
+// figures gives the sum, and how much of it is estimated.
+func (c passesCase) figures(a *analyst, name point) (figures [2]float64, err error) {
+	p := plan.Plan{Source: c.source, Bucket: plan.Bucket{Every: dayLong}, Select: plan.Select{
+		Meters: []string{name.Meter}, Channels: []string{name.Channel + name.Meter}, From: int64(c.from-100) * int64(dayLong), To: int64(c.to-100) * int64(dayLong),
+	}}
+	if c.feeder != "" {
+		p.Per, p.Select.Meters, p.Select.Feeders = plan.PerMeter, nil, []plan.FeederSpan{{First: "20", Last: c.feeder}}
+	}
+	answer := query.Run(context.Background(), a, &p)
+	for answer.Next() {
+		if rows := answer.Rows(); c.feeder == "" || rows.Feeder == "20" {
+			figures[0], figures[1] = figures[0]+sumOf(rows.Figures[plan.FigureSum]), figures[1]+sumOf(rows.Figures[plan.FigureEstimated])
+		}
+	}
+	return figures, answer.Err()
+}
+
+func (c passesCase) play(j *joiners, r refiling) {
+	a := &analyst{w: j.w, client: j.w.newClient()}
+	var want [2]float64
+	for scans, more := 0, true; more; scans++ {
+		meter := scans + 1
+		old := j.point(r.from, meter, 0)
+		j.mustWriteDays(r.from, meter, c.moved)
+		j.mustWriteDays("20", meter, c.kept)
+		if c.exchanged {
+			e := declared.Exchange{Feeder: r.from, Meter: old.Meter, Channel: old.Channel + old.Meter, Time: time.Unix(0, -97*int64(dayLong)).Add(time.Hour), Final: 1073, Initial: 1072}
+			j.mustWriteBatch(func(points *batch.Builder) { e.Points(points.Add) })
+		}
+		more = a.interrupt(scans, func() {
+			if j.mustWriteDays(r.to, meter, c.moved); r.from != "" {
+				j.mustErase(keys.Meter(r.from, old.Meter), int64(c.moved[len(c.moved)-1]-100)*int64(dayLong)+1)
+			}
+		}, func() error {
+			got, err := c.figures(a, old)
+			if scans == 0 {
+				want = got // the move came first
+			}
+			if err == nil && (want[0] == 0 || got != want) {
+				return fmt.Errorf("it gives %v for %v, with a move after %d scans", got, want, scans)
+			}
+			return err
+		})
+	}
+}
+
+func TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan(t *testing.T) {
+	t.Parallel()
+	first, later, around := []int{0, 1, 2, 3, 4, 5}, []int{6, 7, 8, 9}, []int{0, 1, 2, 3, 4, 5, 40, 41, 42}
+	named := refiling{ids: declared.IDsUndeclared, to: "20"}
+	unique := func(from, to string) refiling { return refiling{ids: declared.IDsUnique, from: from, to: to} }
+	for name, c := range map[string]passesCase{
+		"a meter's exchange":                   {named, first, nil, true, "", plan.Increases, 0, 5},
+		"a meter's outage":                     {named, around, nil, false, "", plan.Increases, 0, 10},
+		"a refiled meter's outage":             {unique("10", "30"), around, nil, false, "", plan.Increases, 0, 10},
+		"a slow meter's load":                  {named, around, nil, false, "", plan.Loads, 7, 9},
+		"a step's start gets a feeder":         {unique("", "30"), first, later, false, "30", plan.Increases, 5, 7},
+		"a step's start comes from outside":    {unique("10", "30"), first, later, false, "30", plan.Increases, 5, 7},
+		"a step's start leaves the one feeder": {unique("20", "30"), first, later, false, "20", plan.Increases, 5, 7},
+	} {
+		t.Run(name, func(t *testing.T) { tellRefiling(t, map[string]refiling{"moved": c.refiling}, c.play) })
+	}
+}

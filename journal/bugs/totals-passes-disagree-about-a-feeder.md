@@ -1,0 +1,20 @@
+# A total's passes disagreed about a meter's feeder
+
+**Found by** a model testing the core, which stalled a gateway's link after each round trip in turn.
+
+**How it showed.** In two ways, both with `estimated` 0, if readings got or changed their feeder during the query.
+
+- With unique ids, a feeder's increase was 24 kWh for 48. The reading that opens a step had moved.
+- An increase by meter ignored an exchange, and gave 390 kWh for 240, or lost the marks of an outage.
+
+**Cause.** A total is made in several passes, and each goes by the feeders that earlier ones found. The closing checks covered only the feeders that were asked for, and only if those were several.
+
+**Fix.** Such a query notes each range's index from its own frames. If a later frame names a later deletion, the check for refilings runs on those ranges, the empty feeder's among them.
+For a feeder it covers the times that are added up. It covers all times for the meters in which the search found an exchange, an outage or a slow series.
+
+**Not taken.** Going by the last deletion that the client knew of would have a new client take old refilings for fresh ones. So if the search has met other feeders and such a deletion, it is made again, and its first frames are the marks.
+
+**What it costs.** No call, unless a deletion falls between two passes. But with unique ids, a new client's increase of a feeder with moved meters makes its search twice, if their ranges have ever had a deletion.
+One feeder's increase now holds back its first MiB. Past that, or if readings keep moving through all its tries, it fails where it might have been right. None of this was timed.
+
+**Test.** `TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan`. Its cases of increases were all seen to fail without the fix.
