@@ -9,6 +9,8 @@
 **Fix.** All these readers now share one read. It takes the empty feeder first, asks at its end what was deleted and written meanwhile, and reads those meters again by meter, which follows them.
 An increase makes that read only if its first pass has met a deletion that was news to the client. A withdrawal ends by deleting the exchange's keys on the meter's other joined feeders, which also voids a copy that is on its way.
 
+**A wrong guess.** We took it that only a delete moves an exchange. Naming its feeder does too, so a reader who finds only its withdrawal from the empty feeder now looks again. `TestAnExchangeIsFoundThoughItIsGivenItsFeederMeanwhile`.
+
 **Not taken.** Treating it as a refiling, and reading the whole answer again, would fail beside any run of deletes.
 Storing the withdrawal on every feeder would make each a holder of the next declaration. A second look by the withdrawal would miss a copy that lands after it.
 

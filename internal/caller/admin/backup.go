@@ -162,7 +162,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if !options.OnNodes {
 		crew.Do = crew.newBackReader(options.Rate).copy
 	}
-	filing, err := query.NoteFiling(ctx, c.remote)
+	filing, err := c.noteFiling(ctx, before)
 	if err != nil {
 		return report, err
 	}

@@ -7,15 +7,26 @@ import (
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
+
+// noteFiling takes the declarations with which a backup began.
+func (c *Client) noteFiling(ctx context.Context, declarations setting.State) (query.Filing, error) {
+	facts, err := declared.Fold(declarations.History)
+	if err != nil {
+		return query.Filing{}, err
+	}
+	return query.NoteFiling(ctx, c.remote, facts.IDs == declared.IDsPerFeeder)
+}
 
 // mendRefilings follows the copying of a backup, and returns the bytes that it has stored. See backup.Refiler.
 func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *backup.Manifest, filing query.Filing) (moved int64, err error) {
 	// Only a backup that says that it is partial may rest on a partial read.
 	partial := len(describeBackup(m, true, nil).Missing) > 0
-	r := backup.Refiler{Archive: archive, Manifest: m, Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
+	r := backup.Refiler{Archive: archive, Manifest: m, PerFeeder: filing.PerFeeder(), Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
 		return c.readMeter(ctx, route.Request{Meters: []string{meter}, Apart: true, Exchanges: true, From: times.From, To: times.To, Partial: partial}, visit)
 	}}
 	err = persist(ctx, func() error {

@@ -20,6 +20,8 @@ type Refiler struct {
 	Archive  *Archive
 	Manifest *Manifest
 	Movers   Movers
+	// PerFeeder says that ids are, so that the empty feeder is like any other.
+	PerFeeder bool
 	// Read visits a meter's points on each of its feeders, and reports whether none can be missing.
 	Read func(meter string, times turns.Times, visit Visitor) (whole bool, err error)
 	// Moved counts the bytes that it has stored.
@@ -86,7 +88,7 @@ func (r *Refiler) replaceSome(ctx context.Context, meters []string, refiled map[
 	change.wanted = feeders.piecesOf(slices.Collect(maps.Keys(done)), done)
 	change.revise = func(name keys.Series, at int64, old float64) (float64, bool) {
 		read := reads[name.Meter]
-		if at < read.times.From || read.times.To <= at || !isRefilable(name) {
+		if at < read.times.From || read.times.To <= at || !r.isRefilable(name) {
 			return old, true
 		}
 		_, found := read.values[keys.Key{Series: name.Key(), Time: at}]
@@ -130,7 +132,7 @@ func (r *Refiler) readFirst(meter string, times turns.Times) (read meterRead, er
 		}
 		seen := noTimes
 		read.whole, err = r.Read(meter, times, func(name keys.Series, times []int64, values []float64) error {
-			if !isRefilable(name) {
+			if !r.isRefilable(name) {
 				return nil
 			}
 			read.feeders[name.Feeder] = true // it may have been refiled again
@@ -151,6 +153,6 @@ func (r *Refiler) readFirst(meter string, times turns.Times) (read meterRead, er
 }
 
 // isRefilable leaves out the readings with no feeder, which are copied before they can leave. A delete may hand an exchange on to any feeder.
-func isRefilable(name keys.Series) bool {
-	return name.Feeder != "" || keys.IsExchangeChannel(name.Channel)
+func (r *Refiler) isRefilable(name keys.Series) bool {
+	return name.Feeder != "" || r.PerFeeder || keys.IsExchangeChannel(name.Channel)
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -77,15 +79,43 @@ func (r *exchangeRead) read() (err error) {
 		noted.feeders = slices.Clone(r.feeders).Disjoint()
 	}
 	rows := r.run.read(request)
-	if err := r.take(rows); err != nil || noted == nil || !rows.SharesIDs() || len(r.list) > MaxExchanges {
+	switch err := r.take(rows); {
+	case err != nil || !rows.SharesIDs() || len(r.list) > MaxExchanges:
 		return err
+	case len(request.Meters) > 0 && !r.overflowed:
+		return r.readAgain(withdrawnUnnamed(r.list))
+	case noted == nil:
+		return nil
 	}
 	noted.leaveOut(spansOf(r.gaps))
 	meters, down, err := noted.suspects()
-	if r.addGaps(down); err != nil || len(meters) == 0 {
+	if r.addGaps(down); err != nil {
 		return err
 	}
 	return r.readAgain(meters)
+}
+
+// withdrawnUnnamed returns the ascending meters with an exchange that a list has as withdrawn from the empty feeder, and on no other.
+// Naming its feeder stores it there and then withdraws it, so it may have been missed.
+func withdrawnUnnamed(list []digest.Exchange) (meters []string) {
+	eventOf := func(e digest.Exchange) keys.Key { return keys.Key{Series: meterOf(e.Series), Time: e.Time} }
+	lone := map[keys.Key]string{}
+	for _, e := range list {
+		if e.Withdrawn() && turns.Unnamed(e.Series) {
+			lone[eventOf(e)] = meterOfExchange(e)
+		}
+	}
+	for i := 0; i < len(list) && len(lone) > 0; i++ {
+		if !list[i].Withdrawn() {
+			delete(lone, eventOf(list[i]))
+		}
+	}
+	return slices.Compact(slices.Sorted(maps.Values(lone)))
+}
+
+func meterOfExchange(e digest.Exchange) string {
+	name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+	return name.Meter
 }
 
 func (r *exchangeRead) take(rows *Reader) error {
@@ -114,6 +144,9 @@ func (r *exchangeRead) addGaps(gaps []route.Gap) {
 
 // readAgain replaces what the list has of some ascending meters.
 func (r *exchangeRead) readAgain(meters []string) error {
+	if len(meters) == 0 {
+		return nil
+	}
 	again, request := exchangeRead{among: digest.SeriesSet{All: true}}, settle.ExchangesOf(r.of)
 	request.Meters, request.Spans = meters, r.feeders
 	if err := again.take(r.run.read(request)); err != nil {
@@ -123,11 +156,15 @@ func (r *exchangeRead) readAgain(meters []string) error {
 		return errHandedOn
 	}
 	r.list = append(slices.DeleteFunc(r.list, func(e digest.Exchange) bool {
-		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
-		_, replaced := slices.BinarySearch(meters, name.Meter)
+		_, replaced := slices.BinarySearch(meters, meterOfExchange(e))
 		return replaced
 	}), again.list...)
-	slices.SortStableFunc(r.list, func(a, b digest.Exchange) int { return cmp.Compare(a.Series, b.Series) })
+	slices.SortStableFunc(r.list, func(a, b digest.Exchange) int {
+		if len(r.of.Meters) > 0 {
+			return keys.CompareIDs(meterOfExchange(a), meterOfExchange(b))
+		}
+		return cmp.Compare(a.Series, b.Series)
+	})
 	return nil
 }
 

@@ -75,7 +75,7 @@ func (s *exchangeSearch) seekOutside() error {
 	return err
 }
 
-// seekAgain adds those that a delete has handed on from a feeder that had yet to be read to one that had been.
+// seekAgain adds those that a delete or a declaration has moved from a feeder that had yet to be read to one that had been.
 func (s *exchangeSearch) seekAgain() error {
 	r := s.increase
 	again := exchangeRead{run: s.run, of: route.Request{Channels: r.Channels, Partial: r.Partial}, among: digest.SeriesSet{All: true}}
@@ -101,7 +101,7 @@ func (s *exchangeSearch) seekAgain() error {
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekOutside()
-	if err == nil && spec.JoinsFeeders() && s.run.deletions.Heard() {
+	if err == nil && spec.JoinsFeeders() && (s.run.deletions.Heard() || len(withdrawnUnnamed(s.stored)) > 0) {
 		err = s.seekAgain()
 	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {

@@ -10,13 +10,17 @@ import (
 // Filing is for a reader of all points that mends refilings by itself.
 type Filing struct{ noted *filing }
 
-// NoteFiling comes before the first read.
-func NoteFiling(ctx context.Context, host Host) (Filing, error) {
+// NoteFiling comes before the first read. With ids per feeder, the empty one counts as any other.
+func NoteFiling(ctx context.Context, host Host, perFeeder bool) (Filing, error) {
 	noted, err := (&run{host: host, ctx: ctx}).noteFiling(&route.Request{From: keys.MinTime, To: keys.MaxTime}, keys.Spans{allPoints})
+	noted.heedsUnnamed = perFeeder
 	return Filing{noted}, err
 }
 
-// Since covers what has been deleted under named feeders, and what has been written, since it was noted.
+// PerFeeder is what it was noted with.
+func (f Filing) PerFeeder() bool { return f.noted.heedsUnnamed }
+
+// Since covers what has been deleted, and what has been written, since it was noted.
 func (f Filing) Since() (removed, written []keys.Selection, err error) {
 	now := *f.noted
 	removed, _, err = now.advance()

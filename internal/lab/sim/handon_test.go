@@ -2,7 +2,7 @@ package sim
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -29,6 +30,15 @@ func (j *joiners) moveExchange(e declared.Exchange, from, to string) {
 	j.mustErase(e.SpanOn(from), keys.MaxTime)
 }
 
+// redeclare does what naming its feeder does.
+func (j *joiners) redeclare(e declared.Exchange, from, to string) {
+	old := e.Withdrawn()
+	old.Feeder, e.Feeder = from, to
+	for _, each := range []declared.Exchange{e, old} {
+		j.mustWriteBatch(func(points *batch.Builder) { each.Points(points.Add) })
+	}
+}
+
 func (j *joiners) mustErase(span keys.Span, before int64) {
 	j.insist("deleting", func(c *client, then func(error)) {
 		var err error
@@ -41,9 +51,8 @@ func (j *joiners) mustErase(span keys.Span, before int64) {
 }
 
 // dodge moves an exchange to the other feeder just before each of the first reads of the one that has it.
-func (a *analyst) dodge(j *joiners, e declared.Exchange, from, to string, moves int, read func() error) {
+func (a *analyst) dodge(move func(e declared.Exchange, from, to string), e declared.Exchange, from, to string, moves int, read func() error) {
 	w, held, ended := a.w, false, false
-	j.moveExchange(e, to, from)
 	a.detains = func(call *route.Call) bool {
 		if call.Method != protocol.MethodScan || moves == 0 {
 			return false
@@ -59,7 +68,7 @@ func (a *analyst) dodge(j *joiners, e declared.Exchange, from, to string, moves 
 	for !ended {
 		if w.until("the reader is held up", func() bool { return held || ended }); !ended {
 			w.runFor(20 * time.Millisecond)
-			j.moveExchange(e, from, to)
+			move(e, from, to)
 			from, to, moves, held = to, from, moves-1, false
 		}
 	}
@@ -92,25 +101,57 @@ func (a *analyst) readersOfExchanges(name keys.Series, r refiling) map[string]fu
 func TestAnExchangeIsFoundThoughItIsHandedOnBeforeEachRead(t *testing.T) {
 	joined := maps.Clone(refilings)
 	maps.DeleteFunc(joined, func(_ string, r refiling) bool { return !turns.Joined(r.ids, r.from, r.to) })
-	tellRefiling(t, joined, func(j *joiners, r refiling) {
-		a, name := &analyst{w: j.w, client: j.w.newClient()}, j.point("", 1, 0).Series
-		e := declared.Exchange{Meter: name.Meter, Channel: name.Channel + name.Meter, Time: time.Unix(90, 0), Final: 101.5, Initial: 101.25}
-		j.mustWriteRegister(r.to, 1)
-		readers := a.readersOfExchanges(name, r)
-		for _, kind := range slices.Sorted(maps.Keys(readers)) {
-			var want float64
-			for moves := range 4 {
-				a.dodge(j, e, r.from, r.to, moves, func() error {
-					got, err := readers[kind]()
-					if moves == 0 {
-						want = got
-					}
-					if err == nil && (want == 0 || math.Abs(got-want) > 1e-9) {
-						return fmt.Errorf("%s gives %v for %v beside %d moves", kind, got, want, moves)
-					}
-					return err
-				})
+	tellRefiling(t, joined, func(j *joiners, r refiling) { j.seekExchange(r, j.moveExchange, 3) })
+}
+
+func TestAnExchangeIsFoundThoughItIsGivenItsFeederMeanwhile(t *testing.T) {
+	tellRefiling(t, map[string]refiling{"named": {ids: declared.IDsUndeclared, to: "20"}}, func(j *joiners, r refiling) { j.seekExchange(r, j.redeclare, 1) })
+}
+
+func (j *joiners) seekExchange(r refiling, move func(e declared.Exchange, from, to string), mostMoves int) {
+	a, name := &analyst{w: j.w, client: j.w.newClient()}, j.point("", 1, 0).Series
+	e := exchangeOf(name)
+	j.mustWriteRegister(r.to, 1)
+	readers := a.readersOfExchanges(name, r)
+	for _, kind := range slices.Sorted(maps.Keys(readers)) {
+		for moves := 1; moves <= mostMoves; moves++ {
+			var got, want float64
+			j.moveExchange(e, r.to, r.from)
+			a.dodge(move, e, r.from, r.to, 0, func() (err error) { want, err = readers[kind](); return err })
+			a.dodge(move, e, r.from, r.to, moves, func() (err error) { got, err = readers[kind](); return err })
+			if want == 0 || math.Abs(got-want) > 1e-9 {
+				j.w.failf("%s gives %v for %v beside %d moves", kind, got, want, moves)
 			}
 		}
+	}
+}
+
+// The empty feeder's range has taken its step, and that of the readings has not.
+func TestKnownBugAnExchangeExpiresBeforeItsReadings(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		w.stage(calm)
+		w.holdDice(true)
+		w.splitAt(pointsRange, keys.EmptyFeeder.End)
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		name, now := j.point("", 1, 0).Series, w.timeOfDay(w.now)
+		j.mustWriteRegister("20", 1)
+		j.moveExchange(exchangeOf(name), "20", "")
+		step := protocol.Retention{Version: now, Until: now, Period: time.Duration(now) - 100*time.Second, Witnessed: true}
+		w.complain(w.finish(a.client, a.router.Erase(a.client, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &step}, queryPatience)))
+		a.interrupt(math.MaxInt, nil, func() error {
+			got, err := a.gist(everyPlan(name)["increase of the meter"])
+			if got == 4 {
+				symptom = errors.New("the increase is 4: it is 4.25 with all the readings, and 2 without those that are due to go")
+			}
+			return err
+		})
 	})
+	must(t, err)
+	knownbug.Shows(t, symptom)
+}
+
+func exchangeOf(name keys.Series) declared.Exchange {
+	return declared.Exchange{Meter: name.Meter, Channel: name.Channel + name.Meter, Time: time.Unix(90, 0), Final: 101.5, Initial: 101.25}
 }
