@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"meterline/internal/lab/knownbug"
 )
 
 // telegrafSettings are one table of Telegraf's configuration.
@@ -66,31 +64,35 @@ func TestTheGuidesBatchOfWideLinesIsSavedBesideAFrozenNode(t *testing.T) {
 	g := c.startGateway(visitor, "--credentials", own)
 
 	batch := wideBatch(lines, lineBytes)
-	var want []string
-	for second := range lines {
-		want = append(want, fmt.Sprintf("%d=1", second))
-	}
 	check(t, expect(len(batch) == lines*lineBytes, "the batch has %d bytes", len(batch)))
 	body, ranges := zipped(batch), c.settle()
 	frozen := ranges[len(ranges)-1].leader
 	frozen.pause()
 	defer frozen.resume()
 	eventually(t, "the batch to be saved", func() error {
-		answer := g.post(body, "Content-Encoding", "gzip", "Authorization", "Token "+token)
-		check(t, expect(answer.code/100 != 4, "the version 1 output drops the batch: %v", answer))
-		return answer.is(http.StatusNoContent)
+		return keptByVersion1(t, g.post(body, "Content-Encoding", "gzip", "Authorization", "Token "+token))
 	})
-	wantPoints(t, without(c.nodes, frozen)[0], "meter=1&channel=power.kw", want...)
+	wantWideBatch(t, without(c.nodes, frozen)[0], lines)
 }
 
 // Telegraf's version 1 output drops a batch on a 413.
-func TestKnownBugTheGuidesBatchOfVeryWideLinesIsRefused(t *testing.T) {
+func TestTheGuidesBatchOfVeryWideLinesIsSaved(t *testing.T) {
 	lines, err := strconv.Atoi(guidesTelegraf(t)["agent"]["metric_batch_size"])
 	check(t, err)
-	answer := startCluster(t, setup{}).nodes[0].post(zipped(wideBatch(lines, 3400)), "Content-Encoding", "gzip")
-	symptom := answer.is(http.StatusNoContent)
-	if symptom != nil {
-		check(t, answer.is(http.StatusRequestEntityTooLarge))
+	n, body := startCluster(t, setup{}).nodes[0], zipped(wideBatch(lines, 3400))
+	eventually(t, "the batch to be saved", func() error { return keptByVersion1(t, n.post(body, "Content-Encoding", "gzip")) })
+	wantWideBatch(t, n, lines)
+}
+
+func keptByVersion1(t *testing.T, answer outcome) error {
+	check(t, expect(answer.code/100 != 4, "the version 1 output drops the batch: %v", answer))
+	return answer.is(http.StatusNoContent)
+}
+
+func wantWideBatch(t *testing.T, n *node, lines int) {
+	var want []string
+	for second := range lines {
+		want = append(want, fmt.Sprintf("%d=1", second))
 	}
-	knownbug.Shows(t, symptom)
+	wantPoints(t, n, "meter=1&channel=power.kw", want...)
 }

@@ -11,8 +11,7 @@ The batch was large because Telegraf waits out its one `timeout` at each silent 
 
 **Cost.** One more process, with a gateway's credentials, or else a load balancer. Existing settings must be changed by hand.
 
-**Still open.** A full batch of lines that average over 3,355 bytes exceeds 32 MiB, so it gets 413 and the version 1 output drops it. The guide says to lower the batch, which is no fix.
-`TestKnownBugTheGuidesBatchOfVeryWideLinesIsRefused` shows the 413, and does not run Telegraf.
+**What remained,** until [larger bodies were taken](telegraf-drops-very-wide-batches.md). A full batch of lines that average over 3,355 bytes exceeded 32 MiB.
 
 **Rejected,** from Telegraf's source.
 

@@ -45,6 +45,8 @@ type Config struct {
 type API struct {
 	config Config
 	mux    *http.ServeMux
+	// filing is set while a body is in a file.
+	filing atomic.Bool
 	// patterns are those of mux.
 	patterns []string
 	metrics  *metrics

@@ -41,47 +41,87 @@ var (
 	spareGzip   = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
-// readBody returns all of a body, unzipped. It takes a turn only for that, once the bytes are here.
+// readBody returns all of a body, unzipped.
 func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]byte, error) {
-	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
-	zipped := encoding == "gzip" || encoding == "x-gzip"
-	switch {
-	case r.ContentLength > int64(a.limits.bodyBytes):
-		return nil, errTooLarge
-	case !zipped && encoding != "" && encoding != "identity":
-		return nil, errEncoding
-	case r.Method == http.MethodPost && r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
-		return nil, errNoLength // net/http would give an empty body, whatever was sent
+	body, zipped, err := a.readAsSent(w, r, lease, nil)
+	if err != nil || !zipped {
+		return body, err
 	}
-	body, err := a.receive(r, lease)
+	defer keepBody(body)
+	return a.unzipAll(r.Context(), body, lease)
+}
+
+// readAsSent has overflow, if it is set, take a zipped body that is too large, and then returns none.
+func (a *API) readAsSent(w http.ResponseWriter, r *http.Request, lease *lease, overflow func(io.Reader) error) (body []byte, zipped bool, err error) {
+	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
+	zipped = encoding == "gzip" || encoding == "x-gzip"
+	if !zipped || r.ContentLength > a.limits.wideBytes() {
+		overflow = nil
+	}
+	switch {
+	case r.ContentLength > int64(a.limits.bodyBytes) && overflow == nil:
+		return nil, false, errTooLarge
+	case !zipped && encoding != "" && encoding != "identity":
+		return nil, false, errEncoding
+	case r.Method == http.MethodPost && r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
+		return nil, false, errNoLength // net/http would give an empty body, whatever was sent
+	}
+	body, err = a.receive(r, lease, overflow)
 	if _, failed := errors.AsType[net.Error](err); failed || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, fmt.Errorf("%w in %v, and nothing was saved: %w", errNotArrived, a.limits.slowPeer, err)
+		return nil, false, fmt.Errorf("%w in %v, and nothing was saved: %w", errNotArrived, a.limits.slowPeer, err)
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// The body's deadline would cancel a long request.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
-	if zipped && len(body) > 0 {
-		defer keepBody(body)
-		a.inTurn(r.Context(), lease, func(_ context.Context, turn *admission.Turn) {
-			unzip := spareGzip.Get().(*gzip.Reader)
-			defer spareGzip.Put(unzip)
-			if err = unzip.Reset(bytes.NewReader(body)); err == nil {
-				// A stream ends with its size, which a sender gains nothing by misstating.
-				size := min(int(binary.LittleEndian.Uint32(body[len(body)-4:])), maxZipRatio*len(body))
-				body, err = a.readAll(yielding{unzip, turn}, size, -1, lease)
-			}
-		})
-	}
-	return body, err
+	return body, zipped && len(body) > 0, nil
+}
+
+func (a *API) unzipAll(ctx context.Context, zipped []byte, lease *lease) (text []byte, err error) {
+	err = a.unzip(ctx, bytes.NewReader(zipped), lease, func(source io.Reader) (err error) {
+		text, err = a.readAll(source, statedSize(bytes.NewReader(zipped)), -1, lease)
+		return err
+	})
+	return text, err
+}
+
+// sentBody is in memory or in a file.
+type sentBody interface {
+	io.ReadSeeker
+	io.ReaderAt
+	Size() int64
+}
+
+// unzip takes a turn only now that the bytes are here.
+func (a *API) unzip(ctx context.Context, zipped sentBody, lease *lease, read func(io.Reader) error) (err error) {
+	a.inTurn(ctx, lease, func(_ context.Context, turn *admission.Turn) {
+		source := spareGzip.Get().(*gzip.Reader)
+		defer spareGzip.Put(source)
+		if err = source.Reset(zipped); err == nil {
+			err = read(yielding{source, turn})
+		}
+	})
+	return err
+}
+
+// statedSize is the size that a stream ends with, which a sender gains nothing by misstating.
+func statedSize(zipped sentBody) int {
+	var end [4]byte
+	_, _ = zipped.ReadAt(end[:], zipped.Size()-4) // unzipping finds any fault
+	return min(int(binary.LittleEndian.Uint32(end[:])), maxZipRatio*int(zipped.Size()))
 }
 
 // receive keeps no place at the door for a sender who is slow.
-func (a *API) receive(r *http.Request, lease *lease) ([]byte, error) {
+func (a *API) receive(r *http.Request, lease *lease, overflow func(io.Reader) error) ([]byte, error) {
 	aside := make(chan struct{})
 	slow := time.AfterFunc(flow.Silence, func() { lease.pass.StandAside(); close(aside) })
 	arrival := &stallWatch{Reader: r.Body, last: time.Now()}
-	body, err := a.readAll(arrival, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	held := lease.bytes
+	body, err := a.readAll(arrival, min(int(r.ContentLength), firstBodyBytes), min(int(r.ContentLength), a.limits.bodyBytes), lease)
+	if errors.Is(err, errTooLarge) && overflow != nil {
+		body, err = nil, overflow(io.MultiReader(bytes.NewReader(body), arrival))
+		_ = lease.grow(int(held - lease.bytes)) // giving back cannot fail
+	}
 	// A sender who states the length has all the bytes, so a stall is a fault on their way. One who sends chunks may be waiting for more.
 	if err == nil && r.ContentLength > 0 && arrival.longest >= a.savingTime() {
 		err = errRequestStalled
@@ -105,7 +145,7 @@ func (y yielding) Read(p []byte) (int, error) {
 	return y.Reader.Read(p)
 }
 
-// readAll takes memory for the likely size, and then as bytes arrive.
+// readAll takes memory for the likely size, and then as bytes arrive. With errTooLarge it returns what it has read.
 func (a *API) readAll(source io.Reader, likely, expected int, lease *lease) ([]byte, error) {
 	if expected < 0 {
 		expected = a.limits.bodyBytes
@@ -133,7 +173,7 @@ func (a *API) readAll(source io.Reader, likely, expected int, lease *lease) ([]b
 		n, err := source.Read(body[len(body):cap(body)])
 		switch body = body[:len(body)+n]; {
 		case len(body) > expected:
-			return nil, errTooLarge
+			return body, errTooLarge
 		case errors.Is(err, io.EOF):
 			return body, nil
 		case err != nil:
@@ -165,13 +205,15 @@ func keepBody(body []byte) {
 // refuseBody asks for the body again unless the sender is plainly at fault.
 func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 	unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
-	if errors.Is(err, errTooLarge) && !unsent {
+	if errors.Is(err, errTooLarge) && !unsent || errors.Is(err, errNoFile) {
 		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
 		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 	}
 	switch {
 	case errors.Is(err, errTooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
+	case errors.Is(err, errNoFile):
+		refuse(w, http.StatusRequestEntityTooLarge, err.Error())
 	case errors.Is(err, errEncoding):
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
 	case errors.Is(err, errNoLength):

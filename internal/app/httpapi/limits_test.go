@@ -145,7 +145,7 @@ func TestBadLinesEndWithTheirSender(t *testing.T) {
 	parser := new(lineproto.Parser)
 	lease := g.writes.lease()
 	defer lease.release()
-	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), lease, 1<<20, time.Now().Add(time.Second)); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
+	if err := g.saveInParts(ctx, parser, &lines{text: []byte(strings.Repeat("x\n", 1e6))}, lease, 1<<20, time.Now().Add(time.Second)); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
 		t.Errorf("%d lines were read in %d parts: %v", parser.LinesRead(), parts, err)
 	}
 }

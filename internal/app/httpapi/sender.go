@@ -45,13 +45,16 @@ func whileWanted(ctx context.Context) context.Context {
 }
 
 // deadlineOf returns the last time for the cluster to save what has arrived of a request.
-func (a *API) deadlineOf(ctx context.Context) (time.Time, error) {
+func (a *API) deadlineOf(ctx context.Context) (time.Time, error) { return a.deadlineAfter(ctx, 0) }
+
+// deadlineAfter does not count the time of some steady work on it as a wait.
+func (a *API) deadlineAfter(ctx context.Context, work time.Duration) (time.Time, error) {
 	now := time.Now()
 	sender := transport.SenderOf(ctx)
 	if sender.Stall >= a.savingTime() {
 		return now, errRequestStalled
 	}
-	left := a.savingTime() - sender.Silence
+	left := a.savingTime() - sender.Silence + work
 	if left <= 0 {
 		return now, fmt.Errorf("the request has waited %v at this node, so its sender may have given it up; nothing was saved, so send it again", sender.Silence)
 	}

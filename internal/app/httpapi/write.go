@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,13 +59,12 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	// The whole body comes first: the last line of a cut one could pass for another reading.
-	body, err := a.readBody(w, r, lease)
-	if err != nil {
+	body := new(lines)
+	defer body.release()
+	if err := a.readLines(w, r, lease, body); err != nil {
 		a.refuseBody(w, r, err)
 		return
 	}
-	defer keepBody(body)
 
 	parser := lineproto.Parser{Precision: options.precision, MaxFeederless: maxFeederless}
 	if options.stamp {
@@ -99,8 +99,8 @@ func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 	sendJSON(w, http.StatusBadRequest, reply)
 }
 
-func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease, atDoor time.Duration) error {
-	deadline, err := a.deadlineOf(ctx)
+func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, body *lines, options writeOptions, lease *lease, atDoor time.Duration) error {
+	deadline, err := a.deadlineAfter(ctx, body.checking)
 	if err != nil {
 		return err
 	}
@@ -116,35 +116,36 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 		return err
 	}
 	parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
-	batchBytes := min(expansion*len(text)+writeOverhead, maxBatchBytes)
+	batchBytes := min(expansion*len(body.buffer)+writeOverhead, maxBatchBytes)
 	if err := lease.grow(batchBytes); err != nil {
 		return err
 	}
 	a.inTurn(ctx, lease, func(ctx context.Context, turn *admission.Turn) {
 		parser.Yield = turn.Yield
-		err = a.saveInParts(ctx, parser, text, lease, batchBytes, deadline)
+		err = a.saveInParts(ctx, parser, body, lease, batchBytes, deadline)
 	})
 	return err
 }
 
 // saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
 // The lease has batchBytes for a part.
-func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease, batchBytes int, deadline time.Time) error {
+func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *lines, lease *lease, batchBytes int, deadline time.Time) error {
 	leased, partBytes, quick := batchBytes, batchBytes, 0
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
-	for len(text) > 0 {
-		if err := ctx.Err(); err != nil {
+	for !body.ended() {
+		if err := cmp.Or(ctx.Err(), body.fill(lease.turn)); err != nil {
 			return err
 		}
+		text := body.text
 		// A single line cannot be cut.
 		if batch.MaxLookUps = 0; parser.MaxFeederless > 1 && partBytes > 1 {
 			batch.MaxLookUps = maxLookUps
 		}
 		batch.Reset()
 		rewind := parser.Mark()
-		rest := parser.Parse(text, true, sink, partBytes)
+		rest := parser.Parse(text, body.more == nil, sink, partBytes)
 		// The parser keeps the names of a line too, and the batch has room to spare.
 		if needed := batchBytes + 3*(parser.PartBytes-batchBytes); needed > leased {
 			if err := lease.grow(needed - leased); err != nil {
@@ -190,14 +191,14 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		if now := time.Now(); now.Before(deadline) {
 			deadline = now.Add(a.savingTime())
 		}
-		if len(rest) > 0 && lease.pass != nil {
+		if body.text = rest; !body.ended() && lease.pass != nil {
 			admission.TurnOf(ctx).Aside(func() { err = lease.pass.Resume(ctx, deadline) })
 			if err != nil {
 				return fmt.Errorf("%w: %w", ErrBusy, err)
 			}
 		}
 		partBytes = min(2*partBytes, batchBytes)
-		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless<<min(quick/quickParts, 2))
+		sink, parser.MaxFeederless = batch, min(2*parser.MaxFeederless, maxFeederless<<min(quick/quickParts, 2))
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"meterline/internal/base/scratch"
 )
 
 // headBytes is how much of a file its layout is worked out from.
@@ -89,7 +91,7 @@ func (f *file) keep() (err error) {
 	if f.again != nil {
 		return nil
 	}
-	if f.kept, err = temporaryFile(); err == nil {
+	if f.kept, err = scratch.File(); err == nil {
 		_, err = io.Copy(f.kept, f.text)
 	}
 	if _, ofFile := errors.AsType[*os.PathError](err); ofFile {
@@ -102,7 +104,7 @@ func (f *file) keep() (err error) {
 
 func (f *file) close() {
 	if f.kept != nil {
-		discard(f.kept)
+		scratch.Discard(f.kept)
 	}
 }
 

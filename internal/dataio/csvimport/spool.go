@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"meterline/internal/base/scratch"
 )
 
 // spoolBytes is how much a spool writes at a time.
@@ -29,7 +31,7 @@ type spool struct {
 
 func (s *spool) spill() {
 	if s.await(); s.file == nil && s.err == nil {
-		s.file, s.err = temporaryFile()
+		s.file, s.err = scratch.File()
 	}
 	s.size, s.older, s.recent = s.size+int64(len(s.recent)), s.recent, s.older[:0]
 	if s.err == nil {
@@ -53,22 +55,9 @@ func (s *spool) await() {
 
 func (s *spool) close() {
 	if s.await(); s.file != nil {
-		discard(s.file)
+		scratch.Discard(s.file)
 		s.file = nil
 	}
-}
-
-func temporaryFile() (*os.File, error) {
-	file, err := os.CreateTemp("", "meterline-import-")
-	if err == nil {
-		_ = os.Remove(file.Name()) // so that not even a kill leaves it behind
-	}
-	return file, err
-}
-
-func discard(temporary *os.File) {
-	_ = temporary.Close()
-	_ = os.Remove(temporary.Name()) // for systems that keep an open file's name
 }
 
 // entry is one point, with hashes in place of its names.

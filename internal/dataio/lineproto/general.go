@@ -13,6 +13,9 @@ import (
 // MaxLineBytes bounds one line, with its line end.
 const MaxLineBytes = 64 << 10
 
+// TellingBytes of a line settle how it is read and refused. A caller may leave out the rest, up to its end.
+const TellingBytes = 2 * MaxLineBytes
+
 var (
 	byteOrderMark = []byte("\ufeff")
 	// ErrLoneCR refuses text from a program that ends its lines with CR.
@@ -93,6 +96,9 @@ func HasLoneCR(text []byte) bool {
 }
 
 func (l *line) readChecked(text []byte) error {
+	if len(text) >= TellingBytes {
+		return fmt.Errorf("the line is at least %d bytes long; the limit is %d", TellingBytes, MaxLineBytes)
+	}
 	if len(text) > MaxLineBytes {
 		return fmt.Errorf("the line is %d bytes long; the limit is %d", len(text), MaxLineBytes)
 	}
