@@ -10,7 +10,7 @@ A model that wrote none of the arguments tried to refute them. Unless a trial is
 | [A cut file](bugs/killed-export-reads-as-whole.md) is imported | Stands | Open |
 | [An accepted loss](bugs/loss-undoes-a-delete.md) undoes a delete | Stands | Marked, and beyond the promises |
 | [A blackout](bugs/blackout-waits-for-all-seats.md) waits for five | Stands if the machine is lost in the blackout | Open; two narrowings are not built |
-| [A new retention](the-present.md) fails with two nodes down and a slow clock | Refuted if the two were heard before | Open; the narrowing is not built |
+| [A new retention](the-present.md) fails with two nodes down and a slow clock | Refuted if the two were heard before | Mended for that case |
 
 ## A held write
 
@@ -85,9 +85,4 @@ Both change who makes a majority. Neither was modelled or built.
 With two nodes down, one slow clock was said to look like two fast ones. It does only because the absent nodes' clocks are forgotten:
 they agreed with the two in the first history, and with the one in the second.
 
-The narrowing is to put the time of day in each envelope, from version 5. Each node keeps every partner's last time, and adds what its own timer has counted since.
-When a range adopts a setting, `agreedClock` takes that for a silent seat. Today's reports will not do, as they reach only the leader, which may be one of the two.
-The argument still holds for nodes that the leader has not heard since it started.
-
-It was not built, as it has a price. A clock that was fast when last heard would keep its vote for as long as it is silent, and could make a third beside two that go wrong later.
-That would remove points for good. Today the command fails, names the clocks, and removes nothing early. `TestKnownBugOneSlowClockHoldsUpANewRetentionWhileTwoNodesAreDown`.
+Nodes [now remember them](bugs/slow-clock-holds-up-a-new-retention.md). The argument still holds for nodes that the leader has not heard since it started.

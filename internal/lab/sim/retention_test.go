@@ -332,3 +332,21 @@ func TestARangeThatCannotStepAcknowledgesNoExpiredPoint(t *testing.T) {
 		w.requireHeld(w.writeNow(), metersEach)
 	})
 }
+
+func TestNoWriteAfterAnOutageIsAcknowledgedWithWhatExpiredInIt(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(2*time.Second, then) }))
+		points, refused := w.spread(), w.counts["writes too old"]
+		for i, at := 0, w.writeNow(); i < len(points); i++ {
+			points[i].time = at + 1
+		}
+		w.blackout()
+		w.runFor(10 * time.Second)
+		a.settingIsDown = true // as if its range were the last to come back
+		w.after(4*time.Second, func() { a.settingIsDown = false })
+		w.startAll()
+		if w.write(w.clients[0], points) == nil && w.counts["writes too old"] == refused {
+			w.failf("%d points are acknowledged 8 s after they have expired", len(points))
+		}
+	})
+}

@@ -40,12 +40,26 @@ func (h *Host) NoteCount(now time.Duration, count Count) {
 	}
 }
 
+// HearCount takes the CountOrClock of another machine.
+func (h *Host) HearCount(now time.Duration, from string, count Count) {
+	h.NoteCount(now, count)
+	h.clockOffsets[from] = count.At - int64(now)
+}
+
 // Count is what to tell other machines. It stops at the time of day, so that one machine which counts too fast misleads no other.
 func (h *Host) Count(now time.Duration) Count {
 	if h.counter.version == 0 {
 		return Count{}
 	}
 	return Count{h.counter.version, min(h.counter.offset+int64(now), h.WallClock())}
+}
+
+// CountOrClock has the time of day if there is nothing to count. Either way, the machine's clock has reached it.
+func (h *Host) CountOrClock(now time.Duration) Count {
+	if h.counter.version == 0 {
+		return Count{At: h.WallClock()}
+	}
+	return h.Count(now)
 }
 
 // FreshCount is Count, with any setting that a range has adopted since the last tick.
@@ -108,6 +122,25 @@ func (s *seat) agreedClock() (now int64, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// lastHeardClock returns a time that all the seats' clocks but one have reached, if the silent ones have run on since they were heard.
+// A bare majority would not do, as a silent clock may have been put right. It is zero if too few are known.
+func (s *seat) lastHeardClock() int64 {
+	h := s.host
+	var clocks []int64
+	for _, other := range s.state.Descriptor.Seats {
+		if other.ID == s.id {
+			clocks = append(clocks, h.WallClock())
+		} else if offset, heard := h.clockOffsets[other.Node.Name]; heard {
+			clocks = append(clocks, offset+int64(h.now))
+		}
+	}
+	needed := max(len(s.state.Descriptor.Seats)-1, cluster.Quorum+1)
+	if len(clocks) < needed {
+		return 0
+	}
+	return slices.Sorted(slices.Values(clocks))[len(clocks)-needed]
 }
 
 // trustedClock is as much of the agreed clock as is believed. It needs a retention.

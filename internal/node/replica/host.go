@@ -108,6 +108,8 @@ type Host struct {
 	expunging expunging
 	cleaning  cleaning
 	counter   counter
+	// clockOffsets has, by name, the time that each machine's clock had last reached, less this one's own time.
+	clockOffsets map[string]int64
 	// openedAt is the time of day at the start, less the machine's own time. No later setting of the clock moves it.
 	openedAt int64
 	odometer odometer
@@ -146,16 +148,17 @@ func (h *Host) Counts() Counts { return h.counts }
 func Open(config Config, now time.Duration) (*Host, error) {
 	h := &Host{
 		Config: config, now: now, openedAt: config.WallClock() - int64(now),
-		seats:       map[cluster.RangeID]*seat{},
-		tombstones:  map[cluster.RangeID]seatMeta{},
-		trails:      ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
-		readWave:    readcheck.NewWave(config.Peers, config.Rand),
-		logReads:    logReads{open: map[logPlace]bool{}},
-		orphans:     map[cluster.RangeID]*orphanAudit{},
-		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
-		offersUntil: map[cluster.RangeID]time.Duration{},
-		ordersUntil: map[string]time.Duration{},
-		odometer:    openOdometer(config.Log),
+		seats:        map[cluster.RangeID]*seat{},
+		tombstones:   map[cluster.RangeID]seatMeta{},
+		trails:       ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
+		readWave:     readcheck.NewWave(config.Peers, config.Rand),
+		logReads:     logReads{open: map[logPlace]bool{}},
+		orphans:      map[cluster.RangeID]*orphanAudit{},
+		cleaning:     cleaning{logThrough: map[cluster.RangeID]int64{}},
+		clockOffsets: map[string]int64{},
+		offersUntil:  map[cluster.RangeID]time.Duration{},
+		ordersUntil:  map[string]time.Duration{},
+		odometer:     openOdometer(config.Log),
 	}
 	for _, group := range h.Log.Groups() {
 		if len(group.Meta()) == 0 {

@@ -146,6 +146,7 @@ type Report struct {
 }
 
 // Count is a time of day that has surely come, whatever the clocks say, if the admin's was right who set that Version of the retention.
+// With no Version, it is only the sender's time of day.
 type Count struct{ Version, At int64 }
 
 // Lack says that a keeper may be without any write in Span after log index Since.

@@ -62,6 +62,9 @@ func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
 		return retain(setting, setting.Within(setting.Version))
 	}
 	if s.state.Erased.Retention.Version != setting.Version {
+		if time.Duration(setting.Version-now) > s.host.Tuning.Clocks.Slack {
+			now = max(now, s.lastHeardClock())
+		}
 		return retain(setting, setting.Within(min(now, setting.Version)))
 	}
 	now, _ = s.trustedClock()
@@ -163,8 +166,15 @@ func (s *seat) unexpiredFrom() int64 {
 }
 
 // hasOverduePoints reports whether a write would save points that only a stuck step has yet to refuse.
-func (s *seat) hasOverduePoints(w *Write) bool {
-	from := s.unexpiredFrom()
+func (s *seat) hasOverduePoints(w *Write) bool { return s.wouldSaveBefore(w, s.unexpiredFrom()) }
+
+// writeAwaitsExpiry holds a write back as long as reads, if the step that they wait for would remove some of its points.
+func (s *seat) writeAwaitsExpiry(w *Write) bool {
+	period := time.Duration(s.state.Erased.Retention.Period)
+	return s.stepIsOverdue() && s.wouldSaveBefore(w, s.believe(s.host.WallClock())-int64(period+retentionStep(period))) && s.awaitsExpiry()
+}
+
+func (s *seat) wouldSaveBefore(w *Write, from int64) bool {
 	if from == 0 || !w.Readings || w.Kind != whereabouts.Points {
 		return false
 	}

@@ -166,6 +166,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.hasOverduePoints(w):
 		return refuse(protocol.Unavailable, "cannot tell whether points from before "+keys.TimeText(s.unexpiredFrom())+" are still past the retention, while the first range or the empty feeder's is down")
+	case s.writeAwaitsExpiry(w):
+		return refuse(protocol.Unavailable, "some of the points may have expired during an outage, and the retention has yet to catch up")
 	case s.logIsFull():
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
 	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
