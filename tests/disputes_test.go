@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 // hiddenCorrections has the folders and a backup of release a8378ce3. Its 12,000 meters were on feeder 7, and went on with none.
@@ -141,7 +140,7 @@ func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T)
 	}
 }
 
-func TestKnownBugABackupOfVersion4DisputesAMovingCorrection(t *testing.T) {
+func TestABackupOfVersion4DisputesNoMovingCorrection(t *testing.T) {
 	const meters = 1000
 	old, dest := newCluster(t, setup{prepare: unzip(hiddenCorrections)}), t.TempDir()
 	old.awaitHealthy()
@@ -159,5 +158,7 @@ func TestKnownBugABackupOfVersion4DisputesAMovingCorrection(t *testing.T) {
 	check(t, <-done)
 	c := newCluster(t, setup{}).found()
 	check(t, c.command("restore", dest).is(0))
-	knownbug.MayShow(t, c.command("query", "--meter", strings.Join(ids, ",")).is(0))
+	answer := c.command("query", "--meter", strings.Join(ids, ","), "--format", "csv")
+	check(t, answer.is(0))
+	check(t, expect(strings.Count(answer.text, "Z,") == meters, "it has %d readings", strings.Count(answer.text, "Z,")))
 }

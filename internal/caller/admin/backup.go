@@ -170,14 +170,17 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
 	}
-	var refiled, unified int64
+	var refiled, untangled, unified int64
 	if err == nil {
 		refiled, err = c.mendRefilings(ctx, archive, m, filing)
 	}
 	if err == nil {
+		untangled, err = c.untangleMoves(ctx, archive, m)
+	}
+	if err == nil {
 		unified, err = c.giveOneValue(ctx, archive, m)
 	}
-	if report.Moved += refiled + unified; err == nil {
+	if report.Moved += refiled + untangled + unified; err == nil {
 		err = c.requireSameIDs(ctx, before)
 	}
 	if errors.Is(err, errIDsChanged) {

@@ -6,6 +6,7 @@ import (
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
 )
 
 // giveOneValue follows the copying of a backup, and returns the bytes that it has stored. See backup.Unifier.
@@ -27,5 +28,20 @@ func (c *Client) giveOneValue(ctx context.Context, archive *backup.Archive, m *b
 		_ = m.Lenders.Set(c.remote.Router(), lenders) // without it, a restore by feeder reads all others
 		return u.Run(ctx)
 	})
+	return u.Moved, err
+}
+
+// untangleMoves comes before giveOneValue, and returns the bytes that it has stored. See backup.Untangler.
+func (c *Client) untangleMoves(ctx context.Context, archive *backup.Archive, m *backup.Manifest) (moved int64, err error) {
+	if saved, err := (&chosen{manifest: m}).savedDeclarations(); err != nil || saved.IDs == declared.IDsPerFeeder || !m.MayHideCorrections() {
+		return 0, err
+	}
+	u := backup.Untangler{Archive: archive, Manifest: m, Points: c.BackupPoints(""), Feeders: c.remote.LookUp(ctx).FeedersOfMeters}
+	u.Find = func(readings []settle.Reading, feeders backup.Movers, found func(string, settle.Reading, float64)) (keys.Spans, error) {
+		l := c.remote.LookUp(ctx)
+		err := l.Find(readings, feeders, found)
+		return l.Lost, err
+	}
+	err = persist(ctx, func() error { return u.Run(ctx) })
 	return u.Moved, err
 }

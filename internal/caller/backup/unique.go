@@ -50,11 +50,7 @@ func (u *Unifier) findChanges(ctx context.Context) error {
 		if len(pairs.Near(keys.Span(part.Span))) == 0 {
 			continue
 		}
-		x, err := getIndex(ctx, u.Archive.store, part.Span.folder(), part.Index)
-		if err != nil {
-			return err
-		}
-		changes, _, err := u.Points.Changes(ctx, keys.Span(part.Span), x.Cursor)
+		changes, err := u.Archive.changesSince(ctx, u.Points, part)
 		if err != nil {
 			return err
 		}
@@ -63,6 +59,16 @@ func (u *Unifier) findChanges(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// changesSince covers what has changed in a part's keys since it was copied.
+func (a *Archive) changesSince(ctx context.Context, points Points, part Part) ([]keys.Selection, error) {
+	x, err := getIndex(ctx, a.store, part.Span.folder(), part.Index)
+	if err != nil {
+		return nil, err
+	}
+	changes, _, err := points.Changes(ctx, keys.Span(part.Span), x.Cursor)
+	return changes, err
 }
 
 func readingOf(name keys.Series, at int64) settle.Reading {
