@@ -9,7 +9,7 @@ That was already so for the lost keys, and for an empty feeder that had had no l
 
 **Fix.** After that reading, it asks those ranges for their restores, and fails if one is not among those that it gave up. A restore that begins later still changes the mark's index, so the range refuses to lift it.
 
-**Cost.** One more round to the marked ranges. A restore that begins before the command has stopped the others is given up with them. A partial one that begins and ends within the survey counts as covered by the command's word.
+**Cost.** One more round to the marked ranges. A restore that begins before the command has stopped the others is given up with them. A partial one that begins and ends within the survey is [told by a count](resent-lifts-a-partial-restores-mark.md).
 
 **Test.** `TestResentLiftsNoMarkOfARestoreThatBeganDuringItsSurvey` failed in all three cases without the fix.
 A first version asked about keys beyond the points, which the mock allowed and real nodes refuse. The process tests of accepted losses showed that.

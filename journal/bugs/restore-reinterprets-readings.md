@@ -13,5 +13,4 @@
 **Afterwards,** a model testing restores saw that two restores of one feeder each could still join namesakes under unique ids. The command now also looks at the backup's other feeders on which the cluster lists those meters,
 even if their readings have since been deleted. `TestRestoresOfOneFeederEachJoinNoNamesakes` failed without that.
 
-**Open.** A model testing the check of namesakes found that it refuses for one that has been deleted, since it goes by the directory, whose entries outlive their readings.
-No fix was tried. The check stays, as joining two meters is worse. `TestKnownBugARestoreIsRefusedForADeletedNamesake`.
+That refusal has [since been lifted](restore-refused-for-a-deleted-namesake.md).

@@ -11,6 +11,7 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -23,8 +24,13 @@ type filed struct {
 
 // idsAfterwards also reports whether the restore has yet to give them.
 func (r *restore) idsAfterwards(ctx context.Context, read remote.SettingReader) (ids declared.IDs, owed bool, err error) {
-	own, err := r.client.remote.DeclarationsBy(ctx, read)
-	if err != nil || own.IDs != declared.IDsUndeclared || !r.takesSettings() {
+	var stated bool // even as undeclared
+	own, err := r.client.remote.DeclarationsBy(ctx, func(ctx context.Context, log setting.Log) (setting.State, error) {
+		state, err := read(ctx, log)
+		_, stated = declared.IDsInDoubt(state.History)
+		return state, err
+	})
+	if err != nil || stated || !r.takesSettings() {
 		return own.IDs, false, err
 	}
 	saved, err := r.savedDeclarations()

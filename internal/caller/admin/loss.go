@@ -106,6 +106,10 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if _, err := query.LossOnly(query.Read(ctx, c.remote, route.Request{Spans: []keys.Span{settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
+	partials, err := c.partialRestores(ctx)
+	if err != nil {
+		return err
+	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
 	if err != nil {
 		return err
@@ -126,6 +130,9 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	last := len(chosen) == len(slices.DeleteFunc(slices.Clone(marked), inDirectory))
 	if chosen, err = c.dropCopiesUnder(ctx, chosen, nodes, last); err != nil {
 		return err
+	}
+	if now, err := c.partialRestores(ctx); err != nil || now != partials {
+		return cmp.Or(err, errPartialMeanwhile)
 	}
 	if err := c.lift(ctx, chosen, false); err != nil {
 		return err

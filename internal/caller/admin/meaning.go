@@ -80,7 +80,11 @@ func (r *restore) eachNamesake(ctx context.Context, visit func(meter, a, b strin
 			others = append(others, keys.Meter(feeder, meter))
 		}
 	}
-	return compare(others.Disjoint())
+	// An entry outlives its readings.
+	if others, err = r.client.remote.LookUp(ctx).MetersHeld(others.Disjoint()); err != nil {
+		return err
+	}
+	return compare(others)
 }
 
 // requirePlannedIDs follows the claim, whose marks refuse any later change of the ids. One that has looked for them already must begin again.

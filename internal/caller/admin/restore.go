@@ -343,12 +343,15 @@ func (r *restore) withdraw(ctx context.Context, failure error) error {
 }
 
 func (r *restore) load(ctx context.Context) (BackupReport, error) {
+	if err := r.noteIfPartial(ctx); err != nil {
+		return BackupReport{}, err
+	}
 	if _, err := r.step(ctx, restoring.Open); err != nil {
 		return BackupReport{}, err
 	}
 	if r.takesSettings() {
 		saved, err := r.savedDeclarations()
-		if err == nil {
+		if saved.IDs = r.ids; err == nil {
 			err = r.giveDeclarations(ctx, saved)
 		}
 		if err != nil {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -88,6 +90,32 @@ func (c *Client) requireNoOtherRestore(ctx context.Context, losses []protocol.Lo
 		}
 	}
 	return err
+}
+
+// partialRestoresSetting has no value, and only counts. Once such a restore has ended, its marks look like those of a survey.
+const partialRestoresSetting = "partial restores"
+
+var errPartialMeanwhile = route.Invalid(errors.New("a partial restore has marked keys meanwhile, so the marks stay; see `meterline loss list`, and repeat this if it is meant for those too"))
+
+// noteIfPartial must precede the step that marks what the backup lacks.
+func (r *restore) noteIfPartial(ctx context.Context) error {
+	if len(r.order.Lacking) == 0 {
+		return nil
+	}
+	count, err := r.client.partialRestores(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := r.client.remote.Bounded(ctx)
+	defer cancel()
+	return setting.Pass(ctx, r.client.remote.MarkedSetting(partialRestoresSetting), count+1)
+}
+
+func (c *Client) partialRestores(ctx context.Context) (count int64, err error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	state, err := setting.Get(ctx, c.remote.MarkedSetting(partialRestoresSetting))
+	return state.Claimed, err
 }
 
 func (c *Client) lookAtRestores() *restore {

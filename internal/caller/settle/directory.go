@@ -141,3 +141,19 @@ func (l *LookUp) listEach(spans keys.Spans, each func(keys.Series) (goOn bool)) 
 	_, err := l.read(request, func(q *route.Query) bool { return each(q.Digested().Series) })
 	return err
 }
+
+// MetersHeld takes the ascending keys of some meters, and returns those of the ones that have points, or may have lost some.
+func (l *LookUp) MetersHeld(meters keys.Spans) (held keys.Spans, err error) {
+	for some := range slices.Chunk(meters, spansPerRead) {
+		if err := l.listEach(some, func(name keys.Series) bool {
+			held = append(held, keys.Meter(name.Feeder, name.Meter))
+			return true
+		}); err != nil {
+			return nil, err
+		}
+	}
+	for _, lost := range l.Lost {
+		held = append(held, meters.Near(lost)...)
+	}
+	return held.Disjoint(), nil
+}
