@@ -80,7 +80,10 @@ func TestTheGuidesBatchOfVeryWideLinesIsSaved(t *testing.T) {
 	lines, err := strconv.Atoi(guidesTelegraf(t)["agent"]["metric_batch_size"])
 	check(t, err)
 	n, body := startCluster(t, setup{}).nodes[0], zipped(wideBatch(lines, 3400))
-	eventually(t, "the batch to be saved", func() error { return keptByVersion1(t, n.post(body, "Content-Encoding", "gzip")) })
+	eventually(t, "the batch to be saved", func() error {
+		answer, _ := n.send(http.MethodPost, "/write?precision=s", body, "Content-Encoding", "gzip")
+		return keptByVersion1(t, answer)
+	})
 	wantWideBatch(t, n, lines)
 }
 
