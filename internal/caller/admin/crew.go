@@ -19,6 +19,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -204,10 +205,27 @@ func (p BackupSource) Changes(ctx context.Context, span keys.Span, cursor string
 	if errors.Is(err, query.ErrStaleCursor) || errors.Is(err, route.ErrInvalid) {
 		changed, now, err = query.Changed(ctx, p.Host, span, "")
 	}
-	if _, marked := errors.AsType[route.MarkedError](err); marked {
+	_, marked := errors.AsType[route.MarkedError](err)
+	if err == nil && cursor != "" {
+		marked, err = p.hasDisputes(ctx, span)
+	}
+	if marked {
 		return []keys.Selection{keys.All(span)}, "", nil
 	}
 	return changed, now, err
+}
+
+// hasDisputes lists the feeders, since a dispute is no change. That also waits for a survey which may yet find one.
+func (p BackupSource) hasDisputes(ctx context.Context, span keys.Span) (bool, error) {
+	rows := query.Read(ctx, p.Host, route.Request{
+		Spans: []keys.Span{span}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, Background: true, Unwatched: true, Near: p.Near,
+	})
+	defer rows.Close()
+	for rows.Next() {
+	}
+	disputed := !rows.Query.Disputed().Empty()
+	lossy, err := query.LossOnly(rows.Err())
+	return disputed || lossy, err
 }
 
 var builders = sync.Pool{New: func() any { return new(batch.Builder) }}

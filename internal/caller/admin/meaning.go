@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -21,10 +22,11 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 	if err != nil || (saved.IDs == declared.IDsPerFeeder) == (r.ids == declared.IDsPerFeeder) {
 		return err
 	}
+	reached := func(phase restoring.Phase) bool {
+		return slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name && m.Phase == phase && !leftOver(m) })
+	}
 	// The claim's run has looked, and a restore that has written everything can only end.
-	if r.order.Follows != 0 || slices.ContainsFunc(begun, func(m restoring.Mark) bool {
-		return m.Name == r.order.Name && m.Phase == restoring.Sealed && !leftOver(m)
-	}) {
+	if r.order.Follows != 0 || reached(restoring.Sealed) {
 		return nil
 	}
 	refuse := func(consequence string) error {
@@ -40,7 +42,12 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 	if !r.restores("") {
 		return nil
 	}
-	switch copies, err := r.archive.Copies(ctx, r.manifest, keys.MinTime); {
+	copies, err := r.archive.Copies(ctx, r.manifest, keys.MinTime)
+	// What has come since it began to write goes by the cluster's ids.
+	if err == nil && copies.Count == 0 && !reached(restoring.Loading) {
+		copies.Count, err = r.countNamedInCluster(ctx)
+	}
+	switch {
 	case err != nil || copies.Count == 0:
 		return err
 	case r.ids == declared.IDsPerFeeder:
@@ -48,6 +55,38 @@ func (r *restore) requireSameMeaning(ctx context.Context, begun restoring.Marks)
 	default:
 		return refuse(fmt.Sprintf("%d readings with no feeder would give way to other meters' readings", copies.Count))
 	}
+}
+
+// countNamedInCluster counts the backup's readings with no feeder that the cluster has under one.
+func (r *restore) countNamedInCluster(ctx context.Context) (count int64, err error) {
+	var readings []settle.Reading
+	var meters []string
+	look := func() error {
+		l := r.client.remote.LookUp(ctx)
+		feeders, err := l.FeedersOfMeters(meters)
+		if err != nil {
+			return err
+		}
+		holders, err := l.HoldersAmong(readings, settle.Named(feeders))
+		count, readings, meters = count+int64(len(holders)), nil, nil
+		return err
+	}
+	err = r.archive.EachFeederless(ctx, r.manifest, func(name keys.Series, times []int64, _ []float64) error {
+		if keys.IsExchangeChannel(name.Channel) {
+			return nil
+		}
+		for _, at := range times {
+			readings = append(readings, settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: at})
+		}
+		if meters = append(meters, name.Meter); len(readings) < pointsPerLook {
+			return nil
+		}
+		return look()
+	})
+	if err == nil && len(readings) > 0 {
+		err = look()
+	}
+	return count, err
 }
 
 // eachNamesake visits the ids that the backup has on a feeder which is restored, and on another where the cluster has or gets them too.
@@ -117,16 +156,15 @@ func (r *restore) copies(ctx context.Context, oldest int64) (backup.Copies, erro
 }
 
 // loadReplacements comes first, so that a restore which is given up leaves no copy without the reading that replaced it.
-func (r *restore) loadReplacements(ctx context.Context) error {
-	copies, err := r.copies(ctx, keys.MinTime)
-	if err != nil || copies.Count == 0 {
-		return err
+func (r *restore) loadReplacements(ctx context.Context, copies backup.Copies) error {
+	if copies.Count == 0 {
+		return nil
 	}
 	task := r.task
 	task.Action, task.Only = backup.Load, nil
 	for _, span := range r.scope().Disjoint().Within(copies.ReplacedIn) {
 		task.Only = append(task.Only, backup.Span(span))
 	}
-	_, err = r.crew.Run(ctx, task, slices.DeleteFunc(slices.Clone(r.parts), func(p backup.Part) bool { return !backup.Wanted(task.Only, keys.Span(p.Span)) }))
+	_, err := r.crew.Run(ctx, task, slices.DeleteFunc(slices.Clone(r.parts), func(p backup.Part) bool { return !backup.Wanted(task.Only, keys.Span(p.Span)) }))
 	return err
 }

@@ -164,9 +164,6 @@ func (r *restore) plan(ctx context.Context) error {
 	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
-	if !r.manifest.MayHideCorrections() {
-		_ = r.order.Compared.Set(r.client.remote.Router(), true) // before that version, every survey spares them
-	}
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
 		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
 			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
@@ -193,11 +190,29 @@ func (r *restore) requireReplacements(ctx context.Context) error {
 	if r.ids == declared.IDsPerFeeder {
 		return nil // nothing replaces them
 	}
+	if !r.restores("") {
+		return r.requireCorrections(ctx)
+	}
 	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
 	if err != nil || len(feeders) == 0 {
 		return err
 	}
 	return route.Invalid(fmt.Errorf("readings with no feeder may have been replaced by ones that name one, and would come back; restore these feeders too: %s", listFeeders(feeders)))
+}
+
+// requireCorrections refuses to restore named feeders without the readings that may correct theirs. A later backup has those marked.
+func (r *restore) requireCorrections(ctx context.Context) error {
+	if !r.manifest.Compared.IsZero() || !r.manifest.MayHideCorrections() {
+		return nil
+	}
+	if saved, err := r.savedDeclarations(); err != nil || saved.IDs == declared.IDsPerFeeder {
+		return err
+	}
+	copies, err := r.archive.CopiesOf(ctx, r.manifest, r.scope().Disjoint(), keys.MinTime)
+	if err != nil || copies.Differing == 0 {
+		return err
+	}
+	return route.Invalid(fmt.Errorf(`the backup has %d of those readings with no feeder too, and with another value, which may be the later; restore the feeder "" too, if need be into a new cluster`, copies.Differing))
 }
 
 func listFeeders(sorted []string) string {
@@ -343,6 +358,11 @@ func (r *restore) withdraw(ctx context.Context, failure error) error {
 }
 
 func (r *restore) load(ctx context.Context) (BackupReport, error) {
+	copies, err := r.copies(ctx, keys.MinTime)
+	if err != nil {
+		return BackupReport{}, err
+	}
+	r.noteIfCompared(copies)
 	if err := r.noteIfPartial(ctx); err != nil {
 		return BackupReport{}, err
 	}
@@ -359,7 +379,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
-	if err := r.loadReplacements(ctx); err != nil {
+	if err := r.loadReplacements(ctx, copies); err != nil {
 		return BackupReport{}, err
 	}
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
@@ -372,6 +392,13 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	return report, err
+}
+
+// noteIfCompared lets the survey drop the copies. If a whole backup has no reading with two values, any other value is a later one.
+func (r *restore) noteIfCompared(copies backup.Copies) {
+	if !r.manifest.MayHideCorrections() || copies.Differing == 0 && len(r.order.Lacking) == 0 {
+		_ = r.order.Compared.Set(r.client.remote.Router(), true) // before that version, every survey spares them
+	}
 }
 
 // finish is for when every point has been written. It takes from the report those that are not stored.
@@ -407,6 +434,7 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 	if err != nil {
 		return err
 	}
+	r.noteIfCompared(copies)
 	if report.Points -= copies.Count; r.order.Compared.IsZero() {
 		report.Points += copies.Differing
 	}

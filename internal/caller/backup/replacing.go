@@ -75,6 +75,11 @@ func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies
 	for _, feeder := range feeders {
 		spans = append(spans, keys.Feeders(feeder, feeder))
 	}
+	return a.CopiesOf(ctx, m, spans, oldest)
+}
+
+// CopiesOf is Copies for some ascending spans of named feeders.
+func (a *Archive) CopiesOf(ctx context.Context, m *Manifest, spans keys.Spans, oldest int64) (copies Copies, err error) {
 	type bareReading struct {
 		time             int64
 		bits             uint64
@@ -88,7 +93,7 @@ func (a *Archive) Copies(ctx context.Context, m *Manifest, oldest int64) (copies
 		err := a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, values []float64) error {
 			bare := keys.Series{Meter: name.Meter, Channel: name.Channel}
 			own := unmatched[bare]
-			if name == bare || len(own) == 0 {
+			if name == bare || len(own) == 0 || len(spans.Near(keys.Feeders(name.Feeder, name.Feeder))) == 0 {
 				return nil
 			}
 			before := copies.Count
