@@ -15,3 +15,6 @@ It never goes past the admin's clock. The time travels in the envelope's count, 
 The command still fails, and names the clocks, if the leader's node has not heard the silent ones since it started, or if two clocks are slow and a third node is down.
 
 **Tests.** `TestOneSlowClockHoldsUpNoNewRetentionWhileTwoNodesAreDown`, simulated, failed without the fix. `TestAClockThatWasLastHeardFastMakesNoThird` guards against the rejected rule.
+
+The longer envelopes shifted the first seed of `TestSeedsWithChangingIDs`, which then failed. The simulator was holding up all nodes' jobs during its check of service, so a saved write waited over 2 s for its debt,
+and its tiny retry table forgot the writer. [The promises allow](split-leaves-a-saved-write-unknown.md) `ErrUnknown` for that. In just that case, the check is now made again.

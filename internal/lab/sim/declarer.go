@@ -124,7 +124,13 @@ func (d *declarer) work() {
 func (d *declarer) holdUpJobs() {
 	w := d.w
 	if method, until := pick(w, protocol.MethodScan, protocol.MethodWrite, protocol.MethodTicket), w.now+w.upTo(3*time.Second); w.chance(0.5) {
-		w.holdsUpJobs = func(call *route.Call) bool { return call.Method == method && w.now < until }
+		w.holdsUpJobs = func(call *route.Call) bool {
+			held := call.Method == method && w.now < until
+			if held {
+				w.jobHeldAt = w.now
+			}
+			return held
+		}
 	}
 }
 

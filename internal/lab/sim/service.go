@@ -249,7 +249,13 @@ func (w *world) requireServiceInLull() {
 	w.weather.loss, w.weather.straggling = 0, 0
 	w.runFor(failoverLimit)
 	armed := slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
+	began := w.now
 	err := w.tryService("in the storm")
+	// That delay does not stop, and can outlast a saved write's wait for its debt. The promises allow this end, once the writer is forgotten.
+	if w.jobHeldAt > began+time.Second && says(err, route.ErrUnknown.Error()) && says(err, "not in the retry table") {
+		w.counts["writers forgotten while a job was held up"]++
+		err = w.tryService("in the storm")
+	}
 	if over, struck := w.lateFailover(armed, err); struck {
 		w.counts["faults that struck during a check"]++
 		w.runFor(over - w.now)

@@ -64,7 +64,9 @@ type world struct {
 	readingsMove bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
-	errands     []*errand
+	// jobHeldAt is when a declarer last did so.
+	jobHeldAt time.Duration
+	errands   []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
 	rand                    *rand.Rand
