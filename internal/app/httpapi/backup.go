@@ -140,7 +140,6 @@ func withStorage[Body any, Request interface {
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
-		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // it was for the body, and would end the act
 		answer, err := act(r.Context(), request, rate)
 		question, asks := errors.AsType[claimed](err)
 		switch _, partial := errors.AsType[*client.PartialError](err); {

@@ -122,8 +122,7 @@ func (a *API) receive(r *http.Request, lease *lease, overflow func(io.Reader) er
 		body, err = nil, overflow(io.MultiReader(bytes.NewReader(body), arrival))
 		_ = lease.grow(int(held - lease.bytes)) // giving back cannot fail
 	}
-	// A sender who states the length has all the bytes, so a stall is a fault on their way. One who sends chunks may be waiting for more.
-	if err == nil && r.ContentLength > 0 && arrival.longest >= a.savingTime() {
+	if err == nil && a.hasStalled(r, arrival) {
 		err = errRequestStalled
 	}
 	if !slow.Stop() {

@@ -43,9 +43,7 @@ func (a *API) postExchanges(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, err)
 		return
 	}
-	ctx, cancel := context.WithDeadline(r.Context(), deadline)
-	defer cancel()
-	if err := act(ctx, exchanges); err != nil {
+	if err := a.inParts(r.Context(), deadline, func(ctx context.Context) error { return act(ctx, exchanges) }); err != nil {
 		failRead(w, err)
 		return
 	}
@@ -57,7 +55,7 @@ func readExchanges(w http.ResponseWriter, r *http.Request) (exchanges []client.E
 	if err != nil {
 		return nil, false, err
 	}
-	var reader params.ExchangeReader
+	reader := params.ExchangeReader{Whole: true}
 	if reader.Zone, err = f.selection().Location(); err != nil {
 		return nil, false, err
 	}

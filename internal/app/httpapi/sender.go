@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,52 @@ func (a *API) whileSenderWaits(serve http.HandlerFunc) http.HandlerFunc {
 			unavailable(w, err)
 			return
 		}
-		serve(w, r.WithContext(whileWanted(ctx)))
+		r = r.WithContext(whileWanted(ctx)) // a copy, as the server needs its own Body
+		if err := a.awaitBody(w, r); err != nil {
+			unavailable(w, err)
+			return
+		}
+		serve(w, r)
 	}
+}
+
+// awaitBody receives all that any guarded handler takes of a body, and leaves it there for that to read.
+func (a *API) awaitBody(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	arrival := &stallWatch{Reader: r.Body, last: time.Now()}
+	body, err := io.ReadAll(io.LimitReader(arrival, maxExchangesBody+1))
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w, and nothing was changed: %w", errNotArrived, err)
+	case a.hasStalled(r, arrival):
+		return errRequestStalled
+	case len(body) <= maxExchangesBody:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // it was for the body, and would end a long act
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return nil
+}
+
+// hasStalled is for a sender who states the length, and so has all the bytes. One who sends chunks may be waiting for more.
+func (a *API) hasStalled(r *http.Request, arrival *stallWatch) bool {
+	return r.ContentLength > 0 && arrival.longest >= a.savingTime()
+}
+
+// inParts gives an act until a deadline for its first part, and the usual time for each that follows one which was in time.
+func (a *API) inParts(ctx context.Context, deadline time.Time, act func(context.Context) error) error {
+	first, cancel := context.WithDeadline(ctx, deadline)
+	defer func() { cancel() }()
+	return act(admission.InParts(first, func() (part context.Context) {
+		// After a pause of this node, the sender may have given up.
+		if now := time.Now(); now.Before(deadline) {
+			deadline = now.Add(a.savingTime())
+		}
+		cancel()
+		part, cancel = context.WithDeadline(ctx, deadline)
+		return part
+	}))
 }
 
 func whileWanted(ctx context.Context) context.Context {

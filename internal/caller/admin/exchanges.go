@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
@@ -35,6 +36,9 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	placed, heirs, err := c.exchangesToStore(ctx, exchanges, withdraw)
 	if err != nil {
 		return unfinished{route.ErrRefused, "no exchange was changed", err}
+	}
+	if len(exchanges) > query.MetersPerLook {
+		ctx = admission.NextPart(ctx)
 	}
 	var points batch.Builder
 	for _, e := range placed {
@@ -67,6 +71,9 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 	}
 	var unplaced []declared.Exchange
 	for some := range slices.Chunk(exchanges, query.MetersPerLook) {
+		if len(some) < len(exchanges) {
+			ctx = admission.NextPart(ctx)
+		}
 		placed, err := c.placeExchanges(ctx, some, facts)
 		if err != nil {
 			return nil, nil, err

@@ -17,11 +17,15 @@ func (r *reader) sizeOf(column int, cell string) cellSize {
 	if r.roles[column] != holdsValue {
 		return cellSize{length: len(cell)}
 	}
+	// While the mark is unknown, no number has shown a comma.
+	return sizeOfNumber(cell, cmp.Or(r.numbers.mark, '.'))
+}
+
+func sizeOfNumber(cell string, decimalMark byte) cellSize {
 	if cell != "" && (cell[0] == '-' || cell[0] == '+') {
 		cell = cell[1:]
 	}
-	// While the mark is unknown, no number has shown a comma.
-	if mark := strings.IndexByte(cell, cmp.Or(r.numbers.mark, '.')); mark >= 0 {
+	if mark := strings.IndexByte(cell, decimalMark); mark >= 0 {
 		return cellSize{len(cell), len(cell) - mark}
 	}
 	return cellSize{length: len(cell)}
@@ -37,6 +41,16 @@ func (s cellSize) fills(longest cellSize) bool {
 		return s.decimals == longest.decimals
 	}
 	return s == longest
+}
+
+// LastColumn applies that rule for other readers of CSV.
+type LastColumn struct{ longest cellSize }
+
+// Add takes a row's last cell, and reports whether those above it suggest a cut.
+func (c *LastColumn) Add(cell string) (short bool) {
+	size := sizeOfNumber(cell, '.')
+	c.longest = c.longest.atLeast(size)
+	return !size.fills(c.longest)
 }
 
 // checkLastCell is for every row, as each shows how long its last cell can be.

@@ -1,6 +1,7 @@
 package params
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/safetext"
+	"meterline/internal/dataio/csvimport"
 	"meterline/internal/dataio/export"
 )
 
@@ -29,6 +31,8 @@ type ExchangeReader struct {
 	// Zone is that of dates and local times.
 	Zone     *time.Location
 	Withdraw bool
+	// Whole says that a file was not cut, as a request's framing shows.
+	Whole bool
 }
 
 // One reads and checks an exchange.
@@ -53,22 +57,34 @@ func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
 
 // File reads CSV whose header names ExchangeColumns, in any order. The feeder may be left out.
 func (r ExchangeReader) File(file io.Reader) (all []client.Exchange, err error) {
-	limited := &io.LimitedReader{R: file, N: maxExchangeBytes + 1}
-	rows := csv.NewReader(limited)
+	data, err := io.ReadAll(io.LimitReader(file, maxExchangeBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	rows := csv.NewReader(bytes.NewReader(data))
 	rows.ReuseRecord, rows.TrimLeadingSpace = true, true
 	var text Exchange
+	var last csvimport.LastColumn
 	cells, err := text.cellsOf(rows)
 	for err == nil {
 		var row []string
-		if row, err = rows.Read(); limited.N == 0 || err == nil && len(all) == client.MaxExchanges {
+		start := rows.InputOffset()
+		if row, err = rows.Read(); len(data) > maxExchangeBytes || err == nil && len(all) == client.MaxExchanges {
 			return nil, fmt.Errorf("the limit is %d exchanges, and %d MiB, at a time", client.MaxExchanges, maxExchangeBytes>>20)
 		} else if err != nil {
 			break
 		}
+		raw := string(data[start:rows.InputOffset()])
 		for i, cell := range row {
+			if strings.HasSuffix(cell, " ") && !strings.Contains(raw, `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`) {
+				cell = strings.TrimSpace(cell)
+			}
 			*cells[i] = safetext.FromCell(cell)
 		}
 		e, err := r.One(text)
+		if cell := row[len(row)-1]; last.Add(cell) && !r.Whole && !strings.ContainsAny(raw[len(raw)-1:], "\r\n\"") {
+			err = fmt.Errorf("the file ends in %.40q with no line end, so it may be cut short; if it is whole, add a line end", cell)
+		}
 		if err != nil {
 			line, _ := rows.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)

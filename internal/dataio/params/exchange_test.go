@@ -18,7 +18,7 @@ func TestAFileOfExchangesReadsBackAsItWasWritten(t *testing.T) {
 	if err := WriteExchanges(&file, want); err != nil || strings.Contains(file.String(), "\n=") {
 		t.Fatalf("wrote %q, %v", file.String(), err)
 	}
-	for _, text := range []string{file.String(), "\ufeff" + strings.ReplaceAll(file.String(), "\n", "\r\n")} {
+	for _, text := range []string{file.String(), strings.TrimSpace(file.String()) + ".0", "\ufeff" + strings.ReplaceAll(file.String(), "\n", "\r\n")} {
 		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%q gives %+v, %v", text, got, err)
 		}
@@ -38,6 +38,8 @@ func TestABadFileOfExchangesIsRefused(t *testing.T) {
 		header + "1,e,2026-01-01,NaN,0\n":              "finite",
 		header + ",e,2026-01-01,5,0\n":                 "needs a meter",
 		"meter,channel,time,final\n1,e,2026-01-01,5\n": "initial",
+
+		header + "1,e,2026-01-01,5,20.5\n2,e,2026-01-01,5,2": "cut short",
 	} {
 		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%q gives %+v, %v", text, got, err)
@@ -49,5 +51,12 @@ func TestAnExchangeNamesTheEmptyFeederAsASelectionDoes(t *testing.T) {
 	e, err := ExchangeReader{Zone: time.UTC, Withdraw: true}.One(Exchange{Feeder: `""`, Meter: "1", Channel: "kwh", Time: "2026-01-01"})
 	if err != nil || e.Feeder != "" {
 		t.Errorf("its feeder is %q: %v", e.Feeder, err)
+	}
+}
+
+func TestSpacesAroundAnExchangesCellsAreDropped(t *testing.T) {
+	got, err := ExchangeReader{Zone: time.UTC}.File(strings.NewReader("feeder,meter,channel,time,final,initial\n\"1 \", 101 ,kw ,2026-01-01 ,5 ,0 \n"))
+	if err != nil || got[0].Feeder != "1 " || got[0].Meter != "101" || got[0].Channel != "kw" {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
