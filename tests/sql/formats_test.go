@@ -1,15 +1,12 @@
 package sql
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func post(t *testing.T, wantStatus int, format, text string) string {
@@ -92,13 +89,11 @@ func TestNoFormatTurnsAValueIntoAnother(t *testing.T) {
 }
 
 // PostgreSQL also adds up the squares, which overflow.
-func TestKnownBugAvgAnswersWherePostgreSQLOverflows(t *testing.T) {
-	response, err := http.Post("http://"+gateway+"/v1/sql", "text/plain", strings.NewReader("select avg(x) from (values (1e200::float8), (-1e200)) v(x)"))
-	check(t, err)
-	defer response.Body.Close()
-	var symptom error
-	if response.StatusCode == http.StatusOK {
-		symptom = fmt.Errorf("got %s", response.Status)
+func TestAvgFailsWherePostgreSQLOverflows(t *testing.T) {
+	vast := "select avg(value" + strings.Repeat(" * 1e19", 9) + ") from readings where channel = 'v'"
+	for _, text := range []string{"select avg(x) from (values (1e200::float8), (-1e200)) v(x)", vast, vast + " and meter like '8%'"} {
+		if body := post(t, http.StatusBadRequest, "csv", text); !strings.Contains(body, "overflow") {
+			t.Errorf("%s: %.80s", text, body)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }

@@ -65,11 +65,12 @@ func (l library) addSums() {
 	} {
 		sum := &folding{convert: value.Cast(t.of, t.sum), step: l.operator("+", t.sum, t.sum)}
 		l.aggregate("sum", types{t.of}, t.sum, sum.start)
+		if t.mean == value.Float8 {
+			l.aggregate("avg", types{t.of}, t.mean, func() Accumulator { return new(floatMean) })
+			continue
+		}
 		over, asDivisor := l.operator("/", t.mean, t.count), value.Cast(value.Int8, t.count)
 		mean := &folding{convert: value.Cast(t.of, t.mean), step: l.operator("+", t.mean, t.mean), finish: func(sum, count value.Value) value.Value {
-			if t.mean == value.Float8 && sum.Float() == 0 { // PostgreSQL begins this sum at zero, so it is never -0
-				sum = value.OfFloat(0)
-			}
 			return over(nil, []value.Value{sum, asDivisor(count, nil)})
 		}}
 		l.aggregate("avg", types{t.of}, t.mean, mean.start)
@@ -144,6 +145,16 @@ func (s *spread) Result() value.Value {
 		return value.OfFloat(math.Sqrt(s.squares / (s.count - s.lost)))
 	}
 	return value.OfFloat(s.squares / (s.count - s.lost))
+}
+
+// floatMean adds up the squares too, as PostgreSQL does, and so fails where they overflow.
+type floatMean struct{ spread }
+
+func (m *floatMean) Result() value.Value {
+	if m.count == 0 {
+		return value.Null
+	}
+	return value.OfFloat(m.sum / m.count)
 }
 
 // list keeps the arguments of all rows, end to end. Of the first few, which are the same in each, it keeps one row's.
