@@ -120,6 +120,14 @@ func TestSavepointsAreCountedWithWhatASessionKeeps(t *testing.T) {
 		}
 	}
 	if got := ask(t, us, "begin;"+strings.Repeat("savepoint a;", 500), false); got.failure == nil || !strings.Contains(got.failure.Message, "64 MiB") {
+		t.Errorf("a full session took a message of 500 savepoints: %v", got.failure)
+	}
+	// That is refused for its own size.
+	got := ask(t, us, "rollback; begin", false)
+	for count := 0; count < 500 && got.failure == nil; count++ {
+		got = ask(t, us, "savepoint a", false)
+	}
+	if got.failure == nil || !strings.Contains(got.failure.Message, "64 MiB") {
 		t.Errorf("a full session took 500 savepoints: %v", got.failure)
 	}
 	if got := ask(t, us, "rollback; begin; savepoint a; rollback", false); got.failure != nil {
