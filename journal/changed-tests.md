@@ -494,3 +494,27 @@ Models that wrote none of the changes compared most of the tests that were chang
 | `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | It allowed every job two more calls a range. Five of the six have their old limit again. The increase of the whole fleet takes 153 round trips, where 120 were allowed, since it asks about refiled readings. |
 | `TestVersion4` of digests | Its input declares an interval. A total with none has gained silent buckets, with no new version, and a client of a8378ce3 shows those as rows of 0. |
 | `TestANameThatIsLikeNoLimitIsKept` | Three names such as `uid=1000` must now be quoted, [on purpose](bugs/token-limit-becomes-a-name.md). Other tests require the refusal, and that a quoted one is kept. |
+
+## Since a8378ce3
+
+A model that wrote no fix restored six checks that had become looser.
+
+| check | now |
+|---|---|
+| `TestTheWaitForSlowKeepersEnds` | If all nodes fall silent, the old limit holds, and is required. If they are silent from the start, it is `TestKnownBugAQueryWaitsHalfAMinuteIfEveryNodeIsSilent`. |
+| `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` | A twin waits a quarter of a second before each answer, beside another asker, and fails without the fix. The old 3 s are `TestKnownBugASlowConsentLapsesOnBusyKeys`. |
+| `TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns` | Its stamps are exact. The audit stays, as no leader logs version 5 before it. The next story fails without that rule. |
+| `TestALeaderOfVersion4HidesNoCorrection` | It reads once. The repeat had hidden 18 s of refusals after the finish: `TestKnownBugTheUpgradesSurveyFailsQueries`, which still requires the value. |
+| `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | One increase's 155 round trips are a known bug against the old 120. |
+| Storms' queries that end in `ErrMoved` | They must be complete, and are. |
+
+It then read every lost line in the 64 files of tests and checkers that changed up to 2271a1dc. Nothing else needed restoring. These differ, and stand.
+
+| test | why |
+|---|---|
+| `TestATotalThatIsOvertakenEveryTimeFailsOrGoesWithoutTheEmptyFeeder` | Its old case is now served, which another test requires. |
+| `TestAMeterThatGoesDarkCausesADip`, `TestARealHouseholdTotalsRightly` | Dips must now be marked, by the manual. The figures are as exact. |
+| The console's totals | They pass over the step's length in a label. The figures are as exact. |
+| The planted "scan beside a debt" | It has 72 seeds for 24, as only one in ten catches it. Its story must too. |
+| The planted "drop copies by an earlier rule" | A test of its own package must catch it, in place of a story. That story is kept. |
+| The stories of upgrades | They use the real versions 4 and 5. Clients learn of a new version at once, so none lags. |

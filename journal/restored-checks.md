@@ -44,7 +44,7 @@ Not run: `udp-closed`, `udp-one-way`, `heavy`, and the seven large scale scripts
 
 ## Others' changes to tests
 
-The same model read every change that took lines from a test between da8a36c1 and 558ca2c0. It had written none of them, and ran none for this. All are as strict or stricter, but for these.
+The same model read every change that took lines from a test between da8a36c1 and 558ca2c0. It had written none of them, and ran none for this. All are as strict or stricter, but for these. The looser ones [have since been restored](changed-tests.md#since-a8378ce3).
 
 | test | difference |
 |---|---|
@@ -62,4 +62,30 @@ The same model read every change that took lines from a test between da8a36c1 an
 A model that wrote none of the restored checks read them. One thing is looser: a storm's query that ends in `ErrMoved` is no longer checked for completeness.
 
 It also decoded the records of `skip-directory` and `udp-lossy`. Both marks were made while the declarations could not be read, or just after, when the manual has every figure estimated.
-So `needless-mark` is probably wrong: it should excuse a wholly marked answer whose asker could not reach the settings. `modelcheck` should require the marked rows of 0. Neither is adapted yet.
+
+## The failures, traced
+
+A third model, which wrote no fix, did the rest of this page. Its runs were of 2271a1dc, on four busy cores, unless a row says otherwise.
+
+| check | cause | now |
+|---|---|---|
+| `modelcheck` | Its model lacked the marked rows of 0. All 12 differences of a new run were those. | It requires them, and `estimated` in each bucket of such a step. Seeds 4100, 1 and 3 were clean, and a8378ce3 fails it 10 times in a minute. With `-outage 3` it failed twice more, until a gap counted as a reading for just the meters that the query can see. |
+| `needless-mark` | The manual of a8378ce3 has every figure estimated while the settings' range is down. | Probes read the declarations by each way in. A wholly marked answer is excused if none succeeded by its way during the call, and faults had harmed its asker or three nodes. Two runs excused 2 rows, and still failed 7 that [outlasted an outage](bugs/total-after-a-blackout-is-estimated.md). |
+| `promisecheck`, anew | **8,814 `invented` points.** The machine's time of day had stepped 13 s forward, and the checker counted from the run's start, so last readings seemed to lie ahead. | It records such steps. With them put into that record, none is left. |
+| `storecheck` | A feeder's increase got no frame from a live keeper within its `Patience` of 1 s. Frames are cut by points, and 60,000 readings of noise take 0.85 s of CPU where rising ones take 0.01. At a8378ce3 they take 0.63. | It names the calls that it repeats, and has the same limits. It was clean twice, after 51 and 6 repeats, so slow cores can fail it again. |
+| The script `k50` | It needs cores that are 40% idle, and had shared them. | On four idle ones it exits 0. None of 121 writes failed, but the slowest took 3.4 s of its 3.5. |
+| The script of InfluxDB's JavaScript client | The library was missing. | It and its control exit 0. |
+
+With these changes a run of `doctor` was clean at bb7dc58b, and caught all 47 corruptions. That flag cannot go with `short-retention`: it finds no lasting point to corrupt, and reports six misses.
+
+## Fixes taken out
+
+Many tests had never been seen to fail. We took out 31 fixes or parts of them, one at a time, and ran the test that the journal names. Each failed or hung, but for these.
+
+| part | its test | now |
+|---|---|---|
+| Counting savepoints | **Passed.** Its one long message was refused for its own size. | It also sends them one at a time, and fails. |
+| Proposing a checkpoint for an oversized snapshot | **Passed.** It asked only the predicate. | It goes through the leader's step, and fails. |
+| Advising no loss for a silent keeper | There was none. | `TestASilentKeeperIsNoReasonToAcceptALoss` fails. |
+
+The test of payers' memory still has only the shares. Nothing shows that a node's jobs take them.

@@ -9,3 +9,4 @@
 **Fix.** One function asks on until a member answers. `Info` reports a node with no cluster only if no other answers.
 
 **Test.** `TestANodeWithNoClusterSpeaksOnlyIfNoOtherDoes`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

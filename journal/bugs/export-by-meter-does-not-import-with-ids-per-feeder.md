@@ -9,3 +9,4 @@
 **Fix.** At the first such clash it asks the cluster. With ids per feeder the two are different meters. With no sure answer, as in a dry run, it refuses as before.
 
 **Test.** `TestWithIDsPerFeederAnExportByMeterImports`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -10,3 +10,4 @@
 Clients of a8378ce3 do not, and its nodes record nothing of them, so those can still be missed.
 
 **Test.** `TestAnUpgradedNodeSeesAnIdleClientOfItsLastStart`. `TestAnOlderClientWhoseMachineHasGoneStopsCounting` and `TestFinishingWaitsOutWordOfAKilledNodeThoughAnotherIsSilent` fail with the other two fixes taken out.
+`TestAnUpgradedNodeSeesAnIdleClientOfItsLastStart` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -11,3 +11,4 @@
 **What it costs.** Such a statement takes a round trip or two more, and can fail after its last row.
 
 **Tests.** `TestAStepThatWantsNoMoreRowsStillHasThemChecked` and `TestALongAnswerEndsWellOnlyIfNothingWasRefiled`.
+Both failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

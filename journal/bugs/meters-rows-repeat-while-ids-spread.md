@@ -11,3 +11,4 @@
 **What it costs.** Nothing.
 
 **Tests.** `TestAMetersRowsComeOnceWhileIDsPerFeederAreSpread`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -10,3 +10,4 @@
 The first fix overflowed where the count of free inodes is -1, as on CephFS, and every node was full. A model testing the fix found that.
 
 **Test.** `TestADiskIsNoFreerThanItsInodes`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

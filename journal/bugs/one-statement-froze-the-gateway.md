@@ -17,6 +17,7 @@ A door of its own for short texts: it let one token's sessions take the queries'
 A stricter collector did not lower the 285 MB that compiling the parser takes.
 
 **Tests.** Those of `internal/sql/syntax` and `internal/sql/render`, `TestOneTokensSessionsLeaveRoomForOthers` and `TestSavepointsAreCountedWithWhatASessionKeeps`.
+`TestOneTokensSessionsLeaveRoomForOthers` and `TestSavepointsAreCountedWithWhatASessionKeeps` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).
 
 **Cost.** The children's memory is beside `--memory`. Each of several statements in one text is parsed twice. A text that kills a child delays other long texts by about 5 s.
 A deep statement still leaves its child with a deep stack, which slows later long or deep statements, but no others. Without `/proc`, a child is stopped only after a minute.

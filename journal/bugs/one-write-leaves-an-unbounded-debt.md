@@ -22,3 +22,4 @@ A backfill with long names left a snapshot of 18.6 MB. Nodes dropped it without 
 
 **Tests.** `TestDebtsAreBoundedFromVersion5` and `TestALargeCorrectionUnderAnotherFeederIsSavedInPieces`.
 `TestASnapshotThatCannotBeSentIsReplacedOnceItsDebtsArePaid` checks when a new snapshot is due. Only a script shows the whole repair.
+`TestASnapshotThatCannotBeSentIsReplacedOnceItsDebtsArePaid` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

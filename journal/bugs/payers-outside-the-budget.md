@@ -9,3 +9,4 @@
 **Cost.** On a small node, large payments go one or two at a time, and one that waits for a dead range holds up the others until it gives up. Small ones never wait.
 
 **Test.** `TestLargeJobsWaitForMemoryAndHoldUpNoOtherKind`, of the new shares alone.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

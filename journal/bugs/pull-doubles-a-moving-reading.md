@@ -15,3 +15,4 @@
 **What it costs.** The next pull repeats that range's changes, or all its points after a first pull. A pull holds up to about 50 MiB more. It fails at such a deletion once its memory of the empty feeder is full.
 
 **Tests.** `TestAWholePullLeavesEachReadingOnceWithAMoveBeforeAnyScan` and `TestAWideDeletionSparesThePointsThatWereGiven`.
+`TestAWideDeletionSparesThePointsThatWereGiven` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -16,3 +16,4 @@ Declarations go to the whole space of points. Nodes check the first range of poi
 **What it costs.** One more node reads the declarations every 10 s, as does any that leads a marked range.
 
 **Tests.** `TestNoPointIsDroppedWhileTheRangesRulesDiffer` and `TestADeclarationReachesTheRangeBeforeTheEmptyFeeder`.
+`TestNoPointIsDroppedWhileTheRangesRulesDiffer` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -14,3 +14,4 @@ The guide's mirror runs under one lock.
 Locking the folder would stop pulls of different cursors from running side by side.
 
 **Tests.** `TestAPullIsRefusedWhileAnotherHasItsCursor`, `TestAFirstPullThatDiesAfterItsAnswerIsFollowedByDeletions`.
+`TestAPullIsRefusedWhileAnotherHasItsCursor` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

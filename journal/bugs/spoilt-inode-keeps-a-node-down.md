@@ -9,3 +9,4 @@
 **Fix.** EBADMSG and EUCLEAN are damage too, for the store and for backups. Other errors still end the start: a wrong owner of the folder must not write off every file.
 
 **Test.** `TestAFileWithASpoiltInodeBecomesAHole`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -19,5 +19,6 @@
 Quoting the empty text in HTTP's CSV, to tell it from NULL: totals would no longer equal those of `query`, byte for byte.
 
 **Tests.** `tests/sql/testdata/statements.txt`, `TestRefusalsNameTheirCause`, `TestNoFormatTurnsAValueIntoAnother` and `TestAStrictPlanFailsWhereverItsArithmeticOverflows`.
+`TestAStrictPlanFailsWhereverItsArithmeticOverflows` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).
 
 **Cost.** Keepers tell of no overflow [before version 5](earlier-clients-got-silent-buckets.md). PostgreSQL's `avg` also fails if the sum of squares overflows, where this one gives the mean.

@@ -11,5 +11,6 @@ One idle cursor shut other readers out of a small gateway. A sorted CSV whose re
 After 3.5 s it gives way to requests that lack memory. A statement also ends when its client leaves.
 
 **Tests.** Those of `tests/sql/stopping_test.go`.
+`TestCostlyExpressionsKeepToATimeLimit` and `TestAStatementEndsWithItsClient` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).
 
 **Cost.** An idle cursor can fail with `53000` on a busy gateway. A pattern of over 20,000 steps is refused.

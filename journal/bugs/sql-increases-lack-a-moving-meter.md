@@ -11,3 +11,4 @@
 **What it costs.** A second look-up. Feeders that a meter has left are read too. `EXPLAIN` no longer names the feeders.
 
 **Tests.** `TestEveryPlanHasItsReadingsOnceWithAMoveBeforeAnyScan`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -13,5 +13,6 @@ If the look-up fails, all feeders are read.
 **Rejected.** Streaming ties as they come: an answer that has begun cannot be read again when a meter moves.
 
 **Tests.** `TestAFewRowsAreSortedOutOfVeryManyEqualValues` and `TestLiveStatementsAreAnsweredDuringARestore`.
+Both failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).
 
 **Cost.** With that many ties, all selected rows travel to the gateway. While a meter is being restored, name its feeder too, or its increases are slow.

@@ -12,5 +12,6 @@ The nodes already gave those answers to their neighbours' announcements, so it c
 **Tried first.** Sending the operator to plain `node forget` was a dead end for five emptied nodes, since it refuses a node that runs.
 
 **Test.** `TestSilenceIsNoReasonToAcceptALoss`, `TestASplitBesideASilentSeatRaisesNoFalseAlarm`. `TestLossOfAllFiveSeatsCanBeAccepted` still gets the advice.
+`TestSilenceIsNoReasonToAcceptALoss` and `TestASplitBesideASilentSeatRaisesNoFalseAlarm` failed when [the fix was taken out](../restored-checks.md#fixes-taken-out), as did `TestASilentKeeperIsNoReasonToAcceptALoss`.
 
 **Afterwards,** an earlier bug's script showed that the new advice left out former keepers, whose disks may hold the history. It names them again.

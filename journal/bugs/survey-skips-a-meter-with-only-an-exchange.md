@@ -9,3 +9,4 @@
 **Fix.** The survey reads exchanges too.
 
 **Test.** `TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

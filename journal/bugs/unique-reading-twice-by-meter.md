@@ -13,3 +13,4 @@
 **What it costs.** Only a query that meets two values pays, and it then needs the ranges of all the meter's feeders.
 
 **Tests.** `TestAMetersQueryWaitsForTheDebtOfAFeederThatItDoesNotName` and `TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer`.
+Both failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -9,3 +9,4 @@
 **Fix.** Deletes share an entry only within 1 MiB of names. The largest single one has under 5 MiB.
 
 **Test.** `TestDeletesWithLongNamesShareNoEntry`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).

@@ -9,3 +9,4 @@
 **Fix.** They tell it whatever the address. Two live processes cannot restart each other, since it is told only while the other is silent.
 
 **Test.** `TestAStartIsDisplacedAtItsOwnAddressToo`.
+It failed when [the fix was taken out](../restored-checks.md#fixes-taken-out).
