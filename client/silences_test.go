@@ -160,3 +160,20 @@ func TestAWindowBeyondADoubtfulPresentHasItsHolds(t *testing.T) {
 		}
 	}
 }
+
+// It is read every hour with no feeder, and each midnight with one. Its last reading is of that kind.
+func TestAHoldThatOutlastsReadingsWithNoFeederIsEstimated(t *testing.T) {
+	f, c := start(t, 5)
+	for hour := -120; hour <= 0; hour++ {
+		f.put(map[bool]string{true: "15"}[hour%24 == 0], "1", "kw", 60*hour, 10)
+	}
+	total := func(from, to int) []routetest.Summary {
+		return totalRows(t, c, client.SummaryQuery{Query: client.Query{All: true, From: minute(60 * from), To: minute(60 * to)}, Every: time.Hour, Total: true})
+	}
+	whole := total(-30, 70)
+	for hour, want := range map[int]int64{-24: 0, -1: 0, 1: 0, 3: 1, 10: 1, 59: 1} {
+		if alone := total(hour, hour+1)[0]; alone.Estimated != want || whole[hour+30].Estimated != want {
+			t.Errorf("hour %d is %+v, and alone %+v", hour, whole[hour+30], alone)
+		}
+	}
+}

@@ -56,6 +56,11 @@ func (l *Lanes) holdOf(i int) hold {
 		whole.followed = false
 	} else if lone {
 		whole.end = max(whole.end, l.inheritedEnd(i))
+	} else if i > 0 && l.readings[i-1].lane.feeder == "" && (n == len(later) || later[n].time > whole.end) {
+		// The meter falls silent, and by those with no feeder its next reading may be due sooner.
+		if shared := l.sharedHold(i); shared.end < min(whole.end, whole.guessedFrom(r.time)) {
+			whole.estimated, whole.measured = true, uint64(shared.end-r.time)
+		}
 	}
 	end := whole.end
 	whole.relieved = n < len(later) && later[n].time <= end
