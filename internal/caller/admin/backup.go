@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -209,14 +210,21 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	request := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
+	readings := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
+	for _, request := range []route.Request{readings, settle.ExchangesOf(readings)} {
+		if found, err := c.findsAny(ctx, request); found || err != nil {
+			return []keys.Key{keys.EmptyFeeder.End}, err
+		}
+	}
+	return nil, nil
+}
+
+func (c *Client) findsAny(ctx context.Context, request route.Request) (bool, error) {
 	for {
 		rows := query.ReadWhatIsLeft(ctx, c.remote, request)
-		if rows.Next() {
-			cuts = []keys.Key{keys.EmptyFeeder.End}
-		}
-		if err = rows.End(); !errors.Is(err, route.ErrUnavailable) || remote.Pause(ctx, err) != nil {
-			return cuts, err
+		found := rows.Next()
+		if err := rows.End(); !errors.Is(err, route.ErrUnavailable) || remote.Pause(ctx, err) != nil {
+			return found, err
 		}
 	}
 }

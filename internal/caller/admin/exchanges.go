@@ -40,16 +40,39 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	if len(exchanges) > query.MetersPerLook {
 		ctx = admission.NextPart(ctx)
 	}
-	var points batch.Builder
-	for _, e := range placed {
-		e.Points(points.Add)
-	}
-	if err := c.remote.Write(ctx, &points); err != nil || len(heirs) == 0 {
+	if err := c.storeExchanges(ctx, placed); err != nil || len(heirs) == 0 {
 		return err
 	}
 	// A delete may have read them just before. This removes any copy that it has handed on since, and voids one that is on its way.
 	if err := c.tellRanges(ctx, protocol.EraseRequest{Note: "any copies of withdrawn exchanges", Spans: heirs, From: keys.MinTime, To: keys.MaxTime}).Err(); err != nil {
 		return unfinished{route.ErrUnknown, "the withdrawal is unfinished, and safe to repeat", err}
+	}
+	return nil
+}
+
+// storeExchanges sends the withdrawals last, since a write is not atomic, and one that is given its feeder must always be somewhere.
+func (c *Client) storeExchanges(ctx context.Context, placed []declared.Exchange) error {
+	var live, withdrawn batch.Builder
+	stays := map[keys.Span]bool{}
+	for _, e := range placed {
+		if e.Check() == nil {
+			e.Points(live.Add)
+			stays[e.SpanOn(e.Feeder)] = true
+		}
+	}
+	for _, e := range placed {
+		if !stays[e.SpanOn(e.Feeder)] {
+			e.Points(withdrawn.Add)
+		}
+	}
+	if live.Len() == 0 {
+		return c.remote.Write(ctx, &withdrawn)
+	}
+	if err := c.remote.Write(ctx, &live); err != nil || withdrawn.Len() == 0 {
+		return err
+	}
+	if err := c.remote.Write(ctx, &withdrawn); err != nil {
+		return unfinished{route.ErrUnknown, "the declaration is unfinished, and safe to repeat", err}
 	}
 	return nil
 }

@@ -235,7 +235,8 @@ func (l *LookUp) findFirst(p *Parting, name keys.Series, from int64) error {
 	return err
 }
 
-// Lenders takes the result of Movers. It returns, for each feeder, the ascending others that store an exchange of its meters of which it has no copy.
+// Lenders takes the result of Movers. It returns, for each feeder, the ascending others that store an exchange of its meters.
+// A copy of its own does not count, as that may have come since it was backed up.
 func (l *LookUp) Lenders(movers map[string][]string) (map[string][]string, error) {
 	lenders := map[string][]string{}
 	var pairs []string
@@ -247,7 +248,7 @@ func (l *LookUp) Lenders(movers map[string][]string) (map[string][]string, error
 		for _, e := range events {
 			for _, feeder := range movers[e.Meter] {
 				for _, c := range e.copies {
-					if at, listed := slices.BinarySearch(lenders[feeder], c.Feeder); !listed && p.loses(e, feeder) {
+					if at, listed := slices.BinarySearch(lenders[feeder], c.Feeder); !listed && c.Feeder != feeder {
 						lenders[feeder] = slices.Insert(lenders[feeder], at, c.Feeder)
 					}
 				}
