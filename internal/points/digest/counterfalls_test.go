@@ -60,3 +60,18 @@ func TestACountersFallThatIsUnderstoodMarksOnlyTheHoursNearIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeterThatIsFittedAtAResetMayHaveMissedIt(t *testing.T) {
+	const midnight, hour = day * 1e9, 3600e9
+	spec := &Spec{Increase: true, Buckets: Buckets{Seconds: day, Zone: []Shift{{}}}, Window: Window{From: midnight, To: 2 * midnight, Now: math.MaxInt64}}
+	for _, c := range []struct {
+		initial, next, used float64
+		estimated           bool
+	}{{5, 6, 1, true}, {5, 1, 1, false}, {0, 1, 1, false}} {
+		d := declaration{Rule: Rule{Kind: declared.Counter}, resets: &spec.Buckets, exchanges: []Exchange{{Time: midnight, Final: 24, Initial: c.initial}}}
+		s, from, to := shares{spec: spec}, reading{midnight - hour, 23}, reading{midnight + hour, c.next}
+		if d.spread(&s, from, to, d.step(from, to), false); s.list[0].Area != c.used || s.list[0].Estimated != c.estimated {
+			t.Errorf("%+v: got %+v", c, s.list)
+		}
+	}
+}

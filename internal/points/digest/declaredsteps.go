@@ -16,21 +16,25 @@ type leg struct {
 
 // legs gives the parts of a step, in time order. One that the declaration does not explain is unknownGrowth.
 func (d *declaration) legs(from, to reading, take func(leg)) {
+	fitted := false
 	for _, e := range d.exchangesIn(from.time, to.time) {
-		d.legsOfOneMeter(from, reading{e.Time, e.Final}, take)
-		from = reading{e.Time, e.Initial}
+		d.legsOfOneMeter(from, reading{e.Time, e.Final}, fitted, take)
+		from, fitted = reading{e.Time, e.Initial}, true
 	}
-	d.legsOfOneMeter(from, to, take)
+	d.legsOfOneMeter(from, to, fitted, take)
 }
 
 // legsOfOneMeter takes a reading at the very time of a reset to close its period, unless it has fallen to zero.
-func (d *declaration) legsOfOneMeter(from, to reading, take func(leg)) {
+// But a meter that is fitted then may have missed the reset, unless its next reading is lower.
+func (d *declaration) legsOfOneMeter(from, to reading, fitted bool, take func(leg)) {
 	if from.time == to.time {
 		return
 	}
+	missed := false
 	if d.resets != nil {
 		began, next := d.resets.Around(from.time)
-		if began == from.time {
+		missed = began == from.time && fitted && 0 < from.value && from.value <= to.value && to.time <= next
+		if began == from.time && !missed {
 			from.value = 0
 		}
 		reset, end := d.resets.Around(to.time - 1)
@@ -43,7 +47,9 @@ func (d *declaration) legsOfOneMeter(from, to reading, take func(leg)) {
 		}
 	}
 	if from.time < to.time {
-		take(leg{from: from.time, to: to.time, verdict: d.subtract(from, to)})
+		v := d.subtract(from, to)
+		v.estimated = v.estimated || missed
+		take(leg{from.time, to.time, v})
 	}
 }
 
@@ -87,7 +93,7 @@ func (d *declaration) spread(s *shares, from, to reading, v verdict, silent bool
 		return
 	}
 	d.legs(from, to, func(l leg) {
-		l.doubtful, l.estimated = l.doubtful || v.doubtful, v.estimated
+		l.doubtful, l.estimated = l.doubtful || v.doubtful, l.estimated || v.estimated
 		s.spread(l.from, l.to, l.verdict, silent)
 	})
 }
