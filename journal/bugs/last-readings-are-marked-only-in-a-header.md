@@ -15,6 +15,8 @@ A mark that a reader of CSV sees changes the table that it reads, in ordinary us
 | A last row | Fails | A false row | A false row | A false silent meter |
 | A first line | Fails | Fails | Fails | Right |
 
+The last row was then built into the command, and tried on a sound cluster with one fast meter. Pandas got a false row, the manual's `awk` a false silent meter, and `import` refused the file. DuckDB's plain read passed over the mark. It was taken out again.
+
 The column is the least harmful, but needs a release that may change the format. It must also be known before the first row, which takes a second query for a long answer.
 Parquet's metadata now carries the mark, as it is written last (`TestParquetSaysThatLaterReadingsAreLeftOut`), though programs see that no more than a header. Arrow's schema goes before the mark is known.
 [Other designs](../the-present.md#options) were rejected before.

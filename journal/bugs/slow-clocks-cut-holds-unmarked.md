@@ -14,6 +14,7 @@ At first the asker stopped listening once three nodes agreed with it, and so mis
 **No row at all.** A later run with all clocks wrong lacked one channel of a total with no `to`. We infer that the present was before the window, which cuts every hold and leaves no row to mark.
 But whoever asks from a time until now says that it has come. In such a window, or any that begins after a present which is in doubt, readings now hold in full, as estimates.
 The price is that a total from a future time with no `to` has estimated rows where it had none. Two cases of `TestAWindowBeyondADoubtfulPresentHasItsHolds` failed before.
+That run's seed then had no wrong total, but **failed** one of 12,504 calls owed service, as refiled.
 
 **Still open,** with no harmless fix: all clocks but at most one are slow together, and no reading is dated later. Every message is then the same as in a sound cluster at the time that they tell, with at most one fast clock, and there the answer is right.
 So a mark here is a mark on every sound meter in every live total, or on all of them for one node's wrong clock. `TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked`.

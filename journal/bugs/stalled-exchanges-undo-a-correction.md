@@ -10,5 +10,6 @@
 | A file that was cut in its last number was taken | No check | The rule of `import`, but a lone row passes | `TestABadFileOfExchangesIsRefused` |
 
 The first, third and fourth tests failed without their fixes. The second tests only the new time limits, so just the finder's script shows that bug.
+It now gets 204 in 13 s. Beside a fault run on the same four cores, its final write still ran out of time.
 
 **Cost.** A large request can be saved later than 3.35 s after it arrived, as a large write can. A whole file with no last line end is refused if its last cell is short.
