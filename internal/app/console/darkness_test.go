@@ -170,6 +170,23 @@ func TestBrowserTellsANamesakeFromAMove(t *testing.T) {
 	b.seeNoCaution(readings)
 }
 
+func TestBrowserBlendsNoNamesakes(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	s := startSecured(t)
+	b := s.openConsole(t, chromium)
+	must(t, s.client.DeclareIDs(t.Context(), client.IDsPerFeeder))
+	namesake := steady("b", 1, 0, 60, time.Minute, 9)
+	for i := range namesake {
+		namesake[i].Meter = "a0"
+	}
+	s.save(t, steady("a", 1, 0, 60, time.Minute, 1), namesake)
+	b.look("meter=a0", "00:00", "01:00")
+	b.see("#answer-notice", "2 meters have this one")
+	b.do(chromedp.Click("#answer-notice .bar button:last-child"))
+	b.see("#figures", "Mean 9")
+}
+
 func TestBrowserKeepsOddFiguresReadableAndMarksEstimates(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)

@@ -87,7 +87,7 @@ async function sideBySide(stays, question, ask) {
 export async function followMeters(stays, question, signal) {
   if (stays.length === 0) return { stays, missing: [] };
   // Without the declarations, fewer ids pass for moved than if they are unique.
-  const declared = await get("/v1/declarations", {}, signal).catch(() => ({})), ids = declared.lost ? undefined : declared.ids;
+  const ids = await fetchIDs(signal);
   if (ids === "per-feeder") return { stays: stays.map((stay) => ({ ...stay, heard: stay.at, moved: false })), missing: [] };
 
   const anywhere = await fetchAnywhere(stays, question, signal);
@@ -123,4 +123,10 @@ export async function darkOnTheWay(stays, pace, question, signal) {
     open = open.slice(together.length);
   }
   return dark;
+}
+
+// fetchIDs gives what is declared of meters' ids, or nothing if that cannot be read.
+export async function fetchIDs(signal) {
+  const declared = await get("/v1/declarations", {}, signal).catch(() => ({}));
+  return declared.lost ? undefined : declared.ids;
 }

@@ -134,9 +134,10 @@ function load(view) {
 
 const showHeading = ({ from, to, clock }) => fill(byId("window"), `${from === null ? "The first reading" : clock.text(from)} to ${clock.text(to)} · ${clock.zone}`);
 
-function remedies({ bound, choices: times = [], mend }) {
+function remedies({ bound, choices: times = [], feeders = [], mend }) {
   const which = (time, i) => action(`${i === 0 ? "First" : "Second"} ${time.slice(11, 16)} (UTC${time.match(/[+-][\d:]+$/) ?? ""})`, () => change({ [bound]: time }));
-  return [times.map(which), mend && action(mend[0], () => change(mend[1]))];
+  const on = (feeder) => action(`Feeder ${idText(feeder)}`, () => change({ feeder }));
+  return [times.map(which), feeders.map(on), mend && action(mend[0], () => change(mend[1]))];
 }
 
 // answer shows a subject's readings and says whether an outage touched them. It returns nothing if it has gone to another view.

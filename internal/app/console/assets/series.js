@@ -4,10 +4,10 @@
 // words for the tooltip and the table, under the series' headings. Its figures are
 // [label, text, mark], and short has the spans in which meters were not reporting. whyEmpty explains readings that give no row.
 
-import { get, read } from "./api.js";
+import { get, read, Refusal } from "./api.js";
 import { drawable } from "./chart.js";
 import { counted, idText, rounded, whole } from "./format.js";
-import { darkOnTheWay, followMeters, staysOf } from "./moves.js";
+import { darkOnTheWay, fetchIDs, followMeters, staysOf } from "./moves.js";
 import { fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
 import { fetchSpans, shortfalls } from "./shortfall.js";
@@ -36,6 +36,10 @@ export async function fetchSeries(question, signal) {
 async function fetchMeterSeries(question, summary, signal) {
   const { subject, channel, window } = question;
   const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
+  const feeders = [...new Set(summaries.map((s) => s.feeder))];
+  if (feeders.length > 1 && (await fetchIDs(signal)) === "per-feeder") {
+    throw new Refusal(`feeder: ids are per feeder, and ${counted(feeders.length, "meter")} have this one; choose a feeder`, { feeders });
+  }
   const count = sum(summaries, (s) => s.count), spoilt = summaries.some((s) => !drawable(s.mean));
   const bucketed = (buckets) => ({ bucket: lengthOf(summary.every), ...meterSeries(buckets, lengthText(summary.every)) });
   if (count === 0 || missing.length > 0) return { summary, missing, figures: meterFigures(summaries), ...bucketed(summaries) };
