@@ -12,9 +12,13 @@
 **Fix.** Such a query notes each range's index from its own frames. If a later frame names a later deletion, the check for refilings runs on those ranges, the empty feeder's among them.
 For a feeder it covers the times that are added up. It covers all times for the meters in which the search found an exchange, an outage or a slow series.
 
+**A mistake.** At first every move counted. While a backlog got its feeder poll by poll, 4 of 32 increases of one meter then failed. So each pass now reads the empty feeder first,
+and a reading that goes from there to keys which the query reads anyway upsets nothing. `TestATotalIsServedWhileItsMetersReadingsKeepGettingTheirFeeder`, seen to fail without that.
+
 **Not taken.** Going by the last deletion that the client knew of would have a new client take old refilings for fresh ones. So if the search has met other feeders and such a deletion, it is made again, and its first frames are the marks.
 
 **What it costs.** No call, unless a deletion falls between two passes. But with unique ids, a new client's increase of a feeder with moved meters makes its search twice, if their ranges have ever had a deletion.
-One feeder's increase now holds back its first MiB. Past that, or if readings keep moving through all its tries, it fails where it might have been right. None of this was timed.
+One feeder's increase now holds back its first MiB. Past that, or if readings keep moving through all its tries, it fails where it might have been right.
+Beside back-to-back moves on shared cores, two trials of 20 s served 113 and 241 increases of a meter, against 244 before. In each, one of three increases of 100 meters outlasted the client, and none had before.
 
-**Test.** `TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan`. Its cases of increases were all seen to fail without the fix.
+**Test.** `TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan`. Six of its cases were seen to fail without the fix.

@@ -84,7 +84,7 @@ func (r *run) findFar(total *route.Request) error {
 }
 
 func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
-	s.run.heed(series)
+	s.run.passes.heed(series)
 	s.held += 1 + (len(series.Feeder)+len(series.Meter)+len(series.Channel))/farNameBytes
 	s.unsure = s.unsure || s.held > MaxFar
 	return append(list, series)
@@ -100,7 +100,7 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	endSeries := func() (misfit bool) {
 		silent := !edges.SilencesFit(spec, series.Key(), times.to)
 		if silent && s.merges {
-			s.run.heed(series)
+			s.run.passes.heed(series)
 			s.silent = append(s.silent, series)
 			s.unsure = s.unsure || len(s.silent) > 2*MaxFar // each look may add it
 		}
@@ -122,7 +122,9 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	err = s.read(meters, spans, times, spec, func(part *route.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
-			series, edges = part.Series, edges[:0]
+			if series, edges = part.Series, edges[:0]; len(meters) > 0 {
+				s.run.passes.meet(series)
+			}
 		}
 		edges = edges.Join(part.Edges, spec.Window)
 	})

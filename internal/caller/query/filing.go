@@ -37,6 +37,8 @@ type filing struct {
 	written []keys.Selection
 	// harmless, if set, says that a refiling among a meter's keys cannot upset the read.
 	harmless func(on []string) bool
+	// follows, if set, says the same of one from some of those keys to others.
+	follows func(on []string, from, to string) bool
 }
 
 // noteFiling is for a read of some spans, which have all that a request's feeders hold of its meters.

@@ -119,7 +119,7 @@ func (s *exchangeSearch) spread() error {
 	for _, e := range s.stored {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
 		event := settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: e.Time}
-		if s.run.heed(name); copies[event] == nil {
+		if s.run.passes.heed(name); copies[event] == nil {
 			events = append(events, event)
 		}
 		copies[event] = append(copies[event], settle.StoredExchange{Feeder: name.Feeder, Exchange: e})

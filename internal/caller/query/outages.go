@@ -147,6 +147,7 @@ func (s *outageSearch) scout() error {
 			return err
 		}
 		names.add(series)
+		s.run.passes.meet(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
 		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
 			batch = append(batch, open)
@@ -310,7 +311,7 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 		return several || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
 	}
 	for _, open := range batch {
-		if s.run.heed(open.Series); wanders(open) {
+		if s.run.passes.heed(open.Series); wanders(open) {
 			meters = append(meters, open.Series)
 		}
 	}

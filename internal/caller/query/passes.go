@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
 )
 
@@ -12,8 +13,8 @@ import (
 // A filing and a watch see to that for the feeders that are asked for. But a total by meter asks for none, and with unique ids a feeder's increase
 // also rests on its meters' other feeders. Those are not known beforehand, so the marks come from the frames of the passes themselves.
 
-// maxHeeded bounds the meters that a search notes. From there on, all count.
-const maxHeeded = 1 << 14
+// maxNoted bounds the meters that a search notes, in each of its lists. From there on, any move counts.
+const maxNoted = 1 << 17
 
 // passes is set for such a total.
 type passes struct {
@@ -23,36 +24,85 @@ type passes struct {
 	margins stretch
 	// searched are the marks of the first search. Readings on any other keys may have come after it.
 	searched []changes.Mark
+	// The next are of the last search. heeded has the encoded ids of the meters whose marks or exchanges depend on where it found their readings.
+	// met has the starts of the keys that its first pass found, and known those of each meter's first look-up, with that of its entries.
+	heeded, met, known notedSet
 }
 
-// heed notes a meter whose marks or exchanges depend on where the search has found its readings.
-func (r *run) heed(series keys.Series) {
-	if r.heeded != nil && len(r.heeded) < maxHeeded {
-		r.heeded[string(keys.AppendID(nil, series.Meter))] = true
+type notedSet map[string]bool
+
+func (s notedSet) add(key string) {
+	if len(s) < maxNoted {
+		s[key] = true
 	}
 }
+
+func (s notedSet) mayHave(key string) bool { return s[key] || len(s) == maxNoted }
+
+func (p *passes) beginSearch() { p.heeded, p.met, p.known = notedSet{}, notedSet{}, notedSet{} }
+
+func (p *passes) heed(series keys.Series) {
+	if p != nil {
+		p.heeded.add(meterOf(keyOfMeter(series)))
+	}
+}
+
+func (p *passes) meet(series keys.Series) {
+	if p != nil {
+		p.met.add(keyOfMeter(series))
+	}
+}
+
+func (p *passes) lookUp(meters []string, feeders map[string][]string) {
+	for i := 0; p != nil && i < len(meters); i++ {
+		id := string(keys.AppendID(nil, meters[i]))
+		if len(feeders[meters[i]]) == 0 || p.known[directory.Start.Series+id] {
+			continue
+		}
+		p.known.add(directory.Start.Series + id)
+		for _, feeder := range feeders[meters[i]] {
+			p.known.add(keys.Series{Feeder: feeder, Meter: meters[i]}.Key())
+		}
+	}
+}
+
+// A backlog may get its feeders for hours, and must not fail totals all that time. Each pass reads the empty feeder first, or follows it,
+// so it misses no reading that goes to keys which it reads anyway.
+
+func (p *passes) searchFollows(_ []string, from, to string) bool {
+	return turns.Unnamed(from) && (p.met[to] || p.known[to])
+}
+
+// sumFollows is false if the meter has rows on another feeder, whose read may have ruled that one out.
+func (p *passes) sumFollows(on []string, from, to string) bool {
+	return turns.Unnamed(from) && !slices.ContainsFunc(on, func(key string) bool { return key != from && key != to && p.isAsked(key) && p.met.mayHave(key) })
+}
+
+func (p *passes) isAsked(key string) bool { return len(p.feeders.Near(keys.Under(key))) > 0 }
 
 // searchWatched makes the search, and notes what confirmPasses needs.
 func (s *source) searchWatched(request *route.Request) error {
 	r, spec, unsearched := s.run, *request.Digest, *request
-	r.deletions, r.heeded = r.host.Router().WatchDeletions(), nil
+	r.deletions, r.passes = r.host.Router().WatchDeletions(), nil
 	byFeeder := len(request.Meters) == 0
 	if !spec.JoinsFeeders() || byFeeder && (!spec.Absences || !spec.HasUniqueIDs() || readsAll(&s.request)) {
 		return s.search(request)
 	}
-	s.passes, r.heeded = new(passes), map[string]bool{}
+	p := new(passes)
+	s.passes, r.passes = p, p
+	p.beginSearch()
 	if err := s.search(request); err != nil || !byFeeder {
 		return err
 	}
-	s.passes.feeders, s.passes.searched = keys.Spans(request.Spans).Disjoint(), r.deletions.Marks()
-	s.passes.margins.from, s.passes.margins.to = spec.Margins()
-	_, outside := s.passes.feeders.Divide(spansOfMarks(s.passes.searched))
-	if !r.deletions.Heard() || len(outside) == 0 {
+	p.feeders, p.searched = keys.Spans(request.Spans).Disjoint(), r.deletions.Marks()
+	p.margins.from, p.margins.to = spec.Margins()
+	if _, outside := p.feeders.Divide(spansOfMarks(p.searched)); !r.deletions.Heard() || len(outside) == 0 {
 		return nil
 	}
 	// Readings may have left another feeder before that had its mark.
 	*request = unsearched
 	request.Digest = &spec
+	p.beginSearch()
 	return s.search(request)
 }
 
@@ -63,14 +113,14 @@ func (s *source) confirmPasses() error {
 		return nil
 	}
 	marks, reach := r.deletions.Marks(), s.request.Reach()
-	confirm := func(harmless func(on []string) bool) error {
-		f := filing{run: r, within: reach, partial: s.request.Partial, marks: marks, first: p.searched, heedsUnnamed: true, lateMarks: true, harmless: harmless}
+	confirm := func(harmless func(on []string) bool, follows func(on []string, from, to string) bool) error {
+		f := filing{run: r, within: reach, partial: s.request.Partial, marks: marks, first: p.searched, heedsUnnamed: true, lateMarks: true, harmless: harmless, follows: follows}
 		down, err := f.confirm()
 		s.doubted = append(s.doubted, down...)
 		return err
 	}
-	if len(r.heeded) > 0 {
-		if err := confirm(func(on []string) bool { return len(r.heeded) < maxHeeded && !r.heeded[meterOf(on[0])] }); err != nil {
+	if len(p.heeded) > 0 {
+		if err := confirm(func(on []string) bool { return !p.heeded.mayHave(meterOf(on[0])) }, p.searchFollows); err != nil {
 			return err
 		}
 	}
@@ -78,9 +128,7 @@ func (s *source) confirmPasses() error {
 		return nil // a read by meter follows its readings
 	}
 	reach.From, reach.To = p.margins.from, p.margins.to
-	return confirm(func(on []string) bool {
-		return !slices.ContainsFunc(on, func(key string) bool { return len(p.feeders.Near(keys.Under(key))) > 0 })
-	})
+	return confirm(func(on []string) bool { return !slices.ContainsFunc(on, p.isAsked) }, p.sumFollows)
 }
 
 // mostReads gives a total by meter as many as a band that cannot be cut.

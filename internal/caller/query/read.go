@@ -13,9 +13,9 @@ type run struct {
 	ctx  context.Context
 	// outages, if set, has its partial reads wait only once for each range that is down.
 	outages route.Outages
-	// deletions, if set, is shown their frames. heeded, if set, has the encoded ids of the meters that a search has looked into.
+	// deletions, if set, is shown their frames. passes, if set, is told what a search finds.
 	deletions *route.DeletionWatch
-	heeded    map[string]bool
+	passes    *passes
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
@@ -65,6 +65,7 @@ func (r *run) read(request route.Request) *Reader {
 
 func (r *run) complete(request route.Request, d Driver) route.Request {
 	request.Vast, request.Interrupted, request.Outages, request.Deletions = d.Vast(), r.ctx.Err, r.outages, r.deletions
+	request.UnnamedFirst = request.UnnamedFirst || r.passes != nil
 	return request
 }
 

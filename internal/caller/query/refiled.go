@@ -226,7 +226,7 @@ func (f *filing) counterparts(some, others []keys.Selection) (found byPair, know
 		for _, from := range on {
 			for _, part := range partsIn(some, keys.All(keys.Under(from))) {
 				for _, to := range on {
-					if to == from {
+					if to == from || f.follows != nil && f.follows(on, from, to) {
 						continue
 					}
 					if places := partsIn(others, refile(part, from, to)); len(places) > 0 {

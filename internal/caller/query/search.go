@@ -18,6 +18,7 @@ type lookUp struct {
 func (l *lookUp) feedersOfMeters(meters []string) (map[string][]string, error) {
 	directory := settle.LookUp{Reader: l.run}
 	feeders, err := directory.FeedersOfMeters(meters)
+	l.run.passes.lookUp(meters, feeders)
 	l.lost = append(l.lost, directory.Lost...).Disjoint()
 	return feeders, err
 }

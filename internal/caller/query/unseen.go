@@ -71,7 +71,7 @@ func (s *outageSearch) scoutBeyond() error {
 }
 
 func (s *outageSearch) suspect(series suspect) error {
-	s.run.heed(series.Series)
+	s.run.passes.heed(series.Series)
 	if s.suspects = append(s.suspects, series); len(s.suspects) < seriesPerLook {
 		return nil
 	}

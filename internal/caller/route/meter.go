@@ -119,7 +119,11 @@ func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
 	far := m.query.farInMeters.horizon(m.query.digest, feeder, m.meter)
 	s := far.newScan(m.query, m.query.selection, spec, m.query.short && spec == nil, m.spansOn(feeder))
 	s.legs[0].word, s.admit = &m.word, m.admitFrom(feeder)
-	return &cursor{scan: s}
+	c := &cursor{scan: s}
+	if m.leadsWith(feeder) {
+		m.leading, s.admit = c, m.admitLeading()
+	}
+	return c
 }
 
 // share returns how much of queryBytes it takes. Once all its frames have come that is usually little, so a meter that waits for a slow range holds up no later ones.
@@ -183,6 +187,12 @@ func (c *cursor) unanswered() bool {
 }
 
 func (m *meterRead) stepCursors() {
+	if m.leading != nil {
+		if m.leading.scan.step(); m.leading.unanswered() {
+			return
+		}
+		m.leading = nil
+	}
 	for _, c := range m.cursors {
 		c.scan.step()
 	}
@@ -355,7 +365,7 @@ func (m *meterRead) close() {
 	for _, probe := range m.probes {
 		probe.close()
 	}
-	if m.probes = nil; m.inquiry != nil {
+	if m.probes, m.leading = nil, nil; m.inquiry != nil {
 		m.inquiry.close()
 		m.inquiry = nil
 	}

@@ -62,6 +62,8 @@ type Request struct {
 	BothValues bool
 	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
 	Unwatched bool
+	// UnnamedFirst has even an unwatched one finish the empty feeder before it asks for another.
+	UnnamedFirst bool
 	// Deletions, if set, is shown every frame.
 	Deletions *DeletionWatch
 	// Mended has a watched summary bear that too, at the price of reading the empty feeder as points.
@@ -134,9 +136,10 @@ type Query struct {
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
 	// watch is set if a reading could move between the keys that it reads. rereads says that one has, within a meter.
-	watch     *watch
-	rereads   bool
-	deletions *DeletionWatch
+	watch        *watch
+	rereads      bool
+	deletions    *DeletionWatch
+	unnamedFirst bool
 	// given, if set, may spare the watch its second look.
 	given *given
 	// mender, if set, reads through all.
@@ -167,7 +170,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
-		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions,
+		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions, unnamedFirst: request.UnnamedFirst,
 		digest:   request.Digest,
 		stepped:  request.Stepped,
 		done:     request.From >= request.To,

@@ -31,6 +31,8 @@ type rereading struct {
 	probesGivenUp int
 	probes        []*scan
 	clashesMarked bool
+	// leading is the cursor of leadsWith, until it has been answered.
+	leading *cursor
 	// stale means that they are to be made again, and changed that a named feeder has had news.
 	stale, changed bool
 	// last is the latest point that has been given, if its Meter is set. gaveParts is for a digest.
@@ -52,6 +54,24 @@ type feederIn struct {
 // heedsMoves is false if the query has a watch, or wants the points as they are stored.
 func (m *meterRead) heedsMoves() bool {
 	return !m.told && (m.query.copies != everyName || m.query.view != protocol.AsStored)
+}
+
+// leadsWith reports whether a read that was told its feeders must hear from one before it asks the others. A reading that leaves it is then on those.
+func (m *meterRead) leadsWith(feeder string) bool {
+	return m.told && feeder == "" && m.query.unnamedFirst && m.query.watch == nil
+}
+
+// admitLeading is for that feeder, whose later frames may be newer than the others'.
+func (m *meterRead) admitLeading() func(*frame) bool {
+	var first *whereabouts.Stamp
+	return func(f *frame) bool {
+		if first == nil {
+			first = new(f.moved)
+		} else if f.moved > *first {
+			m.spoil()
+		}
+		return !m.stale
+	}
 }
 
 // admitFrom returns what lets a feeder's frames be read.
@@ -124,7 +144,7 @@ func (m *meterRead) spoil() progress {
 
 // reread also asks again which feeders there are. A digest of the only one can go on, as long as it stays the only one.
 func (m *meterRead) reread() {
-	m.stale, m.changed, m.settled, m.listed, m.word, m.resumed = false, false, false, nil, word{}, m.last.Meter != ""
+	m.stale, m.changed, m.settled, m.listed, m.word, m.resumed = false, false, m.told, nil, word{}, m.last.Meter != ""
 	m.began = m.query.router.deletions.moment.Load()
 	if m.query.rereads = true; m.gaveParts {
 		if len(m.feeders) > 1 {

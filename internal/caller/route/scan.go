@@ -106,7 +106,7 @@ func (s *scan) step() {
 func (s *scan) begun() []*leg {
 	legs := s.legs[:min(len(s.legs), legsAhead+s.wider)]
 	// The empty feeder goes first, since a reading or an exchange leaves it only once it is on another.
-	if watched, _ := s.query.Watched(); watched || s.query.view == protocol.Listed || digest.KindOf(s.digest) == digest.ExchangePoints {
+	if watched, _ := s.query.Watched(); watched || s.query.view == protocol.Listed || s.query.unnamedFirst {
 		if named := slices.IndexFunc(legs, func(l *leg) bool { return keys.NamedFeeders.Contains(l.start) }); named > 0 {
 			return legs[:named]
 		}

@@ -59,7 +59,7 @@ func HandOnBetween(c Cluster, before, after declared.IDs) error {
 func ExchangesOf(of route.Request) route.Request {
 	return route.Request{
 		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
-		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true,
+		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true, UnnamedFirst: true,
 	}
 }
 

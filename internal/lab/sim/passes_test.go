@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -32,22 +35,21 @@ func (j *joiners) mustWriteDays(feeder string, meter int, days []int) {
 		return
 	}
 	j.mustWriteBatch(func(points *batch.Builder) {
-		p := j.point(feeder, meter, 0)
 		for _, day := range days {
-			points.Add([]byte(p.Key()+p.Meter), int64(day-100)*int64(dayLong), float64(1000+24*day))
+			addDay(points, j.point(feeder, meter, 0), day)
 		}
 	})
 }
 
 // figures gives the sum, and how much of it is estimated.
-func (c passesCase) figures(a *analyst, name point) (figures [2]float64, err error) {
+func (c passesCase) figures(host query.Host, name point) (figures [2]float64, err error) {
 	p := plan.Plan{Source: c.source, Bucket: plan.Bucket{Every: dayLong}, Select: plan.Select{
 		Meters: []string{name.Meter}, Channels: []string{name.Channel + name.Meter}, From: int64(c.from-100) * int64(dayLong), To: int64(c.to-100) * int64(dayLong),
 	}}
 	if c.feeder != "" {
 		p.Per, p.Select.Meters, p.Select.Feeders = plan.PerMeter, nil, []plan.FeederSpan{{First: "20", Last: c.feeder}}
 	}
-	answer := query.Run(context.Background(), a, &p)
+	answer := query.Run(context.Background(), host, &p)
 	for answer.Next() {
 		if rows := answer.Rows(); c.feeder == "" || rows.Feeder == "20" {
 			figures[0], figures[1] = figures[0]+sumOf(rows.Figures[plan.FigureSum]), figures[1]+sumOf(rows.Figures[plan.FigureEstimated])
@@ -94,6 +96,8 @@ func TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan(t *testing.T) {
 		"a meter's exchange":                   {named, first, nil, true, "", plan.Increases, 0, 5},
 		"a meter's outage":                     {named, around, nil, false, "", plan.Increases, 0, 10},
 		"a refiled meter's outage":             {unique("10", "30"), around, nil, false, "", plan.Increases, 0, 10},
+		"the rest of a meter with an outage":   {named, around[2:], around[:2], true, "", plan.Increases, 0, 10},
+		"the rest of a feeder's meter":         {unique("", "20"), first, later, true, "20", plan.Increases, 6, 9},
 		"a slow meter's load":                  {named, around, nil, false, "", plan.Loads, 7, 9},
 		"a step's start gets a feeder":         {unique("", "30"), first, later, false, "30", plan.Increases, 5, 7},
 		"a step's start comes from outside":    {unique("10", "30"), first, later, false, "30", plan.Increases, 5, 7},
@@ -101,4 +105,36 @@ func TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { tellRefiling(t, map[string]refiling{"moved": c.refiling}, c.play) })
 	}
+}
+
+// One more day gets its feeder before each of the query's reads.
+func TestATotalIsServedWhileItsMetersReadingsKeepGettingTheirFeeder(t *testing.T) {
+	tellRefiling(t, map[string]refiling{"undeclared": {ids: declared.IDsUndeclared}, "unique": {ids: declared.IDsUnique}}, func(j *joiners, _ refiling) {
+		var days []int
+		for day := range 400 {
+			days = append(days, day)
+		}
+		for meter, c := range []passesCase{{source: plan.Increases}, {source: plan.Loads}, {source: plan.Increases, feeder: "20"}} {
+			c.from, c.to = -1, len(days)+1
+			j.mustWriteDays("", meter, days)
+			j.mustWriteDays("20", meter, days[:2])
+			a, name, day := &analyst{w: j.w, client: j.w.newClient()}, j.point("20", meter, 0), 1
+			a.interrupt(math.MaxInt, nil, func() error {
+				got, err := c.figures(interrupted{a, func() {
+					var points batch.Builder
+					day++
+					addDay(&points, name, day)
+					a.violation = cmp.Or(a.violation, a.errand.Write(&points, func(*route.Write) {}, passChecks))
+				}}, name)
+				if whole := c.source == plan.Increases && c.feeder == ""; err == nil && (got[0] == 0 || day >= len(days) || whole && got != [2]float64{24 * 399}) {
+					err = fmt.Errorf("%+v gives %v after %d moves", c, got, day)
+				}
+				return cmp.Or(err, a.violation)
+			})
+		}
+	})
+}
+
+func addDay(points *batch.Builder, name point, day int) {
+	points.Add([]byte(name.Key()+name.Meter), int64(day-100)*int64(dayLong), float64(1000+24*day))
 }
