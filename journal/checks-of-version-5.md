@@ -28,7 +28,7 @@ Passing over a delete that covered both feeders would spare these calls. But a r
 
 ## Leads that nobody has followed
 
-- With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended.
+- With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended. It has [since been traced](bugs/vast-batch-of-moves-outlasts-its-time.md).
 - A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them. That has [since been mended](bugs/partial-backup-doubles-a-refiled-reading.md).
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0. Its request was not kept.
   A trial of 400 filings against the model of a cluster gave those figures for rows by feeder, if the meter changed feeder three times. The manual [gives those steps to neither feeder](../docs/guide/summaries.md#one-id-on-several-feeders). No increase by meter, and no total, was wrong and unmarked.

@@ -13,6 +13,17 @@ A plain time limit on look-ups was rejected: on a starved node it would add work
 
 **What remains.** A query that has gone to such a keeper still waits about a second before it asks another, against the promised 200 ms: 1.03 s in two runs of two.
 A keeper whose order suits the scan is not raced while its node answers probes, since that would spread an overload of the disks. So only `leg.relief` helps, after a second.
-No fix was tried. `TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang` shows it on a mock cluster.
+`TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang` shows it on a mock cluster.
+
+**What failed.** We raced such a keeper after 200 ms if it had lately been prompt, and another was not congested. That mended the test. But a slow scan of old data among prompt recent ones looks the same.
+In the mock, with one scan in twenty taking 256 ms of disk, the races filled the dearer keepers:
+
+| old scans | share of the disks' time | failed queries without races | with them |
+|---|---|---|---|
+| 138 | 10% | 0 | 12 |
+| 345 | 25% | 0 | 133 |
+| 690 | 50% | 105 | 395 |
+
+So it was dropped, and `TestSlowScansAmongPromptOnesAreNotRaced` keeps it out. The mock's disks finish scans that were cancelled, which overstates the harm, and may explain the 105.
 
 **Tests.** `TestADiskWhoseReadsHangGivesUpLeadership` and `TestAWriteDoesWithoutALookUpThatHangs` both failed without the fix. On FUSE, all 29 writes of one run were then acknowledged, and `status` named the disk.

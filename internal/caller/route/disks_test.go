@@ -156,6 +156,24 @@ func TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
+// To its client, each looks like a read that hangs. Races would fill the dearer keepers' disks.
+func TestSlowScansAmongPromptOnesAreNotRaced(t *testing.T) {
+	w := coldWorld(t)
+	w.serve = nil
+	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
+	scans := 0
+	w.serve = func(call *route.Call) reply {
+		answer := w.honest(call)
+		if call.Method == protocol.MethodScan {
+			scans, answer.takes = scans+1, flow.Silence+50*ms
+		}
+		return answer
+	}
+	if w.expect(feeders(0, 0)); scans != 1 {
+		t.Errorf("%d keepers were asked", scans)
+	}
+}
+
 // The other keepers have lately been congested, so none is raced against it.
 func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
 	refusal := func(after time.Duration) reply {

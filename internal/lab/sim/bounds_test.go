@@ -11,6 +11,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -115,4 +116,28 @@ var boundBugs = []plantedBug{
 		name: "ask for any number of yields", file: "caller/route/turns.go", old: "room := turns.RoomOfRegistration",
 		new: "room := turns.RoomOfRegistration\nif BUG {\nroom = 1 << 30\n}", story: "TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart",
 	},
+}
+
+// Long ids, small frames and slow syncs stand in for many meters and busy cores. The time is that of a part of an HTTP body.
+func TestKnownBugABatchOfManyMovesOutlastsItsTime(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.shape.tuning.MaxLogBytes = 1 << 30 }, func(w *world) error {
+		j := w.newJoiners(declared.IDsUnique)
+		j.declare(1, declared.IDsUnique)
+		on := func(feeder, meters int) []point {
+			points := make([]point, meters)
+			for i := range points {
+				points[i] = j.point(fmt.Sprintf("f%0120d", feeder), 0, 0)
+				points[i].Meter = fmt.Sprintf("j%0120d", i)
+			}
+			return points
+		}
+		c := j.clients[0]
+		move := func(meters int) error {
+			return w.await(func(then func(error)) { j.write(c, on(2, meters), then) })
+		}
+		j.mustWrite(on(1, 3000)...)
+		c.timeout, w.shape.leastSync = 3500*time.Millisecond, 30*time.Millisecond
+		w.complain(move(100))
+		return move(3000)
+	}))
 }

@@ -1,0 +1,17 @@
+# A vast batch of moves outlasts its time
+
+**Found by** a model testing the core, as a lead under faults. It is open, and loses nothing.
+
+**How it shows.** No fault is needed. Five nodes shared four cores, ids were unique, and each batch had one reading for each of 120,000 meters. Each column is one run.
+
+| batch | Go client | HTTP |
+|---|---|---|
+| First readings | 0.2 s | 204 in 0.3 s |
+| Later ones, on another feeder | 5.3 s | 204 in 4.2 s |
+| Corrections, on a third | 15 s | 204 at the third try |
+| Corrections, on any of the three | 13 to 19 s | 503 at all 11 tries |
+
+**Cause.** A moved reading costs 20 to 80 times a first one, and each 35,000 points of a body have 3.5 s whatever they cost. A repeat must set the other feeders' values again, so it gains little.
+A third of the nodes' CPU went on rewriting rows of turns. The Go client has 30 s, which faults and other load can use up.
+
+**Test.** `TestKnownBugABatchOfManyMovesOutlastsItsTime`, in the simulator, where slow syncs and small frames stand in for the CPU.
