@@ -227,3 +227,24 @@ func TestAReadAsksTheThirdKeeperWhileTwoAreBehind(t *testing.T) {
 		w.expect(feeders(0, 0))
 	}
 }
+
+// Either would serve if it were asked again, and the third has not been asked at all.
+func TestAQueryGoesOnWhenSlowKeepersTurnItAwayLate(t *testing.T) {
+	w := coldWorld(t)
+	w.serve = func(call *route.Call) reply {
+		answer := w.honest(call)
+		answer.report.Congested = call.Addr == w.addrs[2]
+		return answer
+	}
+	for feeder := range diskNodes {
+		w.expect(feeders(feeder, feeder))
+	}
+	late := w.now + 3500*ms
+	w.serve = func(call *route.Call) reply {
+		if call.Method != protocol.MethodScan || w.now >= late {
+			return w.honest(call)
+		}
+		return reply{takes: late - w.now, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Behind, Message: "its disk is slow"}})}}
+	}
+	w.expect(feeders(0, 0))
+}

@@ -228,11 +228,14 @@ func (l *leg) hearsNobody() bool {
 }
 
 // leaveTimeForOthers is for when a call has failed. If no other keeper was asked while it was awaited, they get a third of the patience.
-func (l *leg) leaveTimeForOthers(failed *Call) {
+// So they do if its keeper has just sent the leg to them, since that one would have served.
+func (l *leg) leaveTimeForOthers(failed *Call, diverted bool) {
 	if l.env.now-failed.started > flow.Silence && !slices.Contains(l.slow, failed.Addr) {
 		l.slow = append(l.slow, failed.Addr)
 	}
-	if r := l.env.router; r.grace > 0 && l.rounds == 0 && len(l.calls) == 1 && len(l.complaints) == 1 {
+	if r := l.env.router; r.grace > 0 && diverted {
+		l.since = max(l.since, l.env.waited+l.env.spent-r.patience*2/3)
+	} else if r.grace > 0 && l.rounds == 0 && len(l.calls) == 1 && len(l.complaints) == 1 {
 		l.since = max(l.since, l.env.waited-r.patience*2/3)
 	}
 }
@@ -459,7 +462,7 @@ func (l *leg) receive() error {
 				if l.complaints.failed(call.Call); call.failure == Busy {
 					l.crowded++
 				} else {
-					l.leaveTimeForOthers(call.Call)
+					l.leaveTimeForOthers(call.Call, false)
 				}
 				l.drop(i)
 			}
@@ -582,8 +585,9 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	}
 	call.err = nil
+	first := !l.complaints.has(call.Addr)
 	l.complaints.refused(call.Addr, fault)
-	l.leaveTimeForOthers(call.Call)
+	l.leaveTimeForOthers(call.Call, first && fault.Code == protocol.Behind)
 	l.drop(i)
 	return nil
 }
