@@ -47,6 +47,7 @@ The throttle is untouched, and [its model](couriers.md#the-model) drains as befo
 | Seed 950 at da8a36c1, on four cores | **41,113 `no-service`.** Most followed [a `node forget` that failed](bugs/forget-passes-over-busy-nodes.md), which also left the read-back inconclusive. The 3,967 before it began at 789 s, with the cores under 2% idle from the fourth minute. |
 | Seed 910 at 2271a1dc, on four cores | **15,347 `no-service`,** of 220,534 owed calls. The cores were 86 to 98% busy from the first minute, and the run made 244 splits. None failed in the first four minutes, and 13,729 after the thirteenth, when the host also took 5 to 10% of the cores. All but 38 were timeouts or refusals for load. Most of those showed [a bug](bugs/diverted-query-gives-up.md). |
 | Seed 910 at 2271a1dc, `cut-clients` three times | **7 `no-service`,** in one stall of about 5 s that held up the harness's own timer too. The same at a8378ce3 was clean. The nodes took 59 and 65 CPU-seconds in 25 s. |
+| Seed 910 at f8fbcc25, with six of that long run's last nine faults on a new cluster | Clean, with 61,289 owed calls and 60 splits. The same cores were 76 to 93% busy. So those faults alone do not fail calls. |
 | Seed 950 at 1021ce2e | Stopped after 210 s, to free the cores. Clean until then. |
 | Seed 4701 at d71674ad, five kinds of fault in 170 s | Clean, with 69,540 owed calls. |
 

@@ -14,4 +14,8 @@
 **Cause.** A moved reading costs 20 to 80 times a first one, and each 35,000 points of a body have 3.5 s whatever they cost. A repeat must set the other feeders' values again, so it gains little.
 A third of the nodes' CPU went on rewriting rows of turns. The Go client has 30 s, which faults and other load can use up.
 
+**Tried.** Parts a quarter as large, which grow only while they are quick. Every body was then saved at its first try, the corrections in 13 to 20 s.
+It was not kept. Few collectors wait that long, and where every round trip is slow, plain bodies would take four times as many and could outlast their senders.
+Cutting a part only once its moves are known is too late: some of it may be saved, and would take effect twice.
+
 **Test.** `TestKnownBugABatchOfManyMovesOutlastsItsTime`, in the simulator, where slow syncs and small frames stand in for the CPU.
