@@ -277,17 +277,6 @@ func TestAnExplanationCountsEveryScan(t *testing.T) {
 	}
 }
 
-func TestAStrictMeanOfVastReadingsFailsThoughTheyCancel(t *testing.T) {
-	f, c := start(t, 5)
-	f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay, time.Minute, 2, func(i int) float64 { return 1e200 * float64(1-2*i) })
-	for strict, want := range map[bool]error{true: plan.ErrOutOfRange, false: nil} {
-		p := &plan.Plan{Select: everything(), Strict: strict, Groups: []plan.Group{{Measures: []plan.Measure{{Op: plan.Mean}}}}}
-		if _, _, err := runPlan(t, c, p); !errors.Is(err, want) {
-			t.Errorf("strict is %v: got %v", strict, err)
-		}
-	}
-}
-
 func TestAStrictPlanFailsWhereverItsArithmeticOverflows(t *testing.T) {
 	f, c := start(t, 5)
 	for _, feeder := range []string{"1", "2"} {

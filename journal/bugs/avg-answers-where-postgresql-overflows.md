@@ -6,11 +6,10 @@
 
 **Cause.** PostgreSQL's `avg` shares its state with the variance, whose sum of squares overflows. Keepers send only a sum and a count.
 
-**Fix.** The gateway's `avg` now adds up the squares too. Keepers cannot, as PostgreSQL's overflow depends on the order of rows. They report one if a mean joins a finite value or sum of 10¹⁴⁰ or more with another.
-As with any overflow, they can say so only from version 5.
+**Fix.** The gateway's `avg` now adds up the squares too. `TestAvgFailsWherePostgreSQLOverflows` failed before.
 
-**Cost.** Some means of such readings fail where PostgreSQL answers. One that the gateway joins from several groups takes a third figure from the keepers, which was not timed.
-
-**Tests.** `TestAvgFailsWherePostgreSQLOverflows` and `TestAStrictMeanOfVastReadingsFailsThoughTheyCancel`. Both failed without the fix.
+**Still open** for a mean that keepers make. They cannot follow PostgreSQL, whose overflow depends on the order of rows. We had them report one for any value of 10¹⁴⁰ or more.
+A model testing that found that one meter's garbage reading then failed `avg` with `meter <> '99'`, since that condition is applied later. Refusing a sound query is worse than giving a true mean, so it was undone.
+`TestKnownBugKeepersAvgAnswersWherePostgreSQLOverflows`.
 
 **No bug.** The same reader noted that the table `latest` has readings that are dated ahead. It is defined as `DISTINCT ON` over `readings`, and PostgreSQL's answer to that has them too.

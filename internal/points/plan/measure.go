@@ -22,21 +22,9 @@ func (c *cell) include(op Op, other cell, by *arithmetic) {
 	case c.count == 0, (op == Min || op == Earliest) && Compare(other.value, c.value) < 0, (op == Max || op == Newest) && Compare(other.value, c.value) > 0:
 		c.value = other.value
 	case op == Sum || op == Mean:
-		by.noteSquares(op, c.value, other.value)
 		c.value = by.apply(TermPlus, c.value, other.value)
 	}
 	c.count += other.count
-}
-
-// vastFigure is the least whose square could overflow in PostgreSQL's mean, which multiplies it by the count first.
-const vastFigure = 1e140
-
-// noteSquares takes two parts of a mean. Whether PostgreSQL fails for vast ones depends on their order, so all count as out of range.
-func (by *arithmetic) noteSquares(op Op, a, b float64) {
-	isVast := func(x float64) bool { return math.Abs(x) >= vastFigure && !math.IsInf(x, 0) }
-	if op == Mean && (isVast(a) || isVast(b)) {
-		by.outOfRange = true
-	}
 }
 
 func (m *Measure) isPercentile() bool { return m.Op >= PercentileDisc }
@@ -126,9 +114,6 @@ func (m *Measure) addSummary(c *cell, s *block.Summary, by *arithmetic) {
 	case Max:
 		value = s.Max
 	case Sum, Mean:
-		if s.Count > 1 {
-			by.noteSquares(m.Op, s.Min, s.Max)
-		}
 		if extremes := s.Min/2 + s.Max/2; !(math.Abs(value) <= math.MaxFloat64) && Compare(value, extremes) != 0 { // no reading explains it
 			by.outOfRange = true
 		}

@@ -231,12 +231,7 @@ func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
 	case op == plan.Mean && s.single && a.Type == value.Float8:
 		return unsignedZero(part(op, "max"))
 	case op == plan.Mean:
-		mean := call("/", unsignedZero(part(plan.Sum, "sum")), part(plan.Count, "sum"))
-		if a.Type != value.Float8 {
-			return mean
-		}
-		// The mean of the parts' means is there only to overflow where PostgreSQL's could.
-		return algebra.New(algebra.Case, a.Type, call(builtin.IsNull, part(plan.Mean, "avg")), algebra.NewConstant(a.Type, value.Null), mean)
+		return call("/", unsignedZero(part(plan.Sum, "sum")), part(plan.Count, "sum"))
 	case builtin.IsPercentile(a.Func.Name) && s.single && !a.Over.Keys[0].Descending && a.args[0].Known():
 		return percentiles(a, func(fraction value.Value) *expr {
 			m.Fraction = builtin.Fraction(fraction)
