@@ -26,8 +26,8 @@ Runs that fill half of every day turned out to be missed almost only where the s
 
 **Cost.** A daily cycle of a battery that loses under a tenth is estimated, if it charges or discharges in a single step, or at over 100 times the steps beside it.
 One such battery had 2 of 336 hours marked at first, 243 after the fix, and 309 after the later changes. It has the very readings of a daily false offset, and a needless mark is the lesser harm (`TestKnownBugABatteryThatCyclesInSingleStepsIsEstimated`).
-Either way the steps between the leaps are true, so those are now measured, unless a wrong scale or a stuck register could explain the leaps. That battery has 69 hours marked, and its script, which allows ten, still fails.
-An error that is that small and drifts by under half of the use would now be missed between its leaps. `TestTheHoursBetweenABatterysAbruptStepsAreMeasured` failed before.
+We tried measuring the steps between two small leaps that cancel, which are true of a battery and of a constant error alike. That battery then had 69 hours marked.
+But a model testing it put another meter's readings there, and got 1.68 kWh for 0.4 with no mark, so it was undone (`TestAnotherMetersReadingsAreNoBatterysCycle`).
 Registers with a fall or a declaration take another pass, which was not timed.
 
 **Still open.** A counter's false readings need not come back, if they last until its reset. One that uses 0.25 kW and gains a false 7 kWh in each hour from 18:00 has the very readings of a sound one that charges a car each evening.

@@ -9,6 +9,8 @@
 **Fix.** A fall that no reset explains shows that one of its sides is false, but not which, or how far. So both are estimated as far as the declared resets, or a day (`internal/points/digest/counterfalls.go`).
 One reading that its neighbours refute is excepted, and so is a reset that a meter's clock has moved by up to 65 minutes, since that would mark every hour of every day.
 
+A model testing that found an older fault: after an early reset, the count began again at the declared one, so the time between counted twice. That step is now estimated too. The second test below failed before.
+
 **Cost.** All hours of a day with such a fall are estimated. That day's own figure already was. A counter whose declared reset is hours wrong now has nearly all its hours marked.
 
 **Still open.** False readings that make no fall, as when they [last until the reset](daily-false-readings-passed-for-use.md).

@@ -19,7 +19,11 @@ func (d *declaration) estimateAroundFalls(a *account) {
 		}
 		from, to := a.Times[i], a.Times[i+1]
 		last, next := d.resets.Around(from)
-		if after(last, resetSlack) >= from && !a.fallsAt(last, i) || before(next, resetSlack) <= to && !a.fallsAt(next, i) {
+		early := next <= after(to, longestInterval) && !a.fallsAt(next, i)
+		if early {
+			a.estimate(next, next+1) // what has been counted since would count again
+		}
+		if after(last, resetSlack) >= from && !a.fallsAt(last, i) || early && before(next, resetSlack) <= to {
 			continue // it is that reset
 		}
 		// A step across a reset would mark the period on its other side too.

@@ -54,7 +54,7 @@ func TestACountersFallThatIsUnderstoodMarksOnlyTheHoursNearIt(t *testing.T) {
 			values[q] = float64(read(q))
 		}
 		for hour, got := range bucketsBy(Rule{Kind: declared.Counter}, 15*time.Minute, 3600, values) {
-			if (hour%24 == 5 || hour%24 == 17) && (got.Estimated > 0 || got.Sum != 4) {
+			if (hour%24 == 5 || hour%24 == 17) && got.Estimated > 0 || hour > 0 && got.Estimated == 0 && got.Sum != 4 {
 				t.Errorf("%s: hour %d is %+v", name, hour, got)
 			}
 		}

@@ -37,7 +37,7 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 	if !slices.ContainsFunc(own.verdicts, func(v verdict) bool { return v.doubtful }) {
 		return own
 	}
-	if own.estimateExcursions(&own, d.isNet() && d.MaxRate == 0); d.resets != nil {
+	if own.estimateExcursions(&own); d.resets != nil {
 		d.estimateAroundFalls(&own)
 	}
 	if own.estimateBesideDoubts(); d.isNet() {

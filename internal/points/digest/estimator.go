@@ -45,7 +45,7 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 		}
 	}
 	if !slices.IsSorted(level.Values) {
-		a.estimateExcursions(&account{Points: level, verdicts: new(declaration).steps(level)}, false)
+		a.estimateExcursions(&account{Points: level, verdicts: new(declaration).steps(level)})
 	}
 	return a
 }

@@ -80,38 +80,19 @@ func (a *account) discountExcursions(l *levels) {
 
 // estimateExcursions takes an account that leaves out no reading, and marks all of each excursion in which that has a doubt.
 // Its leaps may have passed for use by those of other days. A counter's use and reset only look like one.
-func (a *account) estimateExcursions(whole *account, mayStore bool) {
+func (a *account) estimateExcursions(whole *account) {
 	var marked period
 	for _, e := range whole.excursions() {
 		from, to := whole.Times[e.out], whole.Times[e.back+1]
-		inDoubt := slices.ContainsFunc(whole.verdicts[e.out:e.back+1], func(v verdict) bool { return v.doubtful })
-		if inDoubt && mayStore && whole.onlyShifts(e) {
-			a.estimate(from, whole.Times[e.out+1])
-			a.estimate(whole.Times[e.back], to)
-			continue
-		}
 		last, _ := slices.BinarySearch(a.Times, to)
 		reset := 0 < last && last <= len(a.verdicts) && a.verdicts[last-1].kind == newMeter && a.Values[last] <= heavyPace*e.calm
-		if !reset && inDoubt {
+		if !reset && slices.ContainsFunc(whole.verdicts[e.out:e.back+1], func(v verdict) bool { return v.doubtful }) {
 			if a.estimate(from, to); marked.from < from && marked.to == whole.Times[e.out+1] {
 				a.estimateEnds(whole.Times, marked, period{from, to})
 			}
 			marked = period{from, to}
 		}
 	}
-}
-
-// onlyShifts reports whether an excursion is a battery's abrupt cycle, or else a constant error. Either way the steps between its leaps are true.
-// The leaps are credible, too small to come from a wrong scale, and cancel, as those of a register that has stuck do not.
-func (a *account) onlyShifts(e excursion) bool {
-	leap, moved := math.Abs(a.move(e.out)), 0.0
-	for i := e.out + 1; i < e.back; i++ {
-		if moved += math.Abs(a.move(i)); a.verdicts[i].doubtful || math.Abs(a.move(i))*heavyPace > leap {
-			return false
-		}
-	}
-	used, left := a.Values[e.back]-a.Values[e.out+1], a.move(e.out)+a.move(e.back)
-	return math.Abs(left)*plainPace < math.Abs(used) && leap <= jumpPace*moved/float64(e.back-e.out-1) && leap*smallShare < math.Abs(a.Values[e.out])
 }
 
 // estimateEnds takes two excursions that share a leap, so either may be the true course.

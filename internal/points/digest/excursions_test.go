@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -81,15 +80,11 @@ func wrongHour(rule Rule, read func(hour int, truth float64) float64) error {
 	return nil
 }
 
-func TestTheHoursBetweenABatterysAbruptStepsAreMeasured(t *testing.T) {
-	r, rule := rand.New(rand.NewPCG(1, 0)), Rule{Kind: declared.Net}
-	values, _ := metered(rule, 15*time.Minute, 5000, func(hour float64) float64 {
-		return 0.06 + 0.08*r.Float64() + map[float64]float64{2: 7.2, 17: -6.8}[math.Mod(hour, 24)]
-	})
-	for hour, got := range bucketsBy(rule, 15*time.Minute, 3600, values) {
-		if got.Estimated > 0 && !slices.Contains([]int{1, 2, 16, 17}, hour%24) {
-			t.Fatalf("hour %d is %+v", hour, got)
-		}
+func TestAnotherMetersReadingsAreNoBatterysCycle(t *testing.T) {
+	if err := wrongHour(Rule{Kind: declared.Net}, func(hour int, truth float64) float64 {
+		return truth + map[int]float64{50: 30, 51: 29.5, 52: 31, 53: 30.5, 54: 30, 55: 30, 56: 30}[hour]
+	}); err != nil {
+		t.Error(err)
 	}
 }
 
