@@ -10,7 +10,10 @@
 **First try.** It compared a row with the first two, and knew only thousands. So it refused a padded `5,230.1`, and still shifted a decimal comma's `1,5`.
 Refusing every row that is wider than the others was rejected, since spreadsheets pad rows unevenly.
 
-**Cost.** A file with padded rows may be read once more. From a pipe only the first 256 KiB can vouch for padding.
+**Second try.** Any one padded row excused all others, so a model testing it still got 1 for `1,000.6` where every row had a closing comma. A row now vouches only for its own width or less, and only if the second column is ever filled by itself.
+`1.000,6` and `1,5E-05` now count as one number too. `TestPaddingExcusesOnlyRowsThatAreLikeIt` failed before.
+
+**Cost.** A file with padded rows may be read once more, in full. From a pipe only the first 256 KiB can vouch for padding.
 
 **Still open.** If every row is `1,5,`, the file has the very bytes of a logger's two whole numbers and a closing comma. So has one such row among pairs of whole numbers. Any rule refuses both files or neither.
 `TestKnownBugADecimalCommaInEveryRowPassesForPadding`.

@@ -11,18 +11,25 @@ import (
 
 var (
 	thousandsComma = regexp.MustCompile(`^[-+]?[1-9]\d{0,2},\d{3}(\.\d*)?$`)
-	decimalComma   = regexp.MustCompile(`^[-+]?\d+,\d+$`)
+	decimalComma   = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}(\.\d{3})+),\d+([eE][-+]?\d+)?$`)
 )
 
 // widths is what a file's rows show of that.
 type widths struct {
-	// A row is plain if it has no cell past the table's, and overfull if one of those is not blank.
-	plain, padded, overfull int
-	// surelyPads says that some padded row has no two cells that could be one number. The counts then stop.
-	surelyPads bool
-	// joinable counts, for each value column, the plain rows in which it could be one number with the next. grouped counts those with thousands.
-	joinable, grouped []int
+	// overfull counts the rows with a cell past the table's that is not blank. byPads has the others, by how many blank ones they have there.
+	overfull int
+	byPads   map[int]*rowsOfAWidth
 }
+
+type rowsOfAWidth struct {
+	count int
+	// sure says that one of them has no two cells that could be one number.
+	sure  bool
+	pairs []pairs
+}
+
+// pairs counts the rows in which a value column could be one number with the next, those of them with thousands, and those in which the next is surely a cell of its own.
+type pairs struct{ joinable, grouped, apart int }
 
 func (l *layout) wrongWidth(cells []string) error {
 	return fmt.Errorf("the table has %d columns, but this row has %d", len(l.names), len(cells))
@@ -43,12 +50,12 @@ func (v valueColumn) joined(cells []string) string {
 }
 
 func (l *layout) surveyWidths(f *file) widths {
-	w := widths{joinable: make([]int, len(l.values)), grouped: make([]int, len(l.values))}
+	w := widths{byPads: map[int]*rowsOfAWidth{}}
 	add := func(r row) bool {
 		if r.line >= l.firstLine {
 			w.add(l, r.cells)
 		}
-		return !w.surelyPads
+		return true
 	}
 	if f.again != nil {
 		f.split(f.again(), l.separator).visit(add)
@@ -61,31 +68,55 @@ func (l *layout) surveyWidths(f *file) widths {
 func (w *widths) add(l *layout, cells []string) {
 	switch {
 	case len(cells) < l.minWidth || l.isTotals(cells) || !slices.ContainsFunc(l.values, func(v valueColumn) bool { return isNumber(cells[v.index]) }):
-	case l.isPadded(cells):
-		w.padded++
-		w.surelyPads = !slices.ContainsFunc(l.values, func(v valueColumn) bool { return v.joined(cells) != "" })
-	case len(cells) > len(l.names):
+	case len(cells) > len(l.names) && !l.isPadded(cells):
 		w.overfull++
 	default:
-		w.plain++
-		for i, v := range l.values {
-			if number := v.joined(cells); number != "" {
-				if w.joinable[i]++; thousandsComma.MatchString(number) {
-					w.grouped[i]++
-				}
+		pads := max(len(cells)-len(l.names), 0)
+		if w.byPads[pads] == nil {
+			w.byPads[pads] = &rowsOfAWidth{pairs: make([]pairs, len(l.values))}
+		}
+		w.byPads[pads].add(l, cells)
+	}
+}
+
+func (r *rowsOfAWidth) add(l *layout, cells []string) {
+	sure := true
+	for i, v := range l.values {
+		p, number := &r.pairs[i], v.joined(cells)
+		if number != "" {
+			if p.joinable, sure = p.joinable+1, false; thousandsComma.MatchString(number) {
+				p.grouped++
 			}
 		}
+		if (number == "" || len(cells) <= len(l.names)) && v.index+1 < len(cells) && cells[v.index+1] != "" {
+			p.apart++
+		}
 	}
+	r.count, r.sure = r.count+1, r.sure || sure
+}
+
+// mayBeSplit judges a number that value column i and the next could be, in a row with so many pads. It would have widened one of the narrower rows.
+func (w *widths) mayBeSplit(pads, i int, number string) bool {
+	var seen pairs
+	narrower, padded, surelyPads := 0, 0, false
+	for others, rows := range w.byPads {
+		p := rows.pairs[i]
+		if seen.apart += p.apart; others < pads {
+			narrower, seen.joinable, seen.grouped = narrower+rows.count, seen.joinable+p.joinable, seen.grouped+p.grouped
+		} else {
+			padded, surelyPads = padded+rows.count, surelyPads || rows.sure
+		}
+	}
+	if surelyPads && seen.apart > 0 || narrower == 0 && (surelyPads || w.overfull < padded) {
+		return false
+	}
+	return 2*seen.joinable <= narrower+w.overfull || seen.grouped == 0 && thousandsComma.MatchString(number)
 }
 
 // checkPadding refuses a padded row with two cells that could be one number, unless such rows or such cells are usual in the file.
 func (l *layout) checkPadding(cells []string) error {
-	w := l.widths()
-	if w.surelyPads || w.plain == 0 && w.overfull < w.padded {
-		return nil
-	}
 	for i, v := range l.values {
-		if number := v.joined(cells); number != "" && (2*w.joinable[i] <= w.plain+w.overfull || w.grouped[i] == 0 && thousandsComma.MatchString(number)) {
+		if number := v.joined(cells); number != "" && new(l.widths()).mayBeSplit(len(cells)-len(l.names), i, number) {
 			return fmt.Errorf("%w; if %.40s is one number, put it in quotes, and if not, take the last comma away", l.wrongWidth(cells), number)
 		}
 	}

@@ -46,6 +46,21 @@ func TestADecimalCommaShiftsNothingIntoAnEmptyCell(t *testing.T) {
 	}
 }
 
+func TestPaddingExcusesOnlyRowsThatAreLikeIt(t *testing.T) {
+	for _, ends := range [][]string{
+		{"998.5,,", "999.5,,", "1,000.6,,"}, {"998.5,2.5,", "1,000.6,,"}, {"998.5,", "999.5,,", "1,000.6,"}, {"998,", "1.000,6,"}, {"2,", "1,5E-05,"},
+	} {
+		if sum, err := sumOfRows(false, ends...); err == nil || !strings.Contains(err.Error(), "is one number") {
+			t.Errorf("%q gave %v and %v", ends, sum, err)
+		}
+	}
+	for _, ends := range [][]string{{"9,,", "9,8,"}, {"9,8,", "9,7,,"}, {"1.234,6", "1.235,6,"}, {"9.5,8", "9.5,8,,", "9,8,"}} {
+		if _, err := sumOfRows(false, ends...); err != nil {
+			t.Errorf("%q: %v", ends, err)
+		}
+	}
+}
+
 func TestUnevenlyPaddedRowsAreImported(t *testing.T) {
 	const rows = 16_000 // more than the head
 	var random *rand.Rand
