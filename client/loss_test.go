@@ -206,3 +206,27 @@ func TestASalvageOfTheFirstRangeRevivesNoRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptingALossWaitsForCopiesOfWhatIsSalvaged(t *testing.T) {
+	f := newFake(t, 5, plain)
+	var looks atomic.Int64
+	const copiedAt = 6
+	f.handle(func(c call) ([][]byte, error) {
+		switch c.method {
+		case protocol.MethodRoster:
+			reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}, Extents: []protocol.Extent{{Span: keys.Everything}}}
+			reply.Losses = []protocol.Loss{{Range: 2, Span: keys.Space(keys.SpacePoints), Epoch: 1}}
+			if c.node == 0 && looks.Add(1) < copiedAt {
+				reply.Condition.Unsound = protocol.Copying
+			}
+			return answer(reply)
+		case protocol.MethodForget:
+			return answer(&protocol.Fault{})
+		default:
+			return f.honest(c)
+		}
+	})
+	if err := f.client(t, client.Config{}).Forget(t.Context(), "lost", true); err != nil || looks.Load() < copiedAt {
+		t.Errorf("it gave %v after %d looks", err, looks.Load())
+	}
+}

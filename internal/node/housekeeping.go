@@ -7,6 +7,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/node/balance"
 	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 const (
@@ -109,7 +110,7 @@ func (n *Node) unsound() string {
 	case n.gauges.Stalled:
 		return "its disk is stalled"
 	case n.countSeats(func(h replica.Held) bool { return h.Copying }) > 0:
-		return "it is copying history"
+		return protocol.Copying
 	case n.Unchecked() > 0:
 		return "its files are being checked for damage"
 	}

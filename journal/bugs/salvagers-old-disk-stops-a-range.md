@@ -1,6 +1,6 @@
 # A range stays down if its salvager gets its old disk back at once
 
-**Open.**
+**Narrowed, and open.**
 
 **Found by** a model checking the export of points that were set aside.
 
@@ -9,6 +9,7 @@
 **Cause,** as the simulator shows it. One keeper's store becomes the range's history, and the consent ends as soon as that one is whole. If its disk is changed before another has copied it, no keeper is whole, and a new salvage needs a new consent.
 That is a second loss of the only copy, but the command's success does not warn of it.
 
-**No fix was tried.** The command could wait for three whole copies. A longer consent could cover a later loss unasked.
+**Fix, in part.** The command waits up to 10 s while a node of a marked range is copying. On four busy cores the script then passed 20 of 20 runs, against 18 of 20 without.
+A large range takes longer, so the window remains for that. A longer consent was rejected: a disk that was mounted by mistake would then cost the salvaged history, unasked.
 
-**Test.** `TestKnownBugARangeStopsIfItsSalvagerGetsItsOldDiskBackAtOnce` holds the copies back, and so shows it every time. It also requires that accepting the loss again brings the range back.
+**Tests.** `TestAcceptingALossWaitsForCopiesOfWhatIsSalvaged`, on a mock, failed without the wait. `TestKnownBugARangeStopsIfItsSalvagerGetsItsOldDiskBackAtOnce` holds the copies back, and so shows it every time. It also requires that accepting the loss again brings the range back.

@@ -83,6 +83,9 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		}
 		return c.mendDirectory(ctx, nodes)
 	})
+	if err == nil {
+		c.awaitCopies(repeating)
+	}
 	stop()
 	repeater.Wait()
 	if err != nil {
@@ -90,6 +93,26 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 			"forget any other lost nodes, and then run this again: %w", err)
 	}
 	return forgotten, nil
+}
+
+// copyPatience is enough for small ranges. Large ones may take hours, and `status` shows those.
+const copyPatience = 10 * time.Second
+
+// awaitCopies gives the marked ranges' other keepers a while to copy what was salvaged. Until then one disk has it, and changing that is a further loss.
+func (c *Client) awaitCopies(ctx context.Context) {
+	patience := copyPatience
+	if deadline, bounded := ctx.Deadline(); bounded {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for copying := true; copying && remote.Pause(ctx, nil) == nil; {
+		nodes, _ := c.roster(ctx, protocol.RosterRequest{}) // the loss is accepted all the same
+		copying = false
+		for _, reply := range nodes {
+			copying = copying || len(reply.Losses) > 0 && reply.Condition.Unsound == protocol.Copying
+		}
+	}
 }
 
 var errNotGone = errors.New("is not gone")

@@ -215,6 +215,9 @@ type Condition struct {
 	Unsound string
 }
 
+// Copying is the Unsound of a node that lacks some history which it is to keep.
+const Copying = "it is copying history"
+
 // NamedSeat is a node's seat in a range. Seat is zero if the node is only a former keeper.
 type NamedSeat struct {
 	Range cluster.RangeID
