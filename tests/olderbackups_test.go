@@ -23,6 +23,9 @@ func TestABackupOnTopOfAnEarlierOnePassesOverNoDispute(t *testing.T) {
 func TestAFeederIsNotRestoredWithoutItsHiddenCorrections(t *testing.T) {
 	c, backups := startCluster(t, setup{}), backupIn(t, hiddenCorrections)
 	check(t, c.command("restore", backups, "--feeder", "7").is(1, "2 of those readings"))
+	check(t, c.command("declare", "ids", "per-feeder").is(0))
+	check(t, c.command("restore", backups, "--feeder", "7").is(1, "2 of those readings"))
+	check(t, c.command("declare", "ids", "undeclared").is(0))
 	check(t, c.command("restore", backups, "--feeder", `"",7`).is(0))
 	c.wantHiddenCorrections()
 }

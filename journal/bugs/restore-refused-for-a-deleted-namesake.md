@@ -7,5 +7,6 @@
 **Cause.** The check went by the directory, whose entries outlive their readings.
 
 **Fix.** It lists those meters under those feeders too. Keys that are marked as lost still count as held. That costs one more read, and only if the directory names such a feeder.
+A first version listed only readings. A model testing it found that an exchange which a delete had left then bore on the restored meter, so those count too.
 
 **Test.** `TestADeletedNamesakeHoldsUpNoRestore` failed without the fix.

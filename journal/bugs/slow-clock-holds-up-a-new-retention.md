@@ -17,4 +17,4 @@ The command still fails, and names the clocks, if the leader's node has not hear
 **Tests.** `TestOneSlowClockHoldsUpNoNewRetentionWhileTwoNodesAreDown`, simulated, failed without the fix. `TestAClockThatWasLastHeardFastMakesNoThird` guards against the rejected rule.
 
 The longer envelopes shifted the first seed of `TestSeedsWithChangingIDs`, which then failed. The simulator was holding up all nodes' jobs during its check of service, so a saved write waited over 2 s for its debt,
-and its tiny retry table forgot the writer. [The promises allow](split-leaves-a-saved-write-unknown.md) `ErrUnknown` for that. In just that case, the check is now made again.
+and its tiny retry table forgot the writer. [The promises allow](split-leaves-a-saved-write-unknown.md) `ErrUnknown` for that. In just that case, the check is now made again, so it is looser there. A model that did not write the change has checked it.

@@ -10,13 +10,15 @@
 So a cut, damaged or oversized body still saves nothing. One that is over 32 MiB even zipped waits in an unnamed file.
 
 A first version had no such file, on the guess that wide lines zip well. With values of 17 digits, Telegraf still lost 18,401 of 20,040 lines.
+A model testing the fix then found that with the least `--memory`, the first 32 MiB never fitted beside other writes. The file now begins at a quarter of the writes' buffers, and the window at 8 MiB of text.
+`TestLargeZippedBodiesFitTheLeastMemoryBesideOtherWrites` failed without that. It also lost a batch to a passing fault of `TMPDIR`, which at first gave 413.
 
 **Rejected.**
 
 - Saving as the bytes arrive. The checksum comes last, so a damaged body could save wrong values.
 - The same for version 2. It cuts a refused batch, and the parts fit a short `timeout` that the whole would not.
 
-**Cost.** Such a body is unzipped twice, and can take 640 MiB in `TMPDIR`. Where that cannot be written, it gets 413 as before. A batch that outlasts Telegraf's `timeout` is now repeated, and holds up later ones.
+**Cost.** Such a body is unzipped twice, and can take 640 MiB in `TMPDIR`. Where that cannot be written, it gets 503. A batch that outlasts Telegraf's `timeout` is now repeated, and holds up later ones.
 
 **Tests.** `TestTheGuidesBatchOfVeryWideLinesIsSaved` is the known bug's test, which got 413. `TestABodyThatIsUnzippedInWindowsIsReadAsAWholeOneIs` and `TestOneBodyAtATimeWaitsInAFileAndACutOneSavesNothing` are new.
 

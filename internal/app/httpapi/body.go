@@ -116,12 +116,7 @@ func (a *API) receive(r *http.Request, lease *lease, overflow func(io.Reader) er
 	aside := make(chan struct{})
 	slow := time.AfterFunc(flow.Silence, func() { lease.pass.StandAside(); close(aside) })
 	arrival := &stallWatch{Reader: r.Body, last: time.Now()}
-	held := lease.bytes
-	body, err := a.readAll(arrival, min(int(r.ContentLength), firstBodyBytes), min(int(r.ContentLength), a.limits.bodyBytes), lease)
-	if errors.Is(err, errTooLarge) && overflow != nil {
-		body, err = nil, overflow(io.MultiReader(bytes.NewReader(body), arrival))
-		_ = lease.grow(int(held - lease.bytes)) // giving back cannot fail
-	}
+	body, err := a.readOrOverflow(arrival, int(r.ContentLength), lease, overflow)
 	if err == nil && a.hasStalled(r, arrival) {
 		err = errRequestStalled
 	}
@@ -129,6 +124,34 @@ func (a *API) receive(r *http.Request, lease *lease, overflow func(io.Reader) er
 		if <-aside; err == nil && lease.pass.Resume(r.Context(), time.Now().Add(a.savingTime())) != nil {
 			err = errBusy
 		}
+	}
+	return body, err
+}
+
+// readOrOverflow leaves most of the pool for saving the body, and for other writes. If overflow refuses it unread, it may yet fit.
+func (a *API) readOrOverflow(source io.Reader, length int, lease *lease, overflow func(io.Reader) error) ([]byte, error) {
+	read := func(source io.Reader, most int) ([]byte, error) {
+		if length >= 0 {
+			most = min(most, length)
+		}
+		return a.readAll(source, min(length, firstBodyBytes), most, lease)
+	}
+	if overflow == nil {
+		return read(source, a.limits.bodyBytes)
+	}
+	held := lease.bytes
+	body, err := read(source, min(a.limits.bodyBytes, int(lease.pool.limit/4)))
+	if !errors.Is(err, errTooLarge) {
+		return body, err
+	}
+	head := bytes.NewReader(body)
+	refusal := overflow(io.MultiReader(head, source))
+	_ = lease.grow(int(held - lease.bytes)) // giving back cannot fail
+	if refusal == nil || head.Len() < len(body) {
+		return nil, refusal
+	}
+	if body, err = read(io.MultiReader(head, source), a.limits.bodyBytes); errors.Is(err, errTooLarge) {
+		err = refusal
 	}
 	return body, err
 }
@@ -211,13 +234,11 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 	switch {
 	case errors.Is(err, errTooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
-	case errors.Is(err, errNoFile):
-		refuse(w, http.StatusRequestEntityTooLarge, err.Error())
 	case errors.Is(err, errEncoding):
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
 	case errors.Is(err, errNoLength):
 		refuse(w, http.StatusLengthRequired, err.Error())
-	case errors.Is(err, errNotArrived), errors.Is(err, errRequestStalled), errors.Is(err, errBusy):
+	case errors.Is(err, errNotArrived), errors.Is(err, errRequestStalled), errors.Is(err, errBusy), errors.Is(err, errNoFile):
 		unavailable(w, err)
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))

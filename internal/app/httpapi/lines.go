@@ -65,7 +65,7 @@ func (a *API) readLines(w http.ResponseWriter, r *http.Request, lease *lease, l 
 		return err
 	case filed != nil:
 		return a.unzipInWindows(r.Context(), filed, lease, l)
-	case zipped && statedSize(bytes.NewReader(body)) > a.limits.bodyBytes:
+	case zipped && statedSize(bytes.NewReader(body)) > min(a.limits.bodyBytes, 2*windowBytes):
 		return a.unzipInWindows(r.Context(), bytes.NewReader(body), lease, l)
 	case zipped:
 		defer keepBody(body)
@@ -75,7 +75,7 @@ func (a *API) readLines(w http.ResponseWriter, r *http.Request, lease *lease, l 
 	return err
 }
 
-var errNoFile = errors.New("so large a body needs a file in TMPDIR; nothing was saved, so send it in smaller batches")
+var errNoFile = errors.New("so large a body needs a file in TMPDIR; nothing was saved, so make room there, or send smaller batches")
 
 // file keeps a body on disk until its lines are released. There is one such at a time.
 func (a *API) file(source io.Reader, l *lines) (sentBody, error) {

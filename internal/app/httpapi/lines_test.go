@@ -59,7 +59,7 @@ func TestOneBodyAtATimeWaitsInAFileAndACutOneSavesNothing(t *testing.T) {
 	want("after a cut one", 204, 66_000)
 	g.awaitRequests(g.writes, 0)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "none"))
-	want("with no folder", 413, 0)
+	want("with no folder", 503, 0)
 }
 
 func TestABodyThatIsUnzippedInWindowsIsReadAsAWholeOneIs(t *testing.T) {
@@ -82,7 +82,7 @@ func TestABodyThatIsUnzippedInWindowsIsReadAsAWholeOneIs(t *testing.T) {
 		if r := windowed.do("POST", path, "gzip", string(damaged)); r.status != 400 || windowed.saved.Load() != 0 {
 			t.Errorf("%s: a damaged body got %d, and %d points are saved", path, r.status, windowed.saved.Load())
 		}
-		want, got := whole.do("POST", path, "gzip", body), windowed.do("POST", path, "gzip", body)
+		want, got := whole.do("POST", "/api/v2/write", "gzip", body), windowed.do("POST", path, "gzip", body)
 		if points := windowed.saved.Swap(0); points == 0 || points != whole.saved.Swap(0) || got.body != want.body {
 			t.Errorf("%s: %d points are saved, with\n%.500s\nand not\n%.500s", path, points, got.body, want.body)
 		}
@@ -90,4 +90,25 @@ func TestABodyThatIsUnzippedInWindowsIsReadAsAWholeOneIs(t *testing.T) {
 	if memory.Load() > 2*windowBytes {
 		t.Errorf("it took %d bytes", memory.Load())
 	}
+}
+
+func TestLargeZippedBodiesFitTheLeastMemoryBesideOtherWrites(t *testing.T) {
+	l := defaultLimits
+	l.patience = time.Minute
+	g := newGateway(t, l, func(a *API) { a.writes.limit = 32 << 20 })
+	send := func(zip func(string) string, mebibytes int) {
+		line := "#" + strings.Repeat("x", 1022) + "\n"
+		if r := g.do("POST", "/write", "gzip", zip(strings.Repeat(line, mebibytes<<10)+goodLine)); r.status != 204 || g.saved.Swap(0) != 1 {
+			t.Errorf("%d MiB: %d %s", mebibytes, r.status, r.body)
+		}
+		g.awaitRequests(g.writes, 1)
+	}
+	other := g.writes.lease()
+	defer other.release()
+	_ = other.grow(writeOverhead) // the first always has room
+	send(zipped, 30)
+	send(looselyZipped, 22)
+	send(looselyZipped, 33)
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "none"))
+	send(looselyZipped, 10)
 }

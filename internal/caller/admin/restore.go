@@ -187,11 +187,11 @@ func (r *restore) requireReplacements(ctx context.Context) error {
 	if r.order.Follows != 0 {
 		return nil // that run has looked, and its claim would not last for another look
 	}
-	if r.ids == declared.IDsPerFeeder {
-		return nil // nothing replaces them
-	}
 	if !r.restores("") {
 		return r.requireCorrections(ctx)
+	}
+	if r.ids == declared.IDsPerFeeder {
+		return nil // nothing replaces them
 	}
 	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
 	if err != nil || len(feeders) == 0 {

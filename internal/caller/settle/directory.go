@@ -124,7 +124,11 @@ func (l *LookUp) EachMeter(found func(feeder, meter string)) error {
 
 // EachExchanged finds the meters that have exchanges, some more than once. One that has nothing else on a feeder is in no listing.
 func (l *LookUp) EachExchanged(span keys.Span, found func(feeder, meter string)) error {
-	_, err := l.read(ExchangesOf(allTimes(span)), func(q *route.Query) bool {
+	return l.eachExchangedIn(keys.Spans{span}, found)
+}
+
+func (l *LookUp) eachExchangedIn(spans keys.Spans, found func(feeder, meter string)) error {
+	_, err := l.read(ExchangesOf(allTimes(spans...)), func(q *route.Query) bool {
 		found(q.Digested().Feeder, q.Digested().Meter)
 		return true
 	})
@@ -142,13 +146,16 @@ func (l *LookUp) listEach(spans keys.Spans, each func(keys.Series) (goOn bool)) 
 	return err
 }
 
-// MetersHeld takes the ascending keys of some meters, and returns those of the ones that have points, or may have lost some.
+// MetersHeld takes the ascending keys of some meters, and returns those of the ones that have readings or exchanges, or may have lost some.
 func (l *LookUp) MetersHeld(meters keys.Spans) (held keys.Spans, err error) {
 	for some := range slices.Chunk(meters, spansPerRead) {
 		if err := l.listEach(some, func(name keys.Series) bool {
 			held = append(held, keys.Meter(name.Feeder, name.Meter))
 			return true
 		}); err != nil {
+			return nil, err
+		}
+		if err := l.eachExchangedIn(some, func(feeder, meter string) { held = append(held, keys.Meter(feeder, meter)) }); err != nil {
 			return nil, err
 		}
 	}
