@@ -185,6 +185,10 @@ func TestBrowserBlendsNoNamesakes(t *testing.T) {
 	b.see("#answer-notice", "2 meters have this one")
 	b.do(chromedp.Click("#answer-notice .bar button:last-child"))
 	b.see("#figures", "Mean 9")
+
+	b.evaluate(`void (fetch = new Proxy(fetch, {apply: (f, self, given) => /declarations/.test(given[0]) ? Promise.reject(new Error("down")) : f.apply(window, given)}))`)
+	b.look("meter=a0", "00:00", "01:00")
+	b.see("#answer-notice", "2 meters have this one")
 }
 
 func TestBrowserKeepsOddFiguresReadableAndMarksEstimates(t *testing.T) {

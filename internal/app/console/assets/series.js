@@ -37,7 +37,9 @@ async function fetchMeterSeries(question, summary, signal) {
   const { subject, channel, window } = question;
   const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
   const feeders = [...new Set(summaries.map((s) => s.feeder))];
-  if (feeders.length > 1 && (await fetchIDs(signal)) === "per-feeder") {
+  // The rows show it too, for when the declarations cannot be read.
+  const goesBack = summaries.some((s, i) => i > 0 && Date.parse(s.time) <= Date.parse(summaries[i - 1].time));
+  if (feeders.length > 1 && (goesBack || (await fetchIDs(signal)) === "per-feeder")) {
     throw new Refusal(`feeder: ids are per feeder, and ${counted(feeders.length, "meter")} have this one; choose a feeder`, { feeders });
   }
   const count = sum(summaries, (s) => s.count), spoilt = summaries.some((s) => !drawable(s.mean));
