@@ -518,3 +518,13 @@ It then read every lost line in the 64 files of tests and checkers that changed 
 | The planted "scan beside a debt" | It has 72 seeds for 24, as only one in ten catches it. Its story must too. |
 | The planted "drop copies by an earlier rule" | A test of its own package must catch it, in place of a story. That story is kept. |
 | The stories of upgrades | They use the real versions 4 and 5. Clients learn of a new version at once, so none lags. |
+
+## Since 2271a1dc
+
+The same model read others' changes to tests, up to fe1b8885. Its own have had no outside reader. All are as strict or stricter, but for these.
+
+| test | verdict |
+|---|---|
+| The simulator's check of service in a lull | **Looser in one case, and stands.** After [a seed had failed](bugs/slow-clock-holds-up-a-new-retention.md), it tries again if a forgotten writer got `ErrUnknown` while the simulator held up every node's jobs. The check is meant to have no such delay, and the promises allow that end. The second try must pass. |
+| `TestRequests` | It no longer sent endless empty gzip members to `/write`. Restored, at that path's new limit. |
+| `TestTheGuidesBatchOfVeryWideLinesIsSaved` | Stands. It posts to `/write`, as Telegraf's version 1 output does, and repeats on 503. Its known bug used `/api/v2/write`, which still refuses that batch. |

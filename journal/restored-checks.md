@@ -89,3 +89,7 @@ Many tests had never been seen to fail. We took out 31 fixes or parts of them, o
 | Advising no loss for a silent keeper | There was none. | `TestASilentKeeperIsNoReasonToAcceptALoss` fails. |
 
 The test of payers' memory still has only the shares. Nothing shows that a node's jobs take them.
+
+## Repeated runs
+
+The 28 tests that `tests/` gained between da8a36c1 and 2271a1dc, and 17 recent ones of other packages, ran 20 times each on four busy cores. None failed.
