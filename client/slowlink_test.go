@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -26,15 +28,24 @@ func largePiece() (points []client.Point) {
 // A late answer to a probe rightly draws a second copy, and the model answers none while it stores the piece. On virtual time that takes none.
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, sendASlowPiece)
+	synctest.Test(t, func(t *testing.T) { must(t, sendASlowPiece(t, 0)) })
 }
 
-func sendASlowPiece(t *testing.T) {
+func TestKnownBugAPieceIsSentAgainIfItsLinkHoldsUpProbesToo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, sendASlowPiece(t, 400*time.Millisecond)) })
+}
+
+// sendASlowPiece fails unless it is sent once. Meanwhile each probe is held up.
+func sendASlowPiece(t *testing.T, probeDelay time.Duration) error {
 	f, c := startOnVirtualTime(t, 5)
 	f.put("14", "1", "kw", 0, 1)
 	var copies atomic.Int64
-	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
-		if len(c.request) > slowBytes {
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == protocol.MethodHello && copies.Load() > 0 {
+			time.Sleep(probeDelay)
+		}
+		if c.method == protocol.MethodWrite && len(c.request) > slowBytes {
 			copies.Add(1)
 			select {
 			case <-time.After(2 * time.Second):
@@ -45,6 +56,7 @@ func sendASlowPiece(t *testing.T) {
 	})
 	must(t, c.Write(t.Context(), largePiece()))
 	if n := copies.Load(); n != 1 {
-		t.Errorf("it was sent %d times", n)
+		return fmt.Errorf("it was sent %d times", n)
 	}
+	return nil
 }

@@ -23,6 +23,7 @@ We had guessed that the waves were most of it. Cutting them alone raised the med
 The third build also sent a new gatherer's senders to the ranges, which `TestANewGathererHasTimeToConnect` caught.
 
 **Still open.** In the slow writes that we traced, the sender was turned back only once, but began after 1.5 to 2.4 s of waves.
+A story in the simulator did not show it: with six senders and such syncs, the slowest of 1,384 writes took 2.8 s.
 
 **Cost.** A leader remembers up to 1,024 writes. Contended keys take more calls, and fewer commits.
 

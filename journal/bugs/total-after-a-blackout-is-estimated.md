@@ -14,3 +14,4 @@ That is above the source, so it holds for answers that stream or have further st
 An answer that begins anew reads its first rows twice, and can run out of time for that.
 
 **Test.** `TestAFigureThatOutlastsAnOutageGoesByTheDeclarations`. Its three cases failed without the fix: the range is back with the points, a second later, or slow.
+One run of `promisecheck` with four faults that kill all or most nodes, and seed 827101, was then clean in 223 totals. We did not have the first run's list of faults.
