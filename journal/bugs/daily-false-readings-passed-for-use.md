@@ -22,6 +22,8 @@ None of these has more estimated days than before.
 | A false fall of 3,000 kWh in three steps was measured, which was new | A rare export had no bound | It is at most 100 times the habit | `TestIncredibleFallsAreNoExport` |
 | A solar home that read 50 low each morning | Sunrise bent the course | Incredible leaps that cancel need no course | `TestADailyOffsetIsMarkedThoughTheSunRisesInIt` |
 
+Later, a storage heater's daily offset of 50 kWh was found unmarked: the course was drawn at the heater's pace, though it had stood for hours. A level course now counts too. `TestADailyOffsetOfARegisterThatStandsStillIsMarked` failed before.
+
 Runs that fill half of every day turned out to be missed almost only where the series begins or ends in one. Such an end is now marked if the two excursions beside it share a leap. `TestFalseReadingsThatFillHalfOfEveryDayAreMarked` failed before.
 
 **Cost.** A daily cycle of a battery that loses under a tenth is estimated, if it charges or discharges in a single step, or at over 100 times the steps beside it.

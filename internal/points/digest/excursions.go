@@ -60,6 +60,9 @@ func (a *account) returnsToCourse(earlier movement, away []movement, later movem
 	out, back := away[0], away[len(away)-1]
 	from, to, leap := readingAt(a.Points, out.step), readingAt(a.Points, back.step+1), min(out.size, back.size)
 	off := to.value - from.value - (earlier.rate+later.rate)/2*between(from.time, to.time)
+	if (out.step > earlier.step+1 || later.step > back.step+1) && math.Abs(out.by+back.by)*heavyPace < leap {
+		off = min(math.Abs(off), math.Abs(to.value-from.value)) // it stands still beside them, so its course may be level
+	}
 	// A battery gives back what it took, but does each for a while, and at no incredible pace.
 	battery := away[1].by/out.by*plainPace > 1 && away[len(away)-2].by/back.by*plainPace > 1 && leap <= jumpPace*max(earlier.size, later.size)
 	// The course may bend meanwhile, as at sunrise. An incredible leap that another undoes needs none.

@@ -80,6 +80,19 @@ func wrongHour(rule Rule, read func(hour int, truth float64) float64) error {
 	return nil
 }
 
+func TestADailyOffsetOfARegisterThatStandsStillIsMarked(t *testing.T) {
+	rule := Rule{Kind: declared.Net}
+	values, _ := metered(rule, time.Hour, 20000, func(hour float64) float64 { return 3 * float64(oneIf(math.Mod(hour+23, 24) < 3)) })
+	for hour := range values[:24*(meteredDays-1)] {
+		values[hour] += 50 * float64(oneIf(11 <= hour%24 && hour%24 < 14))
+	}
+	for hour, got := range bucketsBy(rule, time.Hour, 3600, values) {
+		if got.Estimated == 0 && math.Abs(got.Sum) > 3 {
+			t.Fatalf("hour %d is %v", hour, got.Sum)
+		}
+	}
+}
+
 func TestAnotherMetersReadingsAreNoBatterysCycle(t *testing.T) {
 	if err := wrongHour(Rule{Kind: declared.Net}, func(hour int, truth float64) float64 {
 		return truth + map[int]float64{50: 30, 51: 29.5, 52: 31, 53: 30.5, 54: 30, 55: 30, 56: 30}[hour]
