@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"hash/fnv"
 	"maps"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 	"meterline/internal/points/keys"
 )
 
+// maxSought bounds the meters that an increase of some feeders is held to.
+const maxSought = 1 << 22
+
 // exchangeSearch finds the exchanges of an increase. Each holds on all the joined feeders of its meter, wherever it is stored.
 type exchangeSearch struct {
 	*outageSearch
@@ -20,6 +24,8 @@ type exchangeSearch struct {
 	unsought []keys.Series
 	// joined covers, by feeder, the meters that were sought and have joined feeders.
 	joined map[string]keys.Span
+	// sought has the hashes of the meters that have been met, up to maxSought.
+	sought []uint64
 }
 
 // looksOutside reports whether the increase leaves out feeders that may be joined to its own.
@@ -37,11 +43,36 @@ func (s *exchangeSearch) take(d *route.Digested) {
 func (s *exchangeSearch) meet(series keys.Series) error {
 	if s.looksOutside() {
 		s.unsought = append(s.unsought, series)
+		if hash, n := s.hashOf(series), len(s.sought); n == 0 || n < maxSought && s.sought[n-1] != hash {
+			s.sought = append(s.sought, hash)
+		}
 	}
 	if len(s.unsought) < MetersPerLook {
 		return nil
 	}
 	return s.seekOutside()
+}
+
+// hashOf takes no feeder for an increase by meter, which follows each to any.
+func (s *exchangeSearch) hashOf(meter keys.Series) uint64 {
+	if len(s.increase.Meters) > 0 {
+		meter.Feeder = ""
+	}
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(keyOfMeter(meter))) // it cannot fail
+	return hash.Sum64()
+}
+
+// shutOutNewcomers is for the meters that come to the increase's feeders from now on, since their exchanges may lie on others.
+func (s *exchangeSearch) shutOutNewcomers() {
+	if !s.looksOutside() || !s.increase.Digest.JoinsFeeders() || len(s.sought) == maxSought {
+		return
+	}
+	slices.Sort(s.sought)
+	s.increase.Newcomer = func(meter keys.Series) bool {
+		_, met := slices.BinarySearch(s.sought, s.hashOf(meter))
+		return !met
+	}
 }
 
 func (s *exchangeSearch) seekOutside() error {

@@ -83,6 +83,7 @@ func (c *census) step() {
 			c.end()
 		case c.inDirectory:
 			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
+		case c.query.isNewcomer(p.Series):
 		case c.bytes < censusBytes || c.known != nil:
 			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
 		case c.yields:
@@ -109,7 +110,7 @@ func (c *census) countEntry(entry keys.Series) {
 		return len(c.names) > feeders && meterOf(c.names[len(c.names)-1-feeders]) == meterOf(name)
 	}
 	switch {
-	case !c.query.admits(keys.Under(name)):
+	case !c.query.admits(keys.Under(name)) || c.query.isNewcomer(entry):
 	case c.bytes >= censusBytes && !hasMoreThan(0):
 		c.entries = keys.Span{Start: keys.Directory(entry.Meter).Start, End: directory.End}
 		c.end()

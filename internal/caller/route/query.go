@@ -84,6 +84,8 @@ type Request struct {
 	Summand bool
 	// Known, if set, spares a total of spans the listing of their meters.
 	Known *Known
+	// Newcomer, if set, reports whether a meter came to a feeder, or to any for a read by meter, after the query began. A total leaves it out.
+	Newcomer func(keys.Series) bool
 	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.
 	// The keys from one to the next are a stretch, and have totals of their own.
 	Stretched func(start keys.Key)
@@ -140,6 +142,7 @@ type Query struct {
 	rereads      bool
 	deletions    *DeletionWatch
 	unnamedFirst bool
+	newcomer     func(keys.Series) bool
 	// given, if set, may spare the watch its second look.
 	given *given
 	// mender, if set, reads through all.
@@ -170,7 +173,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
-		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions, unnamedFirst: request.UnnamedFirst,
+		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions, unnamedFirst: request.UnnamedFirst, newcomer: request.Newcomer,
 		digest:   request.Digest,
 		stepped:  request.Stepped,
 		done:     request.From >= request.To,
@@ -247,8 +250,10 @@ func (r *Request) gaps() []Gap {
 
 func (q *Query) readMeters(meters []string) {
 	slices.SortFunc(meters, keys.CompareIDs)
-	q.meters = slices.Compact(meters)
+	q.meters = slices.DeleteFunc(slices.Compact(meters), func(meter string) bool { return q.isNewcomer(keys.Series{Meter: meter}) })
 }
+
+func (q *Query) isNewcomer(meter keys.Series) bool { return q.newcomer != nil && q.newcomer(meter) }
 
 func (q *Query) readSpans(known *Known) {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {

@@ -181,7 +181,7 @@ func (s *survey) fillFromListing() bool {
 			// A name comes again if it lies in several frames.
 			name := keys.Series{Feeder: p.Feeder, Meter: p.Meter}
 			if n := len(s.batch); n == 0 || s.batch[n-1] != name {
-				if key := name.Key(); s.isLeft(key) {
+				if key := name.Key(); s.isLeft(key) && !s.query.isNewcomer(name) {
 					s.batch, s.names = append(s.batch, name), append(s.names, key)
 				}
 			}

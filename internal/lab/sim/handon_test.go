@@ -155,3 +155,25 @@ func TestKnownBugAnExchangeExpiresBeforeItsReadings(t *testing.T) {
 func exchangeOf(name keys.Series) declared.Exchange {
 	return declared.Exchange{Meter: name.Meter, Channel: name.Channel + name.Meter, Time: time.Unix(90, 0), Final: 101.5, Initial: 101.25}
 }
+
+// The meter is not owed, since it comes to those feeders during the query.
+func TestAMeterThatComesToTheAskedFeedersBringsItsExchangeOrIsLeftOut(t *testing.T) {
+	tellRefiling(t, map[string]refiling{"undeclared": {ids: declared.IDsUndeclared}, "unique": {ids: declared.IDsUnique}}, func(j *joiners, _ refiling) {
+		a, meter := &analyst{w: j.w, client: j.w.newClient()}, 0
+		for _, kind := range []string{"increase of a span", "increase by feeder of a span", "increase of the meter"} {
+			for scans, more := 0, true; more; scans++ {
+				meter++
+				name := j.point("", meter, 0).Series
+				j.mustWriteRegister("", meter)
+				j.mustWriteBatch(func(points *batch.Builder) { exchangeOf(name).Points(points.Add) })
+				p := everyPlan(name)[kind]
+				p.Select.Feeders = []plan.FeederSpan{{First: "20", Last: "30"}}
+				var got float64
+				more = a.interrupt(scans, func() { j.mustWriteRegister("20", meter) }, func() (err error) { got, err = a.gist(p); return err })
+				if got != 4.25 && (got != 0 || scans == 0) {
+					j.w.failf("%s gives %v for 4.25, with a move after %d scans", kind, got, scans)
+				}
+			}
+		}
+	})
+}
