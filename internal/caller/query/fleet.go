@@ -192,14 +192,14 @@ func (f *fleet) mend() (err error) {
 }
 
 // confirmSoFar passes over the refilings of meters that have been named since, and have yet to be read. The empty feeder is not read if it had no point at first.
-// Once the sweep has been confirmed, those of unnamed meters can do no harm either.
+// Once the sweep has been confirmed, those of unnamed meters can do no harm either. But what the search has found of a meter does not follow it.
 func (f *fleet) confirmSoFar(sweepConfirmed bool) error {
 	if f.filing == nil || len(f.takenBack) == 0 {
 		return nil
 	}
 	unnamed := func(on []string) bool { return !slices.ContainsFunc(on, f.named.Has) }
 	f.filing.harmless = func(on []string) bool {
-		return sweepConfirmed && unnamed(on) || !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) || turns.Unnamed(key) })
+		return sweepConfirmed && unnamed(on) || f.run.passes.ignores(on) && !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) || turns.Unnamed(key) })
 	}
 	_, err := f.filing.confirm()
 	f.filing.harmless = unnamed

@@ -16,8 +16,10 @@ import (
 // maxNoted bounds the meters that a search notes, in each of its lists. From there on, any move counts.
 const maxNoted = 1 << 17
 
-// passes is set for such a total.
+// passes has what a search has found.
 type passes struct {
+	// confirmed is set for such a total. Any other notes only heeded.
+	confirmed bool
 	// feeders are those that are asked for, unless it is by meter.
 	feeders keys.Spans
 	// margins are the times whose readings are added up.
@@ -42,19 +44,20 @@ func (s notedSet) mayHave(key string) bool { return s[key] || len(s) == maxNoted
 func (p *passes) beginSearch() { p.heeded, p.met, p.known = notedSet{}, notedSet{}, notedSet{} }
 
 func (p *passes) heed(series keys.Series) {
-	if p != nil {
-		p.heeded.add(meterOf(keyOfMeter(series)))
-	}
+	p.heeded.add(meterOf(keyOfMeter(series)))
 }
 
+// ignores reports whether the search has nothing to say of a meter that is on some feeders.
+func (p *passes) ignores(on []string) bool { return !p.heeded.mayHave(meterOf(on[0])) }
+
 func (p *passes) meet(series keys.Series) {
-	if p != nil {
+	if p.confirmed {
 		p.met.add(keyOfMeter(series))
 	}
 }
 
 func (p *passes) lookUp(meters []string, feeders map[string][]string) {
-	for i := 0; p != nil && i < len(meters); i++ {
+	for i := 0; p != nil && p.confirmed && i < len(meters); i++ {
 		id := string(keys.AppendID(nil, meters[i]))
 		if len(feeders[meters[i]]) == 0 || p.known[directory.Start.Series+id] {
 			continue
@@ -83,15 +86,14 @@ func (p *passes) isAsked(key string) bool { return len(p.feeders.Near(keys.Under
 // searchWatched makes the search, and notes what confirmPasses needs.
 func (s *source) searchWatched(request *route.Request) error {
 	r, spec, unsearched := s.run, *request.Digest, *request
-	r.deletions, r.passes = r.host.Router().WatchDeletions(), nil
-	byFeeder := len(request.Meters) == 0
-	if !spec.JoinsFeeders() || byFeeder && (!spec.Absences || !spec.HasUniqueIDs() || readsAll(&s.request)) {
-		return s.search(request)
-	}
 	p := new(passes)
-	s.passes, r.passes = p, p
+	r.deletions, r.passes = r.host.Router().WatchDeletions(), p
+	restsOnOthers := spec.Absences && spec.HasUniqueIDs() && !readsAll(&s.request)
+	if p.confirmed = spec.JoinsFeeders() && (len(request.Meters) > 0 || restsOnOthers); p.confirmed {
+		s.passes = p
+	}
 	p.beginSearch()
-	if err := s.search(request); err != nil || !byFeeder {
+	if err := s.search(request); err != nil || !restsOnOthers {
 		return err
 	}
 	p.feeders, p.searched = keys.Spans(request.Spans).Disjoint(), r.deletions.Marks()
@@ -120,7 +122,7 @@ func (s *source) confirmPasses() error {
 		return err
 	}
 	if len(p.heeded) > 0 {
-		if err := confirm(func(on []string) bool { return !p.heeded.mayHave(meterOf(on[0])) }, p.searchFollows); err != nil {
+		if err := confirm(p.ignores, p.searchFollows); err != nil {
 			return err
 		}
 	}

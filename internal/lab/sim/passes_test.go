@@ -138,3 +138,35 @@ func TestATotalIsServedWhileItsMetersReadingsKeepGettingTheirFeeder(t *testing.T
 func addDay(points *batch.Builder, name point, day int) {
 	points.Add([]byte(name.Key()+name.Meter), int64(day-100)*int64(dayLong), float64(1000+24*day))
 }
+
+func TestAnOutageKeepsItsMarkWithARefilingBeforeAnyScan(t *testing.T) {
+	tellRefiling(t, map[string]refiling{"unique": {ids: declared.IDsUnique}}, func(j *joiners, _ refiling) {
+		a, meter, days := &analyst{w: j.w, client: j.w.newClient()}, 0, []int{0, 1, 2, 3, 4, 5, 40, 41, 42}
+		for _, moved := range [][]int{days, days[:6]} {
+			for scans, more := 0, true; more; scans++ {
+				meter++
+				name := j.point("30", meter, 0).Series
+				j.mustWriteDays("30", meter, days)
+				p := everyPlan(name)["increase by feeder of all"]
+				if len(moved) < len(days) {
+					p = everyPlan(name)["increase of the meter"]
+					p.Select.Feeders = []plan.FeederSpan{{First: "30", Last: "30"}}
+				}
+				p.Select.From, p.Select.To, p.Bucket.Every = -100*int64(dayLong), -90*int64(dayLong), dayLong
+				more = a.interrupt(scans, func() {
+					j.mustWriteDays("20", meter, moved)
+					j.mustErase(keys.Meter("30", name.Meter), int64(moved[len(moved)-1]-100)*int64(dayLong)+1)
+				}, func() error {
+					answer, marks := query.Run(context.Background(), a, &p), 0.0
+					for answer.Next() {
+						marks += sumOf(answer.Rows().Figures[plan.FigureEstimated])
+					}
+					if answer.Err() == nil && marks < 5 {
+						return fmt.Errorf("%v days of 5 are marked, with %d readings refiled after %d scans", marks, len(moved), scans)
+					}
+					return answer.Err()
+				})
+			}
+		}
+	})
+}
