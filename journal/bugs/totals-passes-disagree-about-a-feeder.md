@@ -15,6 +15,12 @@ For a feeder it covers the times that are added up. It covers all times for the 
 **A mistake.** At first every move counted. While a backlog got its feeder poll by poll, 4 of 32 increases of one meter then failed. So each pass now reads the empty feeder first,
 and a reading that goes from there to keys which the query reads anyway upsets nothing. `TestATotalIsServedWhileItsMetersReadingsKeepGettingTheirFeeder`, seen to fail without that.
 
+**Three gaps,** found by a model testing this fix, and by its load. A fourth has [a file of its own](newcomer-leaves-its-exchange-behind.md).
+
+- An increase of the whole fleet followed a refiled meter, but without its outage's mark. It now reads again for a meter that the search has noted, or that was refiled during the search. `TestAnOutageKeepsItsMarkWithARefilingBeforeAnyScan`.
+- One by meter and by feeder lacked the check that one by feeder has.
+- A sum could read the empty feeder before a move and the new one after it, and so meet no deletion. 2 of 519 answers beside a backlog lacked their exchange. Meeting a new feeder now starts the check too. `TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder`.
+
 **Not taken.** Going by the last deletion that the client knew of would have a new client take old refilings for fresh ones. So if the search has met other feeders and such a deletion, it is made again, and its first frames are the marks.
 
 **What it costs.** No call, unless a deletion falls between two passes. But with unique ids, a new client's increase of a feeder with moved meters makes its search twice, if their ranges have ever had a deletion.

@@ -77,6 +77,9 @@ func (r *run) findFar(total *route.Request) error {
 	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(far.Series, horizon)
 	}
+	for _, series := range far.Series {
+		r.passes.mark(series)
+	}
 	if total.Far.All = s.unsure; !s.unsure {
 		total.Far.Series, total.Far.Runs, total.Far.Sequels = inKeyOrder(far.Series), far.Runs, sequels
 	}

@@ -199,7 +199,7 @@ func (f *fleet) confirmSoFar(sweepConfirmed bool) error {
 	}
 	unnamed := func(on []string) bool { return !slices.ContainsFunc(on, f.named.Has) }
 	f.filing.harmless = func(on []string) bool {
-		return sweepConfirmed && unnamed(on) || f.run.passes.ignores(on) && !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) || turns.Unnamed(key) })
+		return sweepConfirmed && unnamed(on) || !f.run.passes.marked.mayHave(meterOf(on[0])) && !slices.ContainsFunc(on, func(key string) bool { return !f.named.Has(key) || turns.Unnamed(key) })
 	}
 	_, err := f.filing.confirm()
 	f.filing.harmless = unnamed

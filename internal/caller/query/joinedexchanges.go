@@ -151,6 +151,7 @@ func (s *exchangeSearch) spread() error {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
 		event := settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: e.Time}
 		if s.run.passes.heed(name); copies[event] == nil {
+			s.run.passes.mark(name)
 			events = append(events, event)
 		}
 		copies[event] = append(copies[event], settle.StoredExchange{Feeder: name.Feeder, Exchange: e})

@@ -18,7 +18,7 @@ const maxNoted = 1 << 17
 
 // passes has what a search has found.
 type passes struct {
-	// confirmed is set for such a total. Any other notes only heeded.
+	// confirmed is set for such a total. Any other notes only marked.
 	confirmed bool
 	// feeders are those that are asked for, unless it is by meter.
 	feeders keys.Spans
@@ -29,6 +29,10 @@ type passes struct {
 	// The next are of the last search. heeded has the encoded ids of the meters whose marks or exchanges depend on where it found their readings.
 	// met has the starts of the keys that its first pass found, and known those of each meter's first look-up, with that of its entries.
 	heeded, met, known notedSet
+	// marked has the encoded ids of those for which it found an outage, an exchange or a slow series.
+	marked notedSet
+	// strayed says that the sum has met a meter on a feeder that its look-up lacked.
+	strayed bool
 }
 
 type notedSet map[string]bool
@@ -41,14 +45,17 @@ func (s notedSet) add(key string) {
 
 func (s notedSet) mayHave(key string) bool { return s[key] || len(s) == maxNoted }
 
-func (p *passes) beginSearch() { p.heeded, p.met, p.known = notedSet{}, notedSet{}, notedSet{} }
-
-func (p *passes) heed(series keys.Series) {
-	p.heeded.add(meterOf(keyOfMeter(series)))
+func (p *passes) beginSearch() {
+	p.heeded, p.met, p.known, p.marked = notedSet{}, notedSet{}, notedSet{}, notedSet{}
 }
 
-// ignores reports whether the search has nothing to say of a meter that is on some feeders.
-func (p *passes) ignores(on []string) bool { return !p.heeded.mayHave(meterOf(on[0])) }
+func (p *passes) heed(series keys.Series) {
+	if p.confirmed {
+		p.heeded.add(meterOf(keyOfMeter(series)))
+	}
+}
+
+func (p *passes) mark(series keys.Series) { p.marked.add(meterOf(keyOfMeter(series))) }
 
 func (p *passes) meet(series keys.Series) {
 	if p.confirmed {
@@ -66,6 +73,13 @@ func (p *passes) lookUp(meters []string, feeders map[string][]string) {
 		for _, feeder := range feeders[meters[i]] {
 			p.known.add(keys.Series{Feeder: feeder, Meter: meters[i]}.Key())
 		}
+	}
+}
+
+func (p *passes) noteSummed(span keys.Span) {
+	if len(p.known) > 0 && keys.OneMeter(span) {
+		pair := turns.PairOf(span.Start.Series)
+		p.strayed = p.strayed || p.known.mayHave(directory.Start.Series+meterOf(pair)) && !p.known[pair]
 	}
 }
 
@@ -93,7 +107,13 @@ func (s *source) searchWatched(request *route.Request) error {
 		s.passes = p
 	}
 	p.beginSearch()
-	if err := s.search(request); err != nil || !restsOnOthers {
+	defer func() { r.deletions.Opened = p.noteSummed }()
+	err := s.search(request)
+	if err == nil && s.fleet != nil && s.filing != nil && spec.Increase && r.deletions.Heard() {
+		// A fleet follows refiled meters, but the search may have met one on neither feeder.
+		_, err = s.filing.confirm()
+	}
+	if err != nil || !restsOnOthers {
 		return err
 	}
 	p.feeders, p.searched = keys.Spans(request.Spans).Disjoint(), r.deletions.Marks()
@@ -111,7 +131,7 @@ func (s *source) searchWatched(request *route.Request) error {
 // confirmPasses fails if readings have left a feeder between two passes, and are on another.
 func (s *source) confirmPasses() error {
 	p, r := s.passes, s.run
-	if p == nil || !r.deletions.Stirred() {
+	if p == nil || !p.strayed && !r.deletions.Stirred() {
 		return nil
 	}
 	marks, reach := r.deletions.Marks(), s.request.Reach()
@@ -122,7 +142,7 @@ func (s *source) confirmPasses() error {
 		return err
 	}
 	if len(p.heeded) > 0 {
-		if err := confirm(p.ignores, p.searchFollows); err != nil {
+		if err := confirm(func(on []string) bool { return !p.heeded.mayHave(meterOf(on[0])) }, p.searchFollows); err != nil {
 			return err
 		}
 	}

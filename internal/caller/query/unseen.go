@@ -94,6 +94,7 @@ func (s *outageSearch) findUnseen() error {
 	}
 	steps, err = s.withoutStays(steps)
 	for _, each := range steps {
+		s.run.passes.mark(each.to.lane)
 		r.Unseen = append(r.Unseen, digest.Unseen{Series: each.to.lane, From: each.from.time, To: each.to.time})
 	}
 	r.Digest.Unsure = r.Digest.Unsure || len(r.Unseen) > maxUnseen

@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/changes"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -57,6 +58,9 @@ func (d *deletions) hear(in cluster.RangeID, era protocol.Era, earlier uint64) (
 
 // DeletionWatch tells whether a range can have had a deletion between its own start and some reads of that range, which run one at a time. It makes no call.
 type DeletionWatch struct {
+	// Opened, if set, takes the keys of each frame of points.
+	Opened func(keys.Span)
+
 	known *deletions
 	began uint64
 	heard bool
@@ -80,6 +84,9 @@ func (w *DeletionWatch) Heard() bool { return w.heard }
 func (w *DeletionWatch) hear(f *frame) {
 	if w == nil || f.report != nil || !pointSpace.Overlaps(f.selection.Span) {
 		return
+	}
+	if w.Opened != nil {
+		w.Opened(f.selection.Span)
 	}
 	deletion := f.at.Era.Deletion
 	w.heard = w.known.hear(f.in, f.at.Era, w.began) < deletion || w.heard

@@ -177,3 +177,44 @@ func TestAMeterThatComesToTheAskedFeedersBringsItsExchangeOrIsLeftOut(t *testing
 		}
 	})
 }
+
+// The meter comes to feeder 20 after the search. The sum has its readings from before they leave the empty one, and from after they have come.
+func TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder(t *testing.T) {
+	tellRefiling(t, map[string]refiling{"named": {ids: declared.IDsUndeclared}}, func(j *joiners, _ refiling) {
+		w, a, name := j.w, &analyst{w: j.w, client: j.w.newClient()}, j.point("", 1, 0).Series
+		j.mustWriteRegister("", 1)
+		j.mustWriteBatch(func(points *batch.Builder) { exchangeOf(name).Points(points.Add) })
+		var registered, held, ended bool
+		reads := 0
+		a.detains = func(call *route.Call) bool {
+			if call.Method != protocol.MethodScan {
+				return false
+			}
+			scan := routetest.Decode[protocol.ScanRequest](call.Request)
+			detained := registered && scan.Selection.Span.Overlaps(keys.Meter("20", name.Meter))
+			held = held || detained
+			return detained
+		}
+		host := interrupted{a, func() {
+			if reads++; reads == 3 { // after the first pass and the look-up
+				a.violation = a.errand.Write(onePoint(j.point("20", 1, 0), 0), func(*route.Write) {}, passChecks)
+				registered = true
+			}
+		}}
+		p, sum := everyPlan(name)["increase of the meter"], 0.0
+		p.Select.From, p.Select.To = keys.MinTime, keys.MaxTime
+		a.runErrand(time.Minute, func(c settle.Cluster) {
+			a.errand = c.(*errand)
+			for answer := query.Run(context.Background(), host, &p); answer.Next(); {
+				sum += sumOf(answer.Rows().Figures[plan.FigureSum])
+			}
+		}, func() { ended = true })
+		w.until("the sum is held up", func() bool { return held })
+		w.runFor(20 * time.Millisecond)
+		j.mustWriteRegister("20", 1)
+		a.detains = nil
+		if w.until("the query has ended", func() bool { return ended }); sum != 4.25 || a.violation != nil {
+			w.failf("the increase is %v for 4.25: %v", sum, a.violation)
+		}
+	})
+}
