@@ -20,3 +20,6 @@ A keeper that has restarted during the query cannot tell either.
 **What it costs.** 24 bytes for each batch that a store keeps, and for each such reading a look-up and a call to each of its feeders.
 
 **Tests.** `TestAFreshCopyThatIsDeletedIsNoRefiling`, seen to fail without it. `TestAReadingThatIsSentAgainIsNotFresh` and `TestAStoreTellsWhetherItsDeletionsTookOnlyFreshPoints` guard the other side.
+
+**Fault runs.** At b235f2ed, `doctor` and `skip-directory` were clean, in one run each. Seeds 827101 and 827103 were run just before, at a load of 0.6, and both **failed** while the machine's time of day jumped by 13 s and 81 s.
+The first had no answer that ended as refiled. The second had four pulls that did, in a stall or while nodes restarted. They have not been run at full load since.

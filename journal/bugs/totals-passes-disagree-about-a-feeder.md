@@ -21,6 +21,8 @@ and a reading that goes from there to keys which the query reads anyway upsets n
 - One by meter and by feeder lacked the check that one by feeder has.
 - A sum could read the empty feeder before a move and the new one after it, and so meet no deletion. 2 of 519 answers beside a backlog lacked their exchange. Meeting a new feeder now starts the check too. `TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder`.
 
+Both tests were seen to fail without their fixes. That load then had no wrong answer in 1,048.
+
 **Not taken.** Going by the last deletion that the client knew of would have a new client take old refilings for fresh ones. So if the search has met other feeders and such a deletion, it is made again, and its first frames are the marks.
 
 **What it costs.** No call, unless a deletion falls between two passes. But with unique ids, a new client's increase of a feeder with moved meters makes its search twice, if their ranges have ever had a deletion.

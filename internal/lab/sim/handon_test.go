@@ -196,7 +196,7 @@ func TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder(t *testing.
 			return detained
 		}
 		host := interrupted{a, func() {
-			if reads++; reads == 3 { // after the first pass and the look-up
+			if reads++; reads == 4 { // after the watch's look, the first pass and the look-up
 				a.violation = a.errand.Write(onePoint(j.point("20", 1, 0), 0), func(*route.Write) {}, passChecks)
 				registered = true
 			}
