@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"meterline/client"
+	"meterline/internal/caller/backup"
+	"meterline/internal/storage/objects"
 )
 
 func TestABackupKeepsAnExchangeThatIsGivenItsFeederMeanwhile(t *testing.T) {
@@ -28,4 +30,23 @@ func TestABackupKeepsAnExchangeThatIsGivenItsFeederMeanwhile(t *testing.T) {
 			c.wantIncrease(24, 0)
 		})
 	}
+}
+
+func TestABackupBesideADeleteTakesNoWordOnWhereItsExchangesAre(t *testing.T) {
+	c, dest := startRefiled(t, "unique", "7"), t.TempDir()
+	unfile := sync.OnceValue(func() outcome { return c.say("delete --feeder 7 --yes") })
+	_, err := c.db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Progress: func(p client.BackupProgress) {
+		if p.Done == p.Parts {
+			unfile()
+		}
+	}})
+	check(t, err)
+	check(t, unfile().is(0))
+	archive, err := backup.Open(objects.Place{Path: dest})
+	check(t, err)
+	m, err := archive.Choose(t.Context(), 0)
+	check(t, expect(err == nil && m.Lenders.IsZero(), "its lenders are as the cluster had them after the delete: %v", err))
+	check(t, c.say("delete --feeder 14 --yes").is(0))
+	check(t, c.command("restore", dest, "--feeder", "14").is(0))
+	c.wantIncrease(24, 0)
 }

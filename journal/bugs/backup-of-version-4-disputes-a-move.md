@@ -14,3 +14,6 @@ It gives them the cluster's present value there, and drops the copy. If they hav
 **Cost.** Until `upgrade finish`, the command reads again the files of the empty feeder that have changed during a backup, and looks their readings up. Backups that a8378ce3's command makes still have such pairs.
 
 **Tests.** `TestABackupOfVersion4DisputesNoMovingCorrection` failed without the fix. `TestAReadingThatGetsAFeederAndAValueDuringABackupHasOneValue` has each case.
+
+`rollcheck.py`, seed 909, then gave no wrong answer in 2,127, and the four backups by this program were clean. It still **failed** for two pairs in the one that a8378ce3's command made.
+No restore can mend those, as a hidden correction leaves the same two points.

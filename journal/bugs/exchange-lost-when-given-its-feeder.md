@@ -10,3 +10,6 @@
 
 **Tests.** `TestAnExchangeLeavesTheEmptyFeederOnlyOnceItIsUnderItsOwn` and both cases of `TestABackupKeepsAnExchangeThatIsGivenItsFeederMeanwhile` failed without the fixes.
 For the second row, that checks that the empty feeder has a part of its own, and does not force the race.
+
+A model testing the fixes showed the third again, with a delete of the old feeder near the backup's end. A backup beside a delete now names no feeders, so a restore by feeder reads all.
+`TestABackupBesideADeleteTakesNoWordOnWhereItsExchangesAre` failed without that. It checks the manifest, and does not force the race.

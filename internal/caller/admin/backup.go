@@ -179,7 +179,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		untangled, err = c.untangleMoves(ctx, archive, m)
 	}
 	if err == nil {
-		unified, err = c.giveOneValue(ctx, archive, m)
+		unified, err = c.giveOneValue(ctx, archive, m, filing)
 	}
 	if report.Moved += refiled + untangled + unified; err == nil {
 		err = c.requireSameIDs(ctx, before)
