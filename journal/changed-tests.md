@@ -521,7 +521,7 @@ It then read every lost line in the 64 files of tests and checkers that changed 
 
 ## Since 2271a1dc
 
-The same model read others' changes to tests, up to fe1b8885. Its own have had no outside reader. All are as strict or stricter, but for these.
+The same model read others' changes to tests, up to b84094c2. Its own have had no outside reader. All are as strict or stricter, but for these.
 
 | test | verdict |
 |---|---|
