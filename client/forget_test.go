@@ -241,3 +241,28 @@ func TestForgettingWaitsOutWordOfANodeThatHasSinceStopped(t *testing.T) {
 		t.Error("it was forgotten while it may have run")
 	}
 }
+
+func TestForgettingNeedsNoNodeThatHasJustDied(t *testing.T) {
+	f, c := start(t, 8)
+	began := time.Now()
+	f.handle(func(c call) ([][]byte, error) {
+		switch {
+		case c.method == protocol.MethodForget:
+			return answer(&protocol.Fault{})
+		case c.method != protocol.MethodRoster:
+			return f.honest(c)
+		case c.node == 3:
+			return nil, errors.New("no answer")
+		}
+		reply := routetest.Decode[protocol.RosterReply](f.Handle(f.addrs[c.node], c.method, c.request)[0])
+		if time.Since(began) < time.Second {
+			reply.Heard = reply.Linked
+		}
+		if c.node == 1 || c.node == 2 {
+			reply.Seats = append(reply.Seats, protocol.NamedSeat{Range: 77, Seat: 1, Node: cluster.Node{Name: "gone"}})
+			reply.Extents = append(reply.Extents, protocol.Extent{Range: 77, Span: keys.Everything})
+		}
+		return answer(reply)
+	})
+	must(t, c.Forget(t.Context(), "gone", false))
+}

@@ -71,7 +71,7 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		return forgotten, err
 	}
 	if !options.AcceptLoss {
-		return forgotten, order.requireEnoughTold(nodes)
+		return forgotten, c.requireEnoughTold(ctx, order, nodes)
 	}
 	// An attempt may wait for the very ranges that need the order again.
 	repeating, stop := context.WithTimeout(ctx, lossPatience)
@@ -212,17 +212,29 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 }
 
 // requireEnoughTold fails if a range may stay down because running nodes have gone without the order. None takes it from another.
-func (o forgetOrder) requireEnoughTold(nodes roster) error {
+func (c *Client) requireEnoughTold(ctx context.Context, o forgetOrder, nodes roster) error {
 	untold := slices.DeleteFunc(slices.Sorted(maps.Keys(nodes.passedOver())), func(name string) bool { return slices.Contains(o.names, name) })
 	all := nodes.soundLogs()
 	if len(untold) == 0 || !slices.ContainsFunc(nodes.rangesOf(o.names), func(id cluster.RangeID) bool {
 		logs := all[id]
 		return len(logs) > 0 && len(logs) < cluster.Quorum && !slices.ContainsFunc(logs, func(l soundLog) bool { return l.Led })
-	}) {
+	}) || c.fallSilent(ctx, untold) {
 		return nil
 	}
 	return fmt.Errorf("%w: the order has not reached %s, which other nodes hear; their ranges may go on waiting, so run this again",
 		route.ErrUnavailable, strings.Join(untold, ", "))
+}
+
+// fallSilent reports whether some nodes are soon heard no more, as those that have only just died are not.
+func (c *Client) fallSilent(ctx context.Context, names []string) bool {
+	for until := time.Now().Add(busyAnswer); time.Now().Before(until) && remote.Pause(ctx, nil) == nil; {
+		nodes, err := c.roster(ctx, protocol.RosterRequest{})
+		running, heard := nodes.answered(), nodes.hearers()
+		if err == nil && !slices.ContainsFunc(names, func(name string) bool { return running[name] || heard[name] != "" }) {
+			return true
+		}
+	}
+	return false
 }
 
 const repeatOrderEvery = time.Second
