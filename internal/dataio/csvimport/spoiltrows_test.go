@@ -101,3 +101,15 @@ func TestASpreadsheetsErrorIsNoID(t *testing.T) {
 		checkFiles(t, []fileCase{{"meter,time,kwh\n1,2026-01-01T00:00:00Z,1\n" + id + ",2026-01-01T00:00:00Z,2\n", Options{}, "!" + id}})
 	}
 }
+
+func TestKnownBugOneNarrowerRowOutweighsAllThePaddedOnes(t *testing.T) {
+	ends := []string{"300,20,"}
+	for i := range 198 {
+		ends = append(ends, fmt.Sprint(301+i, ",,"))
+	}
+	if _, err := sumOfRows(false, ends...); err != nil {
+		t.Fatal(err)
+	}
+	_, err := sumOfRows(false, append(ends, "499,")...)
+	knownbug.Shows(t, err)
+}
