@@ -136,10 +136,44 @@ func (s *exchangeSearch) finish() error {
 		err = s.seekAgain()
 	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {
+		s.run.passes.exchanges = &exchangeSearch{outageSearch: s.outageSearch, stored: slices.Clone(s.stored)}
 		err = s.spread()
 	}
 	spec.Exchanges.Set(s.stored)
+	s.shutOutNewFeeders()
 	return err
+}
+
+// shutOutNewFeeders holds an increase of all to the feeders that its exchanges were spread to. Their meters' points on any other were written since.
+// It spares a meter that has had no feeder, since a read must follow the readings that leave the empty one.
+func (s *exchangeSearch) shutOutNewFeeders() {
+	spec := s.increase.Digest
+	if len(spec.Exchanges.List) == 0 || spec.Unsure || s.directoryDown || len(s.lost) > 0 || !spec.HasUniqueIDs() || !readsAll(s.increase) {
+		return
+	}
+	feeders := map[string][]string{}
+	for _, e := range spec.Exchanges.List {
+		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+		feeders[name.Meter] = slices.Compact(append(feeders[name.Meter], name.Feeder))
+	}
+	s.increase.Newcomer = func(meter keys.Series) bool {
+		on := feeders[meter.Meter]
+		return len(on) > 0 && !slices.Contains(on, "") && !slices.Contains(on, meter.Feeder)
+	}
+}
+
+// spreadAgain gives a later read the same exchanges, on the feeders that their meters have by now.
+func (s *exchangeSearch) spreadAgain(later *digest.Spec) error {
+	if later.Unsure {
+		return nil
+	}
+	if err := s.spread(); err != nil {
+		return err
+	} else if s.increase.Digest.Unsure {
+		return errMeterMoved // what has been added up has no mark
+	}
+	later.Exchanges.Set(s.stored)
+	return nil
 }
 
 // spread puts each exchange on all the feeders where it holds.

@@ -218,3 +218,27 @@ func TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder(t *testing.
 		}
 	})
 }
+
+func TestAnExchangeHoldsOnAFeederThatItsMeterGetsDuringAnIncreaseOfAll(t *testing.T) {
+	stories := map[string]refiling{
+		"down": {ids: declared.IDsUnique, from: "30", to: "20"}, "up": {ids: declared.IDsUnique, from: "20", to: "30"}, "named": {ids: declared.IDsUndeclared, to: "20"},
+	}
+	tellRefiling(t, stories, func(j *joiners, r refiling) {
+		a, meter := &analyst{w: j.w, client: j.w.newClient()}, 0
+		for _, kind := range []string{"increase of all", "increase by feeder of all", "increase by meter of all"} {
+			for scans, more := 0, true; more; scans++ {
+				meter++
+				name := j.point(r.from, meter, 0).Series
+				e := exchangeOf(name)
+				e.Feeder = r.from
+				j.mustWriteRegister(r.from, meter)
+				j.mustWriteBatch(func(points *batch.Builder) { e.Points(points.Add) })
+				var got float64
+				more = a.interrupt(scans, func() { j.mustWriteRegister(r.to, meter) }, func() (err error) { got, err = a.gist(everyPlan(name)[kind]); return err })
+				if got != 4.25 {
+					t.Errorf("%s gives %v for 4.25, with a copy from %q to %q after %d scans", kind, got, r.from, r.to, scans)
+				}
+			}
+		}
+	})
+}
