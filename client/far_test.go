@@ -15,6 +15,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -476,8 +477,24 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 	}
 }
 
-// Its nine readings near the minute show no beat, but those of a week before do.
 func TestAWanderingMeterIsEstimatedInEveryWindow(t *testing.T) {
+	for i, last := range wanderersMinute(t) {
+		if last.Estimated < max(last.Count, 1) || i == 0 && (math.Round(last.Sum) != 5 || last.Count != 1) {
+			t.Errorf("in window %d, the last minute has %+v", i, last)
+		}
+	}
+}
+
+func TestKnownBugAWanderingMetersTotalDependsOnTheWindow(t *testing.T) {
+	var symptom error
+	if both := wanderersMinute(t); math.Abs(both[0].Sum-both[1].Sum) > 1e-6 {
+		symptom = fmt.Errorf("one minute has %v and %v", both[0].Sum, both[1].Sum)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// wanderersMinute asks for one minute in a long window and a short one. The nine readings near it show no beat, but those of a week before do.
+func wanderersMinute(t *testing.T) (both []routetest.Summary) {
 	f, c := start(t, 5)
 	const week = 7 * 24 * 60
 	put := func(feeder string, second int, load float64) {
@@ -493,8 +510,7 @@ func TestAWanderingMeterIsEstimatedInEveryWindow(t *testing.T) {
 	for _, from := range []int{0, week + 9} {
 		q := client.Query{Meters: []string{"1"}, From: minute(from), To: minute(week + 10)}
 		rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Minute, Total: true})
-		if last := rows[len(rows)-1]; last.Estimated < max(last.Count, 1) || from == 0 && (math.Round(last.Sum) != 5 || last.Count != 1) {
-			t.Errorf("from minute %d, the last one has %+v", from, last)
-		}
+		both = append(both, rows[len(rows)-1])
 	}
+	return both
 }

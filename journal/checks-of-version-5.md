@@ -26,10 +26,41 @@ By the code, a delete with no end is enough, if its meter reports on another of 
 
 Passing over a delete that covered both feeders would spare these calls. But a reading that is then sent again could count twice, so that was not built. It has [since been mostly mended](bugs/plain-delete-passes-for-a-refiling.md).
 
-## Leads that nobody has followed
+## The last checks
+
+These ran at 33d23741, unless a row names another commit. Two fixes followed: of `node forget`, and of an exchange on a meter's new feeder.
+
+| run | result |
+|---|---|
+| 27 recorded fault runs of `final-check`, seed 6300, six at once on 16 cores | 24 were clean. None lost a write. |
+| Its `skip-directory` | **Failed:** two estimated rows of one total had [a wandering meter](bugs/wandering-meter-depends-on-the-window.md) twice. |
+| Its `throng` | **Failed** 1 of 12,998 owed calls: a listing ended as refiled. |
+| Its `doctor` | **Failed:** the checker named one corruption wrongly, and missed one. With seed 914062 it caught all 46. |
+| Its `upgrade`, `examples`, `ids`, `changes`, `plans`, `modelcheck`, `storecheck` and `recordcheck` | Clean |
+| `meterlab check --erase`, seed 6300, on eight cores | **Failed** 29 of 400,678 owed calls. No loss or wrong answer. |
+| The same with seed 910, at 2271a1dc, on four saturated cores | **Failed** 15,347 of 220,534. No loss or wrong answer. |
+| `promisecheck` by a model that listed the promises anew, seed 914061 | Clean, with 29,097 owed calls |
+| The same with seed 827103, at loads of 1.0 and 1.8 | **Failed** 2 of 46,532 and 1 of 83,850, as refiled. Two excused calls ended so with no refiling that it could find. |
+| `all-clocks`, seed 4100, at 437c6ad3 | **Failed** one owed call, as refiled. |
+| `rollcheck.py`, seed 909, at 2d263c35 | No wrong answer in 2,127. **Failed:** the backup that a8378ce3's command made restored two readings with two values. |
+| All 238 bug scripts, at fe1b8885 | 237 behaved. That of slow syncs lacked cores, and had passed alone on four. |
+| 1,100 new seeds of the simulator, at fe1b8885 | Clean |
+
+Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterlab check --erase` with seed 950.
+
+## Leads
 
 - With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended. It has [since been traced](bugs/vast-batch-of-moves-outlasts-its-time.md).
 - A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them. That has [since been mended](bugs/partial-backup-doubles-a-refiled-reading.md).
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0. Its request was not kept.
   A trial of 400 filings against the model of a cluster gave those figures for rows by feeder, if the meter changed feeder three times. The manual [gives those steps to neither feeder](../docs/guide/summaries.md#one-id-on-several-feeders). No increase by meter, and no total, was wrong and unmarked.
-- Nobody has aimed at abandoned writes to contended keys across changes of leader (`ordering/ranks.go`).
+- Nine runs with abandoned writes and changes of leader were clean. In another, one racing write with no feeder got 204, where "ambiguous" was expected.
+
+Nobody has followed these:
+
+- Deleted channels' names remain in the logs after `purge`.
+- Through a node that has yet to join, `--accept-loss` says that it accepted the loss, and fails. One other acceptance stalled for 120 s.
+- A restore whose token is revoked hangs for 40 s or more.
+- 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
+- A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
+- A mostly feederless meter that was dark the day before its last reading holds for about 60 hours, unmarked. Passing offsets of a register leave some wrong hours unmarked.

@@ -9,4 +9,6 @@
 **Still open.** Two fixes were weighed, and neither was tried. Seeking the beat only within the margins would make the long window wrong again.
 Reading every id that is on several feeders to the horizon needs a look-up of each meter before each total.
 
-**Test.** `TestAWanderingMeterHasTheSameTotalInAShortWindow` is expected to fail.
+Once both figures were marked, we dropped its test and its known issue. That was no fix, and the independent history checker met it again at 33d23741, with seed 6325.
+
+**Test.** `TestKnownBugAWanderingMetersTotalDependsOnTheWindow` is expected to fail.
