@@ -144,7 +144,7 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.visit("#readings?meter=8812")
 		b.see("#stamp", "PARTIAL ANSWER")
 		b.see("#answer-notice", "From feeder 14 to end")
-		b.do(chromedp.Click("#answer-notice summary"))
+		b.click("#answer-notice summary")
 		b.see("#answer-notice", "its keepers are down")
 		b.see("#figures", "Readings (partial) 1")
 		b.seeNo("#downloads a")
@@ -158,7 +158,7 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.seeNo("#chart canvas, #figures dd, #downloads a")
 
 		s.summary.Store(nil)
-		b.do(chromedp.Click("#answer-notice button"))
+		b.click("#answer-notice button")
 		b.see("#resolution", "15-minute mean")
 		b.seeNo("#answer-notice *, #stamp:not([hidden])")
 	})
@@ -238,7 +238,7 @@ func TestBrowserGivesEachAdviceOnce(t *testing.T) {
 	b := openTab(t, chromium)
 	b.do(chromedp.Navigate(page.URL + "/#cluster"))
 	b.see("#problems", "db7 no answer from db7; start it in 2 ranges range r3 [feeder c, end): the disk of db8 is full")
-	b.do(chromedp.Click("#problems summary"))
+	b.click("#problems summary")
 	b.see("#problems details", `range r1 [start, feeder "a): b") range r2 [feeder "a): b", feeder c) Show`)
 }
 

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"meterline/client"
 )
 
@@ -48,7 +46,7 @@ func TestBrowserSaysWhatADaysEnergyLacks(t *testing.T) {
 	b.run("a sound meter of the feeder", func(b tab) {
 		b.visit(threeDays + "feeder=a")
 		b.see("#related", "lit0")
-		b.do(chromedp.Click("#related a[href*='=lit0']"))
+		b.click("#related a[href*='=lit0']")
 		b.see("#figures", "Energy 72 Mean day 24 Highest day 24 Days estimated 0 of 3")
 		if said := b.text("#caution, #resolution"); strings.TrimSpace(said) != "growth of the register in a day" {
 			b.t.Error(said)

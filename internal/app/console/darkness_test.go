@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"meterline/client"
 )
 
@@ -183,7 +181,7 @@ func TestBrowserBlendsNoNamesakes(t *testing.T) {
 	s.save(t, steady("a", 1, 0, 60, time.Minute, 1), namesake)
 	b.look("meter=a0", "00:00", "01:00")
 	b.see("#answer-notice", "2 meters have this one")
-	b.do(chromedp.Click("#answer-notice .bar button:last-child"))
+	b.click("#answer-notice .bar button:last-child")
 	b.see("#figures", "Mean 9")
 
 	b.evaluate(`void (fetch = new Proxy(fetch, {apply: (f, self, given) => /declarations/.test(given[0]) ? Promise.reject(new Error("down")) : f.apply(window, given)}))`)
@@ -259,7 +257,7 @@ func TestBrowserSaysWhatTheOutageListLacks(t *testing.T) {
 	b.run("meters that are only slow", func(b tab) {
 		b.visit("#outage?tz=UTC&to=2025-05-05T00:10&feeder=14")
 		b.see("#silent-notice", "report only every 15 minutes")
-		b.do(chromedp.Click("#silent-notice button"))
+		b.click("#silent-notice button")
 		b.see("#silent-figures", "Silent 5 Reporting 15")
 		b.seeNo("#silent-notice *")
 	})
@@ -286,7 +284,7 @@ func TestBrowserKeepsItsHeadingAndAnOpenReasonThroughAnOutage(t *testing.T) {
 	for _, stop := range s.stops[2:] {
 		stop()
 	}
-	b.do(chromedp.Click("#presets button:nth-child(4)"))
+	b.click("#presets button:nth-child(4)")
 	b.see("#stamp", "PARTIAL ANSWER")
 	from, to, _ := strings.Cut(strings.TrimSuffix(b.text("#window"), " · UTC"), " to ")
 	start, _ := time.Parse(time.DateTime, from)

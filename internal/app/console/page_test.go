@@ -27,7 +27,7 @@ func TestBrowserNamesWhatItShows(t *testing.T) {
 		b.open("meter=a0&from=2025-05-05&to=2025-05-06")
 		b.enter("subject", "a1")
 		b.enter("tz", "Asia/Tokyo")
-		b.do(chromedp.Click("#presets button:last-child"))
+		b.click("#presets button:last-child")
 		b.see("#subject", "Meter a1")
 		b.see("#window", "Asia/Tokyo")
 		b.see("#presets [aria-pressed=true]", "90d")

@@ -102,6 +102,36 @@ func (b tab) press(keys string) {
 	b.do(chromedp.KeyEvent(keys))
 }
 
+// aim gives the middle of an element, once that shows. Until window.hit is called, a click on anything else does nothing.
+const aim = `((selector) => {
+	const element = document.querySelector(selector);
+	if (!element?.checkVisibility()) return "";
+	let hit = false;
+	const watch = (event) => {
+		hit = Boolean(document.querySelector(selector)?.contains(event.target));
+		if (!hit) event.preventDefault(), event.stopImmediatePropagation();
+	};
+	addEventListener("click", watch, true);
+	window.hit = () => (removeEventListener("click", watch, true), hit);
+	element.scrollIntoViewIfNeeded();
+	const { x, y, width, height } = element.getClientRects()[0];
+	return [x + width / 2, y + height / 2];
+})(%q)`
+
+// click gives an element exactly one click of the mouse. A click goes to a place, and an answer
+// that comes meanwhile can move the element away from there. It then aims again, as a user would.
+func (b tab) click(selector string) {
+	b.t.Helper()
+	b.until("the mouse to reach "+selector, func() bool {
+		var x, y float64
+		if _, err := fmt.Sscanf(b.evaluate(aim, selector), "%g,%g", &x, &y); err != nil {
+			return false
+		}
+		b.do(chromedp.MouseClickXY(x, y))
+		return b.evaluate("hit()") == "true"
+	})
+}
+
 // enter replaces what a field holds, as a user would.
 func (b tab) enter(name, text string) {
 	b.t.Helper()
@@ -127,7 +157,7 @@ func (b tab) download(link string) string {
 	})
 	must(b.t, err)
 	events := chromedp.BrowserEvents(ctx, browser.DownloadProgress)
-	b.do(chromedp.Click(link))
+	b.click(link)
 	for progress, err := range events {
 		must(b.t, err)
 		switch progress.State {

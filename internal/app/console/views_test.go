@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"meterline/client"
@@ -115,7 +114,7 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 		}
 		b.press(kb.Enter)
 		b.seeRefusal("First 02:00 (UTC+02:00) Second 02:00 (UTC+01:00)")
-		b.do(chromedp.Click("#answer-notice button:last-child"))
+		b.click("#answer-notice button:last-child")
 		b.see("#figures", "Minimum 1 Mean 1 Maximum 1 Readings 60")
 		b.seeFields("2025-10-26|02:00+01:00|2025-10-26|03:00|Europe/Berlin")
 
@@ -133,9 +132,9 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	b.run("the table and the axis tell the two hours apart", func(b tab) {
 		visit(b, "meter=night&feeder=1&from=2025-10-26T01:00&to=2025-10-26T04:00&tz=Europe/Berlin")
 		b.see("#figures", "Readings 240")
-		b.do(chromedp.Click("#values summary"))
+		b.click("#values summary")
 		b.see("#value-table", "2025-10-26 02:59:00+02:00 0 1 2025-10-26 02:00:00+01:00 1 1")
-		b.do(chromedp.Click("#values summary"))
+		b.click("#values summary")
 		b.evaluate(`void import("/console/assets/when.js").then((when) => when.fetchWindow(Object.fromEntries(new URLSearchParams(location.hash))))
 			.then((w) => (window.ticks = w.clock.ticks(w, 4).map((tick) => tick.label.replace("\n", " ")).join(", ")))`)
 		b.until("the ticks", func() bool {
@@ -256,12 +255,12 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	b.run("registers and voltages are not added up", func(b tab) {
 		visit(b, "feeder=live&measure=total")
 		b.see("#measures [aria-pressed=true]", "Total")
-		b.seeTotals("Lowest total") // a click goes to a place, so the page must have stopped moving
-		b.do(chromedp.Click("#channels button:last-child"))
+		b.seeTotals("Lowest total")
+		b.click("#channels button:last-child")
 		b.seeTotals("Lowest average 230 Overall average 230 Highest average 230")
 		visit(b, "feeder=live&channel=power.kwh")
 		b.seeTotals("Lowest average 5,000.")
-		b.do(chromedp.Click("#values summary"))
+		b.click("#values summary")
 		b.see("#value-table", "Average meter")
 		if page := b.text("#answer"); strings.Contains(strings.ToLower(page), "total") {
 			b.t.Errorf("a register has a total: %.300s", page)
