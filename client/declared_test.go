@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -260,17 +261,19 @@ func daysIncrease(ctx context.Context, t *testing.T, c *client.Client) (day clie
 
 func TestAnIncreaseUsesMoreExchangesThanFitACall(t *testing.T) {
 	t.Parallel()
-	f, c := start(t, 5)
-	f.FrameBytes = 1 << 16
-	exchanges := make([]client.Exchange, 10_000)
-	for i := range exchanges {
-		exchanges[i] = client.Exchange{Feeder: "14", Meter: fmt.Sprint(i), Channel: "kwh", Time: fleetStart.Add(18 * time.Hour), Final: 503}
-		f.loadDay(fmt.Sprint(i), 500, 502, 1)
-	}
-	must(t, c.DeclareExchanges(t.Context(), exchanges))
-	if day := daysIncrease(t.Context(), t, c); day.Sum != 40_000 || day.Count != 10_000 || day.Estimated != 0 {
-		t.Errorf("got %+v", day)
-	}
+	synctest.Test(t, func(t *testing.T) { // since the model can take seconds over each scan
+		f, c := startOnVirtualTime(t, 5)
+		f.FrameBytes = 1 << 16
+		exchanges := make([]client.Exchange, 10_000)
+		for i := range exchanges {
+			exchanges[i] = client.Exchange{Feeder: "14", Meter: fmt.Sprint(i), Channel: "kwh", Time: fleetStart.Add(18 * time.Hour), Final: 503}
+			f.loadDay(fmt.Sprint(i), 500, 502, 1)
+		}
+		must(t, c.DeclareExchanges(t.Context(), exchanges))
+		if day := daysIncrease(t.Context(), t, c); day.Sum != 40_000 || day.Count != 10_000 || day.Estimated != 0 {
+			t.Errorf("got %+v", day)
+		}
+	})
 }
 
 // Other queries keep a read of the declarations under way, which may have begun too early for this one.

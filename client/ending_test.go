@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -99,8 +100,9 @@ func TestALongFilteredAnswerHasOnceAReadingThatGetsItsFeeder(t *testing.T) {
 }
 
 // beginLongGroups returns the sums of each minute of a day's "kw", of which the first have been given. Meter "bare" has no feeder.
+// It is on virtual time, since the model can take so long over each scan that the client repeats it, and then gives up.
 func beginLongGroups(t *testing.T) (*fake, *client.Answer) {
-	f, db := start(t, 5)
+	f, db := startOnVirtualTime(t, 5)
 	f.register("", "bare")
 	f.put("", "bare", "kw", 1, 1)
 	f.put("", "bare", "kw", 2000, 1)
@@ -124,32 +126,36 @@ func TestLongGroupsFailOnlyIfOneOfTheirOwnReadingsGetsItsFeeder(t *testing.T) {
 		fails   bool
 	}{"one of theirs": {"kw", 1, true}, "a later one": {"kw", 2000, false}, "another channel's": {"kwh", 1, false}} {
 		for _, early := range []bool{false, true} {
-			f, answer := beginLongGroups(t)
-			// Unlike the fake, a real range notes only that the meter has had a move.
-			f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-				frames, err := f.honest(c)
-				for i := range frames {
-					var head protocol.ScanFrame
-					body, _ := head.UnmarshalMsg(frames[i])
-					head.Moved++
-					frames[i] = append(routetest.Encode(&head), body...)
+			synctest.Test(t, func(t *testing.T) {
+				f, answer := beginLongGroups(t)
+				// Unlike the fake, a real range notes only that the meter has had a move.
+				f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+					frames, err := f.honest(c)
+					for i := range frames {
+						var head protocol.ScanFrame
+						body, _ := head.UnmarshalMsg(frames[i])
+						head.Moved++
+						frames[i] = append(routetest.Encode(&head), body...)
+					}
+					return frames, err
+				})
+				if f.put("9", "bare", c.channel, c.minute, 1); early {
+					answer.End()
 				}
-				return frames, err
+				if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
+					t.Errorf("%s, ended early %v: %v", name, early, err)
+				}
 			})
-			if f.put("9", "bare", c.channel, c.minute, 1); early {
-				answer.End()
-			}
-			if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
-				t.Errorf("%s, ended early %v: %v", name, early, err)
-			}
 		}
 	}
 }
 
 func TestKnownBugLongGroupsFailIfOneOfTheirReadingsGetsItsFeeder(t *testing.T) {
-	f, answer := beginLongGroups(t)
-	f.put("9", "bare", "kw", 1, 1)
-	knownbug.Shows(t, answer.Drain())
+	synctest.Test(t, func(t *testing.T) {
+		f, answer := beginLongGroups(t)
+		f.put("9", "bare", "kw", 1, 1)
+		knownbug.Shows(t, answer.Drain())
+	})
 }
 
 // Its closing check is of all times, and so meets the mark.

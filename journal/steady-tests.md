@@ -49,6 +49,15 @@ Every extra copy was sent inside that time. The test now runs the real client an
 
 Virtual time also showed that an answer in the same instant as its probe was not counted.
 
+## Queries that timed out under the race detector
+
+Two tests of `client` once failed with "no answer", which was put down to [slow keepers](bugs/query-gives-up-on-slow-keepers.md). It came again after that fix, in `TestAnIncreaseUsesMoreExchangesThanFitACall`.
+The cause is the same lock. The model makes all of a scan's frames under it, so one long scan silenced all five nodes, and the client's repeats then queued behind it.
+On busy cores, calls of the tests of long groups waited up to 12 s. No other test's waited 2.3 s.
+
+The model now answers a Hello without the lock, as a busy node would. That alone was not enough: with six runs on one core, the repeats still used up a query's 30 s in 3 of 3.
+So those three tests run on virtual time. Two of them then took 15 s each there, where they had taken up to 187, and passed 6 of 6.
+
 ## Tests that wait for a split
 
 `TestBackupHoldsEveryPointThroughKillsSplitsAndMoves` once saw no split in 90 s, while other work had stalled the disk. Its writers wait for each answer, and a range needed some 220 writes to reach its size.

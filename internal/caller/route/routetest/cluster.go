@@ -178,13 +178,14 @@ func (c *Cluster) Faults() []string {
 
 // Handle returns the frames with which the node at addr answers Hello, Locate, Roster, Write or Scan.
 func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) [][]byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch method {
-	case protocol.MethodHello:
+	if method == protocol.MethodHello { // with no lock, or one long scan would make every node seem dead
 		node := c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
 		settings := cluster.Settings{ID: "model", FeederTag: "feeder", MeterTag: "meter"}
 		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings})}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch method {
 	case protocol.MethodLocate:
 		locate := Decode[protocol.LocateRequest](request)
 		reply := c.locate(addr, locate.Key)
