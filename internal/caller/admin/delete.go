@@ -23,30 +23,15 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return err
 	}
-	// Keys that cannot be read for now hold up no others.
-	touched, rest := false, keys.Spans(request.Spans).Disjoint()
-	for len(rest) > 0 {
-		unread, err := c.handOnExchanges(ctx, &q, &request, rest)
-		part := request
-		if _, part.Spans = unread.Divide(rest); err == nil {
-			err = c.uncoverNoCopy(ctx, &part)
-		}
-		if err != nil {
-			return deleteOutcome(&route.EraseError{Left: rest, Touched: touched, Cause: err})
-		}
-		if failure, failed := errors.AsType[*route.EraseError](c.tellRanges(ctx, part).Err()); failed {
-			return deleteOutcome(&route.EraseError{Left: append(unread, failure.Left...).Disjoint(), Touched: touched || failure.Touched, Cause: failure.Cause})
-		}
-		touched, rest = true, unread
+	d := settle.Delete{Cluster: c.remote.Operations(ctx), Check: func(part *protocol.EraseRequest) error { return c.uncoverNoCopy(ctx, part) }}
+	if len(q.Feeders) > 0 { // any other leaves its meters no feeder
+		d.HandOn = func(some keys.Spans) (keys.Spans, error) { return c.handOnExchanges(ctx, &request, some) }
 	}
-	return nil
+	return deleteOutcome(d.Run(request))
 }
 
 // handOnExchanges comes before some spans of a delete. It returns the keys that it could not read, unless that is all of them.
-func (c *Client) handOnExchanges(ctx context.Context, q *plan.Select, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
-	if len(q.Feeders) == 0 {
-		return nil, nil // it leaves its meters no feeder
-	}
+func (c *Client) handOnExchanges(ctx context.Context, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
 	waiting, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	if err := remote.KeepLooking(waiting, func() (err error) {

@@ -40,12 +40,31 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 	if len(exchanges) > query.MetersPerLook {
 		ctx = admission.NextPart(ctx)
 	}
-	if err := c.storeExchanges(ctx, placed); err != nil || len(heirs) == 0 {
+	switch err := c.storeExchanges(ctx, placed); {
+	case err == nil && !withdraw && len(heirs) > 0:
+		return c.replaceNewCopies(ctx, exchanges, placed)
+	case err != nil || len(heirs) == 0:
 		return err
 	}
 	// A delete may have read them just before. This removes any copy that it has handed on since, and voids one that is on its way.
 	if err := c.tellRanges(ctx, protocol.EraseRequest{Note: "any copies of withdrawn exchanges", Spans: heirs, From: keys.MinTime, To: keys.MaxTime}).Err(); err != nil {
 		return unfinished{route.ErrUnknown, "the withdrawal is unfinished, and safe to repeat", err}
+	}
+	return nil
+}
+
+// replaceNewCopies ends a declaration. A delete may have handed on the earlier readings since their holders were sought.
+func (c *Client) replaceNewCopies(ctx context.Context, exchanges, stored []declared.Exchange) error {
+	written := map[keys.Span]bool{}
+	for _, e := range stored {
+		written[e.SpanOn(e.Feeder)] = true
+	}
+	placed, _, err := c.exchangesToStore(ctx, exchanges, false)
+	if placed = slices.DeleteFunc(placed, func(e declared.Exchange) bool { return written[e.SpanOn(e.Feeder)] }); len(placed) > 0 {
+		err = c.storeExchanges(ctx, placed)
+	}
+	if err != nil {
+		return unfinished{route.ErrUnknown, "the declaration is unfinished, and safe to repeat", err}
 	}
 	return nil
 }
@@ -78,7 +97,7 @@ func (c *Client) storeExchanges(ctx context.Context, placed []declared.Exchange)
 }
 
 // exchangesToStore checks them, and returns each for its own feeders and for the joined ones that have a copy.
-// A withdrawal goes only where one is stored. Its heirs are its keys on the other joined feeders.
+// A withdrawal goes only where one is stored. heirs are their keys on the other joined feeders.
 func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (all []declared.Exchange, heirs keys.Spans, err error) {
 	if len(exchanges) > query.MaxExchanges {
 		return nil, nil, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
@@ -105,9 +124,7 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 		if err != nil {
 			return nil, nil, err
 		}
-		if withdraw {
-			heirs = append(heirs, vacant...)
-		}
+		heirs = append(heirs, vacant...)
 		for i, e := range placed {
 			switch {
 			case !withdraw && !slices.Contains(holders[i], e.Feeder):
@@ -159,7 +176,7 @@ func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids 
 	for i, e := range placed {
 		holders[i] = slices.DeleteFunc(holders[i], func(feeder string) bool {
 			other, has := byKey[keys.Key{Series: keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), Time: e.Time.UnixNano()}]
-			if !has {
+			if !has && (withdraw || feeder != e.Feeder) {
 				vacant = append(vacant, e.SpanOn(feeder))
 			}
 			mayBeANamesakes := ids == declared.IDsUndeclared && feeder == "" && e.Feeder != "" && len(entries[e.Meter]) > 2

@@ -60,9 +60,9 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return NothingDeleted(err)
 		}
-		for rest := keys.Spans(request.Spans).Disjoint(); len(rest) > 0; {
+		for rest := keys.Spans(request.Spans).Disjoint(); len(q.Feeders) > 0 && len(rest) > 0; {
 			var err error
-			if rest, err = c.handOnExchanges(ctx, &q, &request, rest); err != nil {
+			if rest, err = c.handOnExchanges(ctx, &request, rest); err != nil {
 				return NothingDeleted(err)
 			}
 		}

@@ -36,6 +36,7 @@ const (
 	bothSteps steps = iota
 	onlyGetTickets
 	onlyUseTickets
+	onlyWatch
 )
 
 // Erase brings a delete, a change of retention or a restore's mark to every range that holds some of its keys.
@@ -69,6 +70,7 @@ type erasePart struct {
 	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
 	sinceIn   cluster.RangeID
 	ticket    protocol.Ticket
+	watch     protocol.Ticket
 	overtaken int
 	attempts  []eraseAttempt
 }
@@ -133,6 +135,30 @@ func (r *Router) UseTickets(net Network, request protocol.EraseRequest, tickets 
 	return e
 }
 
+// WatchExchanges prepares an Erase that removes nothing. Its Tickets stand until one of a delete's exchanges is written, and have no ID before version 5.
+// With hold, such writes wait for a while. That is of random length, so that one of two deletes which write to each other's keys gets through.
+func (r *Router) WatchExchanges(net Network, request protocol.EraseRequest, hold bool, patience time.Duration) *Erase {
+	if hold {
+		r.mu.Lock()
+		request.Hold = time.Duration(r.rand.Int64N(int64(protocol.MaxHold)))
+		r.mu.Unlock()
+	}
+	e := r.Erase(net, request, patience)
+	e.steps = onlyWatch
+	return e
+}
+
+// EraseWatched prepares the delete of those tickets' keys. It fails with ErrOvertaken if one no longer stands.
+func (r *Router) EraseWatched(net Network, request protocol.EraseRequest, watches []Ticket, patience time.Duration) *Erase {
+	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience}
+	for _, w := range watches {
+		if spans := keys.Spans(request.Spans).Within(keys.Spans(w.Spans).Hull()); len(spans) > 0 {
+			e.parts = append(e.parts, &erasePart{spans: spans, watch: w.ID})
+		}
+	}
+	return e
+}
+
 // Step takes in replies and makes the calls that are due.
 func (e *Erase) Step(now time.Duration) {
 	if e.done {
@@ -188,6 +214,10 @@ func (e *Erase) advance(p *erasePart) error {
 		p.search.close()
 		p.search = nil
 	}
+	if e.steps == onlyWatch && e.request.Watch.Set(e.router, true) != nil {
+		e.tickets, p.spans = append(e.tickets, Ticket{Spans: p.spans}), nil
+		return nil
+	}
 	to, ok := p.target(&e.env, at.route)
 	if !ok {
 		if p.failures > 0 && len(p.open) == 0 {
@@ -203,7 +233,14 @@ func (e *Erase) advance(p *erasePart) error {
 	request := e.request
 	request.Range, request.Relay, request.Since, request.Ticket = p.sinceIn, to.relay, p.since, p.ticket
 	if request.Method() == protocol.MethodTicket {
-		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
+		if request.Note = ""; e.steps != onlyWatch {
+			request.Hold = firstHold << min(p.overtaken, 1)
+		}
+	}
+	if p.watch != 0 {
+		if err := request.Watched.Set(e.router, p.watch); err != nil {
+			return err
+		}
 	}
 	covered := request.Room(p.spans)
 	if request.Spans = p.spans[:covered]; request.Mark != nil {
@@ -228,7 +265,7 @@ func (e *Erase) cut(p *erasePart, end keys.Key) {
 	}
 	// Replies to the open attempts would be about other keys than the part now has.
 	e.hangUp(p)
-	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right})
+	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right, watch: p.watch})
 	if e.inOrder {
 		slices.SortFunc(e.parts, func(a, b *erasePart) int { return a.spans[0].Start.Compare(b.spans[0].Start) })
 	}
@@ -270,11 +307,14 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 			p.ticket, p.tried = result.Ticket, nil
 			return nil
 		}
-		if e.steps == onlyGetTickets {
+		if e.steps == onlyGetTickets || e.steps == onlyWatch {
 			e.tickets = append(e.tickets, Ticket{result.Ticket, p.spans[:a.spans]})
 		}
 		*p, e.progressAt = erasePart{spans: p.spans[a.spans:]}, e.waited
 	case protocol.Overtaken:
+		if p.watch != 0 && call.Method == protocol.MethodTicket {
+			return ErrOvertaken
+		}
 		e.hangUp(p)
 		p.complaints.note(call.Addr, FaultText(*fault))
 		p.ticket, p.overtaken = 0, p.overtaken+1

@@ -48,7 +48,7 @@ type Parting struct {
 	// Gone are the ascending keys whose exchanges are deleted, or are not restored.
 	Gone keys.Spans
 
-	// deleted, if set, are the only times at which those keys lose their readings.
+	// deleted is set for a delete, and has the only times at which those keys lose their readings.
 	deleted *turns.Times
 	// events are by meter and channel.
 	events map[keys.Series][]*event
@@ -147,10 +147,11 @@ func (p *Parting) isGone(e *event, feeder string) bool {
 	return len(p.Gone.Near(spanOf(Reading{e.Meter, keys.ExchangeChannel(e.Channel), e.Time}.on(feeder)))) > 0
 }
 
-// loses reports whether a feeder that stays has no copy of its own, and is parted from one.
+// loses reports whether a feeder that stays is parted from a copy, and has none of its own to count on.
+// A delete counts on none, since another may be about to remove it. Writing it again has that one look anew.
 func (p *Parting) loses(e *event, feeder string) bool {
 	own := e.copyOn(feeder)
-	return (own == nil || !own.live()) && !p.isGone(e, feeder) && slices.ContainsFunc(e.copies, func(c StoredExchange) bool {
+	return (own == nil || !own.live() || p.deleted != nil) && !p.isGone(e, feeder) && slices.ContainsFunc(e.copies, func(c StoredExchange) bool {
 		return c.live() && turns.Joined(p.Before, c.Feeder, feeder) && (p.isGone(e, c.Feeder) || !turns.Joined(p.After, c.Feeder, feeder))
 	})
 }

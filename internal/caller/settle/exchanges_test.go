@@ -1,13 +1,11 @@
 package settle
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/internal/cluster/turns"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -48,20 +46,18 @@ func TestADeletesBoundsAreNoReadings(t *testing.T) {
 	}
 }
 
-// Feeders 6 and 8 each have the exchange and the readings next to it. Each delete looks before the other erases.
-func TestKnownBugTwoDeletesAtOnceLeaveAnExchangeToEachOther(t *testing.T) {
-	lost := errors.New("the step from feeder 7 to 9 loses its exchange")
-	for _, gone := range []string{"6", "8"} {
-		p := Parting{Before: declared.IDsUnique, After: declared.IDsUnique, Gone: keys.Spans{keys.Feeders(gone, gone)}}
+// Feeders 6 and 8 each have the exchange and the readings next to it. The write is what makes a delete of the other look again.
+func TestADeleteWritesTheCopyThatItCountsOn(t *testing.T) {
+	for gone, other := range map[string]string{"6": "8", "8": "6"} {
+		p := Parting{Before: declared.IDsUnique, After: declared.IDsUnique, Gone: keys.Spans{keys.Feeders(gone, gone)}, deleted: &turns.Times{From: keys.MinTime, To: keys.MaxTime}}
 		for _, feeder := range []string{"6", "8"} {
 			p.AddExchanges(keys.Series{Feeder: feeder, Meter: "m", Channel: keys.ExchangeChannel("kwh")}, []int64{100, 101}, []float64{1, 2})
 		}
 		for feeder, times := range map[string][]int64{"6": {90, 110}, "7": {5}, "8": {90, 110}, "9": {195}} {
 			p.AddReadings(keys.Series{Feeder: feeder, Meter: "m", Channel: "kwh"}, times)
 		}
-		if len(p.Due()) > 0 {
-			lost = nil
+		if due := p.Due(); len(due) != 1 || due[0].Feeder != other || due[0].Final != 1 || due[0].Initial != 2 {
+			t.Errorf("a delete of feeder %s writes %v", gone, due)
 		}
 	}
-	knownbug.Shows(t, lost)
 }

@@ -158,7 +158,8 @@ func (p *Parting) agrees(earlier *Parting, check route.Check) bool {
 			old := then.copyOn(c.Feeder)
 			return (old == nil || !same(old.Exchange, c.Exchange)) && !same(due, c.Exchange)
 		}
-		if len(now.copies) < len(then.copies) || slices.ContainsFunc(now.copies, changed) {
+		gone := func(c StoredExchange) bool { return now.copyOn(c.Feeder) == nil }
+		if slices.ContainsFunc(then.copies, gone) || slices.ContainsFunc(now.copies, changed) {
 			return false
 		}
 	}

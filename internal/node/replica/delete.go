@@ -18,6 +18,8 @@ import (
 // The first gets a ticket for a selection. Any write to that selection voids it, as does the end of the
 // lead, and the second call is proposed only while it stands. Such writes wait briefly, or a meter that reports could never be deleted.
 // A ticket is handed over only once the earlier writes to its selection are applied, so a read that follows sees all that it will remove.
+//
+// A delete by feeder first looks at its exchanges, which can take longer than readings may wait. A watch is its ticket for that time.
 
 const (
 	// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
@@ -88,7 +90,14 @@ func (t *ticket) holdsWrites(now time.Duration) bool {
 
 func (t *ticket) isFor(r *protocol.EraseRequest) bool {
 	own := t.selects
-	return own.Drop == r.Drop && own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
+	return !t.isWatch() && r.Watch.IsZero() && own.Drop == r.Drop && own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
+}
+
+func (t *ticket) isWatch() bool { return !t.selects.Watch.IsZero() }
+
+func (t *ticket) watches(r *protocol.EraseRequest) bool {
+	id, _ := r.Watched.Get()
+	return t.isWatch() && t.id == id
 }
 
 func (t *ticket) hull() keys.Span {
@@ -117,7 +126,7 @@ func (t *ticket) isVoidedBy(points batch.Batch) bool {
 	for reader := points.Reader(); len(spans) > 0 && reader.Next(); {
 		series := reader.Series()
 		spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].End.Series >= string(series) }):]
-		if len(spans) == 0 || spans[0].Start.Series > string(series) {
+		if len(spans) == 0 || spans[0].Start.Series > string(series) || t.isWatch() && !keys.HoldsExchanges(series) {
 			continue
 		}
 		times, _ := reader.Points()
@@ -174,6 +183,7 @@ func (s *seat) takeDelete(call eraseCall) {
 	default:
 		t := d.tickets[at]
 		t.state, t.waiting = max(t.state, returned), append(t.waiting, call.done)
+		s.dropTickets(func(w *ticket) bool { return w.watches(call.request) && w.hull().End == t.hull().End })
 	}
 }
 
@@ -258,6 +268,10 @@ func (s *seat) hasAppliedWritesTo(t *ticket) bool {
 // drawTicket draws the same ticket for as long as it stands, which shows that nothing has been written meanwhile.
 func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 	d, request := &s.leader.deleting, call.request
+	if !request.Watched.IsZero() && !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.watches(request) }) {
+		call.done(s.ticketIsVoid())
+		return true
+	}
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
 	if at >= 0 && !request.Fresh.IsZero() && s.followsWrite(call) {
 		return false

@@ -63,6 +63,10 @@ type EraseRequest struct {
 	Blind format.Field[format.V5, Flag]
 	// Fresh says that the sender has no earlier ticket to compare with, and so can wait for one that will stand for half of Hold.
 	Fresh format.Field[format.V5, Flag]
+	// Watch asks for a ticket that deletes nothing, and that only writes of exchanges void.
+	Watch format.Field[format.V5, Flag]
+	// Watched is such a ticket. Unless that stands, the delete gets none of its own, and is Overtaken.
+	Watched format.Field[format.V5, Ticket]
 }
 
 // Flag is the value of a format.Field that need only be set.

@@ -915,10 +915,10 @@ type plainEraseRequest EraseRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() {
+	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() && z.Watch.IsZero() && z.Watched.IsZero() {
 		return (*plainEraseRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -927,13 +927,15 @@ func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Dispute = unset.Dispute
 	z.Blind = unset.Blind
 	z.Fresh = unset.Fresh
+	z.Watch = unset.Watch
+	z.Watched = unset.Watched
 	if !format.IsExtended(b) {
 		return (*plainEraseRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() int {
-	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh))
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
 }
