@@ -65,6 +65,8 @@ type DeletionWatch struct {
 	began uint64
 	heard bool
 	met   map[cluster.RangeID]*metRange
+	// expiry is the furthest that a range has told of, under the latest retention.
+	expiry protocol.Expiry
 }
 
 // metRange covers the points that have been read in a range. Its Index is that of the earliest frame, and deletion the latest that any has named.
@@ -81,12 +83,23 @@ func (r *Router) WatchDeletions() *DeletionWatch {
 // Heard reports whether a frame has named one that the client did not know of at the start.
 func (w *DeletionWatch) Heard() bool { return w.heard }
 
+// exchangesFrom returns the time before which exchanges may have expired unseen. Ranges step one by one, so others may still have readings from then.
+func (w *DeletionWatch) exchangesFrom() int64 {
+	if w == nil || w.expiry.Version == 0 {
+		return keys.MinTime
+	}
+	return w.expiry.Oldest
+}
+
 func (w *DeletionWatch) hear(f *frame) {
 	if w == nil || f.report != nil || !pointSpace.Overlaps(f.selection.Span) {
 		return
 	}
 	if w.Opened != nil {
 		w.Opened(f.selection.Span)
+	}
+	if e := f.expiry; e.Version > w.expiry.Version || e.Version == w.expiry.Version && e.Oldest > w.expiry.Oldest {
+		w.expiry = e
 	}
 	deletion := f.at.Era.Deletion
 	w.heard = w.known.hear(f.in, f.at.Era, w.began) < deletion || w.heard

@@ -34,8 +34,9 @@ type frame struct {
 	lost *Gap
 	at   protocol.Bookmark
 	// moved is the ScanFrame.Moved of range in.
-	moved whereabouts.Stamp
-	in    cluster.RangeID
+	moved  whereabouts.Stamp
+	in     cluster.RangeID
+	expiry protocol.Expiry
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

@@ -513,6 +513,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 				return err
 			}
 		}
+		f.expiry, _ = head.Expiry.Get()
 		disputed, _ := head.Disputed.Get()
 		if l.env.disputed = l.env.disputed.Hull(disputed); l.env.view == protocol.Listed {
 			disputed = keys.Span{}

@@ -73,6 +73,7 @@ func (q *Query) prepareDigest(request *Request) {
 		if q.far = request.Far; q.far.All {
 			q.selection.From, q.selection.To = q.digest.Horizon()
 		}
+		q.selection.From = max(q.selection.From, min(request.Deletions.exchangesFrom(), q.selection.To-1))
 		q.farInSpans, q.farInMeters = newHorizon(q.digest, q.far.Spans(true)), newFarChannels(q.far.Series)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -93,15 +95,16 @@ func (j *joiners) mustDeclareOn(meter int, feeders ...string) {
 	}
 }
 
-func (a *analyst) requireExchange(name keys.Series) {
+func (a *analyst) checkExchange(name keys.Series) (wrong error) {
 	a.interrupt(math.MaxInt, nil, func() error {
 		list, err := query.Exchanges(context.Background(), a, route.Request{Meters: []string{name.Meter}, To: keys.MaxTime})
 		want := exchangeOf(name)
 		if len(list) == 0 || slices.ContainsFunc(list, func(e digest.Exchange) bool { return e.Final != want.Final || e.Initial != want.Initial }) {
-			a.w.failf("meter %s is left with the exchanges %v", name.Meter, list)
+			wrong = fmt.Errorf("meter %s is left with the exchanges %v", name.Meter, list)
 		}
 		return err
 	})
+	return wrong
 }
 
 func TestTwoDeletesAtOnceKeepAnExchange(t *testing.T) {
@@ -114,7 +117,7 @@ func TestTwoDeletesAtOnceKeepAnExchange(t *testing.T) {
 					j.mustSurround(meter, "20", "30")
 					j.mustDeclareOn(meter, holders...)
 					more = j.beginDelete(first, meter, calls, "20").around(func() { j.beginDelete(second, meter, math.MaxInt, "30").finish() })
-					a.requireExchange(j.point("", meter, 0).Series)
+					j.w.complain(a.checkExchange(j.point("", meter, 0).Series))
 				}
 				for meter := 100; meter < 105; meter++ {
 					j.mustSurround(meter, "20", "30")
@@ -122,22 +125,34 @@ func TestTwoDeletesAtOnceKeepAnExchange(t *testing.T) {
 					inStep := j.beginDelete(first, meter, math.MaxInt, "20")
 					j.beginDelete(second, meter, math.MaxInt, "30").finish()
 					inStep.finish()
-					a.requireExchange(j.point("", meter, 0).Series)
+					j.w.complain(a.checkExchange(j.point("", meter, 0).Series))
 				}
 			})
 		})
 	}
 }
 
-// One of its heirs lies between the deleted feeders, in the same range.
+// declareDuringDeletes tries every moment. One of the heirs lies between the deleted feeders.
+func (j *joiners) declareDuringDeletes() (wrong error) {
+	a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
+	for calls, more := 0, true; more && wrong == nil; calls++ {
+		meter := calls
+		j.mustSurround(meter, "20")
+		more = j.beginDelete(admin, meter, calls, "20", "27").around(func() { j.mustDeclareOn(meter, "20") })
+		wrong = a.checkExchange(j.point("", meter, 0).Series)
+	}
+	return wrong
+}
+
 func TestAnExchangeThatIsDeclaredDuringADeleteIsKept(t *testing.T) {
-	tellRefiling(t, uniqueIDs, func(j *joiners, _ refiling) {
-		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
-		for calls, more := 0, true; more; calls++ {
-			meter := calls
-			j.mustSurround(meter, "20")
-			more = j.beginDelete(admin, meter, calls, "20", "27").around(func() { j.mustDeclareOn(meter, "20") })
-			a.requireExchange(j.point("", meter, 0).Series)
-		}
-	})
+	tellRefiling(t, uniqueIDs, func(j *joiners, _ refiling) { j.w.complain(j.declareDuringDeletes()) })
+}
+
+func TestKnownBugAtVersion4ADeleteTakesAnExchangeThatComesMeanwhile(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+		j := w.newJoiners(declared.IDsUnique)
+		j.declare(1, declared.IDsUnique)
+		w.unique = true
+		return j.declareDuringDeletes()
+	}))
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -124,32 +122,6 @@ func (j *joiners) seekExchange(r refiling, move func(e declared.Exchange, from, 
 			}
 		}
 	}
-}
-
-// The empty feeder's range has taken its step, and that of the readings has not.
-func TestKnownBugAnExchangeExpiresBeforeItsReadings(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	_, err := play(1, nil, func(w *world) {
-		w.stage(calm)
-		w.holdDice(true)
-		w.splitAt(pointsRange, keys.EmptyFeeder.End)
-		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
-		name, now := j.point("", 1, 0).Series, w.timeOfDay(w.now)
-		j.mustWriteRegister("20", 1)
-		j.moveExchange(exchangeOf(name), "20", "")
-		step := protocol.Retention{Version: now, Until: now, Period: time.Duration(now) - 100*time.Second, Witnessed: true}
-		w.complain(w.finish(a.client, a.router.Erase(a.client, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &step}, queryPatience)))
-		a.interrupt(math.MaxInt, nil, func() error {
-			got, err := a.gist(everyPlan(name)["increase of the meter"])
-			if got == 4 {
-				symptom = errors.New("the increase is 4: it is 4.25 with all the readings, and 2 without those that are due to go")
-			}
-			return err
-		})
-	})
-	must(t, err)
-	knownbug.Shows(t, symptom)
 }
 
 func exchangeOf(name keys.Series) declared.Exchange {

@@ -41,7 +41,7 @@ type ReadGrant struct {
 	Counter *ReadCounter
 	record  *whereabouts.Record
 	turns   *atomic.Pointer[turns.Record]
-	oldest  *atomic.Int64
+	expiry  *atomic.Pointer[protocol.Expiry]
 }
 
 // Read starts a read check for all that the range holds from start on. It calls done exactly once.
@@ -130,7 +130,7 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 func (s *seat) grant(start keys.Key) ReadGrant {
 	grant := ReadGrant{
 		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
-		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest, UnexpiredFrom: s.unexpiredFrom(),
+		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.unexpiredFrom(),
 	}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes

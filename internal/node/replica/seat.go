@@ -39,7 +39,7 @@ type seat struct {
 	legacy      ordering.Legacy
 	// turns and oldest are those of the state, for scans on other goroutines. They are set before the store is fed.
 	turns     atomic.Pointer[turns.Record]
-	oldest    atomic.Int64
+	expiry    atomic.Pointer[protocol.Expiry]
 	changedAt time.Duration
 	// contacts are seats that have written to this one and that its descriptor does not list.
 	contacts []cluster.Seat

@@ -280,11 +280,14 @@ func (s *seat) judgeDelete(request *protocol.EraseRequest) (_ protocol.WriteResu
 
 func (s *seat) showToScans() {
 	s.turns.Store(s.state.Turns)
-	s.oldest.Store(s.state.Erased.Retention.Oldest())
+	held := s.state.Erased.Retention
+	if shown, now := s.expiry.Load(), (protocol.Expiry{Version: held.Version, Oldest: held.Oldest()}); shown == nil || *shown != now {
+		s.expiry.Store(new(now))
+	}
 }
 
-// Oldest is like Turns, and returns the earliest time that the range keeps.
-func (g *ReadGrant) Oldest() int64 { return g.oldest.Load() }
+// Expiry is like Turns, for the retention.
+func (g *ReadGrant) Expiry() protocol.Expiry { return *g.expiry.Load() }
 
 // Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has read so far.
 func (g *ReadGrant) Turns() *turns.Record { return g.turns.Load() }

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ScanRequest CopyRequest Hole ScanFrame
+//msgp:tuple ScanRequest CopyRequest Hole ScanFrame Expiry
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -130,4 +130,9 @@ type ScanFrame struct {
 	Ahead bool
 	// Disputed is set if Covered has keys of turns.Disputes.
 	Disputed format.Field[format.V5, keys.Span]
+	// Expiry is set for the digests that find exchanges, if the range has ever had a retention.
+	Expiry format.Field[format.V5, Expiry]
 }
+
+// Expiry is how far a range has come with a version of the retention. Oldest is the earliest time that it keeps.
+type Expiry struct{ Version, Oldest int64 }

@@ -105,6 +105,48 @@ func (z *CopyRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Expiry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Version)
+	o = msgp.AppendInt64(o, z.Oldest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Oldest, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Expiry) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -627,25 +669,26 @@ type plainScanFrame ScanFrame
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Disputed.IsZero() {
+	if z.Disputed.IsZero() && z.Expiry.IsZero() {
 		return (*plainScanFrame)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed))
+	return format.AppendExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *ScanFrame) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset ScanFrame
 	z.Disputed = unset.Disputed
+	z.Expiry = unset.Expiry
 	if !format.IsExtended(b) {
 		return (*plainScanFrame)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed))
+	return format.ReadExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFrame) Msgsize() int {
-	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed))
+	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
 }
 
 type plainScanRequest ScanRequest

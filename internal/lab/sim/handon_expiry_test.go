@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
+)
+
+// expiring has an exchange on the empty feeder, whose range has taken a step past it, and the readings on another, whose range has not.
+// The increase is 4.25 with all of those, and 2 without the ones that are due to go.
+type expiring struct {
+	*analyst
+	joiners *joiners
+	name    keys.Series
+}
+
+func playExpiring(t *testing.T, shape func(*world), story func(expiring) error) (wrong error) {
+	t.Parallel()
+	_, err := play(1, nil, func(w *world) {
+		w.stage(shape)
+		w.holdDice(true)
+		w.splitAt(pointsRange, keys.EmptyFeeder.End)
+		j := w.newJoiners(declared.IDsUndeclared)
+		e := expiring{&analyst{w: w, client: w.newClient()}, j, j.point("", 1, 0).Series}
+		j.mustWriteRegister("20", 1)
+		j.moveExchange(exchangeOf(e.name), "20", "")
+		w.hireAdmin().settingIsDown = true // so that no range steps by itself
+		e.retain(keys.EmptyFeeder, time.Duration(w.timeOfDay(w.now))-100*time.Second)
+		wrong = story(e)
+	})
+	must(t, err)
+	return wrong
+}
+
+func (e expiring) retain(span keys.Span, period time.Duration) {
+	now := e.w.timeOfDay(e.w.now)
+	request := protocol.EraseRequest{Spans: []keys.Span{span}, Retention: &protocol.Retention{Version: now, Until: now, Period: period, Witnessed: true}}
+	e.w.complain(e.w.finish(e.client, e.router.Erase(e.client, request, queryPatience)))
+}
+
+func (e expiring) checkIncreases(right ...float64) (wrong error) {
+	plans := everyPlan(e.name)
+	maps.DeleteFunc(plans, func(_ string, p plan.Plan) bool { return p.Source != plan.Increases })
+	one := plans["increase of a span"]
+	one.Select.Feeders = []plan.FeederSpan{{First: "20", Last: "20"}}
+	plans["increase of one feeder"] = one
+	for _, kind := range slices.Sorted(maps.Keys(plans)) {
+		e.interrupt(math.MaxInt, nil, func() error {
+			got, err := e.gist(plans[kind])
+			if !slices.Contains(right, got) {
+				wrong = errors.Join(wrong, fmt.Errorf("the %s is %v, and not one of %v", kind, got, right))
+			}
+			return err
+		})
+	}
+	return wrong
+}
+
+func TestAnIncreaseUsesNoReadingWhoseExchangeMayHaveExpired(t *testing.T) {
+	must(t, playExpiring(t, calm, func(e expiring) error { return e.checkIncreases(2) }))
+}
+
+func TestARangeThatHoldsAnEarlierRetentionHidesNoOthersReadings(t *testing.T) {
+	must(t, playExpiring(t, calm, func(e expiring) error {
+		e.joiners.mustDeclareOn(1, "20")
+		e.retain(keys.NamedFeeders, 0)
+		return e.checkIncreases(4.25)
+	}))
+}
+
+func TestKnownBugARetentionThatEndsBetweenStepsLeavesReadingsWithoutTheirExchange(t *testing.T) {
+	knownbug.Shows(t, playExpiring(t, calm, func(e expiring) error {
+		e.retain(keys.Space(keys.SpacePoints), 0)
+		return e.checkIncreases(2, 4.25)
+	}))
+}
+
+func TestKnownBugAtVersion4AnExchangeExpiresBeforeItsReadings(t *testing.T) {
+	knownbug.Shows(t, playExpiring(t, calmBeforeUpgrade, func(e expiring) error { return e.checkIncreases(2, 4.25) }))
+}
