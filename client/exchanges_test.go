@@ -190,3 +190,21 @@ func handingOn(t *testing.T) randomFleet {
 	})
 	return f
 }
+
+func TestADeclarationReplacesACopyThatIsHandedOnMeanwhile(t *testing.T) {
+	t.Parallel()
+	f, at := newRandomFleet(t, 1), swap.Time.UnixNano()
+	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
+	f.fileSwapped("3", 0, 72)
+	f.declareSwap("8", swap.Final)
+	handOn := sync.OnceFunc(func() {
+		f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{swap.Final, swap.Initial})
+	})
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		handOn()
+		return f.honest(c)
+	})
+	f.declareSwap("8", swap.Final+0.25)
+	f.Delete(keys.Feeders("8", "8"))
+	f.expectSwapHours("3", 12.25)
+}

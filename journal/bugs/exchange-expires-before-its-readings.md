@@ -1,15 +1,23 @@
 # An exchange expires before its readings
 
-**Still open.** Found by a model testing the operator's tools.
+**Found by** a model testing the operator's tools.
 
 **How it shows.** An exchange lies on the empty feeder, and its readings on feeder 9, in another range. While they expired, 75 and 161 of 2,000 rows gave 27 kWh for 24, with no mark.
 
 **Cause.** Each range steps at its own time, and the empty feeder's first. For up to a step, the reading before the exchange is still served without it.
 
-**Judged on paper, and not built.**
+**Fix.** From version 5, the frames of an increase's search for exchanges say how far their ranges have stepped. The sum begins at the furthest, as if all had stepped so far just then.
+Only the latest version of the setting counts. Otherwise a range that had missed an `off` would hide readings that others have taken since.
+We had feared that this would hide readings for good after `off`, but a range with no retention has no horizon.
 
-- Keeping exchanges a step longer is the true fix. But a stored deletion cannot name all channels without their exchanges, so it needs a new kind in the store and in the record of changes.
-- Marking the step would mark the oldest bucket of every meter that has ever moved, since nobody knows whether an exchange was there. Past 250,000 such meters, all figures would be marked.
-- Leaving out the readings before the latest of the ranges' horizons would hide some for good once the retention is switched off.
+**Cost.** For up to a step, an increase can leave out expired readings that a query of points still gives.
 
-**Test.** `TestKnownBugAnExchangeExpiresBeforeItsReadings`.
+**On processes.** 333 of 66,255 rows were too high before, and none of 59,243 after.
+
+**Still open.** If the retention is lengthened or switched off between two ranges' steps, the later step never comes, and those readings stay without their exchange. None of these was built:
+
+- Taking that step anyway would remove points by a setting that has been withdrawn.
+- Keeping exchanges a step longer needs a new kind of deletion in the store, the record of changes and backups. Nor would it cover a new period's first step.
+- Marking the step would mark the oldest bucket of every meter that has ever moved.
+
+**Tests.** `internal/lab/sim/handon_expiry_test.go`. The first two were each seen to fail without their part of the fix. The others pin what is open, and version 4.

@@ -26,8 +26,6 @@ In a cluster the copy is an amendment, so it replaces no later declaration. A re
 
 A third was that [a delete's bounds passed for readings](deletes-bounds-pass-for-readings.md).
 
-**Still open.** Nothing fences a delete's look at exchanges, so one that is declared or brought there meanwhile goes with it. Two deletes at once can each count on the other's feeder.
-Three ways were judged on paper, and none was built. A ticket from before the look lapses at any live write, and does not part two deletes. Handing on again after the erase would bring back an exchange that had been withdrawn or deleted by meter meanwhile.
-Erasing the readings first and the exchanges afterwards would mend both, but a stored deletion cannot name all channels without their exchanges.
+A fourth was that [nothing fenced a delete's look](delete-takes-an-exchange-that-comes-meanwhile.md).
 
 **Tests.** `tests/exchanges_test.go`. All were seen to fail without their fixes, but for the one that holds a delete to taking the exchange of its own readings.
