@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -265,4 +266,103 @@ func TestForgettingNeedsNoNodeThatHasJustDied(t *testing.T) {
 		return answer(reply)
 	})
 	must(t, c.Forget(t.Context(), "gone", false))
+}
+
+// amendRosters changes what the nodes of a watched cluster say of themselves.
+func amendRosters(f *fake, amend func(*protocol.RosterReply)) {
+	usual := *f.handler.Load()
+	f.handle(func(c call) ([][]byte, error) {
+		frames, err := usual(c)
+		if c.method != protocol.MethodRoster {
+			return frames, err
+		}
+		reply := routetest.Decode[protocol.RosterReply](frames[0])
+		amend(reply)
+		return answer(reply)
+	})
+}
+
+func TestTheMissingIncludeNodesThatHaveJustDied(t *testing.T) {
+	for _, acceptLoss := range []bool{false, true} {
+		f, c := start(t, 8)
+		watchLoss(f)
+		f.kill(7)
+		var asked atomic.Int32
+		amendRosters(f, func(reply *protocol.RosterReply) {
+			if dead := reply.Linked[7]; reply.Node.Name == "n0" && asked.Add(1) <= 2 {
+				reply.Heard = []cluster.Node{dead}
+			} else {
+				reply.Seats = []protocol.NamedSeat{{Range: 77, Seat: 1, Node: dead}}
+			}
+		})
+		forgotten, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true, AcceptLoss: acceptLoss})
+		if err != nil || !slices.Equal(forgotten, []string{"n7"}) {
+			t.Errorf("with AcceptLoss %v it forgot %q: %v", acceptLoss, forgotten, err)
+		}
+	}
+}
+
+// keepOutside has the nodes know of no cluster, and of no other node, until they have joined.
+func keepOutside(f *fake, joined func() bool) {
+	amendRosters(f, func(reply *protocol.RosterReply) {
+		if !joined() {
+			*reply = protocol.RosterReply{Node: reply.Node}
+		}
+	})
+	usual := *f.handler.Load()
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == protocol.MethodHello && !joined() {
+			return answer(&protocol.HelloReply{Node: cluster.Node{Name: "new"}, Unjoined: "has yet to join a cluster"})
+		} else if c.method == protocol.MethodAside {
+			return answer(&protocol.AsideReply{})
+		}
+		return usual(c)
+	})
+}
+
+func TestALossIsAcceptedThroughANodeThatIsAboutToJoin(t *testing.T) {
+	f, c := start(t, 8)
+	w, _ := watchLoss(f)
+	began := time.Now()
+	keepOutside(f, func() bool { return time.Since(began) > 300*time.Millisecond })
+	must(t, c.Forget(t.Context(), "n7", true))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.told[7].AcceptLoss {
+		t.Errorf("told %+v", w.told)
+	}
+}
+
+func TestANodeThatHasYetToJoinDoesNotSpeakForTheCluster(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 8)
+	watchLoss(f)
+	keepOutside(f, func() bool { return false })
+	var commands sync.WaitGroup
+	for name, command := range map[string]func() (any, error){
+		"forget":  func() (any, error) { return c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true}) },
+		"loss":    func() (any, error) { return "accepted", c.Forget(t.Context(), "n7", true) },
+		"asides":  func() (any, error) { return c.Asides(t.Context()) },
+		"upgrade": func() (any, error) { return c.Upgrade(t.Context()) },
+	} {
+		commands.Go(func() {
+			if got, err := command(); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "node new has yet to join") {
+				t.Errorf("%s: %+v, %v", name, got, err)
+			}
+		})
+	}
+	commands.Wait()
+}
+
+func TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss(t *testing.T) {
+	f, c := start(t, 8)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.on(protocol.MethodScan, func(call) ([][]byte, error) {
+		cancel()
+		return nil, errors.New("the range is down")
+	})
+	err := c.Forget(ctx, "mistyped", true)
+	wantError(t, err, context.Canceled)
+	wantMention(t, err.Error(), "no loss is accepted")
 }

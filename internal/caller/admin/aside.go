@@ -34,7 +34,7 @@ type Aside struct {
 
 // Asides lists by name what the running nodes have set aside. It needs the admin right.
 func (c *Client) Asides(ctx context.Context) ([]Aside, error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	nodes, err := c.joinedRoster(ctx)
 	if err != nil {
 		return nil, err
 	}

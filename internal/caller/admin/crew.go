@@ -46,7 +46,7 @@ type crew struct {
 // newCrew fails unless the client has the admin right.
 func (c *Client) newCrew(ctx context.Context, method protocol.Method, archive *backup.Archive, progress func(BackupProgress)) (*crew, error) {
 	w := &crew{client: c, method: method, relays: make(chan struct{}, relaysAtOnce)}
-	w.Crew = backup.Crew{Do: w.do, Patience: c.remote.Timeout, Hopeless: []error{remote.ErrClosed}, Progress: tellProgress(progress)}
+	w.Crew = backup.Crew{Do: w.do, Patience: c.remote.Timeout, Hopeless: []error{remote.ErrClosed}, Denial: route.ErrDenied, Progress: tellProgress(progress)}
 	bounded, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	if _, _, err := remote.AskAny(bounded, c.remote, func(ctx context.Context, addr string) (backup.Result, error) {

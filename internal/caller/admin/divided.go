@@ -1,40 +1,16 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/wire/protocol"
 )
 
 // Three seats that are only cut off go on serving their range, and cannot know that their loss has
 // been accepted. A cut that hides them from all looks like their death. Any other can be seen.
-
-// hearingLagsBy outlasts the time that idle nodes take to miss a dead partner, or to meet a new one.
-const hearingLagsBy = 8 * time.Second
-
-// undividedRoster asks what is needed to accept a loss, and fails if the nodes are divided.
-func (c *Client) undividedRoster(ctx context.Context, names []string) (roster, error) {
-	for began := time.Now(); ; {
-		late := time.Since(began) > hearingLagsBy
-		nodes, err := c.roster(ctx, protocol.RosterRequest{Names: names, Silent: true, Extents: true, Settings: true, Disk: true})
-		if err != nil {
-			return nil, err
-		}
-		if err = nodes.divided(names); err == nil || late {
-			return nodes, err
-		}
-		if err := remote.Pause(ctx, err); err != nil {
-			return nil, err
-		}
-	}
-}
 
 // divided fails if a named node runs out of this client's reach, or a majority of some range out of another seat's.
 func (r roster) divided(names []string) error {

@@ -67,7 +67,8 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		}
 	}
 	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
-	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil {
+	requests := order.requests(nodes)
+	if err := tell(ctx, c, protocol.MethodForget, requests); err != nil {
 		return forgotten, err
 	}
 	if !options.AcceptLoss {
@@ -88,7 +89,10 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 	}
 	stop()
 	repeater.Wait()
-	if err != nil {
+	if err != nil && len(requests) == 0 {
+		return forgotten, fmt.Errorf("no loss is accepted, as no range has a seat on such a node, and the meter directory is not yet rebuilt; "+
+			"name the lost nodes as `meterline status` does: %w", err)
+	} else if err != nil {
 		return forgotten, fmt.Errorf("the loss is accepted, but the meter directory is not yet rebuilt; "+
 			"forget any other lost nodes, and then run this again: %w", err)
 	}
@@ -115,34 +119,39 @@ func (c *Client) awaitCopies(ctx context.Context) {
 	}
 }
 
+// rosterToForget waits for the nodes to notice who has just come or gone. Before a loss, it fails if they are divided.
+func (c *Client) rosterToForget(ctx context.Context, options ForgetOptions) (roster, error) {
+	ask := func() (roster, error) {
+		if options.AcceptLoss {
+			return c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: true, Extents: true, Settings: true, Disk: true})
+		}
+		return c.patientRoster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
+	}
+	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool {
+		mayHaveJustDied := options.Missing && len(nodes.passedOver()) > 0
+		if options.AcceptLoss {
+			return mayHaveJustDied || nodes.divided(options.Names) != nil
+		}
+		// A range that waits for others is not kept waiting for that.
+		return mayHaveJustDied && len(nodes.meantBy(options)) == 0
+	})
+	if options.AcceptLoss {
+		err = errors.Join(err, nodes.divided(options.Names))
+	}
+	return nodes, err
+}
+
 var errNotGone = errors.New("is not gone")
 
 // findGone returns the names that the options stand for, in order, unless one of those nodes runs.
 func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes roster, forgotten []string, err error) {
-	if options.AcceptLoss {
-		nodes, err = c.undividedRoster(ctx, options.Names)
-	} else {
-		nodes, err = c.patientRoster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
-	}
-	if err != nil {
+	if nodes, err = c.rosterToForget(ctx, options); err != nil {
 		return nil, nil, err
 	}
 	if err := nodes.checkCopies(options.AcceptLoss); err != nil {
 		return nil, nil, err
 	}
-	running, heard := nodes.answered(), nodes.hearers()
-	for _, reply := range nodes {
-		if !options.AcceptLoss {
-			forgotten = append(forgotten, reply.Replaced...) // repair may have been quicker than the operator
-		}
-		for _, seat := range reply.Seats {
-			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
-				forgotten = append(forgotten, name)
-			}
-		}
-	}
-	slices.Sort(forgotten)
-	forgotten = slices.Compact(forgotten)
+	running, forgotten := nodes.answered(), nodes.meantBy(options)
 	for _, name := range options.Names {
 		switch {
 		case options.AcceptLoss: // its seats may all have been replaced by the time that this is run again
@@ -161,6 +170,23 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 		}
 	}
 	return nodes, forgotten, nil
+}
+
+// meantBy returns, in order, the nodes that the options stand for and some range knows.
+func (r roster) meantBy(options ForgetOptions) (forgotten []string) {
+	running, heard := r.answered(), r.hearers()
+	for _, reply := range r {
+		if !options.AcceptLoss {
+			forgotten = append(forgotten, reply.Replaced...) // repair may have been quicker than the operator
+		}
+		for _, seat := range reply.Seats {
+			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
+				forgotten = append(forgotten, name)
+			}
+		}
+	}
+	slices.Sort(forgotten)
+	return slices.Compact(forgotten)
 }
 
 // checkCopies refuses an order that would reach only copied folders, or accept a loss beside one.

@@ -45,6 +45,59 @@ func (c *Client) patientRoster(ctx context.Context, request protocol.RosterReque
 	return c.extendRoster(ctx, nodes, again, seen, busyAnswer, request)
 }
 
+// hearingLagsBy outlasts the time that idle nodes take to miss a dead partner, or to meet a new one.
+const hearingLagsBy = 8 * time.Second
+
+// outwaitHearing asks again while the replies may only lag behind a death or a start.
+// It fails if they are all from nodes with no cluster, which lead to no other and would pass for all that there are.
+func (c *Client) outwaitHearing(ctx context.Context, ask func() (roster, error), mayLag func(roster) bool) (roster, error) {
+	for began := time.Now(); ; {
+		late := time.Since(began) > hearingLagsBy
+		nodes, err := ask()
+		if err != nil {
+			return nil, err
+		}
+		blank := nodes.isBlank()
+		if blank {
+			err = c.requireJoined(ctx, nodes)
+		}
+		if late || !blank && !mayLag(nodes) {
+			return nodes, err
+		}
+		if err := remote.Pause(ctx, err); err != nil {
+			return nodes, err
+		}
+	}
+}
+
+// joinedRoster is for answers that rest on the roster alone.
+func (c *Client) joinedRoster(ctx context.Context) (roster, error) {
+	ask := func() (roster, error) { return c.roster(ctx, protocol.RosterRequest{}) }
+	return c.outwaitHearing(ctx, ask, func(roster) bool { return false })
+}
+
+// isBlank reports whether the nodes know of no range and of no other node.
+func (r roster) isBlank() bool {
+	for _, reply := range r {
+		if reply.Condition.Ready || reply.CopyProblem != "" || len(reply.Heard)+len(reply.Linked)+reply.Condition.Seats > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// requireJoined fails unless one of the nodes has a cluster.
+func (c *Client) requireJoined(ctx context.Context, nodes roster) (unjoined error) {
+	for addr := range nodes {
+		hello, err := c.remote.Hello(ctx, addr)
+		if err != nil || hello.Settings.ID != "" {
+			return err
+		}
+		unjoined = remote.Unavailable(fmt.Sprintf("node %s %s", hello.Node.Name, hello.Unjoined))
+	}
+	return unjoined
+}
+
 // passedOver returns, by name, the nodes that have not answered though another hears them.
 func (r roster) passedOver() map[string]cluster.Node {
 	answered, passed := r.answered(), map[string]cluster.Node{}

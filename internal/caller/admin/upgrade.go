@@ -43,7 +43,7 @@ func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 func (c *Client) surveyUpgrade(ctx context.Context) (roster, Upgrade, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	nodes, err := c.joinedRoster(ctx)
 	if err != nil {
 		return nil, Upgrade{}, err
 	}

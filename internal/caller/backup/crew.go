@@ -25,6 +25,8 @@ type Crew struct {
 	Patience time.Duration
 	// A Hopeless error ends the work at once.
 	Hopeless []error
+	// A Denial ends it once most machines have given one. A few may be strangers at the addresses of dead ones.
+	Denial error
 	// Progress, if set, hears of each task that is done, one at a time.
 	Progress func(action Action, done, of int)
 }
@@ -57,6 +59,8 @@ type board struct {
 	// idle counts the machines that wait for a task, and whose last did not fail.
 	idle    int
 	trouble trouble
+	// deniers are the machines whose last task ended in a Denial.
+	deniers map[string]bool
 }
 
 type taskState struct {
@@ -87,6 +91,7 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
+	b.deniers = map[string]bool{}
 	b.changed = sync.NewCond(&b.mu)
 	for i, part := range parts {
 		// A reading is on its feeder before it leaves the empty one, so this order misses none.
@@ -142,7 +147,7 @@ func (b *board) work(ctx context.Context, machine string) {
 			}
 		}
 		result, err := b.Do(ctx, machine, task)
-		if b.report(i, result, err); err == nil {
+		if b.report(machine, i, result, err); err == nil {
 			rest = firstRest
 		} else {
 			sleep(ctx, rest)
@@ -198,9 +203,12 @@ func (b *board) noteHeadway() {
 	b.trouble = trouble{}
 }
 
-func (b *board) report(i int, result Result, err error) {
+func (b *board) report(machine string, i int, result Result, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if delete(b.deniers, machine); err != nil && errors.Is(err, b.Denial) {
+		b.deniers[machine] = true
+	}
 	if b.running--; err == nil {
 		b.results[i] = result
 		b.noteHeadway()
@@ -217,7 +225,7 @@ func (b *board) report(i int, result Result, err error) {
 	} else if b.trouble.count >= leastTries && time.Since(b.trouble.first) > b.Patience {
 		b.trouble.final = true
 	}
-	if b.trouble.final && b.running == 0 ||
+	if b.trouble.final && b.running == 0 || 2*len(b.deniers) > len(b.Machines) ||
 		slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) {
 		b.stop(err)
 		return

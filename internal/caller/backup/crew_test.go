@@ -115,3 +115,24 @@ func TestTwoMachinesThatAreCutOffDoNotKeepATaskToThemselves(t *testing.T) {
 		})
 	}
 }
+
+func TestACrewEndsAtOnceOnlyIfMostMachinesDenyIt(t *testing.T) {
+	for _, deniers := range [][]string{{"a", "b"}, {"a", "b", "c"}, {"a", "b", "c", "d", "e"}} {
+		synctest.Test(t, func(t *testing.T) {
+			began, crew := time.Now(), Crew{Machines: []string{"a", "b", "c", "d", "e"}, Patience: time.Minute, Denial: fs.ErrPermission}
+			crew.Do = func(_ context.Context, machine string, _ Task) (Result, error) {
+				if slices.Contains(deniers, machine) {
+					return Result{}, fs.ErrPermission
+				}
+				time.Sleep(time.Second)
+				return Result{}, nil
+			}
+			_, err := crew.Run(t.Context(), Task{}, make([]Part, 100))
+			if took := time.Since(began); len(deniers) < 3 {
+				check(t, err)
+			} else if !errors.Is(err, fs.ErrPermission) || took > time.Second {
+				t.Errorf("with %d deniers, after %s: %v", len(deniers), took, err)
+			}
+		})
+	}
+}
