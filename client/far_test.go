@@ -15,7 +15,6 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -485,12 +484,10 @@ func TestAWanderingMeterIsEstimatedInEveryWindow(t *testing.T) {
 	}
 }
 
-func TestKnownBugAWanderingMetersTotalDependsOnTheWindow(t *testing.T) {
-	var symptom error
+func TestAWanderingMetersTotalIsTheSameInAShortWindow(t *testing.T) {
 	if both := wanderersMinute(t); math.Abs(both[0].Sum-both[1].Sum) > 1e-6 {
-		symptom = fmt.Errorf("one minute has %v and %v", both[0].Sum, both[1].Sum)
+		t.Errorf("one minute has %v and %v", both[0].Sum, both[1].Sum)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // wanderersMinute asks for one minute in a long window and a short one. The nine readings near it show no beat, but those of a week before do.

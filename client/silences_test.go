@@ -177,3 +177,44 @@ func TestAHoldThatOutlastsReadingsWithNoFeederIsEstimated(t *testing.T) {
 		}
 	}
 }
+
+// It is read every hour with no feeder, and each midnight with one. On its last day it has only the second kind.
+func TestAHoldIsEstimatedThoughTheReadingsWithNoFeederEndedADayBefore(t *testing.T) {
+	f, c := start(t, 5)
+	for hour := 0; hour <= 120; hour++ {
+		f.putHours(map[bool]string{true: "15"}[hour%24 == 0], hour)
+	}
+	f.putHours("15", 144)
+	for hour, want := range map[int]int64{96: 0, 121: 0, 130: 1, 143: 1, 144: 0, 147: 1, 203: 1} {
+		if got := marksAloneAndAmongAll(t, c, hour); got != [2]int64{want, want} {
+			t.Errorf("hour %d has %v estimated", hour, got)
+		}
+	}
+}
+
+// Its gaps before are even, and those beyond the margin are not.
+func TestAHoldThatRunsOutAtTheWindowsEndIsMarkedAsInAnyOther(t *testing.T) {
+	f, c := start(t, 5)
+	for _, hour := range []int{0, 1, 2, 3, 4, 8, 9, 13} {
+		f.put("1", "1", "kw", 60*hour+30, 6)
+	}
+	if got := marksAloneAndAmongAll(t, c, 6); got != [2]int64{1, 1} {
+		t.Errorf("the hour has %v estimated", got)
+	}
+	q := client.SummaryQuery{Query: client.Query{All: true, From: minute(60 * 4), To: minute(60 * 7)}, Every: time.Hour, Total: true}
+	if rows := totalRows(t, c, q); len(rows) != 3 || rows[2].Estimated != 1 {
+		t.Errorf("three hours have %+v", rows)
+	}
+}
+
+func marksAloneAndAmongAll(t *testing.T, c *client.Client, hour int) (estimated [2]int64) {
+	t.Helper()
+	for i := range estimated {
+		for _, row := range totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, hour, i == 0), Every: time.Hour, Total: true}) {
+			if row.Time == minute(60*hour).UnixNano() {
+				estimated[i] = row.Estimated
+			}
+		}
+	}
+	return estimated
+}

@@ -57,6 +57,7 @@ Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterl
 - A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them. That has [since been mended](bugs/partial-backup-doubles-a-refiled-reading.md).
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0. Its request was not kept.
   A trial of 400 filings against the model of a cluster gave those figures for rows by feeder, if the meter changed feeder three times. The manual [gives those steps to neither feeder](../docs/guide/summaries.md#one-id-on-several-feeders). No increase by meter, and no total, was wrong and unmarked.
+- A mostly feederless meter that was dark the day before its last reading held for about 60 hours, unmarked. That has [since been mended](bugs/dark-day-hides-the-readings-with-no-feeder.md).
 - Nine runs with abandoned writes and changes of leader were clean. In another, one racing write with no feeder got 204, where "ambiguous" was expected.
 
 Nobody has followed these:
@@ -64,4 +65,4 @@ Nobody has followed these:
 - Deleted channels' names remain in the logs after `purge`.
 - 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
 - A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
-- A mostly feederless meter that was dark the day before its last reading holds for about 60 hours, unmarked. Passing offsets of a register leave some wrong hours unmarked.
+- Passing offsets of a register leave some wrong hours unmarked.

@@ -33,6 +33,8 @@ type farSearch struct {
 	// merges says that an id may be on several of the feeders that are added up. silent then has the series that may only have moved.
 	merges bool
 	silent []keys.Series
+	// lasting has those whose last hold may outlast the margins, and meet another feeder's reading.
+	lasting []keys.Series
 }
 
 // clockSlack is how far apart sound clocks may seem, with all that Host.Present allows for timers.
@@ -72,7 +74,7 @@ func (r *run) findFar(total *route.Request) error {
 		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
 	if err == nil && !s.unsure && merges {
-		far.Series, err = s.withStrays(inKeyOrder(far.Series), inKeyOrder(append(strays, s.silent...)), first, horizon)
+		far.Series, err = s.withStrays(inKeyOrder(far.Series), inKeyOrder(slices.Concat(strays, s.silent, s.lasting)), first, horizon)
 	}
 	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(far.Series, horizon)
@@ -82,6 +84,7 @@ func (r *run) findFar(total *route.Request) error {
 	}
 	if total.Far.All = s.unsure; !s.unsure {
 		total.Far.Series, total.Far.Runs, total.Far.Sequels = inKeyOrder(far.Series), far.Runs, sequels
+		total.Far.Turns = merges && total.Digest.Group == digest.AllTogether
 	}
 	return err
 }
@@ -105,8 +108,10 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 		if silent && s.merges {
 			s.run.passes.heed(series)
 			s.silent = append(s.silent, series)
-			s.unsure = s.unsure || len(s.silent) > 2*MaxFar // each look may add it
+		} else if s.merges && len(s.total.Meters) == 0 && !s.total.Digest.HasUniqueIDs() && series.Feeder != "" && edges.MayHaveSequel(spec, series.Key(), times.to) {
+			s.lasting = append(s.lasting, series)
 		}
+		s.unsure = s.unsure || max(len(s.silent), len(s.lasting)) > 2*MaxFar // each look may add it
 		if (!silent || s.merges) && edges.HoldsFit(spec, series.Key(), times.from, times.to) {
 			return false
 		}

@@ -24,6 +24,10 @@ type totals struct {
 	series     keys.Series
 	integrator *digest.Integrator
 	lanes      *digest.Lanes
+	// ofLanes has their loads until it is known that enough was read. That is sure if toHorizon is set, and short has the meter's channels for which it was not.
+	ofLanes   digest.Total
+	toHorizon bool
+	short     []string
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -38,7 +42,12 @@ type totals struct {
 
 func newTotals(q *route.Query, request *route.Request) *totals {
 	t := &totals{query: q, request: request, spec: q.Spec(), unseen: request.Unseen, state: waiting}
-	t.integrator, t.lanes = digest.NewIntegrator(t.spec), digest.NewLanes(t.spec, &t.total, q.FollowsMeters())
+	ofLanes := &t.total
+	if request.Far.Turns {
+		ofLanes = &t.ofLanes
+		q.OnMeterEnd(t.endMeter)
+	}
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), digest.NewLanes(t.spec, ofLanes, q.FollowsMeters())
 	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t
@@ -171,13 +180,31 @@ func (t *totals) add(p *route.Part) {
 		}
 		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, p.Points.Values)
 	default:
+		t.toHorizon = p.ToHorizon
 		t.lanes.Add(p.Series, p.Points.Times, p.Points.Values)
 	}
 	t.check()
 }
 
+func (t *totals) endMeter() (short []string) {
+	t.endLanes()
+	short, t.short = t.short, nil
+	return short
+}
+
+func (t *totals) endLanes() []digest.Stay {
+	stays, loads := t.lanes.Finish(), t.ofLanes.Take()
+	if t.request.Far.Turns && t.lanes.TakeShortSight() && !t.toHorizon {
+		t.short, loads = append(t.short, t.series.Channel), nil
+	}
+	for _, channel := range loads {
+		t.total.AddLoads([]byte(channel.Channel), channel.Loads)
+	}
+	return stays
+}
+
 func (t *totals) endSeries() {
-	stays := t.lanes.Finish()
+	stays := t.endLanes()
 	if len(stays) > 0 && t.spec.Group == digest.EachMeter {
 		if t.stays == nil {
 			t.stays = map[string][]digest.Stay{}
@@ -193,7 +220,7 @@ func (t *totals) endSeries() {
 }
 
 func (t *totals) check() {
-	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
+	if max(t.total.Len(), t.ofLanes.Len()) > digest.MaxRows || t.integrator.Overflowed() {
 		t.query.Fail(route.ErrTotalTooLarge)
 	}
 	if err := t.lanes.Err(); err != nil {

@@ -19,6 +19,8 @@ type Far struct {
 	All  bool
 	// Sequels has a census add those of its moved meters that digest.Spec.Sequels names.
 	Sequels bool
+	// Turns has an id read again, to the horizon, if its feeders take turns that the margins cannot judge. It is only for all meters together.
+	Turns bool
 	// Gaps are what a partial answer met in looking for them. It names them too, and does not wait again for those that were down.
 	Gaps []Gap
 }
@@ -88,6 +90,31 @@ func (f *farChannels) horizon(spec *digest.Spec, feeder, meter string) horizon {
 		spans[i] = keys.Series{Feeder: feeder, Meter: meter, Channel: channel}.Span()
 	}
 	return newHorizon(spec, spans)
+}
+
+// OnMeterEnd is for Far.Turns. ended is called after the parts of each meter that is read by itself.
+// It returns the channels that it has left out, since their margins did not do. Those come again later, as Part.ToHorizon.
+func (q *Query) OnMeterEnd(ended func() (channels []string)) { q.meterEnded = ended }
+
+// readFurther asks anew which feeders there are, as a census has only those with readings in the margins.
+func (q *Query) readFurther(first *meterRead, channels []string) {
+	if len(channels) == 0 {
+		return
+	}
+	m := (&meterRead{query: q, meter: first.meter, asPoints: true, further: channels}).begin()
+	for _, feeder := range first.feeders {
+		m.fetch(feeder)
+	}
+	q.reads, q.wentFurther = append(q.reads, m), true
+}
+
+func (m *meterRead) selection() keys.Selection {
+	selection := m.query.selection
+	if m.further != nil {
+		selection.From, selection.To = m.query.digest.Horizon()
+		selection.Channels = m.further
+	}
+	return selection
 }
 
 // horizon has a total's scans read some spans over more times than the rest. The zero value has none.

@@ -38,6 +38,8 @@ type meterRead struct {
 	// billed is as in a surveyRead. asPoints has even a lone feeder read as points.
 	billed   []string
 	asPoints bool
+	// further, if set, are the only channels that are read, and to the horizon.
+	further []string
 }
 
 // word is a range's word, under its read check, that a meter is on no feeders but these.
@@ -58,8 +60,11 @@ func (w *word) hear(head *protocol.ScanFrame) {
 }
 
 func newMeterRead(query *Query, meter string) *meterRead {
-	m := &meterRead{query: query, meter: meter, guess: query.router.guess(meter)}
-	m.began = query.router.deletions.moment.Load()
+	return (&meterRead{query: query, meter: meter}).begin()
+}
+
+func (m *meterRead) begin() *meterRead {
+	m.guess, m.began = m.query.router.guess(m.meter), m.query.router.deletions.moment.Load()
 	for _, feeder := range m.guess.feeders {
 		m.fetch(feeder)
 	}
@@ -117,7 +122,7 @@ func (m *meterRead) spansOn(feeder string) []keys.Span {
 
 func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
 	far := m.query.farInMeters.horizon(m.query.digest, feeder, m.meter)
-	s := far.newScan(m.query, m.query.selection, spec, m.query.short && spec == nil, m.spansOn(feeder))
+	s := far.newScan(m.query, m.selection(), spec, m.query.short && spec == nil, m.spansOn(feeder))
 	s.legs[0].word, s.admit = &m.word, m.admitFrom(feeder)
 	c := &cursor{scan: s}
 	if m.leadsWith(feeder) {
@@ -336,7 +341,7 @@ func (m *meterRead) nextPart(out *Part) progress {
 	if len(m.cursors) > 0 && m.cursors[0].scan.digest == nil {
 		state := m.next(&out.Points)
 		out.Form, out.Series = PointsForm, keys.Series{Feeder: out.Points.Feeder, Meter: out.Points.Meter, Channel: out.Points.Channel}
-		out.Billed = slices.Contains(m.billed, out.Feeder)
+		out.Billed, out.ToHorizon = slices.Contains(m.billed, out.Feeder), m.further != nil
 		if out.Elsewhere, out.Crowded = slices.Contains(m.others, out.Feeder), m.crowded(); m.only != nil {
 			out.Feeder = *m.only
 		}

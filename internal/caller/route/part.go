@@ -33,6 +33,8 @@ type Part struct {
 	// In an increase, Elsewhere says that the points are on a feeder that was not asked for, and Crowded that such feeders are too many to read.
 	// Billed says that such a feeder's steps are in the answer already, and Forgotten that the part's own may be.
 	Elsewhere, Crowded, Billed, Forgotten bool
+	// ToHorizon says that the points have been asked for through OnMeterEnd.
+	ToHorizon bool
 }
 
 // Form says what a Part holds.

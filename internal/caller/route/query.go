@@ -133,6 +133,9 @@ type Query struct {
 	far         Far
 	farInSpans  horizon
 	farInMeters farChannels
+	// meterEnded is that of OnMeterEnd, and wentFurther says that it has asked for more.
+	meterEnded  func() []string
+	wentFurther bool
 	// census, if set, says which meters are read.
 	census *census
 	// followed is set if a copy might answer in place of the scans.
@@ -425,7 +428,13 @@ func (q *Query) nextPart(out *Part) progress {
 			return state
 		}
 	}
-	state := q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
+	state := q.eachMeter(func(m *meterRead) progress {
+		state := m.nextPart(out)
+		if state == finished && q.meterEnded != nil {
+			q.readFurther(m, q.meterEnded())
+		}
+		return state
+	})
 	if state == finished && q.census != nil && !q.census.entries.Empty() {
 		q.closeSpans()
 		q.all, q.survey = nil, nil // they hold the last part's names

@@ -198,7 +198,7 @@ func (s *scan) close() {
 // skip reports whether the query may go on past a gap. If not, it fails.
 func (q *Query) skip(gap Gap) bool {
 	times := q.selection
-	if q.far.Any() {
+	if q.far.Any() || q.wentFurther {
 		times.From, times.To = q.digest.Horizon()
 	}
 	if gap.spares(times) {

@@ -45,9 +45,9 @@ func (e Edges) inside(w Window) (first, end int) {
 	return first, end
 }
 
-// FitMargins reports whether the margins give the series its true holds and silences in the window, whatever readings it has outside the times that were read.
+// FitMargins reports whether the margins give the series its true holds, silences and turns in the window, whatever readings it has outside the times that were read.
 func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
-	return e.HoldsFit(s, series, from, to) && e.SilencesFit(s, series, to)
+	return e.HoldsFit(s, series, from, to) && e.SilencesFit(s, series, to) && !e.MayHaveSequel(s, series, to)
 }
 
 // HoldsFit is FitMargins for the holds alone.
@@ -104,7 +104,9 @@ func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
 		// A hold that lasts through the window may still be only assumed, by gaps beyond the margins.
 		least := min(near.usual, usualHold(gapsWith(0)))
 		most := gapsWith(horizon)
-		sure := i+1 < end && holdAtMost(e, i, least).followed || len(most) > 0 && lowerMedian(most) <= longestInterval
+		// One that runs out just at its end is marked there by all of them.
+		h := holdAtMost(e, i, least)
+		sure := i+1 < end && h.followed || h.end != w.To && len(most) > 0 && lowerMedian(most) <= longestInterval
 		if whole := endBy(horizon); endBy(least) == whole && (sure || whole == w.From) {
 			return true
 		}
@@ -128,10 +130,11 @@ func (s *Spec) Sequels() (spec *Spec, from, to int64) {
 	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter, Rules: s.Rules}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
 }
 
-func (e Edges) hasSequel(s *Spec, series string) bool {
+// MayHaveSequel reports whether the series is such a one, or could be by its readings from to on. Its id may first report on another feeder.
+func (e Edges) MayHaveSequel(s *Spec, series string, to int64) bool {
 	_, nearTo := s.Margins()
 	_, end := e.inside(s.Window)
-	if end == 0 || end == len(e) || e[end] < nearTo {
+	if end == 0 || nextAfter(e, end-1) < nearTo || min(nextAfter(e, end-1), to) >= after(e[end-1], longestHold+1) {
 		return false
 	}
 	rule := s.declarationOf(series)
@@ -266,7 +269,7 @@ func (b *Builder) sendEdges(whole bool) error {
 	fits := func() bool {
 		switch b.spec.Group {
 		case EachMeter:
-			return !edges.hasSequel(b.spec, string(b.series))
+			return !edges.MayHaveSequel(b.spec, string(b.series), sel.To)
 		case EachFeeder:
 			return false
 		default:

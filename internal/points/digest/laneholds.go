@@ -29,8 +29,11 @@ func (l *Lanes) giveHold(i int) {
 	r.lane.meter, m.hold = m, l.holdOf(i)
 	next := int64(keys.MaxTime)
 	if n, _ := slices.BinarySearchFunc(l.readings[i:], r.time+1, compareTime); i+n < len(l.readings) {
-		next = l.readings[i+n].time
+		if next = l.readings[i+n].time; l.readings[i+n].lane.feeder != "" {
+			l.needOwnGaps(r, next)
+		}
 	}
+	l.sight.settle(&l.spec.Window, r.time, max(m.uncut, next))
 	l.lend(m, func(s *shares) {
 		s.add(r.time, r.value, m.hold)
 		s.markSilence(&r.lane.declared.Rule, r.time, m.hold, next)
@@ -56,9 +59,9 @@ func (l *Lanes) holdOf(i int) hold {
 		whole.followed = false
 	} else if lone {
 		whole.end = max(whole.end, l.inheritedEnd(i))
-	} else if i > 0 && l.readings[i-1].lane.feeder == "" && (n == len(later) || later[n].time > whole.end) {
-		// The meter falls silent, and by those with no feeder its next reading may be due sooner.
-		if shared := l.sharedHold(i); shared.end < min(whole.end, whole.guessedFrom(r.time)) {
+	} else if slices.ContainsFunc(l.around(i, reach, lead), lacksFeeder) {
+		// By those with no feeder, the meter's next reading may be overdue.
+		if shared := l.sharedHold(i); !shared.followed && shared.end < min(whole.end, whole.guessedFrom(r.time)) {
 			whole.estimated, whole.measured = true, uint64(shared.end-r.time)
 		}
 	}
@@ -71,12 +74,15 @@ func (l *Lanes) holdOf(i int) hold {
 	if !whole.followed || r.shared || later[n].lane.feeder == "" {
 		return cut
 	}
+	if r.time > l.spec.Window.To {
+		return cut // either way it adds nothing, and judging takes long
+	}
 	if l.inRhythm(i, likeLoads) {
 		turns, stays := l.turnsAround(i)
 		cut.doubtful = turns >= leastTurns && stays == 0
 		return cut
 	}
-	if likely, surely := wanders(l.around(i, rhythmReach, rhythmReach), between(r.time, end)); likely {
+	if likely, surely := wanders(l.lookAround(i, rhythmReach, rhythmReach), between(r.time, end)); likely {
 		cut.doubtful = !surely
 		return cut
 	}
@@ -149,13 +155,18 @@ func (l *Lanes) turnsAround(i int) (turns, stays int) {
 			turns++
 		}
 	}
+	if stays == 0 {
+		l.lookAround(i, rhythmReach, rhythmReach) // any one would decide
+	}
 	return turns, stays
 }
 
 func (l *Lanes) fillsGap(i int) bool {
 	near := l.around(i, 1, 1)
-	return slices.ContainsFunc(near, func(r laneReading) bool { return r.lane.feeder == "" }) || len(near) == 3 && l.inRhythm(i, likeLoads)
+	return slices.ContainsFunc(near, lacksFeeder) || len(near) == 3 && l.inRhythm(i, likeLoads)
 }
+
+func lacksFeeder(r laneReading) bool { return r.lane.feeder == "" }
 
 func compareTime(r laneReading, time int64) int {
 	if r.time < time {
@@ -195,7 +206,7 @@ func (l *Lanes) sharedHold(i int) hold {
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.
 // Two meters that take turns exactly are so too, but each is over apart times nearer to its own values than to the other's.
 func (l *Lanes) inRhythm(i int, apart float64) bool {
-	near := l.around(i, reach, lead)
+	near := l.lookAround(i, reach, lead)
 	gaps, stay := make([]float64, 0, context), math.Inf(1)
 	for k := 1; k < len(near); k++ {
 		gap := between(near[k-1].time, near[k].time)
@@ -208,7 +219,7 @@ func (l *Lanes) inRhythm(i int, apart float64) bool {
 	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
 		return false
 	}
-	return stay <= even || areAlike(l.around(i, rhythmReach, rhythmReach), apart)
+	return stay <= even || areAlike(l.lookAround(i, rhythmReach, rhythmReach), apart)
 }
 
 // areAlike reports whether readings are at most apart times further from the next of another feeder than from their own feeder's next.

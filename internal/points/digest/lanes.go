@@ -37,6 +37,7 @@ type Lanes struct {
 	overlaps  overlaps
 	elsewhere elsewhere
 	outage    outage
+	sight     sight
 
 	// Interrupted, if set, is asked for each lane and before any two are compared in full, which takes long if they are many. Its error ends the work.
 	Interrupted func() error
