@@ -53,6 +53,7 @@ Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterl
 - With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended. It has [since been traced](bugs/vast-batch-of-moves-outlasts-its-time.md).
 - Through a node that had yet to join, `--accept-loss` said that it accepted the loss, and failed. That has [since been mended](bugs/unjoined-node-speaks-for-the-cluster.md).
   One other acceptance stalled for 120 s. That was not reproduced, though [a stall of 48 s](bugs/missing-leaves-out-the-just-dead.md) was.
+- Deleted channels' names remain in the logs after `purge`. That has [since been traced](bugs/purged-channels-stay-in-the-logs.md), and is open.
 - A restore whose token was revoked hung. That has [since been mended](bugs/revoked-restore-hangs.md).
 - A `--partial` backup doubled four refiled readings. It is marked, but `loss resent` would probably leave them. That has [since been mended](bugs/partial-backup-doubles-a-refiled-reading.md).
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0. Its request was not kept.
@@ -62,7 +63,6 @@ Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterl
 
 Nobody has followed these:
 
-- Deleted channels' names remain in the logs after `purge`.
 - 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
 - A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
 - Passing offsets of a register leave some wrong hours unmarked.

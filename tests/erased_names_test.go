@@ -1,9 +1,15 @@
 package tests
 
 import (
+	"bytes"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
@@ -21,4 +27,25 @@ func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
 	check(t, lacksIt("/later"))
 	check(t, lacksIt("/later"))
 	check(t, lacksIt("/earlier"))
+}
+
+func TestKnownBugAPurgedChannelIsStillNamedInTheLogs(t *testing.T) {
+	c := newCluster(t, setup{}).found()
+	check(t, c.nodes[0].post(strings.Replace(kw("2", "m", 100, 7), " kw=", " private=1,kw=", 1)).is(http.StatusNoContent))
+	named := func() (files []string) {
+		for _, n := range c.nodes {
+			_ = filepath.WalkDir(n.dir, func(path string, _ fs.DirEntry, _ error) error {
+				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("power.private")) {
+					files = append(files, path)
+				}
+				return nil
+			})
+		}
+		return files
+	}
+	check(t, expect(len(named()) > 0, "the channel was never stored"))
+	check(t, c.command("delete", "--feeder", "2", "--channel", "power.private", "--yes").is(0))
+	check(t, c.command("purge", "--wait").is(0))
+	files := named()
+	knownbug.Shows(t, expect(len(files) == 0, "the channel is named in %v", files))
 }
