@@ -11,6 +11,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -129,4 +130,23 @@ func TestAWandererThatIsSentAgainDuringATotalCountsOnce(t *testing.T) {
 			t.Errorf("before scan %d: got %+v", turn, rows)
 		}
 	}
+}
+
+// Its turns end before the present, and its steady readings are dated two days ahead.
+func TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow(t *testing.T) {
+	f, c := start(t, 5)
+	end := time.Now().Truncate(time.Hour).Add(-2 * time.Hour)
+	for k := range 200 {
+		at := end.Add(-time.Duration(k) * 10 * time.Minute)
+		f.Load(keys.Series{Feeder: fmt.Sprint(1 + k%2), Meter: "1", Channel: "kw"}, []int64{at.UnixNano()}, []float64{6})
+		f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: "kw"}, []int64{at.Add(2 * oneDay).UnixNano()}, []float64{6})
+	}
+	count := func(to time.Time) int64 {
+		return totalRows(t, c, client.SummaryQuery{Query: client.Query{All: true, From: end.Add(-9 * time.Hour), To: to}, Every: time.Hour, Total: true})[6].Count
+	}
+	var symptom error
+	if short, long := count(end.Add(-2*time.Hour)), count(end.Add(3*oneDay)); short != long {
+		symptom = fmt.Errorf("one hour has a count of %d and of %d", short, long)
+	}
+	knownbug.Shows(t, symptom)
 }

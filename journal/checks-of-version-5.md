@@ -59,10 +59,12 @@ Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterl
 - With undeclared ids, a half-moved meter's increase was 22.8 for 23.7, with `estimated` 0. Its request was not kept.
   A trial of 400 filings against the model of a cluster gave those figures for rows by feeder, if the meter changed feeder three times. The manual [gives those steps to neither feeder](../docs/guide/summaries.md#one-id-on-several-feeders). No increase by meter, and no total, was wrong and unmarked.
 - A mostly feederless meter that was dark the day before its last reading held for about 60 hours, unmarked. That has [since been mended](bugs/dark-day-hides-the-readings-with-no-feeder.md).
+- Passing offsets of a register leave some wrong hours unmarked. We tried an hourly meter of about 1 kW with offsets of 1 to 60 hours, under four declarations and 40 seeds each.
+  Those of ±30 and ±1,000 kWh left none. Those of ±3 and ±8 left the hour of their rise, once they lasted 5 and 12 hours, and both steps of a `net` register. One of 0.5 always left both.
+  All those steps are within ten times the pace, so they are [use by the manual](../docs/guide/summaries.md#increases), and the known issue of a swap for a higher meter now names them. Nothing was changed.
 - Nine runs with abandoned writes and changes of leader were clean. In another, one racing write with no feeder got 204, where "ambiguous" was expected.
 
 Nobody has followed these:
 
 - 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
 - A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
-- Passing offsets of a register leave some wrong hours unmarked.

@@ -24,5 +24,6 @@ Then no figure differed in 45,000 windows. Three marks did, for [another reason]
 Such a total may also need the directory, as does one of several feeders with a meter whose next reading lies beyond the margin.
 
 **What remains.** Where the margin reaches past the present, readings beyond it are sought only if the id has one that is dated ahead within it.
+Always seeking them would have each live total fetch ten days of every fast id that takes turns. `TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow` shows that.
 
 **Tests.** `TestAWanderingMetersTotalIsTheSameInAShortWindow`, `TestWanderingMetersHaveTheSameLoadInEveryWindow` and `TestAFeederWithNoReadingInTheMarginsStillDecidesTurns` failed before.
