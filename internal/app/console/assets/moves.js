@@ -40,9 +40,18 @@ function lists(ids) {
   return all.map((list) => list.join());
 }
 
-// The heading lets a meter be named "meter".
-const fetchAnywhere = (stays, question, signal) =>
-  get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined, ["meter", ...new Set(stays.map(({ meter }) => literal(meter)))].join("\n"));
+// readMeters asks about the ids of any number of stays. The heading lets a meter be named "meter".
+export const readMeters = (path, stays, question, signal) =>
+  get(path, { ...question, format: "json", partial: true }, signal, undefined, ["meter", ...new Set(stays.map(({ meter }) => literal(meter)))].join("\n"));
+
+const fetchAnywhere = (stays, question, signal) => readMeters("/v1/points", stays, question, signal);
+
+// asker gives a function that reads, and adds what its answers lack to missing.
+const asker = (missing, signal) => async (path, parameters) => {
+  const answer = await read(path, parameters, signal);
+  missing.push(...(answer.missing ?? []));
+  return answer;
+};
 
 // lastPlaced asks for the last readings that these meters sent with a feeder.
 async function lastPlaced(meters, question, ask) {
@@ -91,12 +100,7 @@ export async function followMeters(stays, question, signal) {
   if (ids === "per-feeder") return { stays: stays.map((stay) => ({ ...stay, heard: stay.at, moved: false })), missing: [] };
 
   const anywhere = await fetchAnywhere(stays, question, signal);
-  const missing = anywhere.missing ?? [];
-  const ask = async (path, parameters) => {
-    const answer = await read(path, parameters, signal);
-    missing.push(...(answer.missing ?? []));
-    return answer;
-  };
+  const missing = anywhere.missing ?? [], ask = asker(missing, signal);
   // A reading with no feeder stands in front of the one that would show a move.
   const unplaced = byMeter(anywhere.points.filter(({ feeder }) => feeder === ""));
   const behind = await lastPlaced(stays.filter(({ meter, at }) => unplaced.get(meter)?.at > at).map(({ meter }) => meter), question, ask);
@@ -109,6 +113,19 @@ export async function followMeters(stays, question, signal) {
   });
   const namesakes = ids === "unique" ? new Set() : await sideBySide(followed.filter((stay) => stay.elsewhere && stay.feeder !== ""), question, ask);
   return { stays: followed.map((stay) => ({ ...stay, moved: Boolean(stay.elsewhere) && !namesakes.has(stay) })), missing };
+}
+
+// findReturned gives the ids of one feeder's stays that were on another in between. Unless ids are unique, that may have been a namesake.
+export async function findReturned(stays, question, signal) {
+  const missing = [], ask = asker(missing, signal), trips = [];
+  if (stays.length === 0 || (await fetchIDs(signal)) !== "unique") return { ids: new Set(), missing };
+  const here = new Map(stays.map((stay) => [stay.meter, stay]));
+  for (const list of lists([...here.keys()])) {
+    for (const { feeder, meter } of (await ask("/v1/meters", { meter: list })).meters) {
+      if (feeder !== "" && feeder !== here.get(meter).feeder) trips.push({ ...here.get(meter), elsewhere: feeder });
+    }
+  }
+  return { ids: new Set([...(await sideBySide(trips, question, ask))].map(({ meter }) => meter)), missing };
 }
 
 // darkOnTheWay returns those of some moved stays after which the id was heard nowhere for a while, as when a blackout ends with a change of feeder.

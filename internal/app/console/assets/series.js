@@ -7,10 +7,10 @@
 import { get, read, Refusal } from "./api.js";
 import { drawable } from "./chart.js";
 import { counted, idText, rounded, whole } from "./format.js";
-import { darkOnTheWay, fetchIDs, followMeters, staysOf } from "./moves.js";
+import { darkOnTheWay, fetchIDs, findReturned, followMeters, readMeters, staysOf } from "./moves.js";
 import { fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
-import { fetchSpans, shortfalls } from "./shortfall.js";
+import { countedTogether, fetchSpans, shortfalls } from "./shortfall.js";
 import { judgeSteps, widened } from "./steps.js";
 import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText } from "./window.js";
 
@@ -67,17 +67,42 @@ export const firstMissing = (...answers) => answers.find(({ missing }) => missin
 // fetchOutage finds when meters were not reporting, from the steps of a total. latest has the last readings of those that may have moved away.
 export async function fetchOutage(question, total, steps, latest, signal) {
   const { from, to } = bounds(question.window);
-  const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, signal), question.window.from > ALL_TIME.from ? fetchLatest(question, from, signal) : { points: [] }]);
+  const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, (finer) => read("/v1/summary", finer, signal)),
+    question.window.from > ALL_TIME.from ? fetchLatest(question, from, signal) : { points: [] }]);
   const lastReadings = { latest: true, channel: total.channel, to };
   const followed = await followMeters(shortfalls(covered.spans, earlier.points.length).length > 0 ? staysOf(latest) : [], lastReadings, signal);
   const moved = followed.stays.filter((stay) => stay.moved), lately = moved.filter(({ at }) => at >= question.window.from), ids = new Set(moved.map(({ meter }) => meter));
   const pace = await fetchPaceBefore(sampleOf(latest.filter(({ meter }) => ids.has(meter))), signal);
-  const short = shortfalls(covered.spans, earlier.points.length, moved.map(({ at }) => at), HOLD_IN_PACES * pace);
+  const lacking = (spans, before, gone) => shortfalls(spans, before, gone.map(({ at }) => at), HOLD_IN_PACES * pace);
+  let short = lacking(covered.spans, earlier.points.length, moved), anywhere = {};
+  const returned = await findReturned(short.length > 0 ? staysOf(latest).filter(({ at }) => at >= question.window.from) : [], lastReadings, signal);
+  if (returned.ids.size > 0) {
+    anywhere = await fetchSpansFollowing(returned.ids, question, total, latest, earlier.points, signal);
+    // Where the feeder itself lacks no meter, a dark one has yet to come, or has left for good.
+    short = lacking(anywhere.spans, anywhere.before, moved.filter(({ meter }) => !returned.ids.has(meter)))
+      .filter((span) => short.some((own) => own.from < span.to && span.from < own.to));
+  }
   return {
-    short, missing: firstMissing(covered, earlier, followed), stopped: covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0),
+    short, missing: firstMissing(covered, earlier, followed, returned, anywhere),
+    stopped: covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0),
     delayed: await darkOnTheWay(lately, pace, lastReadings, signal),
     worst: short.reduce((worst, span) => (span.reporting / span.expected < worst.reporting / worst.expected ? span : worst), short[0]),
   };
+}
+
+// fetchSpansFollowing covers a window with a feeder's meters, and counts those with some ids on whichever feeder they were.
+// Merely not to expect them while they are away would hide another meter's outage in the same step. So many had readings before.
+async function fetchSpansFollowing(ids, { window }, total, meters, earlier, signal) {
+  const followed = meters.filter(({ meter }) => ids.has(meter)), others = (points) => points.filter(({ meter }) => !ids.has(meter));
+  const groups = [[followed, null], [others(meters), total.feeder]].filter(([group]) => group.length > 0);
+  const fetchTotal = async (request) => {
+    const answers = await Promise.all(groups.map(([group, feeder]) => readMeters("/v1/summary", group, { ...request, feeder }, signal)));
+    return { summaries: countedTogether(answers.flatMap(({ summaries }) => summaries)), missing: firstMissing(...answers) };
+  };
+  const [steps, heard] = await Promise.all([fetchTotal(total),
+    window.from > ALL_TIME.from ? readMeters("/v1/points", followed, { latest: true, channel: total.channel, to: bounds(window).from }, signal) : { points: [] }]);
+  const covered = await fetchSpans(steps.summaries, total, window, fetchTotal);
+  return { spans: covered.spans, before: others(earlier).length + heard.points.length, missing: firstMissing(steps, heard, covered) };
 }
 
 export const outageCautions = ({ worst, delayed, stopped }, latest, { clock }) => [

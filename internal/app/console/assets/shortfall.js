@@ -5,7 +5,6 @@
 //
 // A span is {from, to, count, reporting}. No more than `reporting` were reporting at some moment of it.
 
-import { read } from "./api.js";
 import { bounds, bucketFor, lengthOf, MINUTE, SECOND } from "./window.js";
 
 const ROUNDING = 1e-6;
@@ -14,9 +13,15 @@ const NOW_SLACK = 5 * SECOND;
 const PARTS_OF_A_STEP = 400;
 const LOOKS_AT_ONCE = 6;
 
+const heldIn = (step) => step.held ?? step.sum / step.mean;
+
+// countedTogether gives the steps of several totals, each of other meters, as those of one. It has only their counts.
+export const countedTogether = (steps) => [...Map.groupBy(steps, (step) => Date.parse(step.time))].sort(([a], [b]) => a - b).map(([, parts]) => (
+  parts.reduce((a, b) => ({ time: a.time, count: a.count + b.count, held: heldIn(a) + heldIn(b) }))));
+
 function spansOf(steps, bucket, { from, to, clock }) {
   return steps.flatMap((step) => {
-    const start = Date.parse(step.time), end = clock.bucketEnd(start, bucket), held = step.held ?? step.sum / step.mean, known = Number.isFinite(held);
+    const start = Date.parse(step.time), end = clock.bucketEnd(start, bucket), held = heldIn(step), known = Number.isFinite(held);
     if (end <= from || start >= to) return [];
     return {
       from: Math.max(start, from), to: Math.min(end, to), known,
@@ -34,13 +39,13 @@ function worthALook(spans, longerThan) {
   return uneven.length === 0 ? [] : [...new Set([uneven[0], uneven.at(-1), ...top((a, b) => a.reporting - b.reporting), ...top((a, b) => b.rise - a.rise), ...uneven.filter(gainsAndLosesNone)])];
 }
 
-// fetchSpans covers the part of a window that has passed. steps answer the request for a total.
-export async function fetchSpans(steps, total, window, signal) {
+// fetchSpans covers the part of a window that has passed. steps answer the request for a total, and fetchTotal answers those for finer ones.
+export async function fetchSpans(steps, total, window, fetchTotal) {
   const past = { ...window, to: Math.min(window.to, window.now - NOW_SLACK) }, missing = [];
   if (past.to <= past.from) return { spans: [], missing };
   let spans = spansOf(steps, lengthOf(total.every), past);
   const refine = async ({ from, to }, every) => {
-    const answer = await read("/v1/summary", { ...total, ...bounds({ from, to }), every }, signal);
+    const answer = await fetchTotal({ ...total, ...bounds({ from, to }), every });
     missing.push(...(answer.missing ?? []));
     spans = [...spans.filter((span) => span.to <= from), ...spansOf(answer.summaries, lengthOf(every), { ...past, from, to }), ...spans.filter((span) => span.from >= to)];
   };
