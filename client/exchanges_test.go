@@ -8,6 +8,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -207,4 +208,28 @@ func TestADeclarationReplacesACopyThatIsHandedOnMeanwhile(t *testing.T) {
 	f.declareSwap("8", swap.Final+0.25)
 	f.Delete(keys.Feeders("8", "8"))
 	f.expectSwapHours("3", 12.25)
+}
+
+func TestAMetersIncreaseHasItsExchangeWhileItsReadingsAreOnTwoFeeders(t *testing.T) {
+	t.Parallel()
+	for _, declaredOn := range []string{"1", "2"} {
+		f := newRandomFleet(t, 1)
+		f.fileSwapped("1", 0, 72)
+		f.fileSwapped("2", 0, 72)
+		f.declareSwap(declaredOn, swap.Final)
+		f.expectMeasured(swapHours("")[0], []string{"1"}, func(string, time.Time, time.Time) float64 { return 12 })
+	}
+}
+
+func TestKnownBugANewFeederLacksTheExchangeUntilTheOldOneIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("2", 0, 72)
+	f.declareSwap("2", swap.Final)
+	f.fileSwapped("1", 0, 72)
+	var wrong error
+	if got := f.swapHoursOn("1"); got.Sum != 12 && got.Estimated == 0 {
+		wrong = fmt.Errorf("the increase is %v for 12", got.Sum)
+	}
+	knownbug.Shows(t, wrong)
 }

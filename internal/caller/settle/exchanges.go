@@ -60,6 +60,8 @@ type event struct {
 	copies []StoredExchange
 	// sides has each known feeder of the meter. spared is the same outside the deleted times.
 	sides, spared byFeeder
+	// twins are the copies that are due to feeders which are not joined, but have its readings.
+	twins []StoredExchange
 }
 
 // sides are the times of the readings next to an exchange.
@@ -177,10 +179,15 @@ func (p *Parting) heirs(e *event, feeders []string) []string {
 func (p *Parting) Due() (due []declared.Exchange) {
 	for _, events := range p.events {
 		for _, e := range events {
-			feeders := slices.Sorted(maps.Keys(e.sides))
+			feeders, copies := slices.Sorted(maps.Keys(e.sides)), slices.Clone(e.twins)
 			for _, feeder := range p.heirs(e, feeders) {
-				held, _ := ExchangeOn(feeder, feeders, p.Before, e.copies)
-				due = append(due, declared.Exchange{Feeder: feeder, Meter: e.Meter, Channel: e.Channel, Time: time.Unix(0, e.Time), Final: held.Final, Initial: held.Initial})
+				if !slices.ContainsFunc(e.twins, func(c StoredExchange) bool { return c.Feeder == feeder }) {
+					held, _ := ExchangeOn(feeder, feeders, p.Before, e.copies)
+					copies = append(copies, StoredExchange{feeder, held})
+				}
+			}
+			for _, c := range copies {
+				due = append(due, declared.Exchange{Feeder: c.Feeder, Meter: e.Meter, Channel: e.Channel, Time: time.Unix(0, e.Time), Final: c.Final, Initial: c.Initial})
 			}
 		}
 	}

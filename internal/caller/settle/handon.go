@@ -204,6 +204,9 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 			if err := l.findNext(p, e); err != nil {
 				return err
 			}
+			if err := l.findTwins(p, e, feeders[e.Meter]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -207,11 +207,14 @@ func (l *Lanes) givesWay(i int) bool {
 }
 
 func (l *Lanes) giveStep(i int) {
-	if l.givesWay(i) {
-		return
-	}
 	r := &l.readings[i]
 	m := r.lane.meter
+	if l.givesWay(i) {
+		if r.lane.feeder != "" && len(r.lane.declared.exchanges) > 0 { // they count, though none of its readings may
+			m.declared.join(&r.lane.declared)
+		}
+		return
+	}
 	if r.lane.feeder == "" {
 		m = l.nearestMeter(r.value)
 	}
