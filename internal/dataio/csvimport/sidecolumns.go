@@ -22,9 +22,11 @@ var (
 	seriesName = regexp.MustCompile(`^((entity|sensor|statistic|series|metric|measurement|measurand|field|variable|parameter|quantity|signal|topic|tag|item|datapoint|circuit)(id|name|key|type)?|friendlyname)$`)
 
 	qualityName = regexp.MustCompile(`quality|qualität|estimated$|^(is)?valid(ity)?$`)
-	statusName  = regexp.MustCompile(`status|flags?$`)
-	unitName    = regexp.MustCompile(`^unit|units?$|^uom$|einheit`)
-	scaleName   = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(mult|multiplikator|factor|faktor|wandlerfaktor|meterconstant|(ct|vt|pt)(ratio|factor))$`)
+	// Under this name, any number but 0 and 1 is an estimated reading.
+	estimatedName = regexp.MustCompile(`estimated$`)
+	statusName    = regexp.MustCompile(`status|flags?$`)
+	unitName      = regexp.MustCompile(`^unit|units?$|^uom$|einheit`)
+	scaleName     = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(mult|multiplikator|factor|faktor|wandlerfaktor|meterconstant|(ct|vt|pt)(ratio|factor))$`)
 )
 
 // These match a name as it is written.
@@ -62,8 +64,10 @@ type sideColumn struct {
 	index            int
 	role             sideRole
 	quality, byMeter bool
-	said             map[keys.Series]string
-	previous         string
+	// At first it held no numbers, or only 0 and 1. So another may be a reading.
+	numberless, yesOrNo bool
+	said                map[keys.Series]string
+	previous            string
 }
 
 // maxQualified bounds the channels or series whose qualifiers are remembered.
@@ -72,9 +76,7 @@ const maxQualified = 1 << 18
 func (r *reader) checkSide(s *sideColumn, cell string) error {
 	switch s.role {
 	case remark:
-		if cell != "" && (cell[0] <= '9' || cell[0] >= 0x80) && hasDigit(cell) && isNumber(cell) {
-			return fmt.Errorf("had no numbers at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %s", cell, r.flagFor(s.index))
-		}
+		return r.checkHoldsNoReading(s, cell)
 	case rowNumber:
 		if cell == s.previous && cell != "0" {
 			return fmt.Errorf("seemed to number the rows, but has %.40q twice; pass --meter-column %s if it holds ids, or --ignore-column %[2]s", cell, r.flagFor(s.index))
@@ -91,7 +93,7 @@ func (r *reader) checkSide(s *sideColumn, cell string) error {
 		}
 	case qualifier:
 		if len(r.readings) == 0 {
-			break
+			return r.checkHoldsNoReading(s, cell)
 		}
 		if problem := s.qualify(cell, r.source); problem != "" {
 			return fmt.Errorf("%s; --channel-column %s or --meter-column %[2]s keeps the kinds apart, and --ignore-column %[2]s saves all alike", problem, r.flagFor(s.index))
@@ -99,6 +101,21 @@ func (r *reader) checkSide(s *sideColumn, cell string) error {
 	}
 	return nil
 }
+
+func (r *reader) checkHoldsNoReading(s *sideColumn, cell string) error {
+	was := "had no numbers"
+	switch {
+	case cell == "" || cell[0] > '9' && cell[0] < 0x80 || !hasDigit(cell) || !isNumber(cell):
+		return nil
+	case s.yesOrNo && !isYesOrNo(cell):
+		was = "seemed to say yes or no"
+	case !s.numberless:
+		return nil
+	}
+	return fmt.Errorf("%s at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %s", was, cell, r.flagFor(s.index))
+}
+
+func isYesOrNo(cell string) bool { return cell == "0" || cell == "1" }
 
 func (s *sideColumn) qualify(cell string, source keys.Series) (problem string) {
 	if !s.byMeter {
@@ -131,8 +148,13 @@ func (l *layout) holdsText(column int) bool {
 func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	name, text := plainName(l.names[column]), l.holdsText(column)
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
-	side = sideColumn{index: column}
-	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.nearlyAll(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
+	side = sideColumn{index: column, numberless: wordsOrNothing}
+	codes := !wordsOrNothing && l.nearlyAll(column, isDigits)
+	if codes && estimatedName.MatchString(name) {
+		codes = l.nearlyAll(column, isYesOrNo)
+		side.yesOrNo = codes
+	}
+	side.quality = qualityName.MatchString(name) && (wordsOrNothing || codes) || wordsOrNothing && statusName.MatchString(name)
 	side.byMeter = text && (kindName.MatchString(name) || seriesName.MatchString(name) || l.mostly(column, flowText.MatchString) ||
 		l.meterColumn == none && (name == "name" || idName.MatchString(name) || ownerName.MatchString(name)))
 	switch {
