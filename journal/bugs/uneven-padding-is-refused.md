@@ -1,16 +1,14 @@
-# Import refused some sound files that were padded unevenly
+# Import refuses some sound files that are padded unevenly
 
-**Found by** a model testing the guard against decimal commas. It was a regression of bdbd0e8e: a8378ce3 takes these files.
+**Found by** a model testing the guard against decimal commas. It is a regression of bdbd0e8e: a8378ce3 takes these files.
 
 **How it showed.** All rows but the last had a closing comma, and a second column of whole numbers was mostly blank. The file was refused at `300,20`, and nothing was saved. So were two joined exports, with one and two closing commas.
 
-**Cause.** Once any row was narrower, `mayBeSplit` ignored how many were padded as far as the one that it judged.
+**Cause.** Once any row is narrower, `mayBeSplit` ignores how many are padded as far as the one that it judges.
 
-**Fix.** Such files are padded in blocks. A row passes if it lies among 16 or more that are surely padded, with none of another width between them (`internal/dataio/csvimport/padblocks.go`).
-Counting the padded rows of the whole file was rejected, since one padded export would then excuse the decimal commas of the next.
+**Tried, and undone.** 254048ef let a row pass if it lay among 16 or more that were surely padded. That took both files. But a `1,5,` that lacked its pad inside such a block was then saved as two values, and had been refused.
+It has the very form of the sound `300,20,`, so no rule takes one and refuses the other. A wrong value is worse than a refusal that names its row.
 
-**What remains.** A row such as `300,20,` is still refused at the seam of two blocks, or where the padding changes every few rows. It has the very bytes of a narrower row with 300.20.
-From a pipe, only blocks in the first 256 KiB count.
-Within a block, a `1,5,` that also lacks its pad is now read as two values, as it always was if no row was narrower.
+**Open.** Undoing bdbd0e8e would also save wrong values silently. Pad all rows alike.
 
-**Tests.** `TestOneNarrowerRowOutweighsNoBlockOfPaddedOnes` and `TestJoinedExportsMayBePaddedDifferently` failed before. `TestABlockOfPaddedRowsExcusesNoSplitNumberBesideIt` guards the refusals.
+**Test.** `TestKnownBugOneNarrowerRowOutweighsAllThePaddedOnes`.

@@ -347,7 +347,7 @@ func (r *reader) parse(record *row) error {
 		return r.wrongWidth(cells)
 	}
 	if r.separator == ',' && len(cells) > len(r.names) {
-		if err := r.checkPadding(record.line, cells); err != nil {
+		if err := r.checkPadding(cells); err != nil {
 			return err
 		}
 	}

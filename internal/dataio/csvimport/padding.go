@@ -11,7 +11,6 @@ import (
 
 var (
 	thousandsComma = regexp.MustCompile(`^[-+]?[1-9]\d{0,2},\d{3}(\.\d*)?$`)
-	leadingZero    = regexp.MustCompile(`,0\d`)
 	decimalComma   = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}(\.\d{3})+),\d+([eE][-+]?\d+)?$`)
 )
 
@@ -20,7 +19,6 @@ type widths struct {
 	// overfull counts the rows with a cell past the table's that is not blank. byPads has the others, by how many blank ones they have there.
 	overfull int
 	byPads   map[int]*rowsOfAWidth
-	blocks   padBlocks
 }
 
 type rowsOfAWidth struct {
@@ -55,7 +53,7 @@ func (l *layout) surveyWidths(f *file) widths {
 	w := widths{byPads: map[int]*rowsOfAWidth{}}
 	add := func(r row) bool {
 		if r.line >= l.firstLine {
-			w.add(l, r.line, r.cells)
+			w.add(l, r.cells)
 		}
 		return true
 	}
@@ -64,11 +62,10 @@ func (l *layout) surveyWidths(f *file) widths {
 	} else {
 		slices.Values(l.sample)(add) // the head's bytes are gone by now
 	}
-	w.blocks.end(f.again != nil)
 	return w
 }
 
-func (w *widths) add(l *layout, line int, cells []string) {
+func (w *widths) add(l *layout, cells []string) {
 	switch {
 	case len(cells) < l.minWidth || l.isTotals(cells) || !slices.ContainsFunc(l.values, func(v valueColumn) bool { return isNumber(cells[v.index]) }):
 	case len(cells) > len(l.names) && !l.isPadded(cells):
@@ -78,12 +75,12 @@ func (w *widths) add(l *layout, line int, cells []string) {
 		if w.byPads[pads] == nil {
 			w.byPads[pads] = &rowsOfAWidth{pairs: make([]pairs, len(l.values))}
 		}
-		w.blocks.add(line, pads, w.byPads[pads].add(l, cells))
+		w.byPads[pads].add(l, cells)
 	}
 }
 
-func (r *rowsOfAWidth) add(l *layout, cells []string) (sure bool) {
-	sure = true
+func (r *rowsOfAWidth) add(l *layout, cells []string) {
+	sure := true
 	for i, v := range l.values {
 		p, number := &r.pairs[i], v.joined(cells)
 		if number != "" {
@@ -96,14 +93,10 @@ func (r *rowsOfAWidth) add(l *layout, cells []string) (sure bool) {
 		}
 	}
 	r.count, r.sure = r.count+1, r.sure || sure
-	return sure
 }
 
 // mayBeSplit judges a number that value column i and the next could be, in a row with so many pads. It would have widened one of the narrower rows.
-func (w *widths) mayBeSplit(line, pads, i int, number string) bool {
-	if w.overfull == 0 && w.blocks.vouchFor(line) && !leadingZero.MatchString(number) {
-		return false
-	}
+func (w *widths) mayBeSplit(pads, i int, number string) bool {
 	var seen pairs
 	narrower, padded, surelyPads := 0, 0, false
 	for others, rows := range w.byPads {
@@ -121,9 +114,9 @@ func (w *widths) mayBeSplit(line, pads, i int, number string) bool {
 }
 
 // checkPadding refuses a padded row with two cells that could be one number, unless such rows or such cells are usual in the file.
-func (l *layout) checkPadding(line int, cells []string) error {
+func (l *layout) checkPadding(cells []string) error {
 	for i, v := range l.values {
-		if number := v.joined(cells); number != "" && new(l.widths()).mayBeSplit(line, len(cells)-len(l.names), i, number) {
+		if number := v.joined(cells); number != "" && new(l.widths()).mayBeSplit(len(cells)-len(l.names), i, number) {
 			return fmt.Errorf("%w; if %.40s is one number, put it in quotes, and if not, take the last comma away", l.wrongWidth(cells), number)
 		}
 	}
