@@ -229,3 +229,27 @@ func TestADeleteOfTheEmptyChannelLeavesAMirrorItsOthers(t *testing.T) {
 	}
 	check(t, expect(len(m) == 2, "the mirror has %v", m))
 }
+
+func TestAPullThatIsKilledAsItsCursorMovesLeavesItsWholeOutput(t *testing.T) {
+	c := startCluster(t, setup{})
+	dir, m := t.TempDir(), mirror{}
+	cursor, output := dir+"/cursor", dir+"/out.csv"
+	c.pull(m, cursor, "--all")
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		check(t, err)
+		return string(text)
+	}
+	for meter := range 5 {
+		check(t, c.nodes[0].post(fmt.Sprintf("power,feeder=1,meter=%d kw=1 1767225600", meter)).is(http.StatusNoContent))
+		before := read(cursor)
+		cmd, _ := c.begin("changes", "--all", "--cursor", cursor, "--output", output, "--timeout", "1m")
+		for began := time.Now(); read(cursor) == before; time.Sleep(100 * time.Microsecond) {
+			check(t, expect(time.Since(began) < time.Minute, "the cursor has not moved"))
+		}
+		_, _ = cmd.Process.Kill(), cmd.Wait() // it may have ended
+		m.apply(t, read(output))
+		check(t, os.Remove(output))
+	}
+	m.mustEqual(t, c.export("--all"))
+}
