@@ -57,15 +57,7 @@ func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
 	// No keeper has a whole group of these.
 	total.Digest, total.Stepped = new(*total.Digest), nil
 	total.Digest.Steps = nil
-	if p := f.run.passes; err == nil && p != nil && p.exchanges != nil && slices.ContainsFunc(f.named.Keys, f.mayLackExchanges) {
-		err = p.exchanges.spreadAgain(total.Digest)
-	}
 	return total, err
-}
-
-// mayLackExchanges reports whether a meter may have come to a feeder since the search spread its own.
-func (f *fleet) mayLackExchanges(key string) bool {
-	return f.run.passes.marked.mayHave(meterOf(key)) && !f.relied.Has(key)
 }
 
 // setAside leaves in the sweep each meter that has points on only one of its feeders, as most do that have moved.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"hash/fnv"
 	"maps"
 	"slices"
@@ -136,93 +135,8 @@ func (s *exchangeSearch) finish() error {
 		err = s.seekAgain()
 	}
 	if spec.Unsure = spec.Unsure || len(s.stored) > MaxExchanges; err == nil && spec.JoinsFeeders() {
-		s.run.passes.exchanges = &exchangeSearch{outageSearch: s.outageSearch, stored: slices.Clone(s.stored)}
 		err = s.spread()
 	}
 	spec.Exchanges.Set(s.stored)
-	s.shutOutNewFeeders()
 	return err
-}
-
-// shutOutNewFeeders holds an increase of all to the feeders that its exchanges were spread to. Their meters' points on any other were written since.
-// It spares a meter that has had no feeder, since a read must follow the readings that leave the empty one.
-func (s *exchangeSearch) shutOutNewFeeders() {
-	spec := s.increase.Digest
-	if len(spec.Exchanges.List) == 0 || spec.Unsure || s.directoryDown || len(s.lost) > 0 || !spec.HasUniqueIDs() || !readsAll(s.increase) {
-		return
-	}
-	feeders := map[string][]string{}
-	for _, e := range spec.Exchanges.List {
-		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
-		feeders[name.Meter] = slices.Compact(append(feeders[name.Meter], name.Feeder))
-	}
-	s.increase.Newcomer = func(meter keys.Series) bool {
-		on := feeders[meter.Meter]
-		return len(on) > 0 && !slices.Contains(on, "") && !slices.Contains(on, meter.Feeder)
-	}
-}
-
-// spreadAgain gives a later read the same exchanges, on the feeders that their meters have by now.
-func (s *exchangeSearch) spreadAgain(later *digest.Spec) error {
-	if later.Unsure {
-		return nil
-	}
-	if err := s.spread(); err != nil {
-		return err
-	} else if s.increase.Digest.Unsure {
-		return errMeterMoved // what has been added up has no mark
-	}
-	later.Exchanges.Set(s.stored)
-	return nil
-}
-
-// spread puts each exchange on all the feeders where it holds.
-func (s *exchangeSearch) spread() error {
-	spec := s.increase.Digest
-	copies := map[settle.Reading][]settle.StoredExchange{}
-	var events []settle.Reading
-	for _, e := range s.stored {
-		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
-		event := settle.Reading{Meter: name.Meter, Channel: name.Channel, Time: e.Time}
-		if s.run.passes.heed(name); copies[event] == nil {
-			s.run.passes.mark(name)
-			events = append(events, event)
-		}
-		copies[event] = append(copies[event], settle.StoredExchange{Feeder: name.Feeder, Exchange: e})
-	}
-	var all []digest.Exchange
-	for some := range slices.Chunk(events, MetersPerLook) {
-		names := make([]keys.Series, len(some))
-		for i, event := range some {
-			names[i] = keys.Series{Meter: event.Meter, Channel: event.Channel}
-		}
-		feeders, err := s.directoryOf(names)
-		if errors.Is(err, route.ErrUnavailable) && !spec.Absences {
-			spec.Unsure = true // a total of all needs the directory for nothing else
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for i, name := range names {
-			spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
-			on := slices.Clone(feeders[name.Meter])
-			for _, c := range copies[some[i]] {
-				on = append(on, c.Feeder)
-			}
-			slices.Sort(on)
-			on = slices.Compact(on)
-			for _, name.Feeder = range on {
-				if e, holds := settle.ExchangeOn(name.Feeder, on, spec.IDs, copies[some[i]]); holds {
-					e.Series = name.Key()
-					all = append(all, e)
-				}
-			}
-		}
-		if len(all) > 2*MaxExchanges {
-			spec.Unsure = true
-			return nil
-		}
-	}
-	s.stored = all
-	return nil
 }

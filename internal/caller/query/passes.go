@@ -31,8 +31,6 @@ type passes struct {
 	heeded, met, known notedSet
 	// marked has the encoded ids of those for which it found an outage, an exchange or a slow series.
 	marked notedSet
-	// exchanges has those that it found, as they are stored, if feeders are joined.
-	exchanges *exchangeSearch
 	// strayed says that the sum has met a meter on a feeder that its look-up lacked.
 	strayed bool
 }

@@ -154,6 +154,7 @@ func (t *totals) add(p *route.Part) {
 		t.check()
 		return
 	}
+	t.spec.Exchanges = t.query.Exchanges()
 	name := p.Series
 	if p.Form == route.PointsForm {
 		name.Feeder = ""

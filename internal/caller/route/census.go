@@ -166,6 +166,7 @@ func (c *census) end() {
 		q.survey = newSurvey(q, spans, &Known{Meters: single, counted: true})
 		return
 	}
+	q.spreadTo(single...)
 	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single))}
 	if len(c.moved) > 0 && q.far.Sequels {
 		spec, from, to := q.digest.Sequels()

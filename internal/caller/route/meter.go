@@ -96,6 +96,9 @@ func (m *meterRead) read(feeder string) {
 		m.query.fail(fmt.Errorf("%w: meter %q is on more than %d feeders; name the feeders to read", ErrInvalid, m.meter, MaxFeedersOfMeter))
 		return
 	}
+	if m.query.spread != nil { // other reads are spared the key
+		m.query.spreadTo(keys.Series{Feeder: feeder, Meter: m.meter}.Key())
+	}
 	spec := m.query.digest
 	if m.asPoints {
 		spec = nil

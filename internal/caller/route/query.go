@@ -86,6 +86,8 @@ type Request struct {
 	Known *Known
 	// Newcomer, if set, reports whether a meter came to a feeder, or to any for a read by meter, after the query began. A total leaves it out.
 	Newcomer func(keys.Series) bool
+	// Spread, if set, takes the starts of some meters' keys before an increase reads them. It returns the Exchanges of Digest, with those that hold there.
+	Spread func(meters []string) digest.Exchanges
 	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.
 	// The keys from one to the next are a stretch, and have totals of their own.
 	Stretched func(start keys.Key)
@@ -146,6 +148,7 @@ type Query struct {
 	deletions    *DeletionWatch
 	unnamedFirst bool
 	newcomer     func(keys.Series) bool
+	spread       func([]string) digest.Exchanges
 	// given, if set, may spare the watch its second look.
 	given *given
 	// mender, if set, reads through all.
@@ -178,6 +181,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		partial:   request.Partial,
 		exchanges: request.Exchanges, bothValues: request.BothValues, deletions: request.Deletions, unnamedFirst: request.UnnamedFirst, newcomer: request.Newcomer,
 		digest:   request.Digest,
+		spread:   request.Spread,
 		stepped:  request.Stepped,
 		done:     request.From >= request.To,
 		followed: newFollowed(r, net, &request),
@@ -257,6 +261,23 @@ func (q *Query) readMeters(meters []string) {
 }
 
 func (q *Query) isNewcomer(meter keys.Series) bool { return q.newcomer != nil && q.newcomer(meter) }
+
+// spreadTo comes before any read of some meters, each on one feeder, for they may have come there since their exchanges were sought.
+func (q *Query) spreadTo(meters ...string) {
+	if q.spread == nil {
+		return
+	}
+	exchanges := q.spread(meters)
+	for _, spec := range []**digest.Spec{&q.digest, &q.unsurveyed} {
+		if *spec != nil && len((*spec).Exchanges.List) < len(exchanges.List) {
+			*spec = new(**spec) // scans that are under way keep theirs
+			(*spec).Exchanges = exchanges
+		}
+	}
+}
+
+// Exchanges are those of an increase's parts so far.
+func (q *Query) Exchanges() digest.Exchanges { return q.digest.Exchanges }
 
 func (q *Query) readSpans(known *Known) {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {

@@ -158,6 +158,7 @@ func (s *survey) list() {
 		return
 	}
 	s.addPromised()
+	s.query.spreadTo(s.names...)
 	wanted := make([]string, 0, len(s.batch))
 	for i, name := range s.batch {
 		if !s.crowded[name.Meter] {

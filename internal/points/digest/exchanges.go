@@ -47,6 +47,20 @@ func (e *Exchanges) Set(list []Exchange) {
 	slices.SortFunc(e.List, compareExchanges)
 }
 
+// With returns them with some of other series. It leaves the list as it is.
+func (e *Exchanges) With(others []Exchange) Exchanges {
+	var more Exchanges
+	if more.Set(others); len(more.List) == 0 {
+		return *e
+	}
+	all, rest := make([]Exchange, 0, len(e.List)+len(more.List)), e.List
+	for _, next := range more.List {
+		at, _ := slices.BinarySearchFunc(rest, next, compareExchanges)
+		all, rest = append(append(all, rest[:at]...), next), rest[at:]
+	}
+	return Exchanges{List: append(all, rest...)}
+}
+
 func exchangesOf(list []Exchange, series string) []Exchange {
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].Series >= series }):]
 	return list[:sort.Search(len(list), func(i int) bool { return list[i].Series > series })]
