@@ -13,3 +13,5 @@
 **What it costs.** A list of the exchanged meters' feeders, and in a fleet a second look-up of them if one has moved.
 
 **Test.** `TestAnExchangeHoldsOnAFeederThatItsMeterGetsDuringAnIncreaseOfAll`, seen to fail without it. Variants with a delete, a correction and the empty feeder passed once. Partial answers were not tried.
+
+This left two cases, and has [been replaced](increase-follows-a-meter-without-its-exchange.md).

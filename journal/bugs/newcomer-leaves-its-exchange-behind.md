@@ -8,6 +8,6 @@
 
 **Fix.** The sum leaves out those that the first pass did not meet, as rows by feeder mostly did already. All their points there were written during the query, so none is owed.
 
-**What it costs.** 8 bytes for each meter. An increase of named feeders with over four million meters goes without this guard, which was not tried. So does a partial answer by meter that has a gap. One of `all` has [its own](exchange-misses-a-meters-new-feeder.md).
+**What it costs.** 8 bytes for each meter. Vast and partial increases got this guard [later](vast-or-partial-increase-takes-a-newcomer.md). One of `all` has [its own](exchange-misses-a-meters-new-feeder.md).
 
 **Test.** `TestAMeterThatComesToTheAskedFeedersBringsItsExchangeOrIsLeftOut`, seen to fail without it.

@@ -12,8 +12,8 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// maxSought bounds the meters that an increase of some feeders is held to.
-const maxSought = 1 << 22
+// An increase of some feeders is held to the meters that it has sought. Each after the first freeSought is charged soughtBytes, which allows for its list's growth.
+const freeSought, soughtBytes = 1 << 22, 10
 
 // exchangeSearch finds the exchanges of an increase. Each holds on all the joined feeders of its meter, wherever it is stored.
 type exchangeSearch struct {
@@ -23,7 +23,7 @@ type exchangeSearch struct {
 	unsought []keys.Series
 	// joined covers, by feeder, the meters that were sought and have joined feeders.
 	joined map[string]keys.Span
-	// sought has the hashes of the meters that have been met, up to maxSought.
+	// sought has the hashes of the meters that have been met, unless the increase is Unsure.
 	sought []uint64
 }
 
@@ -42,14 +42,27 @@ func (s *exchangeSearch) take(d *route.Digested) {
 func (s *exchangeSearch) meet(series keys.Series) error {
 	if s.looksOutside() {
 		s.unsought = append(s.unsought, series)
-		if hash, n := s.hashOf(series), len(s.sought); n == 0 || n < maxSought && s.sought[n-1] != hash {
-			s.sought = append(s.sought, hash)
-		}
+		s.noteSought(s.hashOf(series))
 	}
 	if len(s.unsought) < MetersPerLook {
 		return nil
 	}
 	return s.seekOutside()
+}
+
+// noteSought marks the whole increase if there is no memory for that.
+func (s *exchangeSearch) noteSought(hash uint64) {
+	r, spec, n := s.run, s.increase.Digest, len(s.sought)
+	if spec.Unsure || !spec.JoinsFeeders() || n > 0 && s.sought[n-1] == hash {
+		return
+	}
+	if (n-freeSought)*soughtBytes >= r.soughtCharged {
+		if spec.Unsure = r.host.Charge(r.ctx, heldBytes) != nil; spec.Unsure {
+			return
+		}
+		r.soughtCharged += heldBytes
+	}
+	s.sought = append(s.sought, hash)
 }
 
 // hashOf takes no feeder for an increase by meter, which follows each to any.
@@ -63,9 +76,15 @@ func (s *exchangeSearch) hashOf(meter keys.Series) uint64 {
 }
 
 // shutOutNewcomers is for the meters that come to the increase's feeders from now on, since their exchanges may lie on others.
-func (s *exchangeSearch) shutOutNewcomers() {
-	if !s.looksOutside() || !s.increase.Digest.JoinsFeeders() || len(s.sought) == maxSought {
+// It takes the gaps of the read that met the rest.
+func (s *exchangeSearch) shutOutNewcomers(gaps []route.Gap) {
+	if !s.looksOutside() || !s.increase.Digest.JoinsFeeders() || s.increase.Digest.Unsure {
 		return
+	}
+	for _, gap := range gaps {
+		if gap.Lost && len(s.increase.Meters) > 0 { // the sum may not read that meter, and so not meet its mark
+			s.increase.Doubted = route.AddGap(slices.Clip(s.increase.Doubted), gap, true)
+		}
 	}
 	slices.Sort(s.sought)
 	s.increase.Newcomer = func(meter keys.Series) bool {

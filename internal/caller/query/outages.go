@@ -164,9 +164,7 @@ func (s *outageSearch) scout() error {
 			batch = batch[:0]
 		}
 	}
-	if len(r.Meters) == 0 || len(rows.Gaps()) == 0 { // a meter's own read must meet its marks of loss
-		exchanges.shutOutNewcomers()
-	}
+	exchanges.shutOutNewcomers(rows.Gaps())
 	if names.isWhole() {
 		r.Known = &route.Known{Meters: names.keys}
 	}

@@ -16,6 +16,8 @@ type run struct {
 	// deletions, if set, is shown their frames. passes, if set, is told what a search finds.
 	deletions *route.DeletionWatch
 	passes    *passes
+	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
+	soughtCharged int
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
