@@ -3,6 +3,7 @@
 **Found by** a model, as a [lead](../checks-of-version-5.md#leads).
 
 **How it showed.** After `delete --feeder 1 --channel NAME` and `purge --wait`, all five nodes' log files had the name, and still did 30 s later. The channels of a meter that was deleted whole were gone.
+A model testing the operator's tools found the same for readings that had left the empty feeder: their meter, channel and time stayed.
 
 **Causes.** [Unnaming](purged-ids-can-be-pulled.md) passes over deletes that name no meter. Mending only that changed nothing on disk: any delete is a checkpoint, so the snapshot at the log's base keeps the names that it gave.
 

@@ -161,7 +161,7 @@ func (r *restore) giveDeclarations(ctx context.Context, saved declared.Facts) (e
 	for more := r.manifest.Settings[remote.DeclarationsSetting] != ""; more && err == nil; {
 		err = r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
 			own, err := declared.Fold(read.History)
-			lacking := own.Lacking(saved)
+			lacking := own.Lacking(saved.WithoutWithdrawn(read.History))
 			if more = len(lacking) > 0; err != nil || !more {
 				return "", err
 			}

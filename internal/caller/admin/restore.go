@@ -162,8 +162,14 @@ func (r *restore) plan(ctx context.Context) error {
 	if r.ids, r.owesIDs, err = r.idsAfterwards(ctx, setting.Get); err != nil {
 		return err
 	}
+	if r.order.Follows == 0 { // a claim would not last for this, and holds them already
+		if r.handedOn, err = r.partedExchanges(ctx); err != nil {
+			return err
+		}
+	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
+	r.keepClaimedHolds(marks)
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
 		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
 			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
@@ -271,6 +277,7 @@ func (r *restore) meetCluster(ctx context.Context) error {
 
 // prepare does all that comes before the first write. It reports whether an earlier run has written everything.
 func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
+	claimed := r.order.Follows != 0
 	marks, err := r.step(ctx, restoring.Claim)
 	if err == nil {
 		err = r.requirePlannedIDs(ctx)
@@ -287,9 +294,16 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if report.Points == 0 && len(r.task.Only) > 0 {
 		return report, false, route.Invalid(fmt.Errorf("backup %d has no point on those feeders", report.Number))
 	}
-	if _, recorded := r.manifest.Extents(); !recorded {
-		r.order.Holds = r.holds(r.found)
+	if claimed {
+		if r.handedOn, err = r.partedExchanges(ctx); err != nil {
+			return report, false, err
+		}
 	}
+	extents, recorded := r.manifest.Extents()
+	if !recorded {
+		extents = r.found
+	}
+	r.order.Holds = r.holds(extents)
 	var untouched keys.Spans
 	opened := false
 	for _, m := range marks {
@@ -310,9 +324,6 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	}
 	if err == nil && !opened {
 		err = r.requireOneValue(ctx)
-	}
-	if err == nil {
-		r.handedOn, err = r.partedExchanges(ctx)
 	}
 	return report, false, err
 }

@@ -134,6 +134,18 @@ func (f Facts) Admit(change Change) error {
 	return nil
 }
 
+// WithoutWithdrawn takes changes that Fold accepts, and leaves out the channels that any of them withdraws.
+func (f Facts) WithoutWithdrawn(changes []string) Facts {
+	f.Channels = slices.Clone(f.Channels)
+	for _, text := range changes {
+		var c Change
+		if _ = json.Unmarshal([]byte(text), &c); c.Channel != nil && c.Channel.Kind == "" {
+			f.apply(c)
+		}
+	}
+	return f
+}
+
 // Lacking returns the changes that give f what only other declares. Where the two differ, f stands.
 func (f Facts) Lacking(other Facts) (changes []Change) {
 	if other.Unsure && !f.Unsure {
