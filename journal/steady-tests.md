@@ -58,6 +58,12 @@ On busy cores, calls of the tests of long groups waited up to 12 s. No other tes
 The model now answers a Hello without the lock, as a busy node would. That alone was not enough: with six runs on one core, the repeats still used up a query's 30 s in 3 of 3.
 So those three tests run on virtual time. Two of them then took 15 s each there, where they had taken up to 187, and passed 6 of 6.
 
+## A peer behind two refusals
+
+`TestConnectionLimitSparesPeers` failed once in 111 runs under the race detector on busy cores: its peer's one message never came. Some 7,000 more runs did not show that again.
+With a limit of three there is room for two more connections, and the test had just had two refused. A node answers those before it closes them.
+Closing them 20 ms late gave the same failure in 3 of 3 runs. The test now waits until they are closed, and passed 3 of 3 so. The limit is still full when its peer calls.
+
 ## Tests that wait for a split
 
 `TestBackupHoldsEveryPointThroughKillsSplitsAndMoves` once saw no split in 90 s, while other work had stalled the disk. Its writers wait for each answer, and a range needed some 220 writes to reach its size.

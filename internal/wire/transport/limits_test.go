@@ -75,6 +75,8 @@ func TestConnectionLimitSparesPeers(t *testing.T) {
 	if response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
 		t.Errorf("HTTP beyond the limit: %s, %v", response.Status, response.Header)
 	}
+	// They are told before they are closed, and two fill all the room beyond so small a limit.
+	eventually(t, "the refused connections to close", func() bool { return n.connections.Load() == 3 })
 	newMesh(t, Security{}, nil).Send(n.addr, LaneControl, nil)
 	receive(t, messages)
 
