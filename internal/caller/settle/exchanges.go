@@ -183,6 +183,9 @@ func (p *Parting) Due() (due []declared.Exchange) {
 			for _, feeder := range p.heirs(e, feeders) {
 				if !slices.ContainsFunc(e.twins, func(c StoredExchange) bool { return c.Feeder == feeder }) {
 					held, _ := ExchangeOn(feeder, feeders, p.Before, e.copies)
+					if own := e.copyOn(feeder); own != nil && own.live() {
+						held = own.Exchange // any doubt comes from the others, and goes with them
+					}
 					copies = append(copies, StoredExchange{feeder, held})
 				}
 			}

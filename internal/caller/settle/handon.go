@@ -25,6 +25,13 @@ var errRedeclared = fmt.Errorf("%w: an exchange has been declared or withdrawn m
 func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
 	l, gone := LookUp{Cluster: c}, keys.Spans(request.Spans).Disjoint()
 	of := route.Request{Spans: some, Channels: request.Channels, From: request.From, To: request.To}
+	// Either bound can fall between an exchange's two points, and half of one must not be written over a whole one.
+	if at, between := declared.TimeOfPoint(of.From); between && of.From > keys.MinTime {
+		of.From = at
+	}
+	if _, between := declared.TimeOfPoint(of.To); between && of.To < keys.MaxTime {
+		of.To++
+	}
 	deleted := &turns.Times{From: request.From, To: request.To}
 	for len(of.Spans) > 0 {
 		meters, gaps, failure := l.nextExchanged(&of)

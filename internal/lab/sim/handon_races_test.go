@@ -29,10 +29,15 @@ type feederDelete struct {
 
 // beginDelete holds it up after so many calls.
 func (j *joiners) beginDelete(c *client, meter, calls int, feeders ...string) *feederDelete {
-	d, request := &feederDelete{client: c}, protocol.EraseRequest{From: keys.MinTime, To: keys.MaxTime}
+	request := protocol.EraseRequest{From: keys.MinTime, To: keys.MaxTime}
 	for _, feeder := range feeders {
 		request.Spans = append(request.Spans, keys.Meter(feeder, j.point("", meter, 0).Meter))
 	}
+	return j.beginErase(c, request, calls)
+}
+
+func (j *joiners) beginErase(c *client, request protocol.EraseRequest, calls int) *feederDelete {
+	d := &feederDelete{client: c}
 	var passed []*route.Call
 	d.detains = func(call *route.Call) bool {
 		if len(passed) < calls && !slices.Contains(passed, call) {
