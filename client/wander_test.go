@@ -150,3 +150,48 @@ func TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow(t *testing.T)
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// differsAlone returns the symptom if some hours of the total of all are not as they are in a long window.
+func differsAlone(t *testing.T, c *client.Client, from, to int) error {
+	q := client.SummaryQuery{Query: client.Query{All: true, From: minute(-60 * 300), To: minute(60 * 900)}, Every: time.Hour, Total: true}
+	long := totalRows(t, c, q)
+	q.From, q.To = minute(60*from), minute(60*to)
+	long = slices.DeleteFunc(long, func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
+	if short := totalRows(t, c, q); !slices.EqualFunc(short, long, func(a, b routetest.Summary) bool {
+		return math.Abs(a.Sum-b.Sum) < 1e-9 && a.Count == b.Count && a.Estimated == b.Estimated
+	}) {
+		return fmt.Errorf("hours %d to %d are %+v alone, and %+v among all", from, to, short, long)
+	}
+	return nil
+}
+
+func TestKnownBugReadingsWithAndWithoutAFeederInTurnDependOnTheWindow(t *testing.T) {
+	ask := func(second string) (symptom error) {
+		f, c := start(t, 5)
+		for _, hour := range []int{2, 6, 8, 10, 12, 14, 16, 18, 20, 22, 28, 34, 36, 38, 42} {
+			f.put("4", "1", "kw", 60*hour+19, 5)
+			f.put(second, "1", "kw", 60*hour+59, 5)
+		}
+		for hour := 15; hour < 50 && symptom == nil; hour++ {
+			symptom = differsAlone(t, c, hour, hour+2)
+		}
+		return symptom
+	}
+	must(t, ask("4"))
+	knownbug.Shows(t, ask(""))
+}
+
+func TestKnownBugAReturnOnAnotherFeederIsEstimatedOnlyInALongWindow(t *testing.T) {
+	ask := func(second string) error {
+		f, c := start(t, 5)
+		for _, hour := range []int{5, 11, 113, 155, 173, 203, 221, 227, 233} {
+			f.put("2", "1", "kw", 60*hour+30, 5)
+		}
+		for _, hour := range []int{89, 101, 107, 125, 137, 167, 209, 215} {
+			f.put(second, "1", "kw", 60*hour+30, 5)
+		}
+		return differsAlone(t, c, 95, 101)
+	}
+	must(t, ask("2"))
+	knownbug.Shows(t, ask("1"))
+}

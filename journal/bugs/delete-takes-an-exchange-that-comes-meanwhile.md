@@ -17,7 +17,7 @@ A delete over HTTP already had its tickets before it looked, and needs no watch.
 **Not taken.** Erasing readings first and exchanges later needs a new kind of stored deletion. One watch over all of a range's selected keys would be voided by the delete's own copies on the feeders between.
 
 **Costs.** A delete by feeder makes one more call to each range, and waits 2 s more for one that is down. It fails if it is overtaken 16 times in a row. A declaration for a meter with other feeders reads twice.
-If a delete finds a correction half stored, the step can stay estimated until that is repeated.
+If a delete finds a correction half stored, the step can stay estimated until that is repeated. That takes a marked copy which is stored only after the correction has sought its holders again, as in `TestKnownBugACorrectionDuringADeleteLeavesItsStepEstimated`.
 
 **On processes.** 12 of 100 races went wrong before, and none after.
 

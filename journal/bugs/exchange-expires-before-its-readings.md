@@ -14,7 +14,13 @@ We had feared that this would hide readings for good after `off`, but a range wi
 
 **On processes.** 333 of 66,255 rows were too high before, and none of 59,243 after.
 
-**Still open.** If the retention is lengthened or switched off between two ranges' steps, the later step never comes, and those readings stay without their exchange. None of these was built:
+**Still open.** If the retention is lengthened or switched off between two ranges' steps, the later step never comes, and those readings stay without their exchange.
+
+**An attempt that failed.** From version 5, each range kept the furthest horizon that had since moved back, and sent it with those frames. An increase was estimated if its ranges told of different ones, and its margins reached before the later.
+All nine kinds of increase were then marked, at 4 for 4.25. But so were six of nine for a meter with one feeder and no exchange, whose readings were written after the retention had ended.
+Nothing says which meters had an exchange once it has expired. Ranges step at different times by design, so nearly every `off` would have marked all history that is loaded after it, for good.
+
+None of these was built:
 
 - Taking that step anyway would remove points by a setting that has been withdrawn.
 - Keeping exchanges a step longer needs a new kind of deletion in the store, the record of changes and backups. Nor would it cover a new period's first step.

@@ -1,6 +1,12 @@
 package csvimport
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"meterline/internal/lab/knownbug"
+)
 
 func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 	const first, second = "2026-01-01T00:00:00", "2026-01-01T00:15:00"
@@ -18,4 +24,15 @@ func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 		{two("time,kw,estimated", "1.5,0", ",1"), Options{}, "/1/kw " + first + " 1.5"},
 		{two("time,kw,status", "1.5,ok", ",missing"), Options{}, "/1/kw " + first + " 1.5"},
 	})
+}
+
+func TestKnownBugLateReadingsUnderAFactorsNameOrWithAUnitAreDropped(t *testing.T) {
+	for name, cell := range map[string]string{"factor": "0.95", "kwh_estimated": "2.5 kWh"} {
+		text := "time,kwh," + name + "\n" + pastTheHead("1.5,") + "1806706000,," + cell + "\n"
+		var symptom error
+		if got, err := readText(strings.NewReader(text), Options{Meter: "1"}); err == nil && !strings.Contains(got, name) {
+			symptom = fmt.Errorf("%q under %q was neither saved nor refused", cell, name)
+		}
+		knownbug.Shows(t, symptom)
+	}
 }
