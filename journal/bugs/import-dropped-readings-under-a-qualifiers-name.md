@@ -8,4 +8,6 @@ Any whole numbers under `estimated` also passed for codes of quality.
 **Fix.** In such a row, a qualifier now gets the check that a column of text has: a number is an error if it had none at first. Under `estimated`, only 0 and 1 are codes, and a column of other numbers is a channel.
 Refusing every number there would have been simpler, but a code of quality beside a missing reading is ordinary.
 
-**Test.** `TestReadingsUnderAQualifiersNameAreNotDropped`, of which five cases failed without the fix.
+**The first fix was short.** A model testing it lost the same readings under `factor`, and as `2.5 kWh`. A multiplier now gets the check too, and a number with a unit counts in a column that was empty.
+
+**Test.** `TestReadingsUnderAQualifiersNameAreNotDropped`, of which seven cases failed without the fix.

@@ -64,10 +64,10 @@ type sideColumn struct {
 	index            int
 	role             sideRole
 	quality, byMeter bool
-	// At first it held no numbers, or only 0 and 1. So another may be a reading.
-	numberless, yesOrNo bool
-	said                map[keys.Series]string
-	previous            string
+	// At first it held nothing, no numbers, or only 0 and 1. So another may be a reading.
+	empty, numberless, yesOrNo bool
+	said                       map[keys.Series]string
+	previous                   string
 }
 
 // maxQualified bounds the channels or series whose qualifiers are remembered.
@@ -87,8 +87,11 @@ func (r *reader) checkSide(s *sideColumn, cell string) error {
 			return fmt.Errorf("said that the times are in UTC, but now has %.40q; write each time with its offset, or pass --ignore-column %s", cell, r.flagFor(s.index))
 		}
 	case multiplier:
+		if len(r.readings) == 0 {
+			return r.checkHoldsNoReading(s, cell)
+		}
 		numbers := r.numbers // a copy, as only readings show the decimal mark
-		if factor, present, err := numbers.parse(cell); len(r.readings) > 0 && (err != nil || present && factor != 1) {
+		if factor, present, err := numbers.parse(cell); err != nil || present && factor != 1 {
 			return fmt.Errorf("would scale the values by %.40s; multiply them first, or pass --ignore-column %s to save them as written", cell, r.flagFor(s.index))
 		}
 	case qualifier:
@@ -105,7 +108,7 @@ func (r *reader) checkSide(s *sideColumn, cell string) error {
 func (r *reader) checkHoldsNoReading(s *sideColumn, cell string) error {
 	was := "had no numbers"
 	switch {
-	case cell == "" || cell[0] > '9' && cell[0] < 0x80 || !hasDigit(cell) || !isNumber(cell):
+	case cell == "" || cell[0] > '9' && cell[0] < 0x80 || !hasDigit(cell) || !isNumber(cell) && (!s.empty || !isQuantity(cell)):
 		return nil
 	case s.yesOrNo && !isYesOrNo(cell):
 		was = "seemed to say yes or no"
@@ -148,7 +151,7 @@ func (l *layout) holdsText(column int) bool {
 func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	name, text := plainName(l.names[column]), l.holdsText(column)
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
-	side = sideColumn{index: column, numberless: wordsOrNothing}
+	side = sideColumn{index: column, empty: wordsOrNothing && !text, numberless: wordsOrNothing}
 	codes := !wordsOrNothing && l.nearlyAll(column, isDigits)
 	if codes && estimatedName.MatchString(name) {
 		codes = l.nearlyAll(column, isYesOrNo)
