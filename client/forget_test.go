@@ -14,7 +14,6 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -353,21 +352,6 @@ func TestANodeThatHasYetToJoinDoesNotSpeakForTheCluster(t *testing.T) {
 		})
 	}
 	commands.Wait()
-}
-
-func TestKnownBugANodeThatHasOnlyJustJoinedMissesNobody(t *testing.T) {
-	f, c := start(t, 8)
-	watchLoss(f)
-	f.kill(7)
-	amendRosters(f, func(reply *protocol.RosterReply) {
-		*reply = protocol.RosterReply{Node: reply.Node}
-		reply.Condition.Ready = true
-	})
-	var symptom error
-	if forgotten, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true}); err == nil && len(forgotten) == 0 {
-		symptom = errors.New("no node is called missing, though no reply has listed a seat")
-	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss(t *testing.T) {

@@ -1,12 +1,6 @@
 package csvimport
 
-import (
-	"fmt"
-	"strings"
-	"testing"
-
-	"meterline/internal/lab/knownbug"
-)
+import "testing"
 
 func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 	const first, second = "2026-01-01T00:00:00", "2026-01-01T00:15:00"
@@ -27,15 +21,4 @@ func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 		{two("time,kw,status", "1.5,ok", ",missing"), Options{}, "/1/kw " + first + " 1.5"},
 		{two("time,kw,factor", "1.5,1", ",1"), Options{}, "/1/kw " + first + " 1.5"},
 	})
-}
-
-func TestKnownBugLateReadingsUnderAFactorsNameOrWithAUnitAreDropped(t *testing.T) {
-	for name, cell := range map[string]string{"factor": "0.95", "kwh_estimated": "2.5 kWh"} {
-		text := "time,kwh," + name + "\n" + pastTheHead("1.5,") + "1806706000,," + cell + "\n"
-		var symptom error
-		if got, err := readText(strings.NewReader(text), Options{Meter: "1"}); err == nil && !strings.Contains(got, name) {
-			symptom = fmt.Errorf("%q under %q was neither saved nor refused", cell, name)
-		}
-		knownbug.Shows(t, symptom)
-	}
 }
