@@ -13,6 +13,8 @@ import (
 const (
 	// mostLooks bounds the times in a row that a delete looks at the same keys, only to be overtaken.
 	mostLooks = 16
+	// mostWatched bounds the spans of one try, since a leader remembers only so many watches.
+	mostWatched = 16 * protocol.MaxEraseSpans
 	// watchPatience is how long the ranges that have answered wait for the others.
 	watchPatience = 2 * time.Second
 )
@@ -27,6 +29,12 @@ type Delete struct {
 
 // Run returns nil or a *route.EraseError. Keys that cannot be reached for now hold up no others.
 func (d Delete) Run(request protocol.EraseRequest) error {
+	// One that takes several tries is refused before it has removed anything.
+	if whole := request; d.HandOn != nil && len(whole.Spans) > mostWatched {
+		if err := d.Check(&whole); err != nil {
+			return &route.EraseError{Left: whole.Spans, Cause: err}
+		}
+	}
 	touched, looks := false, 0
 	for request.Spans = keys.Spans(request.Spans).Disjoint(); len(request.Spans) > 0; {
 		outcome := d.try(request, looks > 0)
@@ -68,7 +76,8 @@ func (d Delete) try(request protocol.EraseRequest, again bool) route.EraseError 
 
 // watch waits long only if no range answers.
 func (d Delete) watch(request protocol.EraseRequest, hold bool) (watches []route.Ticket, unwatched keys.Spans, err error) {
-	request.Spans = joinWithinFeeders(request.Spans)
+	count := min(len(request.Spans), mostWatched)
+	request.Spans, unwatched = slices.Clone(request.Spans[:count]), slices.Clone(request.Spans[count:])
 	for first := true; ; first = false {
 		asked := d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
 			brief := min(patience/2, watchPatience)
@@ -79,25 +88,11 @@ func (d Delete) watch(request protocol.EraseRequest, hold bool) (watches []route
 		})
 		switch failure, failed := errors.AsType[*route.EraseError](asked.Err()); {
 		case !failed:
-			return asked.Tickets(), nil, nil
+			return asked.Tickets(), unwatched, nil
 		case !errors.Is(failure, route.ErrUnavailable) || !first && len(asked.Tickets()) == 0:
 			return nil, nil, failure.Cause
 		case len(asked.Tickets()) > 0:
-			return asked.Tickets(), failure.Left, nil
+			return asked.Tickets(), append(unwatched, failure.Left...).Disjoint(), nil
 		}
 	}
-}
-
-// joinWithinFeeders keeps a delete of many meters from needing more watches than a leader remembers. The feeders between are left out, as it may write to those.
-func joinWithinFeeders(ascending keys.Spans) (joined keys.Spans) {
-	for _, span := range ascending {
-		if last := len(joined) - 1; last >= 0 {
-			if _, one := keys.OneFeeder(joined[last].Hull(span)); one {
-				joined[last].End = span.End
-				continue
-			}
-		}
-		joined = append(joined, span)
-	}
-	return joined
 }
