@@ -9,4 +9,7 @@ Nor can the next pull tell: an output that was dropped and one that was applied 
 **Fix.** The advice was wrong, and the program is unchanged. The output gets its name before the cursor moves, so the guide now says to apply any output that is there, as its `mirror.sh` always did.
 Standard output needs a copy of the cursor. Catching SIGTERM for longer was not built, since it leaves the larger window.
 
+**The first wording was unsafe.** A model testing it kept an applied output, had its cursor refused, emptied its copy and applied that output again, which brought deleted points back.
+The guide now has each output removed once it is applied, and after a refusal. Its copy was right through 150 signalled pulls when it removed them.
+
 **Test.** `TestAPullThatIsKilledAsItsCursorMovesLeavesItsWholeOutput` holds the program to the new advice. It also passes on the earlier code.
