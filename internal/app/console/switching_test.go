@@ -1,10 +1,12 @@
 package console_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 // switched has four meters that report for two days. Two of them are on another feeder, beside its own one, for one hour in three.
@@ -67,4 +69,30 @@ func TestBrowserFollowsMetersThatAreSwitchedAwayAndBack(t *testing.T) {
 		b.open("feeder=f" + wide)
 		b.see("#caution", "3 of 4 meters were reporting, as at about 2025-05-05 23:")
 	})
+}
+
+// Meter a0 goes away and back, then moves for good, and dies there. Meter a1 then goes away and back.
+func TestKnownBugTheConsoleExpectsAMeterThatCameBackAndThenLeft(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	s := startSecured(t)
+	b := s.openConsole(t, chromium)
+	must(t, s.client.DeclareIDs(t.Context(), client.IDsUnique))
+	var points []client.Point
+	for _, p := range steady("a", 4, 0, 240, time.Minute, 1) {
+		at := time.Unix(0, p.Time).Sub(day).Minutes()
+		if p.Meter == "a0" && (20 < at && at < 40 || at > 100) || p.Meter == "a1" && 190 < at && at < 210 {
+			p.Feeder = "b"
+		}
+		if p.Meter != "a0" || at < 170 {
+			points = append(points, p)
+		}
+	}
+	s.save(t, points)
+	b.open("feeder=a&from=2025-05-05T00:00&to=2025-05-05T04:00")
+	var symptom error
+	if caution := b.text("#caution"); caution != "" {
+		symptom = errors.New(caution)
+	}
+	knownbug.MayShow(t, symptom)
 }
