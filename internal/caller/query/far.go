@@ -74,7 +74,12 @@ func (r *run) findFar(total *route.Request) error {
 		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
 	if err == nil && !s.unsure && merges {
-		far.Series, err = s.withStrays(inKeyOrder(far.Series), inKeyOrder(slices.Concat(strays, s.silent, s.lasting)), first, horizon)
+		strays = inKeyOrder(slices.Concat(strays, s.silent, s.lasting))
+		total.Far.Fitted = map[keys.Series]bool{}
+		for _, series := range slices.Concat(far.Series, strays) {
+			total.Far.Fitted[idOf(series)] = true
+		}
+		far.Series, err = s.withStrays(inKeyOrder(far.Series), strays, first, horizon)
 	}
 	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(far.Series, horizon)

@@ -181,7 +181,9 @@ func (t *totals) add(p *route.Part) {
 		}
 		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, p.Points.Values)
 	default:
-		t.toHorizon = p.ToHorizon
+		if t.toHorizon = p.ToHorizon; t.request.Far.Fitted[idOf(p.Series)] {
+			t.lanes.NoteFitted()
+		}
 		t.lanes.Add(p.Series, p.Points.Times, p.Points.Values)
 	}
 	t.check()

@@ -19,8 +19,10 @@ type Far struct {
 	All  bool
 	// Sequels has a census add those of its moved meters that digest.Spec.Sequels names.
 	Sequels bool
-	// Turns has an id read again, to the horizon, if its feeders take turns that the margins cannot judge. It is only for all meters together.
+	// Turns has an id read again, to the horizon, if its feeders take turns, or share an interval, that the margins cannot judge. It is only for all meters together.
 	Turns bool
+	// Fitted has the ids, as series with no feeder, that are far or whose edges on all their feeders together fit the margins.
+	Fitted map[keys.Series]bool
 	// Gaps are what a partial answer met in looking for them. It names them too, and does not wait again for those that were down.
 	Gaps []Gap
 }

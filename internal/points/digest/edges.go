@@ -67,18 +67,22 @@ func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 		if i >= first+reach && i < end-lead {
 			i = end - lead // the neighbours of those between are all in the window
 		}
-		unseen := 0
-		if from > before(e[i], horizon) {
-			unseen += max(reach-i, 0)
-		}
-		if to < after(e[i], horizon+1) {
-			unseen += max(i+1+lead-len(e), 0)
-		}
-		if !e.fitsAt(i, nearFirst, nearEnd, unseen, w) {
+		if !e.fitsAt(i, nearFirst, nearEnd, e.unseenAt(i, from, to), w) {
 			return false
 		}
 	}
 	return true
+}
+
+// unseenAt returns how many near gaps of reading i may lie outside the times that were read.
+func (e Edges) unseenAt(i int, from, to int64) (unseen int) {
+	if from > before(e[i], horizon) {
+		unseen += max(reach-i, 0)
+	}
+	if to < after(e[i], horizon+1) {
+		unseen += max(i+1+lead-len(e), 0)
+	}
+	return unseen
 }
 
 // fitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.

@@ -163,7 +163,13 @@ func (l *Lanes) turnsAround(i int) (turns, stays int) {
 
 func (l *Lanes) fillsGap(i int) bool {
 	near := l.around(i, 1, 1)
-	return slices.ContainsFunc(near, lacksFeeder) || len(near) == 3 && l.inRhythm(i, likeLoads)
+	if slices.ContainsFunc(near, lacksFeeder) {
+		return true
+	}
+	if len(near) == 2 {
+		l.lookAround(i, 1, 1) // the gap's other end would decide
+	}
+	return len(near) == 3 && l.inRhythm(i, likeLoads)
 }
 
 func lacksFeeder(r laneReading) bool { return r.lane.feeder == "" }
@@ -189,18 +195,22 @@ func (l *Lanes) around(i, before, after int) []laneReading {
 // sharedHold goes by the id's readings on all feeders.
 func (l *Lanes) sharedHold(i int) hold {
 	r := &l.readings[i]
-	among := func(near []laneReading) hold {
-		times := make([]int64, 0, context+1)
-		for _, other := range near {
-			times = append(times, other.time)
-		}
-		times = slices.Compact(times)
-		return r.lane.declared.hold(times, slices.Index(times, r.time))
-	}
-	if h := among(l.around(i, reach, lead)); h.followed && !h.estimated {
+	among := func(times []int64) hold { return r.lane.declared.hold(times, slices.Index(times, r.time)) }
+	var room [context + 1]int64
+	near := appendTimes(room[:0], l.around(i, reach, lead))
+	l.needSharedGaps(r, near)
+	if h := among(near); h.followed && !h.estimated {
 		return h
 	}
-	return among(l.around(i, pauseReach, pauseLead))
+	return among(appendTimes(room[:0], l.around(i, pauseReach, pauseLead)))
+}
+
+// appendTimes appends each only once.
+func appendTimes(times []int64, readings []laneReading) []int64 {
+	for _, r := range readings {
+		times = append(times, r.time)
+	}
+	return slices.Compact(times)
 }
 
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.

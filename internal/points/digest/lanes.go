@@ -38,6 +38,7 @@ type Lanes struct {
 	elsewhere elsewhere
 	outage    outage
 	sight     sight
+	fitted    bool
 
 	// Interrupted, if set, is asked for each lane and before any two are compared in full, which takes long if they are many. Its error ends the work.
 	Interrupted func() error
@@ -263,7 +264,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	}
 	clear(l.lanes)
 	l.overlaps.reset()
-	stays, l.outage, l.latest, l.series = l.stays, outage{}, nil, track{}
+	stays, l.outage, l.latest, l.series, l.fitted = l.stays, outage{}, nil, track{}, false
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
 	return stays
 }

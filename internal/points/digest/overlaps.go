@@ -149,12 +149,12 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 	for _, c := range crossings {
 		// mixed has the readings that lie among another feeder's, and held their holds.
 		mixed := period{c.to[0].time, c.to[0].time + 1}
-		overlap, held := c.clash, mixed
+		overlap, held, followed := c.clash, mixed, false
 		for _, r := range c.from {
 			h := o.holdOf(r)
 			overlap = overlap || h.followed || h.isAssumed() && o.goesOn(r) || after(r.time, h.longest(r.time)) > seen.to
 			if mixed.from, held = r.time, held.with(period{r.time, h.end}); h.followed {
-				mixed.to = max(mixed.to, h.end+1)
+				mixed.to, followed = max(mixed.to, h.end+1), true
 			}
 		}
 		for _, r := range c.to {
@@ -168,8 +168,11 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 			o.mark(held.with(c.steps))
 		case o.spec.Kind == Summaries:
 			o.mark(mixed)
-		default:
+		case c.clash || followed:
 			o.mark(held)
+		default:
+			// Once the old feeder's reading can hold no longer, one meter and two give the same load, and no window reads back to it.
+			o.mark(period{held.from, min(held.to, after(held.from, longestHold))})
 		}
 	}
 }

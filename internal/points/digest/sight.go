@@ -1,6 +1,12 @@
 package digest
 
-// The readings that show whether lanes take turns may lie days away, and only the id's merged readings can tell.
+import (
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// The readings that show whether lanes take turns, or what interval they share, may lie days away, and only the id's merged readings can tell.
 // So Lanes notes when it needs some that could lie beyond the margins, and its caller then reads that id to the horizon.
 
 // sight says that the margins are too short: cut for the hold that is being judged, lastCut for the one before, and short for any that bears on the window.
@@ -28,12 +34,35 @@ func (l *Lanes) needOwnGaps(r *laneReading, next int64) {
 
 // need notes that so many on each side of the i-th of some readings count.
 func (l *Lanes) need(i, earlier, later, count int, timeOf func(int) int64) {
-	from, to := l.spec.Margins()
-	now := l.spec.Window.Now
-	mayGoOn := to <= now || l.readings[len(l.readings)-1].time > now
+	from, to := l.seen()
 	early := from > before(timeOf(i), horizon) && (i < earlier || timeOf(i-earlier) < from)
-	late := to < after(timeOf(i), horizon+1) && mayGoOn && (i+later >= count || timeOf(i+later) >= to)
+	late := to < after(timeOf(i), horizon+1) && (i+later >= count || timeOf(i+later) >= to)
 	l.sight.cut = l.sight.cut || early || late
+}
+
+// NoteFitted says that the id's edges on all its feeders have already decided how far it is read.
+func (l *Lanes) NoteFitted() { l.fitted = true }
+
+// needSharedGaps is for a reading whose hold goes by some times on all feeders. Each lane may fit the margins though together they do not.
+func (l *Lanes) needSharedGaps(r *laneReading, times Edges) {
+	if l.fitted || len(l.lanes) == 1 || r.lane.declared.Interval != 0 || r.time >= l.spec.Window.To {
+		return
+	}
+	from, to := l.seen()
+	first, end := times.inside(Window{From: from, To: to})
+	times = times[first:end]
+	if i, found := slices.BinarySearch(times, r.time); found && !times.fitsAt(i, 0, len(times), times.unseenAt(i, from, to), l.spec.Window) {
+		l.sight.short = true
+	}
+}
+
+// seen returns the times in which all the id's readings are surely at hand. None is sought past the present, unless one is dated ahead.
+func (l *Lanes) seen() (from, to int64) {
+	from, to = l.spec.Margins()
+	if now := l.spec.Window.Now; to > now && l.readings[len(l.readings)-1].time <= now {
+		to = keys.MaxTime
+	}
+	return from, to
 }
 
 // settle follows the judging of a hold that lies within some times, whatever the outcome. A turn marks the next hold too.
