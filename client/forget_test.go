@@ -366,3 +366,48 @@ func TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss(t *testing.T) {
 	wantError(t, err, context.Canceled)
 	wantMention(t, err.Error(), "no loss is accepted")
 }
+
+// A node with an empty disk can route, and meet others like it, before it learns of its seats and their partners.
+func TestNodesWithNoSeatDoNotSayWhoIsMissing(t *testing.T) {
+	for name, early := range map[string]func(self, fellow cluster.Node) protocol.RosterReply{
+		"routing": func(self, _ cluster.Node) protocol.RosterReply {
+			return protocol.RosterReply{Node: self, Condition: protocol.Condition{Ready: true}}
+		},
+		"hearing": func(self, fellow cluster.Node) protocol.RosterReply {
+			return protocol.RosterReply{Node: self, Heard: []cluster.Node{fellow}}
+		},
+		"linked": func(self, fellow cluster.Node) protocol.RosterReply {
+			return protocol.RosterReply{Node: self, Linked: []cluster.Node{fellow}}
+		},
+	} {
+		for _, acceptLoss := range []bool{false, true} {
+			f, c := start(t, 8)
+			watchLoss(f)
+			f.kill(7)
+			var asked sync.Map
+			amendRosters(f, func(reply *protocol.RosterReply) {
+				if _, before := asked.LoadOrStore(reply.Node.Name, true); before {
+					reply.Seats = []protocol.NamedSeat{{Range: 77, Seat: 1, Node: reply.Linked[7]}}
+				} else {
+					*reply = early(reply.Node, reply.Linked[1])
+				}
+			})
+			forgotten, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true, AcceptLoss: acceptLoss})
+			if err != nil || !slices.Equal(forgotten, []string{"n7"}) {
+				t.Errorf("%s, with AcceptLoss %v, it forgot %q: %v", name, acceptLoss, forgotten, err)
+			}
+		}
+	}
+}
+
+func TestForgettingTheMissingFailsIfNoNodeWithASeatAnswers(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 8)
+	watchLoss(f)
+	amendRosters(f, func(reply *protocol.RosterReply) {
+		*reply = protocol.RosterReply{Node: reply.Node, Condition: protocol.Condition{Ready: true}}
+	})
+	_, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true})
+	wantError(t, err, client.ErrUnavailable)
+	wantMention(t, err.Error(), "no node that answers has a seat")
+}

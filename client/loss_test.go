@@ -174,6 +174,7 @@ func TestASalvageOfTheFirstRangeRevivesNoRetention(t *testing.T) {
 			switch c.method {
 			case protocol.MethodRoster:
 				reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}, Extents: []protocol.Extent{{Span: keys.Everything}}}
+				reply.Condition.Seats = 1
 				if !lifted.Load() {
 					reply.Losses = []protocol.Loss{{Range: cluster.RootRange, Span: keys.Span{Start: keys.Everything.Start, End: points.Start}, Epoch: 1}}
 				}
@@ -215,6 +216,7 @@ func TestAcceptingALossWaitsForCopiesOfWhatIsSalvaged(t *testing.T) {
 		switch c.method {
 		case protocol.MethodRoster:
 			reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}, Extents: []protocol.Extent{{Span: keys.Everything}}}
+			reply.Condition.Seats = 1
 			reply.Losses = []protocol.Loss{{Range: 2, Span: keys.Space(keys.SpacePoints), Epoch: 1}}
 			if c.node == 0 && looks.Add(1) < copiedAt {
 				reply.Condition.Unsound = protocol.Copying

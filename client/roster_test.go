@@ -29,6 +29,7 @@ func TestForgettingEveryMissingNodeAsksEachNodeOnce(t *testing.T) {
 		for _, own := range seats {
 			own = (first + own) % count
 			reply := &replies[own]
+			reply.Condition.Seats++
 			for _, other := range seats {
 				other = (first + other) % count
 				// One partner wrongly takes the node that is cut off for silent.

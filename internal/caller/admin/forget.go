@@ -137,6 +137,8 @@ func (c *Client) rosterToForget(ctx context.Context, options ForgetOptions) (ros
 	})
 	if options.AcceptLoss {
 		err = errors.Join(err, nodes.divided(options.Names))
+	} else if err == nil && options.Missing && nodes.isBlank() {
+		err = remote.Unavailable("no node that answers has a seat, so none can tell who is missing; ask another node")
 	}
 	return nodes, err
 }

@@ -76,10 +76,11 @@ func (c *Client) joinedRoster(ctx context.Context) (roster, error) {
 	return c.outwaitHearing(ctx, ask, func(roster) bool { return false })
 }
 
-// isBlank reports whether the nodes know of no range and of no other node.
+// isBlank reports whether no node has a seat. One with an empty disk can route, and meet others like it, before it leads to the rest.
+// A copied folder is refused for a reason of its own.
 func (r roster) isBlank() bool {
 	for _, reply := range r {
-		if reply.Condition.Ready || reply.CopyProblem != "" || len(reply.Heard)+len(reply.Linked)+reply.Condition.Seats > 0 {
+		if reply.Condition.Seats > 0 || reply.CopyProblem != "" {
 			return false
 		}
 	}

@@ -160,6 +160,9 @@ func (c *Cluster) roster(addr string, request *protocol.RosterRequest) *protocol
 	reply.Node = c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
 	for _, s := range c.shards {
 		_, seated := s.route.SeatOn(reply.Node.Name)
+		if seated {
+			reply.Condition.Seats++
+		}
 		for _, seat := range s.route.Seats {
 			if seated && slices.Contains(request.Names, seat.Node.Name) {
 				reply.Seats = append(reply.Seats, protocol.NamedSeat{Range: s.route.ID, Seat: seat.ID, Node: seat.Node})
