@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -410,4 +411,28 @@ func TestForgettingTheMissingFailsIfNoNodeWithASeatAnswers(t *testing.T) {
 	_, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true})
 	wantError(t, err, client.ErrUnavailable)
 	wantMention(t, err.Error(), "no node that answers has a seat")
+}
+
+func TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother(t *testing.T) {
+	f, c := start(t, 8)
+	watchLoss(f)
+	f.kill(6, 7)
+	var asked atomic.Int32
+	amendRosters(f, func(reply *protocol.RosterReply) {
+		reply.Seats = []protocol.NamedSeat{{Range: 77, Seat: 1, Node: reply.Linked[6]}}
+		if dead := reply.Linked[7]; reply.Node.Name == "n0" && asked.Add(1) <= 2 {
+			reply.Heard = []cluster.Node{dead}
+		} else {
+			reply.Seats = append(reply.Seats, protocol.NamedSeat{Range: 77, Seat: 2, Node: dead})
+		}
+	})
+	forgotten, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true})
+	if err != nil || !slices.Contains(forgotten, "n6") {
+		t.Fatalf("it forgot %q: %v", forgotten, err)
+	}
+	var symptom error
+	if !slices.Contains(forgotten, "n7") {
+		symptom = errors.New("n7 is dead, and was not forgotten")
+	}
+	knownbug.Shows(t, symptom)
 }

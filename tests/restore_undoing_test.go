@@ -6,6 +6,11 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/wire/transport"
 )
 
 func TestARestoreHoldsTheTimeOfAnExchangeThatItBringsFromAnotherFeeder(t *testing.T) {
@@ -36,4 +41,26 @@ func TestARepeatedRestoreLeavesADeclarationWithdrawn(t *testing.T) {
 	shown := c.command("declare")
 	check(t, shown.is(0, "p.other"))
 	check(t, expect(!strings.Contains(shown.text, "p.kw"), "it is back:\n%s", shown.text))
+}
+
+func TestKnownBugARepeatedRestoreDoubtsConfirmedDeclarations(t *testing.T) {
+	old, dest := newCluster(t, setup{}).found(), t.TempDir()
+	old.send("1", "3@0=2")
+	// This is the entry that an accepted loss of the settings makes.
+	doubter := remote.New(route.Config{Seeds: addrs(old.nodes)}, transport.NewPoolFor(transport.Security{}, addrs(old.nodes)), time.Minute)
+	defer doubter.Close()
+	check(t, setting.Set(t.Context(), doubter.Setting(remote.DeclarationsSetting), `{"unsure":true}`))
+	old.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(dest, client.RestoreOptions{}, "load")
+	check(t, c.command("declare").is(0, "declare confirm"))
+	isSure := func() error {
+		shown := c.command("declare")
+		check(t, shown.is(0))
+		return expect(!strings.Contains(shown.text, "declare confirm"), "they are in doubt:\n%s", shown.text)
+	}
+	check(t, c.say("declare confirm").is(0))
+	check(t, isSure())
+	check(t, c.command("restore", dest).is(0))
+	knownbug.Shows(t, isSure())
 }

@@ -11,5 +11,6 @@ With two paused, plain `--missing` said "no node is missing". Run 5 s later, the
 
 **What failed.** At first plain `--missing` always waited so. `TestForgettingEveryMissingNodeAsksEachNodeOnce` then failed: one node out of the caller's reach doubled the calls and the time.
 So without `--accept-loss` it waits only if it would forget nobody. Otherwise it lists those that it forgot, and a node that was still heard is not among them.
+That is still open, and `TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother` shows it.
 
 **Tests.** `TestTheMissingIncludeNodesThatHaveJustDied` and `TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss`, which fail without the fix.
