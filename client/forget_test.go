@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -435,4 +436,21 @@ func TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother(t *testing.T) {
 		symptom = errors.New("n7 is dead, and was not forgotten")
 	}
 	knownbug.Shows(t, symptom)
+}
+
+func TestAcceptingALossOutwaitsARangeThatRecoversUnaided(t *testing.T) {
+	f, c := start(t, 8)
+	watchLoss(f)
+	var asked atomic.Int32
+	amendRosters(f, func(reply *protocol.RosterReply) {
+		if reply.Node.Name > "n2" {
+			return
+		}
+		led := reply.Node.Name == "n0" && asked.Add(1) > 2
+		reply.Seats = []protocol.NamedSeat{{Range: 77, Seat: 1, Node: reply.Linked[7]}}
+		reply.Extents = []protocol.Extent{{Range: 77, Span: keys.Everything, Led: led}}
+		reply.Disk.Partners = 4
+		_ = reply.Disk.Logs.Set(format.V5{}, protocol.Logs{Trusted: []cluster.RangeID{77}})
+	})
+	must(t, c.Forget(t.Context(), "n7", true))
 }

@@ -130,7 +130,7 @@ func (c *Client) rosterToForget(ctx context.Context, options ForgetOptions) (ros
 	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool {
 		mayHaveJustDied := options.Missing && len(nodes.passedOver()) > 0
 		if options.AcceptLoss {
-			return mayHaveJustDied || nodes.divided(options.Names) != nil
+			return mayHaveJustDied || nodes.divided(options.Names) != nil || nodes.mayRecoverUnaided(nodes.meantBy(options))
 		}
 		// A range that waits for others is not kept waiting for that.
 		return mayHaveJustDied && len(nodes.meantBy(options)) == 0
@@ -141,6 +141,12 @@ func (c *Client) rosterToForget(ctx context.Context, options ForgetOptions) (ros
 		err = remote.Unavailable("no node that answers has a seat, so none can tell who is missing; ask another node")
 	}
 	return nodes, err
+}
+
+// mayRecoverUnaided reports whether the nodes all run, and a range of theirs rests on unvouched disks, as it does for a moment after a start.
+func (r roster) mayRecoverUnaided(names []string) bool {
+	running := r.answered()
+	return !slices.ContainsFunc(names, func(name string) bool { return !running[name] }) && r.requireVouched(r.rangesOf(names)) != nil
 }
 
 var errNotGone = errors.New("is not gone")
