@@ -86,28 +86,36 @@ func (l *LookUp) readProbing(request route.Request, each func(*route.Columns) (g
 			others = append(others, span)
 		}
 	}
-	goOn := true
 	if len(probes) >= manyProbes {
-		probing := request
-		probing.Spans, probing.Digest, request.Spans = nil, &digest.Spec{Kind: digest.Probed, Probes: probes.Disjoint()}, others
-		for some := range slices.Chunk(probing.Digest.Probes, probesPerScan) {
-			probing.Spans = append(probing.Spans, keys.Spans(some).Hull())
-		}
-		var run route.Columns
-		if _, err := l.read(probing, func(q *route.Query) bool {
-			found := q.Digested()
-			run = route.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
-			for _, row := range found.Rows {
-				run.Times, run.Values = append(run.Times, row.Start), append(run.Values, row.First)
-			}
-			goOn = each(&run)
-			return goOn
-		}); err != nil || !goOn || len(others) == 0 {
+		if goOn, err := l.readProbes(request, probes, each); err != nil || !goOn || len(others) == 0 {
 			return err
 		}
+		request.Spans = others
 	}
 	_, err := l.read(request, func(q *route.Query) bool { return each(q.Columns()) })
 	return err
+}
+
+// readProbes reads stretches of single series, in place of a request's spans.
+func (l *LookUp) readProbes(request route.Request, probes keys.Spans, each func(*route.Columns) bool) (goOn bool, err error) {
+	if goOn = true; len(probes) == 0 {
+		return goOn, nil
+	}
+	request.Spans, request.Digest = nil, &digest.Spec{Kind: digest.Probed, Probes: probes.Disjoint()}
+	for some := range slices.Chunk(request.Digest.Probes, probesPerScan) {
+		request.Spans = append(request.Spans, keys.Spans(some).Hull())
+	}
+	var run route.Columns
+	_, err = l.read(request, func(q *route.Query) bool {
+		found := q.Digested()
+		run = route.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
+		for _, row := range found.Rows {
+			run.Times, run.Values = append(run.Times, row.Start), append(run.Values, row.First)
+		}
+		goOn = each(&run)
+		return goOn
+	})
+	return goOn, err
 }
 
 // byHour sets apart each crowd of readings that lie within an hour, so that a stray one does not widen its scans.

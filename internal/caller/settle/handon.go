@@ -211,12 +211,9 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 			if err := l.findNext(p, e); err != nil {
 				return err
 			}
-			if err := l.findTwins(p, e, feeders[e.Meter]); err != nil {
-				return err
-			}
 		}
 	}
-	return nil
+	return l.findTwins(p, feeders)
 }
 
 // findNext finds the first readings after an exchange, and after the deleted times, if several feeders have any. Their last ones have stood in for those.

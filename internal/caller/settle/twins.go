@@ -3,41 +3,76 @@ package settle
 import (
 	"math"
 	"slices"
+	"time"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
 // With undeclared ids, an id on two named feeders may be two meters, and only their values tell. A feeder is another's twin
 // if it has one of that one's readings next to an exchange, as it does once those have been refiled. Zeros show nothing.
 
-// findTwins does so for the exchanges that a delete takes from named feeders.
-func (l *LookUp) findTwins(p *Parting, e *event, feeders []string) error {
-	others := slices.DeleteFunc(slices.Clone(feeders), func(feeder string) bool { return feeder == "" || p.isGone(e, feeder) })
-	if p.Before != declared.IDsUndeclared || len(others) == 0 {
+// leaving is a copy of an exchange that a delete takes from a named feeder.
+type leaving struct {
+	StoredExchange
+	of *event
+	// others are its id's named feeders that stay.
+	others []string
+	// next are its feeder's last reading before it and first after it, if it has them.
+	next [2]*neighbour
+}
+
+type neighbour struct {
+	Reading
+	value float64
+}
+
+// findTwins does so for all of a delete's exchanges together, as reads of their own would take too long.
+func (l *LookUp) findTwins(p *Parting, feeders map[string][]string) error {
+	if p.Before != declared.IDsUndeclared {
 		return nil
 	}
-	for _, c := range e.copies {
-		if c.Feeder == "" || !c.live() || !p.isGone(e, c.Feeder) {
-			continue
-		}
-		next, err := l.readingsNextTo(e.on(c.Feeder))
-		if err != nil {
-			return err
-		}
-		shared, err := l.sharedOn(others, e.Reading, next)
-		if err != nil {
-			return err
-		}
-		for _, feeder := range others {
-			if slices.ContainsFunc(shared[feeder], func(value float64) bool { return value != 0 }) {
-				e.addTwin(StoredExchange{feeder, c.Exchange}, len(shared[feeder]) == len(next))
+	all := p.leaving(feeders)
+	if err := l.findNeighbours(all); err != nil {
+		return err
+	}
+	values, err := l.valuesOnOthers(all)
+	if err != nil {
+		return err
+	}
+	for _, c := range all {
+		for _, feeder := range c.others {
+			twin, sure := false, true
+			for _, n := range c.neighbours() {
+				value, has := values[n.on(feeder)]
+				same := has && value == n.value
+				twin, sure = twin || same && value != 0, sure && same
+			}
+			if twin {
+				c.of.addTwin(StoredExchange{feeder, c.Exchange}, sure)
 			}
 		}
 	}
 	return nil
+}
+
+func (p *Parting) leaving(feeders map[string][]string) (all []*leaving) {
+	for _, events := range p.events {
+		for _, e := range events {
+			others := slices.DeleteFunc(slices.Clone(feeders[e.Meter]), func(feeder string) bool { return feeder == "" || p.isGone(e, feeder) })
+			for _, c := range e.copies {
+				if len(others) > 0 && c.Feeder != "" && c.live() && p.isGone(e, c.Feeder) {
+					all = append(all, &leaving{StoredExchange: c, of: e, others: others})
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (c *leaving) neighbours() []*neighbour {
+	return slices.DeleteFunc(slices.Clone(c.next[:]), func(n *neighbour) bool { return n == nil })
 }
 
 // addTwin keeps what has been declared for that feeder itself. A copy that is not sure marks its step.
@@ -56,42 +91,91 @@ func (e *event) addTwin(c StoredExchange, sure bool) {
 	}
 }
 
-// readingsNextTo returns, by time, a series' last value before a key and its first after it.
-func (l *LookUp) readingsNextTo(key keys.Key) (map[int64]float64, error) {
-	next := map[int64]float64{}
-	take := func(q *route.Query) bool {
-		next[q.Columns().Times[0]] = q.Columns().Values[0]
-		return false
-	}
-	before := allTimes(keys.Span{Start: keys.First(key.Series), End: key})
-	before.Digest = &digest.Spec{Kind: digest.Latest}
-	_, err := l.read(before, take)
-	if err == nil {
-		_, err = l.read(allTimes(keys.Span{Start: key.Next(), End: keys.Key{Series: key.Series, Time: keys.MaxTime}}), take)
-	}
-	return next, err
-}
-
-// sharedOn returns those of a register's values that each feeder has at the same times.
-func (l *LookUp) sharedOn(feeders []string, register Reading, values map[int64]float64) (map[string][]float64, error) {
-	var spans keys.Spans
-	for register.Time = range values {
-		for _, feeder := range feeders {
-			spans = append(spans, spanOf(register.on(feeder)))
+// findNeighbours looks ever further on the sides that have shown none, so as not to read whole series.
+func (l *LookUp) findNeighbours(all []*leaving) error {
+	for _, reach := range []time.Duration{time.Hour, 8 * time.Hour, 64 * time.Hour, 512 * time.Hour, 4096 * time.Hour, anyDistance} {
+		var probes keys.Spans
+		seekers := map[string][]*leaving{}
+		for _, c := range all {
+			if unseen := c.unseen(reach); len(unseen) > 0 {
+				series := unseen[0].Start.Series
+				probes, seekers[series] = append(probes, unseen...), append(seekers[series], c)
+			}
+		}
+		if _, err := l.readProbes(allTimes(), probes, func(run *route.Columns) bool {
+			for _, c := range seekers[seriesOf(run)] {
+				c.take(run, reach)
+			}
+			return true
+		}); err != nil {
+			return err
 		}
 	}
-	shared := map[string][]float64{}
-	if len(spans) == 0 {
-		return shared, nil
+	return nil
+}
+
+const anyDistance time.Duration = math.MaxInt64
+
+// within returns the times from <= t < to around the exchange.
+func (c *leaving) within(reach time.Duration) (from, to int64) {
+	if reach == anyDistance {
+		return keys.MinTime, keys.MaxTime
 	}
-	_, err := l.read(allTimes(spans.Disjoint()...), func(q *route.Query) bool {
-		run := q.Columns()
-		for i, at := range run.Times {
-			if run.Values[i] == values[at] {
-				shared[run.Feeder] = append(shared[run.Feeder], values[at])
+	return max(c.Time, keys.MinTime+int64(reach)) - int64(reach), min(c.Time, keys.MaxTime-int64(reach)) + int64(reach)
+}
+
+// unseen returns the keys within reach on the sides that lack a neighbour.
+func (c *leaving) unseen(reach time.Duration) (spans keys.Spans) {
+	key := c.of.on(c.Feeder)
+	start, end := key, key
+	start.Time, end.Time = c.within(reach)
+	for side, span := range []keys.Span{{Start: start, End: key}, {Start: key.Next(), End: end}} {
+		if c.next[side] == nil && !span.Empty() {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// take is for its series' runs, in order. What is out of reach was read for another exchange, and nearer readings may not have been.
+func (c *leaving) take(run *route.Columns, reach time.Duration) {
+	from, to := c.within(reach)
+	reading := func(i int) *neighbour {
+		return &neighbour{Reading{c.of.Meter, c.of.Channel, run.Times[i]}, run.Values[i]}
+	}
+	at, exact := slices.BinarySearch(run.Times, c.Time)
+	if at > 0 && run.Times[at-1] >= from && (c.next[0] == nil || run.Times[at-1] > c.next[0].Time) {
+		c.next[0] = reading(at - 1)
+	}
+	if exact {
+		at++
+	}
+	if at < len(run.Times) && run.Times[at] < to && c.next[1] == nil {
+		c.next[1] = reading(at)
+	}
+}
+
+// valuesOnOthers returns what the feeders that stay have at the neighbours' times.
+func (l *LookUp) valuesOnOthers(all []*leaving) (map[keys.Key]float64, error) {
+	var probes keys.Spans
+	for _, c := range all {
+		for _, n := range c.neighbours() {
+			for _, feeder := range c.others {
+				probes = append(probes, spanOf(n.on(feeder)))
 			}
+		}
+	}
+	values := map[keys.Key]float64{}
+	_, err := l.readProbes(allTimes(), probes, func(run *route.Columns) bool {
+		series := seriesOf(run)
+		for i, at := range run.Times {
+			values[keys.Key{Series: series, Time: at}] = run.Values[i]
 		}
 		return true
 	})
-	return shared, err
+	return values, err
+}
+
+func seriesOf(run *route.Columns) string {
+	return keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}.Key()
 }
