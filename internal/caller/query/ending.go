@@ -12,7 +12,7 @@ import (
 // outcome is that of a read that has no more to give.
 func (s *source) outcome() error {
 	err := s.rows.Query.Err()
-	for _, check := range []func() error{s.confirmEnough, s.confirmShared, s.confirmPlaces, s.confirmFiling, s.confirmPasses} {
+	for _, check := range []func() error{s.confirmEnough, s.confirmShared, s.confirmPlaces, s.confirmFiling, s.confirmPasses, s.confirmSpread} {
 		if err == nil {
 			err = check()
 		}

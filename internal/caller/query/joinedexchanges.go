@@ -128,11 +128,16 @@ func (s *exchangeSearch) seekOutside() error {
 func (s *exchangeSearch) seekAgain() error {
 	r := s.increase
 	again := exchangeRead{run: s.run, of: route.Request{Channels: r.Channels, Partial: r.Partial}, among: digest.SeriesSet{All: true}}
+	// With undeclared ids, a delete also hands them on between the increase's own feeders, which are not joined.
+	_, one := keys.OneFeeder(keys.Spans(r.Spans).Hull())
+	twins := !r.Digest.HasUniqueIDs() && len(r.Meters) == 0 && !one
 	switch again.of.From, again.of.To = r.Digest.Margins(); {
-	case !s.looksOutside():
+	case !s.looksOutside(), twins && len(s.joined) == 0:
 		again.of.Meters, again.of.Spans, again.feeders = r.Meters, r.Spans, r.Spans
 	case len(s.joined) == 0:
 		return nil
+	case twins:
+		again.of.Spans = keys.Spans(slices.AppendSeq(slices.Clone(r.Spans), maps.Values(s.joined))).Disjoint()
 	default:
 		again.of.Spans = keys.Spans(slices.Collect(maps.Values(s.joined))).Disjoint()
 	}

@@ -31,6 +31,8 @@ type passes struct {
 	heeded, met, known notedSet
 	// marked has the encoded ids of those for which it found an outage, an exchange or a slow series.
 	marked notedSet
+	// spread is set for an increase that has been given its exchanges on joined feeders.
+	spread *spread
 	// strayed says that the sum has met a meter on a feeder that its look-up lacked.
 	strayed bool
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,6 +20,8 @@ type spread struct {
 	// meters are those that have exchanges, by their encoded ids.
 	meters map[string]*exchangedMeter
 	all    digest.Exchanges
+	// lacking covers, for each of the increase's feeders, the meters with an exchange that does not hold there.
+	lacking map[string]keys.Span
 }
 
 type exchangedMeter struct {
@@ -55,7 +58,10 @@ func (s *exchangeSearch) spread() error {
 			m := made.meters[meterOf(keyOfMeter(name))]
 			m.feeders = union(m.feeders, feeders[name.Meter])
 			for _, feeder := range m.feeders {
-				all = m.appendOn(all, feeder, spec.IDs)
+				before := len(all)
+				if all = m.appendOn(all, feeder, spec.IDs); len(all)-before < len(m.exchanges) && takesIn(s.increase, feeder) {
+					made.lacking[feeder] = made.lacking[feeder].Hull(keys.Meter(feeder, name.Meter))
+				}
 			}
 		}
 		if len(all) > 2*MaxExchanges {
@@ -64,13 +70,13 @@ func (s *exchangeSearch) spread() error {
 		}
 	}
 	made.all.Set(all)
-	s.stored, s.increase.Spread = made.all.List, made.reach
+	s.stored, s.increase.Spread, s.run.passes.spread = made.all.List, made.reach, made
 	return nil
 }
 
 // newSpread also returns a series of each meter.
 func newSpread(ids declared.IDs, stored []digest.Exchange) (s *spread, names []keys.Series) {
-	s = &spread{ids: ids, meters: map[string]*exchangedMeter{}}
+	s = &spread{ids: ids, meters: map[string]*exchangedMeter{}, lacking: map[string]keys.Span{}}
 	known := map[settle.Reading]*exchangeCopies{}
 	for _, e := range stored {
 		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
@@ -114,4 +120,36 @@ func (s *spread) reach(meters []string) digest.Exchanges {
 	}
 	s.all = s.all.With(more)
 	return s.all
+}
+
+// lacks reports whether a stored exchange was found only on feeders that are not joined to its own.
+func (s *spread) lacks(e digest.Exchange) bool {
+	name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+	m := s.meters[meterOf(keyOfMeter(name))]
+	return m != nil && !e.Withdrawn() && slices.ContainsFunc(m.exchanges, func(each *exchangeCopies) bool {
+		if each.Channel != name.Channel || each.Time != e.Time {
+			return false
+		}
+		_, holds := settle.ExchangeOn(name.Feeder, m.feeders, s.ids, each.copies)
+		return !holds
+	})
+}
+
+// confirmSpread fails if a delete has handed an exchange to such a feeder since the search. Its readings were there before, so no filing tells of that.
+func (s *source) confirmSpread() error {
+	r := s.run
+	if s.search == nil || len(s.request.Meters) > 0 || r.passes.spread == nil || len(r.passes.spread.lacking) == 0 || !r.deletions.Stirred() {
+		return nil
+	}
+	of := route.Request{Spans: slices.Collect(maps.Values(r.passes.spread.lacking)), Channels: s.request.Channels, Partial: s.request.Partial}
+	of.From, of.To = s.request.Digest.Margins()
+	now := exchangeRead{among: digest.SeriesSet{All: true}}
+	if err := now.take(r.read(settle.ExchangesOf(of))); err != nil {
+		return err
+	}
+	if len(now.list) > MaxExchanges || slices.ContainsFunc(now.list, r.passes.spread.lacks) {
+		return errHandedOn
+	}
+	s.doubted = append(s.doubted, slices.DeleteFunc(now.gaps, func(gap route.Gap) bool { return gap.Lost })...)
+	return nil
 }
