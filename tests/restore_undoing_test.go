@@ -28,6 +28,43 @@ func TestARestoreHoldsTheTimeOfAnExchangeThatItBringsFromAnotherFeeder(t *testin
 	check(t, c.command("query", "--feeder", "3").is(0))
 }
 
+func TestARestoreThatBringsAnExchangeIsRefusedOnlyIfItWouldReplaceACorrection(t *testing.T) {
+	c, dest := newCluster(t, setup{}).found(), t.TempDir()
+	declare := func(initial float64) {
+		exchange := client.Exchange{Meter: "1", Channel: "p.kw", Time: time.Unix(epoch+60, 0), Final: 3, Initial: initial}
+		check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
+	}
+	check(t, c.say("declare ids unique").is(0))
+	c.send("1", "@0=2 @120=502")
+	declare(500)
+	c.send("1", "3@0=2")
+	c.send("2", "@30=1")
+	c.send("3", "3@0=1")
+	c.backUp(dest)
+	check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
+	declare(501)
+	check(t, c.command("restore", dest, "--feeder", "3").is(1, `already declared on feeder ""`))
+	declare(500)
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	check(t, c.say("declare exchanges --feeder 3").is(0, "500"))
+}
+
+func TestAnExchangeIsNotChangedWhileARestoreHasYetToBringItsMeter(t *testing.T) {
+	old, c, dest := newCluster(t, setup{}).found(), newCluster(t, setup{}).found(), t.TempDir()
+	check(t, old.say("declare ids unique").is(0))
+	check(t, c.say("declare ids unique").is(0))
+	old.send("1", "3@0=2 6@120=502")
+	exchanges := []client.Exchange{{Feeder: "6", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch+60, 0), Final: 3, Initial: 500}}
+	check(t, old.db.DeclareExchanges(t.Context(), exchanges))
+	old.backUp(dest)
+	check(t, c.command("restore", dest, "--feeder", "6").is(0))
+	c.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("3")}, "check")
+	err := c.db.WithdrawExchanges(t.Context(), exchanges)
+	check(t, expect(err != nil && strings.Contains(err.Error(), "a restore has yet"), "the withdrawal gave %v", err))
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	check(t, c.db.WithdrawExchanges(t.Context(), exchanges))
+}
+
 func TestARepeatedRestoreLeavesADeclarationWithdrawn(t *testing.T) {
 	old, dest := newCluster(t, setup{}).found(), t.TempDir()
 	check(t, old.say("declare channel p.kw net").is(0))

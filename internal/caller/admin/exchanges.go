@@ -151,11 +151,7 @@ func (c *Client) exchangesToStore(ctx context.Context, exchanges []declared.Exch
 func (c *Client) holdersOf(ctx context.Context, placed []declared.Exchange, ids declared.IDs, withdraw bool) (holders [][]string, vacant keys.Spans, err error) {
 	var entries map[string][]string
 	if ids != declared.IDsPerFeeder {
-		meters := make([]string, len(placed))
-		for i, e := range placed {
-			meters[i] = e.Meter
-		}
-		if entries, err = c.remote.LookUp(ctx).FeedersOfMeters(meters); err != nil {
+		if entries, err = c.remote.LookUp(ctx).FeedersOfExchanges(placed, ids); err != nil {
 			return nil, nil, err
 		}
 	}

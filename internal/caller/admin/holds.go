@@ -29,9 +29,23 @@ func (b *chosen) inScope(spans ...keys.Span) (within keys.Spans) {
 }
 
 // holds returns what the restore must have to itself, given bounds of the backup's points.
-func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
+func (r *restore) holds(extents []backup.Extent) []restoring.Hold {
+	return r.holdsFor(slices.Concat(extents, extentsOf(r.handedOn)))
+}
+
+// mustBeEmpty returns the holds less the guards for exchanges that it hands on, which replace no reading.
+func (r *restore) mustBeEmpty(extents []backup.Extent) []restoring.Hold {
+	if len(r.handedOn) == 0 {
+		return r.holds(extents)
+	}
+	return slices.Concat(
+		slices.DeleteFunc(r.holds(extents), func(h restoring.Hold) bool { return h.Guard }),
+		slices.DeleteFunc(r.holdsFor(extents), func(h restoring.Hold) bool { return !h.Guard }))
+}
+
+func (r *restore) holdsFor(extents []backup.Extent) (holds []restoring.Hold) {
 	var wanted []backup.Extent
-	for _, e := range slices.Concat(extents, extentsOf(r.handedOn)) {
+	for _, e := range extents {
 		if e.Points = backup.Span(r.inScope(keys.Span(e.Points)).Hull()); !keys.Span(e.Points).Empty() {
 			wanted = append(wanted, e)
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -73,6 +75,44 @@ func (r *restore) lenders(p *settle.Parting) keys.Spans {
 		lenders, _ = p.Gone.Divide(lenders)
 	}
 	return lenders
+}
+
+// requireSameExchanges refuses to hand on an exchange that the cluster has with no feeder and other readings, which it would replace.
+func (r *restore) requireSameExchanges(ctx context.Context) error {
+	if r.ids == declared.IDsPerFeeder {
+		return nil
+	}
+	for some := range slices.Chunk(r.handedOn, hiddenAtOnce) {
+		if err := r.client.requireNoOtherUnnamed(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) requireNoOtherUnnamed(ctx context.Context, exchanges []declared.Exchange) error {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	var meters []keys.Series
+	from, to := int64(keys.MaxTime), int64(keys.MinTime)
+	for _, e := range exchanges {
+		meters, from, to = append(meters, keys.Series{Meter: e.Meter}), min(from, e.Time.UnixNano()), max(to, e.Time.UnixNano()+2)
+	}
+	stored, err := query.ExchangesOfMeters(ctx, c.remote, meters, from, to)
+	byKeys := map[keys.Span]declared.Exchange{}
+	for _, e := range asDeclared(stored) {
+		byKeys[e.SpanOn(e.Feeder)] = e
+	}
+	for _, e := range exchanges {
+		if other, has := byKeys[e.SpanOn("")]; has && (other.Final != e.Final || other.Initial != e.Initial) {
+			return alreadyDeclared("", e.Meter)
+		}
+	}
+	return err
+}
+
+func alreadyDeclared(feeder, meter string) error {
+	return route.Invalid(fmt.Errorf("an exchange of meter %q is already declared on feeder %q; withdraw it, and declare it again after the restore, or ask to overwrite", meter, feeder))
 }
 
 func (r *restore) writeExchanges(ctx context.Context) error {

@@ -169,6 +169,11 @@ func (r *restore) plan(ctx context.Context) error {
 	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
+	if r.order.Follows != 0 && r.marksAll { // the first look left out the other feeders' ranges
+		if marks, err = r.step(ctx, restoring.Look); err != nil {
+			return err
+		}
+	}
 	r.keepClaimedHolds(marks)
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
 		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
@@ -318,7 +323,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		}
 	}
 	if !r.options.Overwrite {
-		err = r.requireHeldEmpty(ctx, untouched.Disjoint())
+		if err = r.requireHeldEmpty(ctx, r.mustBeEmpty(extents), untouched.Disjoint()); err == nil {
+			err = r.requireSameExchanges(ctx)
+		}
 	} else if !opened { // what has come outside its holds since then is later, and stands
 		err = r.requireCorrectable(ctx)
 	}
@@ -330,9 +337,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 
 // requireHeldEmpty makes one query for each window. Nobody else can write there now, so what is empty stays so.
 // A reading with no feeder would give way to the backup's.
-func (r *restore) requireHeldEmpty(ctx context.Context, untouched keys.Spans) error {
+func (r *restore) requireHeldEmpty(ctx context.Context, holds []restoring.Hold, untouched keys.Spans) error {
 	var requests []route.Request
-	for _, hold := range r.order.Holds {
+	for _, hold := range holds {
 		spans := untouched.Near(hold.Span).Within(hold.Span)
 		if len(spans) == 0 || !hold.OfPoints() {
 			continue
@@ -504,7 +511,7 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 			if !slices.ContainsFunc(at.Values, func(v float64) bool { return !math.IsNaN(v) }) {
 				continue // it has been withdrawn
 			}
-			return route.Invalid(fmt.Errorf("an exchange of meter %q is already declared on feeder %q; withdraw it, and declare it again after the restore, or ask to overwrite", at.Meter, at.Feeder))
+			return alreadyDeclared(at.Feeder, at.Meter)
 		}
 		return route.Invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))
 	}

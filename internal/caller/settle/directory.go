@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -27,6 +28,17 @@ func (l *LookUp) FeedersOfMeters(meters []string) (map[string][]string, error) {
 	readings := make([]Reading, len(meters))
 	for i, meter := range meters {
 		readings[i] = Reading{Meter: meter, Time: keys.MaxTime} // which no restore brings
+	}
+	return l.feedersOf(readings)
+}
+
+// FeedersOfExchanges is FeedersOfMeters, but fails with ErrUnrestored if a restore may yet write one of them on a joined feeder.
+func (l *LookUp) FeedersOfExchanges(exchanges []declared.Exchange, ids declared.IDs) (map[string][]string, error) {
+	readings := make([]Reading, len(exchanges))
+	for i, e := range exchanges {
+		if readings[i] = (Reading{Meter: e.Meter, Time: keys.MaxTime}); ids == declared.IDsUnique || e.Feeder == "" {
+			readings[i].Time = e.Time.UnixNano()
+		}
 	}
 	return l.feedersOf(readings)
 }
