@@ -528,3 +528,15 @@ The same model read others' changes to tests, up to b84094c2. Its own have had n
 | The simulator's check of service in a lull | **Looser in one case, and stands.** After [a seed had failed](bugs/slow-clock-holds-up-a-new-retention.md), it tries again if a forgotten writer got `ErrUnknown` while the simulator held up every node's jobs. The check is meant to have no such delay, and the promises allow that end. The second try must pass. |
 | `TestRequests` | It no longer sent endless empty gzip members to `/write`. Restored, at that path's new limit. |
 | `TestTheGuidesBatchOfVeryWideLinesIsSaved` | Stands. It posts to `/write`, as Telegraf's version 1 output does, and repeats on 503. Its known bug used `/api/v2/write`, which still refuses that batch. |
+
+## Since ffdb688a
+
+Each was read by a model that did not write it.
+
+| test | verdict |
+|---|---|
+| `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` | **Looser in one case, and stands.** It [counted on a layout](bugs/forget-refuses-a-recovering-range.md) that 5 of 32 runs lacked. It now takes the documented refusal and gives `--disks-are-current`, but does not check that the layout called for it. |
+| The console's [clicks](bugs/browser-test-clicked-a-moving-link.md) | As strict |
+| Three of the client's, with long scans | As strict. They run on virtual time, since the model's one lock silenced all its nodes under the race detector. |
+| `TestConnectionLimitSparesPeers` | As strict. It lets its refused connections close, while three others still hold the limit. |
+| The model's roster, and three tests of `node forget` | As strict. Their nodes count their seats, as real ones do. |
