@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,48 @@ import (
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/transport"
 )
+
+// deleteBeforeAnExchange backs up a meter that was exchanged between two feeders, and deletes the first.
+func (c *cluster) deleteBeforeAnExchange(first, second string) (dest string, exchange client.Exchange) {
+	check(c.t, c.say("declare ids unique").is(0))
+	c.send("moved", first+"@0=2 "+second+"@120=502")
+	exchange = client.Exchange{Feeder: second, Meter: "moved", Channel: "p.kw", Time: time.Unix(epoch+60, 0), Final: 3, Initial: 500}
+	check(c.t, c.db.DeclareExchanges(c.t.Context(), []client.Exchange{exchange}))
+	dest = c.t.TempDir()
+	c.backUp(dest)
+	check(c.t, c.command("delete", "--feeder", first, "--yes").is(0))
+	return dest, exchange
+}
+
+func TestAClaimedRestoreKeepsItsHoldOnAnExchangeInAnotherRange(t *testing.T) {
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	c.fill(2)
+	c.hold()
+	middle := strconv.Itoa(fleetSize / metersPerFeeder / 2)
+	dest, _ := c.deleteBeforeAnExchange("last", middle)
+	source, options := client.Storage{Path: dest}, client.RestoreOptions{VerifyOptions: onFeeder("last")}
+	claim, err := c.db.ClaimRestore(t.Context(), source, options, time.Hour)
+	check(t, err)
+	var deleted outcome
+	options.Progress = func(p client.BackupProgress) {
+		if p.Step == "check" && p.Done == 1 {
+			deleted = c.command("delete", "--feeder", middle, "--from", atSecond(60), "--to", atSecond(61), "--yes")
+		}
+	}
+	_, err = c.db.RestoreClaimed(t.Context(), source, options, claim)
+	check(t, err)
+	check(t, deleted.is(1, "restore"))
+}
+
+func TestKnownBugARestoreBringsAnExchangeThatHasSinceBeenCorrected(t *testing.T) {
+	c := newCluster(t, setup{}).found()
+	dest, exchange := c.deleteBeforeAnExchange("3", "6")
+	exchange.Initial = 501
+	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
+	restored, listed := c.command("restore", dest, "--feeder", "3"), c.say("declare exchanges --meter moved")
+	check(t, listed.is(0, "501"))
+	knownbug.Shows(t, expect(!strings.Contains(listed.text, "500"), "%sleaves two values:\n%s", restored.text, listed.text))
+}
 
 func TestARestoreHoldsTheTimeOfAnExchangeThatItBringsFromAnotherFeeder(t *testing.T) {
 	c, dest := newCluster(t, setup{}).found(), t.TempDir()

@@ -8,4 +8,4 @@
 
 **Fix.** It looks again once it knows.
 
-**Test.** None in Go yet. The finder's case passes on real processes.
+**Test.** `TestAClaimedRestoreKeepsItsHoldOnAnExchangeInAnotherRange`, which fails without the fix.
