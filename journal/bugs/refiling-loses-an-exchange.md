@@ -10,7 +10,7 @@
 
 **Not taken.** Marking that step on every feeder of the id would mark all namesakes at each exchange.
 
-**Cost.** Three more reads for each deleted exchange whose id is on another named feeder. The delete needs that feeder, as it did.
+**Cost.** More reads, which are [shared](delete-of-many-exchanges-fails.md), for deleted exchanges whose ids are on another named feeder. The delete needs that feeder, as it did.
 
 **Still open.** Until the delete, the new feeder's own increase lacks the exchange, as a namesake's must. A query does not compare values across feeders, nor does a restore.
 Nor does a correction or withdrawal that runs during the delete reach a copy that has been made. Readings that are refiled with other values pass for a namesake's.
