@@ -87,13 +87,14 @@ func (r *reader) checkSide(s *sideColumn, cell string) error {
 			return fmt.Errorf("said that the times are in UTC, but now has %.40q; write each time with its offset, or pass --ignore-column %s", cell, r.flagFor(s.index))
 		}
 	case multiplier:
+		numbers := r.numbers // a copy, as only readings show the decimal mark
+		if factor, present, err := numbers.parse(cell); err == nil && (!present || factor == 1) {
+			break
+		}
 		if len(r.readings) == 0 {
 			return r.checkHoldsNoReading(s, cell)
 		}
-		numbers := r.numbers // a copy, as only readings show the decimal mark
-		if factor, present, err := numbers.parse(cell); err != nil || present && factor != 1 {
-			return fmt.Errorf("would scale the values by %.40s; multiply them first, or pass --ignore-column %s to save them as written", cell, r.flagFor(s.index))
-		}
+		return fmt.Errorf("would scale the values by %.40s; multiply them first, or pass --ignore-column %s to save them as written", cell, r.flagFor(s.index))
 	case qualifier:
 		if len(r.readings) == 0 {
 			return r.checkHoldsNoReading(s, cell)

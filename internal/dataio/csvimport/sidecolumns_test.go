@@ -1,6 +1,9 @@
 package csvimport
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 	const first, second = "2026-01-01T00:00:00", "2026-01-01T00:15:00"
@@ -21,4 +24,10 @@ func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 		{two("time,kw,status", "1.5,ok", ",missing"), Options{}, "/1/kw " + first + " 1.5"},
 		{two("time,kw,factor", "1.5,1", ",1"), Options{}, "/1/kw " + first + " 1.5"},
 	})
+}
+
+func TestALateFactorOfOneIsNoReading(t *testing.T) {
+	if _, err := readText(strings.NewReader("time,kw,factor\n"+pastTheHead("1.5,")+"1806706000,,1\n"), Options{Meter: "1"}); err != nil {
+		t.Error(err)
+	}
 }
