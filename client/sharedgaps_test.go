@@ -125,3 +125,18 @@ func TestKnownBugAWanderersNumberOfEstimatesDependsOnTheWindow(t *testing.T) {
 	}
 	knownbug.Shows(t, differsAlone(t, c, 274, 298))
 }
+
+func TestKnownBugAWanderersHourLacksItsMarkInOneWindow(t *testing.T) {
+	ask := func(unnamed string) error {
+		f, c := start(t, 5)
+		for _, at := range []int{17721, 17781, 17961, 18501} {
+			f.put("2", "1", "kw", at, 5)
+		}
+		f.put(unnamed, "1", "kw", 17801, 5)
+		f.put("3", "1", "kw", 17841, 5)
+		f.put(unnamed, "1", "kw", 17901, 5)
+		return differsAlone(t, c, 291, 297)
+	}
+	must(t, ask("2"))
+	knownbug.Shows(t, ask(""))
+}

@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"math"
 	"testing"
 
+	"meterline/internal/caller/query"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
@@ -34,4 +39,38 @@ func TestADeleteLeavesAnotherFeedersExchangeAsItIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Feeder 30 has the later and right copy, which goes with it.
+func TestKnownBugADeleteOfOneOfTwoDifferingExchangesTakesTheMark(t *testing.T) {
+	tellRefiling(t, uniqueIDs, func(j *joiners, _ refiling) {
+		a, register := &analyst{w: j.w, client: j.w.newClient()}, j.point("", 1, 0).Series
+		increase := func() (sum, marks float64) {
+			a.interrupt(math.MaxInt, nil, func() error {
+				p := everyPlan(register)["increase of the meter"]
+				answer := query.Run(context.Background(), a, &p)
+				for answer.Next() {
+					figures := answer.Rows().Figures
+					sum, marks = sum+sumOf(figures[plan.FigureSum]), marks+sumOf(figures[plan.FigureEstimated])
+				}
+				return answer.Err()
+			})
+			return sum, marks
+		}
+		j.mustSurround(1, "20", "30")
+		e := exchangeOf(register)
+		e.Feeder, e.Final = "20", e.Final+0.25
+		j.mustWriteBatch(func(points *batch.Builder) { e.Points(points.Add) })
+		j.mustDeclareOn(1, "30")
+		before, marks := increase()
+		if marks == 0 {
+			j.w.failf("the copies differ, but the increase is %v with no mark", before)
+		}
+		j.beginDelete(j.w.newClient(), 1, math.MaxInt, "30").finish()
+		var symptom error
+		if after, marks := increase(); marks == 0 {
+			symptom = fmt.Errorf("an estimated increase of %v has become %v with no mark", before, after)
+		}
+		knownbug.Shows(t, symptom)
+	})
 }
