@@ -535,7 +535,7 @@ Each was read by a model that did not write it.
 
 | test | verdict |
 |---|---|
-| `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` | **Looser in one case, and stands.** It [counted on a layout](bugs/forget-refuses-a-recovering-range.md) that 5 of 32 runs lacked. It now takes the documented refusal and gives `--disks-are-current`, but does not check that the layout called for it. |
+| `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` | It [counted on a layout](bugs/forget-refuses-a-recovering-range.md) that 5 of 32 runs lacked. It now takes the documented refusal and gives `--disks-are-current`, but only if a surviving node has under eight partners. With any other layout it is as strict. |
 | The console's [clicks](bugs/browser-test-clicked-a-moving-link.md) | As strict |
 | Three of the client's, with long scans | As strict. They run on virtual time, since the model's one lock silenced all its nodes under the race detector. |
 | `TestConnectionLimitSparesPeers` | As strict. It lets its refused connections close, while three others still hold the limit. |

@@ -38,6 +38,7 @@ func TestLossOfTheFirstRangeCanBeAcceptedAfterAMove(t *testing.T) {
 	c.fill(2)
 	c.hold()
 	lost := c.directory()[0].seats
+	unvouched := slices.ContainsFunc(without(c.nodes, lost...), func(n *node) bool { return c.partnersOf(n) < 8 })
 	kill(c.nodes...)
 	moved := c.copyFolders()
 	forget := []string{"node", "forget", "--accept-loss"}
@@ -54,13 +55,21 @@ func TestLossOfTheFirstRangeCanBeAcceptedAfterAMove(t *testing.T) {
 	began := time.Now()
 	accepted := moved.command(forget...)
 	// It takes all eight other nodes to vouch for a disk, and not every layout makes them its partners.
-	if accepted.is(1, "too few partners", "--disks-are-current") == nil && time.Since(began) > 8*time.Second {
+	if unvouched && accepted.is(1, "too few partners", "--disks-are-current") == nil && time.Since(began) > 8*time.Second {
 		accepted = moved.command(append(forget, "--disks-are-current")...)
 	}
 	check(t, accepted.is(0))
 	check(t, moved.command("query", "--meter", "0").is(1, "meterline loss resent"))
 	check(t, moved.command("loss", "resent", "--all").is(0, "no range is marked"))
 	moved.fill(2).verify()
+}
+
+// partnersOf counts the other nodes that share a range with one.
+func (c *cluster) partnersOf(n *node) int {
+	all := slices.Concat(c.allRanges())
+	return len(slices.DeleteFunc(without(c.nodes, n), func(other *node) bool {
+		return !slices.ContainsFunc(all, func(s span) bool { return slices.Contains(s.seats, n) && slices.Contains(s.seats, other) })
+	}))
 }
 
 // Only nodes with no seat are left, so no range can found the others again.
