@@ -48,6 +48,21 @@ These ran at 33d23741, unless a row names another commit. Two fixes followed: of
 
 Not run: `heavy`, `gateway`, `handshakes`, the eleven scale scripts, and `meterlab check --erase` with seed 950.
 
+## After the fixes of exchanges and windows
+
+These ran once each, at 63ff63de, on a busy machine. One fix followed, of `import`'s multipliers.
+
+| run | result |
+|---|---|
+| `promisecheck` by a model that listed the promises anew, seeds 7472396 to 7472398 | Clean, under light load. It has no increases, exchanges or declared ids, where most of those fixes lie. |
+| Its `--doctor`, seed 7472399 | **Failed:** the checker caught all 48 corruptions, but named two wrongly. None of the four runs' 62,410 owed calls failed. |
+| `final-check`'s `upgrade`, `examples`, `ids` and `changes`, seed 7400 | Clean |
+| `rollcheck.py`, seed 909, 27 faults | No wrong answer in 2,156. **Failed** as before, for the backup that a8378ce3's command made. |
+| All 239 bug scripts | 237 behaved, and two could not tell. One lacked Telegraf, and in that of exports after ids per feeder nothing had split. |
+| The tests on processes, twice, 20 at once on ten cores | 726 passed. `TestAFloodOverHTTPIsServedAtCapacity` **failed** once, with 89% for 90%. The suite runs it with few others. |
+
+Not run: the scripts' controls, `meterlab check`, and the rest of `final-check`.
+
 ## Leads
 
 - With unique ids and 120,000 meters, batches of moves took over 60 s, and one still failed 25 s after the faults had ended. It has [since been traced](bugs/vast-batch-of-moves-outlasts-its-time.md).
@@ -68,3 +83,8 @@ Nobody has followed these:
 
 - 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
 - A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
+- `import` drops a late `.5 kWh` under `kwh_estimated`, if that column was empty at first and the row has no other reading. It was seen once.
+- By the code, an exchange that is declared just as a restore claims its meter can still be overwritten by it.
+- A delete whose bound lies between an exchange's two points leaves half of it, and so an estimated step.
+- Beside steady declarations, deletes that hand on thousands of exchanges took 41 to 83 s, against 2 to 20 s before e51eb9fd. With ranges down, one outlasted its `--timeout` by 29 s.
+- With undeclared ids, 29 totals of a partly refiled meter differed from its unmoved twin's. The two that were traced followed the manual.
