@@ -15,7 +15,6 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -414,7 +413,7 @@ func TestForgettingTheMissingFailsIfNoNodeWithASeatAnswers(t *testing.T) {
 	wantMention(t, err.Error(), "no node that answers has a seat")
 }
 
-func TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother(t *testing.T) {
+func TestTheMissingIncludeANodeThatHasJustDiedBesideAnother(t *testing.T) {
 	f, c := start(t, 8)
 	watchLoss(f)
 	f.kill(6, 7)
@@ -428,14 +427,9 @@ func TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother(t *testing.T) {
 		}
 	})
 	forgotten, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true})
-	if err != nil || !slices.Contains(forgotten, "n6") {
-		t.Fatalf("it forgot %q: %v", forgotten, err)
+	if err != nil || !slices.Equal(forgotten, []string{"n6", "n7"}) {
+		t.Errorf("it forgot %q: %v", forgotten, err)
 	}
-	var symptom error
-	if !slices.Contains(forgotten, "n7") {
-		symptom = errors.New("n7 is dead, and was not forgotten")
-	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestAcceptingALossOutwaitsARangeThatRecoversUnaided(t *testing.T) {

@@ -66,7 +66,9 @@ func TestForgettingEveryMissingNodeAsksEachNodeOnce(t *testing.T) {
 	began := time.Now()
 	names, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Missing: true})
 	must(t, err)
-	if t.Logf("%d nodes took %v", count, time.Since(began)); len(names) != count/50 || forgotten.Load() != owed || int(asked.Load()) != count-count/50-1 {
+	// One more call shows that the node which is cut off had not just died.
+	answering := count - count/50 - 1
+	if t.Logf("%d nodes took %v", count, time.Since(began)); len(names) != count/50 || forgotten.Load() != owed || int(asked.Load()) != answering+1 {
 		t.Errorf("forgot %v with %d orders of %d, having asked %d nodes", names, forgotten.Load(), owed, asked.Load())
 	}
 }

@@ -10,7 +10,9 @@ With two paused, plain `--missing` said "no node is missing". Run 5 s later, the
 **Fix.** While some node is heard but does not answer, the command asks again for 8 s. The same case then took 17.1 s. An order that named no range's node is no longer called an accepted loss.
 
 **What failed.** At first plain `--missing` always waited so. `TestForgettingEveryMissingNodeAsksEachNodeOnce` then failed: one node out of the caller's reach doubled the calls and the time.
-So without `--accept-loss` it waits only if it would forget nobody. Otherwise it lists those that it forgot, and a node that was still heard is not among them.
-That is still open, and `TestKnownBugTheMissingLackANodeThatHasJustDiedBesideAnother` shows it.
+The next attempt waited only if it would forget nobody, and so left out a node that had just died beside another.
 
-**Tests.** `TestTheMissingIncludeNodesThatHaveJustDied` and `TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss`, which fail without the fix.
+**The whole fix.** At the first call, a node that has just died and one that is out of the caller's reach look alike, so some later call is needed. One to a partner of each such node is enough.
+If that partner still hears it after 8 s, the first roster stands. Otherwise all are asked again. A silent node has used up 12 s already, so this adds one call and no wait.
+
+**Tests.** `TestTheMissingIncludeNodesThatHaveJustDied`, `TestTheMissingIncludeANodeThatHasJustDiedBesideAnother` and `TestAnOrderThatNoRangeTookIsNotCalledAnAcceptedLoss`, which fail without the fix.

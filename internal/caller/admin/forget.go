@@ -127,13 +127,12 @@ func (c *Client) rosterToForget(ctx context.Context, options ForgetOptions) (ros
 		}
 		return c.patientRoster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: true, Disk: true})
 	}
+	deadAreMissed := time.Now().Add(hearingLagsBy)
 	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool {
-		mayHaveJustDied := options.Missing && len(nodes.passedOver()) > 0
-		if options.AcceptLoss {
-			return mayHaveJustDied || nodes.divided(options.Names) != nil || nodes.mayRecoverUnaided(nodes.meantBy(options))
+		if options.AcceptLoss && (nodes.divided(options.Names) != nil || nodes.mayRecoverUnaided(nodes.meantBy(options))) {
+			return true
 		}
-		// A range that waits for others is not kept waiting for that.
-		return mayHaveJustDied && len(nodes.meantBy(options)) == 0
+		return options.Missing && !c.stayHeard(ctx, nodes, deadAreMissed)
 	})
 	if options.AcceptLoss {
 		err = errors.Join(err, nodes.divided(options.Names))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -110,6 +111,34 @@ func (r roster) passedOver() map[string]cluster.Node {
 		}
 	}
 	return passed
+}
+
+// stayHeard reports whether each node that was passed over is still heard at a given time, and so had not just died.
+// It asks one partner of each, since a node that is only out of this client's reach should not cost another whole roster.
+func (c *Client) stayHeard(ctx context.Context, nodes roster, until time.Time) bool {
+	unwatched, watched := nodes.passedOver(), map[string][]cluster.Node{}
+	for addr, reply := range nodes {
+		for _, node := range reply.Heard {
+			if _, passed := unwatched[node.Name]; passed {
+				delete(unwatched, node.Name)
+				watched[addr] = append(watched[addr], node)
+			}
+		}
+	}
+	for last := len(watched) == 0; !last; {
+		last = time.Now().After(until)
+		for addr, heard := range watched {
+			var reply protocol.RosterReply
+			err := c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodRoster, &protocol.RosterRequest{}, &reply)
+			if err != nil || slices.ContainsFunc(heard, func(node cluster.Node) bool { return !slices.Contains(reply.Heard, node) }) {
+				return false
+			}
+		}
+		if !last && remote.Pause(ctx, nil) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // extendRoster begins at some addresses, and asks none that has been seen.
