@@ -123,7 +123,7 @@ func TestARepeatedRestoreLeavesADeclarationWithdrawn(t *testing.T) {
 	check(t, expect(!strings.Contains(shown.text, "p.kw"), "it is back:\n%s", shown.text))
 }
 
-func TestKnownBugARepeatedRestoreDoubtsConfirmedDeclarations(t *testing.T) {
+func TestARepeatedRestoreLeavesDeclarationsConfirmed(t *testing.T) {
 	old, dest := newCluster(t, setup{}).found(), t.TempDir()
 	old.send("1", "3@0=2")
 	// This is the entry that an accepted loss of the settings makes.
@@ -142,5 +142,5 @@ func TestKnownBugARepeatedRestoreDoubtsConfirmedDeclarations(t *testing.T) {
 	check(t, c.say("declare confirm").is(0))
 	check(t, isSure())
 	check(t, c.command("restore", dest).is(0))
-	knownbug.Shows(t, isSure())
+	check(t, isSure())
 }

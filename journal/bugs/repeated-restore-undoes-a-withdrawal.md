@@ -7,7 +7,7 @@
 **Cause.** Each run gave whatever the declarations in force lacked, and there a withdrawal looks like none.
 
 **Fix.** It leaves out those that the cluster's history withdraws, also before the restore began.
-A backup whose declarations are in doubt still passes that on at each run, even after `declare confirm`. That only marks answers, and the history cannot show which doubt was confirmed.
-It is still open, and `TestKnownBugARepeatedRestoreDoubtsConfirmedDeclarations` shows it.
+A backup whose declarations were in doubt still passed that on at each run, even after `declare confirm`, since the history could not show which doubt was confirmed.
+The entry now names its backup, and each backup's is made once. It is made even if the cluster has a doubt of its own, or a confirmation of both would be undone.
 
-**Test.** `TestARepeatedRestoreLeavesADeclarationWithdrawn`, which fails without the fix.
+**Tests.** `TestARepeatedRestoreLeavesADeclarationWithdrawn` and `TestARepeatedRestoreLeavesDeclarationsConfirmed`, which fail without the fixes.

@@ -127,7 +127,7 @@ func (c *Client) doubtDeclarations(ctx context.Context) error {
 // backUpDeclarations adds those in force, if any, to a backup's settings.
 func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]string) error {
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
-	if err != nil || len(declared.Facts{}.Lacking(facts)) == 0 {
+	if err != nil || facts.IsEmpty() {
 		return err
 	}
 	value, err := json.Marshal(facts)
@@ -160,8 +160,7 @@ func (r *restore) giveDeclarations(ctx context.Context, saved declared.Facts) (e
 	}
 	for more := r.manifest.Settings[remote.DeclarationsSetting] != ""; more && err == nil; {
 		err = r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
-			own, err := declared.Fold(read.History)
-			lacking := own.Lacking(saved.WithoutWithdrawn(read.History))
+			lacking, err := declared.Lacking(read.History, saved, string(r.manifest.ID))
 			if more = len(lacking) > 0; err != nil || !more {
 				return "", err
 			}

@@ -61,12 +61,14 @@ type Facts struct {
 	Version int64 `json:"-"`
 }
 
-// Change is one entry in the log of declarations. Just one of its fields is set.
+// Change is one entry in the log of declarations. Just one of IDs, Channel and Unsure is set.
 type Change struct {
 	IDs *IDs `json:"ids,omitempty"`
 	// Channel replaces the declaration that has its name and meters. With no kind, it withdraws that.
 	Channel *Channel `json:"channel,omitempty"`
 	Unsure  *bool    `json:"unsure,omitempty"`
+	// Backup is the id of the backup whose doubt a restore passes on. It bears on no fact, so any program may ignore it.
+	Backup string `json:"backup,omitempty"`
 }
 
 // BearsOnIDs reports whether the ranges must be told of the change.
@@ -134,30 +136,34 @@ func (f Facts) Admit(change Change) error {
 	return nil
 }
 
-// WithoutWithdrawn takes changes that Fold accepts, and leaves out the channels that any of them withdraws.
-func (f Facts) WithoutWithdrawn(changes []string) Facts {
-	f.Channels = slices.Clone(f.Channels)
-	for _, text := range changes {
+// IsEmpty reports whether nothing is declared, or in doubt.
+func (f Facts) IsEmpty() bool { return f.IDs == IDsUndeclared && len(f.Channels) == 0 && !f.Unsure }
+
+// Lacking returns the changes that give a cluster what only a backup declares. Where the two differ, the cluster's history stands.
+// So a restore that is repeated undoes neither a withdrawal, nor a confirmation that followed the backup's doubt.
+func Lacking(history []string, saved Facts, backup string) (changes []Change, err error) {
+	own, err := Fold(history)
+	if err != nil {
+		return nil, err
+	}
+	saved.Channels = slices.Clone(saved.Channels)
+	for _, text := range history {
 		var c Change
 		if _ = json.Unmarshal([]byte(text), &c); c.Channel != nil && c.Channel.Kind == "" {
-			f.apply(c)
+			saved.apply(c)
 		}
+		saved.Unsure = saved.Unsure && c.Backup != backup
 	}
-	return f
-}
-
-// Lacking returns the changes that give f what only other declares. Where the two differ, f stands.
-func (f Facts) Lacking(other Facts) (changes []Change) {
-	if other.Unsure && !f.Unsure {
-		changes = append(changes, Change{Unsure: &other.Unsure})
+	if saved.Unsure {
+		changes = append(changes, Change{Unsure: new(true), Backup: backup})
 	}
-	if f.IDs == IDsUndeclared && other.IDs != IDsUndeclared {
-		changes = append(changes, Change{IDs: &other.IDs})
+	if own.IDs == IDsUndeclared && saved.IDs != IDsUndeclared {
+		changes = append(changes, Change{IDs: &saved.IDs})
 	}
-	for _, c := range other.Channels {
-		if _, found := slices.BinarySearchFunc(f.Channels, c, compareChannels); !found && f.Admit(Change{Channel: &c}) == nil {
+	for _, c := range saved.Channels {
+		if _, found := slices.BinarySearchFunc(own.Channels, c, compareChannels); !found && own.Admit(Change{Channel: &c}) == nil {
 			changes = append(changes, Change{Channel: &c})
 		}
 	}
-	return changes
+	return changes, nil
 }
