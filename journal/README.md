@@ -11,6 +11,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The baseline](baseline.md) | Where did the first complete version stand? |
 | | [Figures of earlier releases](earlier-figures.md) | What was measured before the fixes that changed it? |
 | | [The final figures](final-figures.md) | Which targets does the finished code meet? |
+| | [Bugs or assumptions](assumptions.md) | Which faults give the same input as a sound case? |
 | **Finding keys** | [Key order and the directory](key-order-and-directory.md) | How is a meter found by its number? |
 | | [Short series](short-series.md) | What does a feeder's last five minutes cost the client? |
 | | [Skipping the directory](skipping-the-directory.md) | When may a meter's own range say where else it has been? |

@@ -30,7 +30,7 @@ For a request that is held whole, nothing served:
 A cut link alone did not show it. Twenty senders wrote into one and closed, and the link was mended after the corrections: none was undone.
 That was on loopback. A link with delay, where the hang-up may come a round trip after the body, could not be tried.
 
-A collector's own repeat breaks no promise. It is a new write, acknowledged after the correction. `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection`.
+A collector's own repeat breaks no promise. It is a new write, acknowledged after the correction. `TestAWriteThatAProxyHeldUpCountsFromItsArrival`.
 
 ## A swap
 
@@ -56,7 +56,7 @@ So there is a mark that these readers ignore. But `awk -F, '$4 >= "2026"'` then 
 And no mark can be harmless: `head -50` gives the very bytes of a cut, so `import` would refuse a sample, and any filtered export that has lost its last row.
 A length kept beside the file does not travel with a download or a pipe. Parquet and JSON already have endings.
 
-Another program's file that ends in `10` below `99`, with no line end, is valid CSV. Refusing it refuses whole files. `TestKnownBugTwoKindsOfCutFileAreImported`.
+Another program's file that ends in `10` below `99`, with no line end, is valid CSV. Refusing it refuses whole files. `TestACutThatLeavesAValidFileIsImported`.
 
 ## A loss undoes a delete
 

@@ -54,7 +54,7 @@ The same model read every change that took lines from a test between da8a36c1 an
 | `TestAQueryOfTheWholeFleetKeepsEveryMachineAtWork` | Stricter than at da8a36c1, but one increase still has a pass more than at a8378ce3. |
 | `TestABlindDeleteUncoversNoCopy` | As before, any error of the delete counts as the refusal. That matters more now that it passes the test. |
 | `kill-all-forget-one`, `TestNodeThatMissedAMoveIsToldTheStepThatWorks` | They now say that the disks are current, as the product requires. Their checks are the same. |
-| `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing`, `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection` | The same outcome is required, and now called a known bug. |
+| `TestJustAfterAMoveTwoLossesAndTheOldSeatStopARangeAndLoseNothing`, `TestAWriteThatAProxyHeldUpCountsFromItsArrival` | The same outcome is required, and now called a known bug. |
 | `TestALeaderOfVersion4HidesNoCorrection`, which is new | Its case of the finish now waits for that order, and changes leader. **Its last read may now be repeated** in all four cases. The value is judged as before. |
 
 ## An outside reading

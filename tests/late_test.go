@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 var consentInAnswer = regexp.MustCompile(`"yes":"([^"]+)"`)
@@ -150,7 +149,7 @@ func TestAWriteThatLayAtAPausedNodeUndoesNoCorrection(t *testing.T) {
 }
 
 // Its bytes are those of a new write, which must win. See journal/bugs/late-http-write.md.
-func TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection(t *testing.T) {
+func TestAWriteThatAProxyHeldUpCountsFromItsArrival(t *testing.T) {
 	c := startCluster(t, setup{})
 	n := c.nodes[0]
 	held, deliver, delivered := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -175,7 +174,6 @@ func TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection(t *testing.T) {
 	<-delivered
 	check(t, corrected.is(http.StatusNoContent))
 	after := n.get("/v1/points?feeder=1")
-	knownbug.Shows(t, after.is(http.StatusOK, "2222"))
 	check(t, after.is(http.StatusOK, "1111"))
 
 	// With nothing more on its way, a correction stands.

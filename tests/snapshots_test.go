@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"os"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 // leaveSnapshot has the first node save writes that the returned folder lacks. That folder has stamps of its own, like
@@ -97,7 +95,7 @@ func TestForgettingOneNodeTrustsNoTwoDisksThatCouldUndoAWrite(t *testing.T) {
 }
 
 // Stamps of their own make the copies pass for clones of whole devices.
-func TestACloneAtItsOriginalsAddressesPrunesNoneOfItsBackups(t *testing.T) {
+func TestACloneAtItsOriginalsAddressesOwnsItsBackups(t *testing.T) {
 	c, dest := smallBackup(t)
 	kill(c.nodes...)
 	swapForCopy(c.nodes...)
@@ -105,8 +103,9 @@ func TestACloneAtItsOriginalsAddressesPrunesNoneOfItsBackups(t *testing.T) {
 	start(c.nodes...)
 	c.awaitHealthy()
 	check(t, c.command("backup", "verify", dest, "--number", "1").is(0))
-	c.command("backup", dest, "--keep", "1")
-	knownbug.Shows(t, c.command("backup", "verify", dest, "--number", "1").is(0))
+	check(t, c.command("backup", dest, "--keep", "1").is(0))
+	check(t, c.command("backup", "verify", dest, "--number", "1").is(1))
+	check(t, c.command("backup", "verify", dest, "--number", "2").is(0))
 }
 
 func TestACloneOfANodeThatRanOnServesNobodyUnlessJoinLeadsToItsCluster(t *testing.T) {

@@ -3,8 +3,6 @@ package tests
 import (
 	"net/http"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 // wantSources requires a status from every node for each source, which is a write's parameters.
@@ -52,10 +50,12 @@ func TestNamesListedBeforeAnyWriteStillTakeOneOrgAndKeepItInABackup(t *testing.T
 	}
 }
 
-func TestAClusterOfTheFirstReleaseKeepsItsBucketsApart(t *testing.T) {
+func TestAClusterOfTheFirstReleaseTakesAnyBucketUntilTheyAreListed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{prepare: unzip("testdata/releases/0.1.0.zip")})
 	c.awaitHealthy()
 	check(t, c.nodes[0].postTo("raw", copyLines("new", "9@0=1")).is(http.StatusNoContent))
-	knownbug.Shows(t, c.nodes[0].postTo("staging", copyLines("new", "9@0=999")).is(http.StatusServiceUnavailable))
+	check(t, c.nodes[0].postTo("staging", copyLines("new", "9@0=999")).is(http.StatusNoContent))
+	check(t, c.say("buckets set raw").is(0))
+	c.wantSources(http.StatusServiceUnavailable, copyLines("new", "9@0=999"), "bucket=staging")
 }

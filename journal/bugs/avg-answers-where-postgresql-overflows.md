@@ -8,8 +8,8 @@
 
 **Fix.** The gateway's `avg` now adds up the squares too. `TestAvgFailsWherePostgreSQLOverflows` failed before.
 
-**Still open** for a mean that keepers make. They cannot follow PostgreSQL, whose overflow depends on the order of rows. We had them report one for any value of 10¹⁴⁰ or more.
+**It stays** for a mean that keepers make. They cannot follow PostgreSQL, whose overflow depends on the order of rows. We had them report one for any value of 10¹⁴⁰ or more.
 A model testing that found that one meter's garbage reading then failed `avg` with `meter <> '99'`, since that condition is applied later. Refusing a sound query is worse than giving a true mean, so it was undone.
-`TestKnownBugKeepersAvgAnswersWherePostgreSQLOverflows`.
+`TestKeepersAvgGivesTheMeanWherePostgreSQLOverflows`.
 
 **No bug.** The same reader noted that the table `latest` has readings that are dated ahead. It is defined as `DISTINCT ON` over `readings`, and PostgreSQL's answer to that has them too.

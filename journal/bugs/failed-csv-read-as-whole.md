@@ -13,7 +13,7 @@ A byte that is not UTF-8 in each cell failed them all, but also programs that on
 
 **Still open.** Polars' lazy count of rows parses no cell, and nothing that is appended fails it. Polars 1.44.2 took all of 7,884 endings: every string of up to four of quote, comma, CR, LF, NUL, 0xff, `#`, a letter and a byte-order mark,
 open quotes of up to 16 MiB, a million commas, and 500 random ones. The bytes before the ending are a whole answer's, and have been sent. So only holding back every answer could fix it, and answers have no limit of size.
-`TestKnownBugPolarsCountsTheRowsOfAFailedCSV`.
+`TestAReaderThatOnlyCountsLinesTakesAFailedCSV`.
 
 **Test.** `TestUsersProgramsRejectAFailedCSV`.
 

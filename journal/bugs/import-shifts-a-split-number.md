@@ -16,6 +16,6 @@ Refusing every row that is wider than the others was rejected, since spreadsheet
 **Cost.** A file with padded rows may be read once more, in full. From a pipe only the first 256 KiB can vouch for padding.
 
 **Still open.** If every row is `1,5,`, the file has the very bytes of a logger's two whole numbers and a closing comma. So has one such row among pairs of whole numbers. Any rule refuses both files or neither.
-`TestKnownBugADecimalCommaInEveryRowPassesForPadding`.
+`TestTwoWholeNumbersAndAPadInEveryRowAreTwoValues`.
 
 **Tests.** `TestANumberThatItsCommaSplitsIsNotShiftedIntoAnEmptyCell` and `TestASpreadsheetsErrorIsNoID` fail without the fix. `TestADecimalCommaShiftsNothingIntoAnEmptyCell` and `TestUnevenlyPaddedRowsAreImported` fail with the first try.

@@ -21,4 +21,4 @@ The column is the least harmful, but needs a release that may change the format.
 Parquet's metadata now carries the mark, as it is written last (`TestParquetSaysThatLaterReadingsAreLeftOut`), though programs see that no more than a header. Arrow's schema goes before the mark is known.
 [Other designs](../the-present.md#options) were rejected before.
 
-**Test.** `TestKnownBugOnlyAHeaderSaysThatLaterReadingsAreLeftOut`.
+**Test.** `TestReadingsThatAreDatedAheadChangeNoByteOfCSV`.

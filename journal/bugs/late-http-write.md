@@ -14,4 +14,4 @@ In the other, the correction is acknowledged and a collector then sends B. Every
 That leaves the requests whose sender has given up, but whose hang-up has not reached the node's kernel, and whose last byte came under 3.35 s ago. On macOS the kernel gives no age, so only the hang-up counts. Some of those [were told apart later](stalled-body-undoes-a-correction.md).
 Only something from the sender could tell the runs apart, such as an expiry or a fence, and InfluxDB's protocol has neither.
 
-**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. The rest is open: `TestKnownBugAWriteThatAProxyHeldUpUndoesACorrection`.
+**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. The rest is open: `TestAWriteThatAProxyHeldUpCountsFromItsArrival`.

@@ -17,4 +17,4 @@ The price is that a total from a future time with no `to` has estimated rows whe
 That run's seed then had no wrong total, but **failed** one of 12,504 calls owed service, as refiled.
 
 **Still open,** with no harmless fix: all clocks but at most one are slow together, and no reading is dated later. Every message is then the same as in a sound cluster at the time that they tell, with at most one fast clock, and there the answer is right.
-So a mark here is a mark on every sound meter in every live total, or on all of them for one node's wrong clock. `TestKnownBugClocksThatAreSlowTogetherCutHoldsUnmarked`.
+So a mark here is a mark on every sound meter in every live total, or on all of them for one node's wrong clock. `TestOneClockDoesNotOutweighTheAskersAndAllOthers`.

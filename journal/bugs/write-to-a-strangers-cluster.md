@@ -27,4 +27,4 @@ The same test now asks a gateway too, and failed without that.
 
 **What remains.** If the second `init` runs on a copy of the credentials from before the first, or with no `write` folder beside it, nothing tells it from a first.
 Demanding the ending everywhere would close that, and stop every set-up that hands out its secrets before `init`.
-`TestAStrangerFoundedFromUnusedCredentialsTakesNoUnnamedToken` shows it.
+`TestAnUnnamedTokenWritesToAnyClusterFoundedFromItsUnusedCredentials` shows it.

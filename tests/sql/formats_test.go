@@ -1,15 +1,14 @@
 package sql
 
 import (
-	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func post(t *testing.T, wantStatus int, format, text string) string {
@@ -98,13 +97,14 @@ func TestAvgFailsWherePostgreSQLOverflows(t *testing.T) {
 	}
 }
 
-func TestKnownBugKeepersAvgAnswersWherePostgreSQLOverflows(t *testing.T) {
-	response, err := http.Post("http://"+gateway+"/v1/sql", "text/plain", strings.NewReader("select avg(value"+strings.Repeat(" * 1e19", 9)+") from readings where channel = 'v'"))
-	check(t, err)
-	defer response.Body.Close()
-	var symptom error
-	if response.StatusCode == http.StatusOK {
-		symptom = fmt.Errorf("got %s", response.Status)
+func TestKeepersAvgGivesTheMeanWherePostgreSQLOverflows(t *testing.T) {
+	mean := func(factors string) float64 {
+		body := post(t, http.StatusOK, "csv", "select avg(value"+factors+") from readings where channel = 'v'")
+		value, err := strconv.ParseFloat(strings.Fields(body)[1], 64)
+		check(t, err)
+		return value
 	}
-	knownbug.Shows(t, symptom)
+	if plain, vast := mean(""), mean(strings.Repeat(" * 1e19", 9)); !(math.Abs(vast/1e171/plain-1) < 1e-9) {
+		t.Errorf("the mean is %v, and that of 1e171 times the values %v", plain, vast)
+	}
 }

@@ -3,10 +3,10 @@ package export
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +14,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 // Python's csv module takes an unclosed quote, and refuses only a cell over 131,072 characters.
@@ -36,14 +35,13 @@ func findPython(t *testing.T) string {
 	return python
 }
 
-func TestKnownBugPolarsCountsTheRowsOfAFailedCSV(t *testing.T) {
+func TestAReaderThatOnlyCountsLinesTakesAFailedCSV(t *testing.T) {
 	count := exec.CommandContext(t.Context(), findPython(t), "-c", "import polars, sys; print(polars.scan_csv(sys.stdin.buffer.read()).select(polars.len()).collect().item())")
 	count.Stdin = strings.NewReader("a,b\n" + strings.Repeat("x,1\n", 5000) + string(failedCSV(errors.New("lost"), 2)))
-	var symptom error
-	if rows, err := count.Output(); err == nil {
-		symptom = fmt.Errorf("it counts %s", rows)
+	out, err := count.Output()
+	if rows, _ := strconv.Atoi(strings.TrimSpace(string(out))); err != nil || rows < 5000 {
+		t.Errorf("Polars' lazy count gives %q, %v; the manual says that it checks nothing", out, err)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
