@@ -8,7 +8,7 @@ declare -A bugs=(
   [stale-excerpt]='storage/store/excerpt.go s/if !xs.inUse.Load() {/if true {/'
   [lost-hour]='points/digest/wire.go s/if hour.Count > 0 {/if hour.Count > 0 \&\& i != 1 {/'
   [torn-piece]='wire/transport/gather.go s/n, err := g.ResponseWriter.Write(p)/p[len(p)-1] = 0\n&/'
-  [short-hold]='points/digest/hold.go s/ \* 5 \/ 2/ * 2/'
+  [short-hold]='points/cadence/hold.go s/ \* 5 \/ 2/ * 2/'
   [stale-roll-call]='storage/store/latest.go s/ && layers\[0\].through <= c.through//'
   [wave-hides-refusals]='caller/route/cargo.go s/if c.saved == c.merged.Len() {/if c.saved > 0 {/'
   [sql-hides-failure]='sql/execute/remote.go s/} else if err != nil {/} else if false {/'

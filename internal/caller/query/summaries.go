@@ -4,6 +4,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/lanes"
 )
 
 // summaries joins the buckets that frames, ranges and feeders have cut.
@@ -29,7 +30,7 @@ type merging struct {
 	query *route.Query
 	times stretch
 	// rows is made when it is first needed. It has those of series, which goes on while open is set.
-	rows   *digest.Merged
+	rows   *lanes.Merged
 	series keys.Series
 	open   bool
 	// next has been read, and is waiting its turn if ahead is set.
@@ -64,7 +65,7 @@ func (m *merging) nextPart(out *route.Part) progress {
 			return ready
 		default:
 			if m.rows == nil {
-				m.rows = digest.NewMerged(*m.query.Spec(), m.times.from, m.times.to)
+				m.rows = lanes.NewMerged(*m.query.Spec(), m.times.from, m.times.to)
 			}
 			m.series, m.open = p.Series, true
 			m.rows.Add(p.Feeder, p.Points.Times, p.Points.Values)

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/lanes"
 )
 
 // totals adds the keepers' loads together, and finishes the series that no one frame held whole.
@@ -23,7 +24,7 @@ type totals struct {
 	// series is being read, into one of integrator and lanes.
 	series     keys.Series
 	integrator *digest.Integrator
-	lanes      *digest.Lanes
+	lanes      *lanes.Lanes
 	// ofLanes has their loads until it is known that enough was read. That is sure if toHorizon is set, and short has the meter's channels for which it was not.
 	ofLanes   digest.Total
 	toHorizon bool
@@ -36,7 +37,7 @@ type totals struct {
 	// Each is also of one stretch, if the read is in those.
 	stretch, summedStretch int
 	// stays has each channel's feeders, for a meter that was asked for and is on several.
-	stays, summedStays map[string][]digest.Stay
+	stays, summedStays map[string][]lanes.Stay
 	ended              bool
 }
 
@@ -47,7 +48,7 @@ func newTotals(q *route.Query, request *route.Request) *totals {
 		ofLanes = &t.ofLanes
 		q.OnMeterEnd(t.endMeter)
 	}
-	t.integrator, t.lanes = digest.NewIntegrator(t.spec), digest.NewLanes(t.spec, ofLanes, q.FollowsMeters())
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, ofLanes, q.FollowsMeters())
 	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t
@@ -195,7 +196,7 @@ func (t *totals) endMeter() (short []string) {
 	return short
 }
 
-func (t *totals) endLanes() []digest.Stay {
+func (t *totals) endLanes() []lanes.Stay {
 	stays, loads := t.lanes.Finish(), t.ofLanes.Take()
 	if t.request.Far.Turns && t.lanes.TakeShortSight() && !t.toHorizon {
 		t.short, loads = append(t.short, t.series.Channel), nil
@@ -210,7 +211,7 @@ func (t *totals) endSeries() {
 	stays := t.endLanes()
 	if len(stays) > 0 && t.spec.Group == digest.EachMeter {
 		if t.stays == nil {
-			t.stays = map[string][]digest.Stay{}
+			t.stays = map[string][]lanes.Stay{}
 		}
 		t.stays[t.series.Channel] = stays
 	}

@@ -3,63 +3,69 @@ package digest
 import (
 	"slices"
 
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 const (
-	// maxElsewhere bounds the readings that are kept of an id's other feeders.
-	maxElsewhere = 1 << 19
+	// MaxElsewhere bounds the readings that are kept of an id's other feeders.
+	MaxElsewhere = 1 << 19
 	// A feeder that differs from, or repeats, a copyShare-th of the absenceReach readings on each side of a step has a namesake or a mirror.
 	absenceReach, copyShare = 32, 8
 	// A reading is a stray if no other of its feeder is within strayReach times the step that it falls in.
 	strayReach = 4
+	// ClashShare says that two feeders have two meters if more than that part of the steps between them clash. One clash is a replaced meter.
+	ClashShare = 3
 )
 
-// elsewhere is what an id has read on feeders that were not asked for. What its meter used while it was there is theirs.
-type elsewhere struct {
+// Elsewhere is what an id has read on feeders that were not asked for. What its meter used while it was there is theirs.
+type Elsewhere struct {
 	feeders  []string
 	readings []run.Points
-	count    int
-	// billed are the feeders that have been given their steps whatever its own readings are.
-	billed []string
-	// given are times whose growth other feeders have had in the answer.
-	given periods
-	// named says that its own readings have a feeder. If none has, it never left the feeder that reports before and after them.
-	named bool
+	Count    int
+	// Billed are the feeders that have been given their steps whatever its own readings are.
+	Billed []string
+	// Given are times whose growth other feeders have had in the answer.
+	Given timeline.Periods
+	// Named says that its own readings have a feeder. If none has, it never left the feeder that reports before and after them.
+	Named bool
 	// blind says that not all their readings before blindUntil are here.
 	blind      bool
 	blindUntil int64
 }
 
-// unknownWhereabouts is for a meter whose other feeders are not read.
-var unknownWhereabouts = elsewhere{blind: true, blindUntil: keys.MaxTime}
+// UnknownWhereabouts is for a meter whose other feeders are not read.
+var UnknownWhereabouts = Elsewhere{blind: true, blindUntil: keys.MaxTime}
 
-// add takes a feeder's next points. Zeros show nothing, since zero is what a missing meter reads.
-func (e *elsewhere) add(feeder string, times []int64, values []float64) {
+// Add takes a feeder's next points. Zeros show nothing, since zero is what a missing meter reads.
+func (e *Elsewhere) Add(feeder string, times []int64, values []float64) {
 	at := slices.Index(e.feeders, feeder)
 	if at < 0 {
 		at, e.feeders, e.readings = len(e.feeders), append(e.feeders, feeder), append(e.readings, run.Points{})
 	}
 	p := &e.readings[at]
 	for i, value := range values {
-		if finite(value) && value != 0 {
-			p.Times, p.Values, e.count = append(p.Times, times[i]), append(p.Values, value), e.count+1
+		if run.Finite(value) && value != 0 {
+			p.Times, p.Values, e.Count = append(p.Times, times[i]), append(p.Values, value), e.Count+1
 		}
 	}
 }
 
-// middle returns the time that halves the readings of the feeder with the most.
-func (e *elsewhere) middle() int64 {
+// Middle returns the time that halves the readings of the feeder with the most.
+func (e *Elsewhere) Middle() int64 {
 	times := slices.MaxFunc(e.readings, func(a, b run.Points) int { return len(a.Times) - len(b.Times) }).Times
 	return times[len(times)/2]
 }
 
-func (e *elsewhere) forgetBefore(time int64) {
+// ForgetBefore drops readings, and is blind until then.
+func (e *Elsewhere) ForgetBefore(time int64) {
 	for i := range e.readings {
 		n, _ := slices.BinarySearch(e.readings[i].Times, time)
 		e.readings[i].Discard(n)
-		e.count -= n
+		e.Count -= n
 	}
 	if !e.blind || e.blindUntil < time {
 		e.blind, e.blindUntil = true, time
@@ -67,8 +73,8 @@ func (e *elsewhere) forgetBefore(time int64) {
 }
 
 // touches reports whether the meter may have been elsewhere in the step after reading i.
-func (e *elsewhere) touches(times []int64, i int) bool {
-	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 || len(e.billed)+len(e.given) > 0 {
+func (e *Elsewhere) touches(times []int64, i int) bool {
+	if e.blindAt(times, i) || !e.Named && len(e.readings) > 0 || len(e.Billed)+len(e.Given) > 0 {
 		return true
 	}
 	for _, p := range e.readings {
@@ -79,74 +85,74 @@ func (e *elsewhere) touches(times []int64, i int) bool {
 	return false
 }
 
-func (e *elsewhere) blindAt(times []int64, i int) bool {
-	return e.blind && times[i] < e.blindUntil && silenceAfter(times, i)
+func (e *Elsewhere) blindAt(times []int64, i int) bool {
+	return e.blind && times[i] < e.blindUntil && cadence.SilenceAfter(times, i)
 }
 
 // claim returns what is left of the step after reading i once the other feeders have had theirs, if anything.
-func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left bool) {
-	if e.given.meet(own.Times[i], own.Times[i+1]) {
-		return unknownGrowth, true
+func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest estimator.Verdict, left bool) {
+	if e.Given.Meet(own.Times[i], own.Times[i+1]) {
+		return estimator.UnknownGrowth, true
 	}
-	from, to, silent := readingAt(own, i), readingAt(own, i+1), silenceAfter(own.Times, i)
-	near := cut(own, max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
+	from, to, silent := own.At(i), own.At(i+1), cadence.SilenceAfter(own.Times, i)
+	near := own.Cut(max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
 	away := 0
 	for k, other := range e.readings {
-		if (!e.named || slices.Contains(e.billed, e.feeders[k]) && !mirrors(other, from, to)) && spans(other, from, to) {
-			return unknownGrowth, true
+		if (!e.Named || slices.Contains(e.Billed, e.feeders[k]) && !mirrors(other, from, to)) && spans(other, from, to) {
+			return estimator.UnknownGrowth, true
 		}
-		switch n := fitting(other.Between(from.time+1, to.time), from, to, v); {
+		switch n := fitting(other.Between(from.Time+1, to.Time), from, to, v); {
 		case n == 0:
-		case !silent && e.named && strays(other, from, to):
-			v.estimated = true
+		case !silent && e.Named && strays(other, from, to):
+			v.Estimated = true
 		case !runsAlongside(other, near):
 			away += n
 		case silent && !keepsReporting(other.Times, own.Times, i):
 			// It may be a stay whose changeovers overlap.
-			return unknownGrowth, true
+			return estimator.UnknownGrowth, true
 		case silent || !copies(other, from, to):
-			v.estimated = true
+			v.Estimated = true
 		}
 	}
 	if away == 0 {
-		v.doubtful = v.doubtful || e.blindAt(own.Times, i)
+		v.Doubtful = v.Doubtful || e.blindAt(own.Times, i)
 		return v, true
 	}
 	// Readings that are filed under two feeders in turn do not say which of them fed the meter.
 	// Nor do far fewer than it would have sent in a silence.
-	length := between(from.time, to.time)
-	interval := (between(near.Times[0], near.Times[len(near.Times)-1]) - length) / float64(len(near.Times)-2)
-	return unknownGrowth, !silent || float64((away+1)*copyShare/2)*interval < length
+	length := timeline.Between(from.Time, to.Time)
+	interval := (timeline.Between(near.Times[0], near.Times[len(near.Times)-1]) - length) / float64(len(near.Times)-2)
+	return estimator.UnknownGrowth, !silent || float64((away+1)*copyShare/2)*interval < length
 }
 
 // spans reports whether a feeder has a step that takes in all of another.
-func spans(other run.Points, from, to reading) bool {
-	next, _ := slices.BinarySearch(other.Times, to.time)
-	earlier, _ := slices.BinarySearch(other.Times, from.time+1)
+func spans(other run.Points, from, to run.Reading) bool {
+	next, _ := slices.BinarySearch(other.Times, to.Time)
+	earlier, _ := slices.BinarySearch(other.Times, from.Time+1)
 	if earlier == 0 || next == len(other.Times) {
 		return false
 	}
 	// One that falls has rolled over or begun again, and may have had any value meanwhile.
 	low, high := other.Values[earlier-1], other.Values[next]
-	return high < low || low <= from.value && to.value <= high
+	return high < low || low <= from.Value && to.Value <= high
 }
 
 // mirrors reports whether a feeder has readings at both ends of a step.
-func mirrors(other run.Points, from, to reading) bool {
-	times := other.Between(from.time, to.time+1).Times
-	return len(times) > 1 && times[0] == from.time && times[len(times)-1] == to.time
+func mirrors(other run.Points, from, to run.Reading) bool {
+	times := other.Between(from.Time, to.Time+1).Times
+	return len(times) > 1 && times[0] == from.Time && times[len(times)-1] == to.Time
 }
 
 // copies reports whether a feeder has the very readings of both ends of a step.
-func copies(other run.Points, from, to reading) bool {
-	p := other.Between(from.time, to.time+1)
-	return len(p.Times) > 1 && readingAt(p, 0) == from && readingAt(p, len(p.Times)-1) == to
+func copies(other run.Points, from, to run.Reading) bool {
+	p := other.Between(from.Time, to.Time+1)
+	return len(p.Times) > 1 && p.At(0) == from && p.At(len(p.Times)-1) == to
 }
 
 // fitting counts the readings that a register could have had within a step.
-func fitting(p run.Points, from, to reading, v verdict) (n int) {
+func fitting(p run.Points, from, to run.Reading, v estimator.Verdict) (n int) {
 	for _, value := range p.Values {
-		if v.unordered || from.value <= value && value-from.value <= v.growth || v.kind != used && value <= to.value {
+		if v.Unordered || from.Value <= value && value-from.Value <= v.Growth || v.Kind != estimator.Use && value <= to.Value {
 			n++
 		}
 	}
@@ -154,9 +160,9 @@ func fitting(p run.Points, from, to reading, v verdict) (n int) {
 }
 
 // strays reports whether a feeder has only one reading near a step. That was misfiled, and the meter never left.
-func strays(other run.Points, from, to reading) bool {
-	margin := strayReach * uint64(to.time-from.time)
-	return len(other.Between(before(from.time, margin), after(to.time, margin)).Times) == 1
+func strays(other run.Points, from, to run.Reading) bool {
+	margin := strayReach * uint64(to.Time-from.Time)
+	return len(other.Between(timeline.Before(from.Time, margin), timeline.After(to.Time, margin)).Times) == 1
 }
 
 // runsAlongside reports whether a feeder repeats the readings of own, or has those of another register.
@@ -168,35 +174,35 @@ func runsAlongside(other, own run.Points) bool {
 		for i+2 < len(own.Times) && own.Times[i+1] <= t {
 			i++
 		}
-		from, to, value := readingAt(own, i), readingAt(own, i+1), other.Values[k]
+		from, to, value := own.At(i), own.At(i+1), other.Values[k]
 		// Two collectors may stamp one reading a little differently.
-		skew := between(from.time, to.time) / strayReach
+		skew := timeline.Between(from.Time, to.Time) / strayReach
 		if len(other.Times) > 1 {
 			next := max(k, 1)
-			skew = min(skew, between(other.Times[next-1], other.Times[next])/strayReach)
+			skew = min(skew, timeline.Between(other.Times[next-1], other.Times[next])/strayReach)
 		}
 		switch {
-		case t == from.time, t == to.time, value == from.value && between(from.time, t) < skew, value == to.value && between(t, to.time) < skew:
+		case t == from.Time, t == to.Time, value == from.Value && timeline.Between(from.Time, t) < skew, value == to.Value && timeline.Between(t, to.Time) < skew:
 			copies++
-		case !silenceAfter(own.Times, i):
-			if beside++; value < from.value || value > to.value {
+		case !cadence.SilenceAfter(own.Times, i):
+			if beside++; value < from.Value || value > to.Value {
 				clashes++
 			}
 		}
 	}
-	return copies+clashes > 2 && (copies*copyShare >= len(own.Times) || clashes*clashShare > beside || (copies+clashes)*copyShare >= max(len(own.Times), beside))
+	return copies+clashes > 2 && (copies*copyShare >= len(own.Times) || clashes*ClashShare > beside || (copies+clashes)*copyShare >= max(len(own.Times), beside))
 }
 
 // keepsReporting reports whether another feeder is not silent at most of own's readings on each side of step i,
 // for a day and for absenceReach readings.
 func keepsReporting(other, own []int64, i int) bool {
-	first, _ := slices.BinarySearch(own, before(own[i], longestInterval))
-	end, _ := slices.BinarySearch(own, after(own[i+1], longestInterval))
+	first, _ := slices.BinarySearch(own, timeline.Before(own[i], cadence.LongestInterval))
+	end, _ := slices.BinarySearch(own, timeline.After(own[i+1], cadence.LongestInterval))
 	for _, side := range [...][]int64{own[max(min(first, i+1-absenceReach), 0) : i+1], own[i+1 : min(max(end, i+1+absenceReach), len(own))]} {
 		samples, heard := min(len(side), absenceReach), 0
 		for sample := range samples {
 			k, same := slices.BinarySearch(other, side[sample*len(side)/samples])
-			if same || 0 < k && k < len(other) && !silenceAfter(other, k-1) {
+			if same || 0 < k && k < len(other) && !cadence.SilenceAfter(other, k-1) {
 				heard++
 			}
 		}
@@ -205,13 +211,4 @@ func keepsReporting(other, own []int64, i int) bool {
 		}
 	}
 	return true
-}
-
-// silenceAfter reports whether the gap after reading i is over two and a half usual intervals.
-func silenceAfter(times []int64, i int) bool {
-	if i >= 2 && uint64(times[i+1]-times[i]) <= holdFor(min(uint64(times[i]-times[i-1]), uint64(times[i-1]-times[i-2]))) {
-		return false
-	}
-	var room [context]uint64
-	return !holdAtMost(times, i, usualHold(appendNearGaps(room[:0], times, i))).followed
 }

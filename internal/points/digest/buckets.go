@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 )
 
 const (
@@ -26,7 +27,7 @@ func (b *Buckets) Around(t int64) (start, end int64) {
 	}
 	if width := b.Width; width > 0 {
 		into := modulo(modulo(t, width)-modulo(b.Origin, width), width)
-		return before(t, uint64(into)), after(t, uint64(width-into))
+		return timeline.Before(t, uint64(into)), timeline.After(t, uint64(width-into))
 	}
 	second := floorDiv(t, 1e9)
 	if b.Seconds%day == 0 {

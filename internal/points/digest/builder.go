@@ -63,7 +63,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
 	b.aside, b.totaler.series.noExtras = spec.Aside, spec.Extras.IsZero()
-	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
+	b.totaler.series.Spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.workPerByte, b.passHours = 1, spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
 }
@@ -196,7 +196,7 @@ func (b *Builder) endSeries(ended bool) (err error) {
 	case len(b.series) == 0:
 	case b.kind == Totals:
 		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
-		b.work += len(b.totaler.series.list)/pointsPerByte + b.totaler.series.register.work
+		b.work += len(b.totaler.series.List)/pointsPerByte + b.totaler.series.register.work
 	case b.kind == Latest:
 		err = b.sendLatest(ended && !b.beganEarlier())
 	case b.kind == Courses:
@@ -226,7 +226,7 @@ func (b *Builder) Size() int {
 	if b.stepper != nil {
 		stepped = b.stepper.Size()
 	}
-	return max(stepped, b.work/b.workPerByte, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
+	return max(stepped, b.work/b.workPerByte, len(b.body)+len(b.rows)*rowBytes, len(series.List)*bytesPerShare, series.register.bytes/storedBytesPerByte)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.
@@ -244,6 +244,6 @@ func (b *Builder) Close() {
 	b.edger.reset()
 	b.spec, b.stepper, b.totaler.stepper, b.aside, b.ender.found = nil, nil, nil, nil, false
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
-	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
+	b.selection, b.folder.Buckets, b.totaler.series.Spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)
 }

@@ -79,7 +79,7 @@ func (o *outliner) addRun(r *run.Run, from, to int64) error {
 	}
 	p := o.decoded.Between(from, to)
 	for i, value := range p.Values {
-		if finite(value) {
+		if run.Finite(value) {
 			o.course.Join(Course{first: p.Times[i], last: p.Times[i], low: value, high: value, begun: true})
 		}
 	}

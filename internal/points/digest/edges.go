@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/cadence"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 // A total reads only its margins, which is enough for most series. The edges of the others show that it is not, and they are read to the horizon.
@@ -20,26 +22,27 @@ func (s *Spec) LookOut() (from, to int64) {
 	if to > s.Window.Now {
 		_, to = s.Horizon()
 	}
-	return min(from, before(s.Window.From, longestHold+lookOutContext)), to
+	return min(from, timeline.Before(s.Window.From, cadence.LongestHold+lookOutContext)), to
 }
 
 // Edges is the times of a series' finite readings on each side of a window's two ends, as far as they decide a hold that the margins may get wrong.
 type Edges []int64
 
-const maxEdges = 2 * (lead + context)
+const maxEdges = 2 * (cadence.Lead + cadence.Context)
 
 // Join adds the edges of the series' next part.
 func (e Edges) Join(later Edges, w Window) Edges {
 	e = append(e, later...)
-	first, end := e.inside(w)
-	e = e[:min(end+lead, len(e))]
-	if end-first > 2*context {
-		e = slices.Delete(e, first+context, end-context)
+	first, end := e.Inside(w)
+	e = e[:min(end+cadence.Lead, len(e))]
+	if end-first > 2*cadence.Context {
+		e = slices.Delete(e, first+cadence.Context, end-cadence.Context)
 	}
-	return slices.Delete(e, 0, max(first-lead, 0))
+	return slices.Delete(e, 0, max(first-cadence.Lead, 0))
 }
 
-func (e Edges) inside(w Window) (first, end int) {
+// Inside returns which of them lie in a window.
+func (e Edges) Inside(w Window) (first, end int) {
 	first, _ = slices.BinarySearch(e, w.From)
 	end, _ = slices.BinarySearch(e, w.To)
 	return first, end
@@ -54,95 +57,95 @@ func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
 func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 	w := s.Window
 	nearFrom, nearTo := s.Margins()
-	nearFirst, nearEnd := e.inside(Window{From: nearFrom, To: nearTo})
-	first, end := e.inside(w)
-	if rule := s.declarationOf(series); rule.Interval != 0 {
-		return first == 0 || first > nearFirst || rule.hold(e, first-1).end <= w.From
+	nearFirst, nearEnd := e.Inside(Window{From: nearFrom, To: nearTo})
+	first, end := e.Inside(w)
+	if rule := s.DeclarationOf(series); rule.Interval != 0 {
+		return first == 0 || first > nearFirst || rule.Hold(e, first-1).End <= w.From
 	}
 	// With no feeder, the later readings may be replaced copies, which would leave the first in the margins alone.
 	if 0 < nearFirst && nearFirst < end && nearFirst+1 >= first && keys.EmptyFeeder.Contains(keys.First(series)) {
 		return false
 	}
 	for i := max(first-1, 0); i < end; i++ {
-		if i >= first+reach && i < end-lead {
-			i = end - lead // the neighbours of those between are all in the window
+		if i >= first+cadence.Reach && i < end-cadence.Lead {
+			i = end - cadence.Lead // the neighbours of those between are all in the window
 		}
-		if !e.fitsAt(i, nearFirst, nearEnd, e.unseenAt(i, from, to), w) {
+		if !e.FitsAt(i, nearFirst, nearEnd, e.UnseenAt(i, from, to), w) {
 			return false
 		}
 	}
 	return true
 }
 
-// unseenAt returns how many near gaps of reading i may lie outside the times that were read.
-func (e Edges) unseenAt(i int, from, to int64) (unseen int) {
-	if from > before(e[i], horizon) {
-		unseen += max(reach-i, 0)
+// UnseenAt returns how many near gaps of reading i may lie outside the times that were read.
+func (e Edges) UnseenAt(i int, from, to int64) (unseen int) {
+	if from > timeline.Before(e[i], cadence.Horizon) {
+		unseen += max(cadence.Reach-i, 0)
 	}
-	if to < after(e[i], horizon+1) {
-		unseen += max(i+1+lead-len(e), 0)
+	if to < timeline.After(e[i], cadence.Horizon+1) {
+		unseen += max(i+1+cadence.Lead-len(e), 0)
 	}
 	return unseen
 }
 
-// fitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
+// FitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
 // It leaves aside what the further gaps show of pauses, as the margins have all of those.
-func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
-	if max(i-reach, 0) >= first && min(i+lead+1, len(e)) <= end && (unseen == 0 || isSurelyFollowed(e, i, unseen)) {
+func (e Edges) FitsAt(i, first, end, unseen int, w Window) bool {
+	if max(i-cadence.Reach, 0) >= first && min(i+cadence.Lead+1, len(e)) <= end && (unseen == 0 || cadence.IsSurelyFollowed(e, i, unseen)) {
 		return true
 	}
-	var room [context]uint64
-	endBy := func(length uint64) int64 { return min(max(holdAtMost(e, i, length).end, w.From), w.To) }
+	var room [cadence.Context]uint64
+	endBy := func(length uint64) int64 { return min(max(cadence.HoldAtMost(e, i, length).End, w.From), w.To) }
 	gapsWith := func(length uint64) []uint64 {
 		for k := range unseen {
 			room[k] = length
 		}
-		return appendNearGaps(room[:unseen], e, i)
+		return cadence.AppendNearGaps(room[:unseen], e, i)
 	}
-	var near spacing
+	var near cadence.Spacing
 	if i >= first {
 		// Among an id's other feeders, a lone reading has a rule of its own.
-		if near = spacingOf(e[first:end], i-first); endBy(near.usual) > w.From && near.assumed && (unseen > 0 || !isLone(e, i)) {
+		if near = cadence.SpacingOf(e[first:end], i-first); endBy(near.Usual) > w.From && near.Assumed && (unseen > 0 || !cadence.IsLone(e, i)) {
 			return false
 		}
 		// A hold that lasts through the window may still be only assumed, by gaps beyond the margins.
-		least := min(near.usual, usualHold(gapsWith(0)))
-		most := gapsWith(horizon)
+		least := min(near.Usual, cadence.UsualHold(gapsWith(0)))
+		most := gapsWith(cadence.Horizon)
 		// One that runs out just at its end is marked there by all of them.
-		h := holdAtMost(e, i, least)
-		sure := i+1 < end && h.followed || h.end != w.To && len(most) > 0 && lowerMedian(most) <= longestInterval
-		if whole := endBy(horizon); endBy(least) == whole && (sure || whole == w.From) {
+		h := cadence.HoldAtMost(e, i, least)
+		sure := i+1 < end && h.Followed || h.End != w.To && len(most) > 0 && cadence.LowerMedian(most) <= cadence.LongestInterval
+		if whole := endBy(cadence.Horizon); endBy(least) == whole && (sure || whole == w.From) {
 			return true
 		}
 	}
 	if unseen == 0 {
-		all := spacingOf(e, i)
-		return all == near || endBy(max(all.longest, near.longest)) == w.From
+		all := cadence.SpacingOf(e, i)
+		return all == near || endBy(max(all.Longest, near.Longest)) == w.From
 	}
-	gaps := gapsWith(longestInterval)
-	return endBy(max(near.longest, usualHold(gaps), holdFor(gaps[max(len(gaps)-leastPauses, 0)]))) == w.From
+	gaps := gapsWith(cadence.LongestInterval)
+	return endBy(max(near.Longest, cadence.UsualHold(gaps), cadence.HoldFor(gaps[max(len(gaps)-cadence.LeastPauses, 0)]))) == w.From
 }
 
 // AreFew reports whether the series has so few readings that an id's other feeders could decide their holds.
 // A named feeder's are judged by themselves, unless one is lone.
-func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) < context }
+func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) < cadence.Context }
 
 // Sequels returns the digest that names the series which hold to the window's end, and have their next reading beyond the margins. It reads from <= t < to.
 // Where an id is on several feeders, only that reading shows that it has not moved.
 func (s *Spec) Sequels() (spec *Spec, from, to int64) {
 	from, _ = s.Margins()
-	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter, Rules: s.Rules}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
+	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter, Rules: s.Rules}, max(from, timeline.Before(s.Window.To, cadence.LongestHold+cadence.Horizon)), timeline.After(s.Window.To, cadence.LongestHold)
 }
 
 // MayHaveSequel reports whether the series is such a one, or could be by its readings from to on. Its id may first report on another feeder.
 func (e Edges) MayHaveSequel(s *Spec, series string, to int64) bool {
 	_, nearTo := s.Margins()
-	_, end := e.inside(s.Window)
-	if end == 0 || nextAfter(e, end-1) < nearTo || min(nextAfter(e, end-1), to) >= after(e[end-1], longestHold+1) {
+	_, end := e.Inside(s.Window)
+	if end == 0 || cadence.NextAfter(e, end-1) < nearTo || min(cadence.NextAfter(e, end-1), to) >= timeline.After(e[end-1], cadence.LongestHold+1) {
 		return false
 	}
-	rule := s.declarationOf(series)
-	return rule.hold(e[:end], end-1).end >= s.Window.To
+	rule := s.DeclarationOf(series)
+	return rule.Hold(e[:end], end-1).End >= s.Window.To
 }
 
 // edger finds a series' edges, and decodes only the runs that have them.
@@ -186,7 +189,7 @@ func (g *edger) take(w Window, from, to int64) (Edges, error) {
 	defer g.reset()
 	g.edges = g.edges[:0]
 	start, end := min(max(w.From, from), to), min(max(w.To, from), to)
-	for _, side := range [...]edgeSide{{from, start, lead, true}, {start, end, context, false}, {start, end, context, true}, {end, to, lead, false}} {
+	for _, side := range [...]edgeSide{{from, start, cadence.Lead, true}, {start, end, cadence.Context, false}, {start, end, cadence.Context, true}, {end, to, cadence.Lead, false}} {
 		if err := g.gather(side); err != nil {
 			return nil, err
 		}
@@ -217,7 +220,7 @@ func (g *edger) gather(side edgeSide) error {
 		if err := g.hold(r); err != nil {
 			return err
 		}
-		first, end := Edges(g.decoded.Times).inside(Window{From: side.from, To: side.to})
+		first, end := Edges(g.decoded.Times).Inside(Window{From: side.from, To: side.to})
 		n := min(max(end-first, 0), side.count)
 		if side.last {
 			first = end - n
@@ -242,18 +245,18 @@ func (g *edger) hold(r *keptRun) error {
 	err := p.Append(&run.Run{Block: r.Block})
 	all := p.Times
 	p.Times = all[:0]
-	for part := range finiteRuns(all, p.Values) {
+	for part := range run.FiniteRuns(all, p.Values) {
 		p.Times = append(p.Times, part.Times...)
 	}
 	return err
 }
 
-// surrounds reports whether the series surely has lead finite readings between from and the window, and as many between the window and to.
+// surrounds reports whether the series surely has cadence.Lead finite readings between from and the window, and as many between the window and to.
 // Its edges then fit, whatever they are.
 func (g *edger) surrounds(w Window, from, to int64) bool {
 	has := func(from, to int64) bool {
 		return slices.ContainsFunc(g.runs, func(r keptRun) bool {
-			return from <= r.first && r.last < to && r.Count() >= lead && r.HasOnlyDecimals()
+			return from <= r.first && r.last < to && r.Count() >= cadence.Lead && r.HasOnlyDecimals()
 		})
 	}
 	return has(w.To, to) && has(from, w.From)

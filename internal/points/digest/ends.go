@@ -24,7 +24,7 @@ func (e *ender) addRun(r *run.Run, from, to int64) error {
 	e.decoded.Reset()
 	err := e.decoded.Append(r)
 	inside := e.decoded.Between(from, to)
-	for p := range finiteRuns(inside.Times, inside.Values) {
+	for p := range run.FiniteRuns(inside.Times, inside.Values) {
 		e.extend(p.Times[0], p.Times[len(p.Times)-1])
 	}
 	return err

@@ -7,11 +7,15 @@ import (
 	"sort"
 
 	"meterline/internal/points/declared"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
 
 // A frame or a range may end between a series and its exchanges. So an increase reads those first, and its scans bring them along.
+
+// Exchange is a declared.Exchange, with the key of the series that it is of.
+type Exchange = estimator.Exchange
 
 // exchangesPerCall is about half a megabyte of them.
 const exchangesPerCall = 8192
@@ -37,9 +41,6 @@ func AppendExchanges(list []Exchange, beside keys.Series, rows []Row) []Exchange
 	}
 	return list
 }
-
-// Withdrawn reports whether it has neither reading.
-func (e Exchange) Withdrawn() bool { return !finite(e.Final) && !finite(e.Initial) }
 
 // Set takes a list that AppendExchanges has made.
 func (e *Exchanges) Set(list []Exchange) {
@@ -109,21 +110,4 @@ func (b *Builder) sendExchanges(r *run.Run) error {
 	}
 	b.addRowOfEach(r.Series, points.Between(b.selection.Window(r.Series)))
 	return nil
-}
-
-// exchangesIn returns those with from <= time <= to.
-func (d *declaration) exchangesIn(from, to int64) []Exchange {
-	list := d.exchanges[sort.Search(len(d.exchanges), func(i int) bool { return d.exchanges[i].Time >= from }):]
-	return list[:sort.Search(len(list), func(i int) bool { return list[i].Time > to })]
-}
-
-// join takes in the declaration of the same meter on another feeder.
-func (d *declaration) join(other *declaration) {
-	all := d.exchanges
-	for _, e := range other.exchanges {
-		if at, known := slices.BinarySearchFunc(all, e, func(a, b Exchange) int { return cmp.Compare(a.Time, b.Time) }); !known {
-			all = slices.Insert(all, at, e)
-		}
-	}
-	*d = declaration{other.Rule, other.resets, all}
 }

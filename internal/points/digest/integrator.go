@@ -2,11 +2,11 @@ package digest
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/cadence"
 	"meterline/internal/points/run"
 )
 
@@ -25,7 +25,7 @@ type Part struct {
 
 // Integrator works out what a series gives to a total. Values that are not finite count as missed readings.
 type Integrator struct {
-	shares
+	Spreader
 	// recent is the latest readings, of which those before done are in shares.
 	recent run.Points
 	done   int
@@ -46,7 +46,7 @@ type Integrator struct {
 
 // NewIntegrator returns an Integrator for one series after another.
 func NewIntegrator(spec *Spec) *Integrator {
-	g := &Integrator{shares: shares{spec: spec}}
+	g := &Integrator{Spreader: Spreader{Spec: spec}}
 	g.Reset()
 	return g
 }
@@ -57,44 +57,44 @@ func (g *Integrator) Reset() { g.begin(false) }
 func (g *Integrator) begin(cut bool) {
 	g.recent.Reset()
 	g.head.Reset()
-	g.register.reset(g.spec)
+	g.register.reset(g.Spec)
 	clear(g.earlier)
-	g.list, g.earlier, g.done, g.beyond, g.err = g.list[:0], g.earlier[:0], 0, 0, nil
+	g.List, g.earlier, g.done, g.beyond, g.err = g.List[:0], g.earlier[:0], 0, 0, nil
 	if g.cut = cut; cut {
-		g.done = pauseReach
+		g.done = cadence.PauseReach
 	}
 }
 
 // addRun takes those points of the series' next run with from <= time < to. It keeps r's block until settle.
 func (g *Integrator) addRun(r *run.Run, from, to int64) error {
-	if g.beyond >= pauseLead {
+	if g.beyond >= cadence.PauseLead {
 		return nil
 	}
 	if err := r.Load(); err != nil {
 		return err
 	}
-	if g.spec.Increase {
+	if g.Spec.Increase {
 		b, err := blockOf(r)
 		g.register.addBlock(clippedBlock{b, from, to})
 		return err
 	}
-	if r.Block != nil && r.Last < g.spec.Window.From {
+	if r.Block != nil && r.Last < g.Spec.Window.From {
 		g.earlier = append(g.earlier, r.Block)
 		return nil
 	}
 	if err := g.settle(from, to); err != nil {
 		return err
 	}
-	w, p := &g.spec.Window, &g.recent
+	w, p := &g.Spec.Window, &g.recent
 	switch plain := r.Block != nil && !g.wantsHead() && from <= r.First && r.Last < to && r.Block.HasOnlyDecimals(); {
 	case plain && w.From <= r.First && r.Last < w.To:
 		if err := p.Append(r); err != nil || len(p.Times) < heldReadings {
 			return err
 		}
 		g.advance()
-	case plain && w.To <= r.First && !g.cut && areSurelyFollowed(p.Times[max(len(p.Times)-pauseLead-reach, 0):], r.First):
+	case plain && w.To <= r.First && !g.cut && cadence.AreSurelyFollowed(p.Times[max(len(p.Times)-cadence.PauseLead-cadence.Reach, 0):], r.First):
 		// Its value counts for nothing, and no reading after it can change a hold.
-		p.Times, p.Values, g.beyond = append(p.Times, r.First), append(p.Values, 0), pauseLead
+		p.Times, p.Values, g.beyond = append(p.Times, r.First), append(p.Values, 0), cadence.PauseLead
 	default:
 		return g.decode(r, from, to)
 	}
@@ -104,7 +104,7 @@ func (g *Integrator) addRun(r *run.Run, from, to int64) error {
 // heldReadings fit the processor's nearest cache.
 const heldReadings = 1536
 
-func (g *Integrator) wantsHead() bool { return g.cut && len(g.head.Times) < pauseContext }
+func (g *Integrator) wantsHead() bool { return g.cut && len(g.head.Times) < cadence.PauseContext }
 
 func (g *Integrator) decode(r *run.Run, from, to int64) error {
 	g.decoded.Reset()
@@ -130,37 +130,20 @@ func (g *Integrator) settle(from, to int64) error {
 				return err
 			}
 		}
-		if last := g.decoded.Between(from, to); n >= len(blocks) || lastFinite(last.Values, pauseLead) > 0 {
+		if last := g.decoded.Between(from, to); n >= len(blocks) || lastFinite(last.Values, cadence.PauseLead) > 0 {
 			g.Add(last.Times, last.Values)
 			return nil
 		}
 	}
 }
 
-func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
-
-// finiteRuns gives the stretches of some points that have only finite values.
-func finiteRuns(times []int64, values []float64) iter.Seq[run.Points] {
-	return func(yield func(run.Points) bool) {
-		for end := 0; end < len(times); end++ {
-			first := end
-			for end < len(times) && finite(values[end]) {
-				end++
-			}
-			if end > first && !yield(run.Points{Times: times[first:end], Values: values[first:end]}) {
-				return
-			}
-		}
-	}
-}
-
 // lastFinite returns where the last n finite values begin, or 0 if there are fewer.
 func lastFinite(values []float64, n int) (at int) {
-	if at = max(len(values)-n, 0); finite(block.SumOf(values[at:])) {
+	if at = max(len(values)-n, 0); run.Finite(block.SumOf(values[at:])) {
 		return at
 	}
 	for at = len(values); at > 0 && n > 0; at-- {
-		if finite(values[at-1]) {
+		if run.Finite(values[at-1]) {
 			n--
 		}
 	}
@@ -169,28 +152,28 @@ func lastFinite(values []float64, n int) (at int) {
 
 // Add takes the next points of a load.
 func (g *Integrator) Add(times []int64, values []float64) {
-	first, _ := slices.BinarySearch(times, g.spec.Window.From)
-	end, _ := slices.BinarySearch(times, g.spec.Window.To)
-	if n := min(len(times)-end, pauseLead-g.beyond); finite(block.SumOf(values[end : end+n])) {
+	first, _ := slices.BinarySearch(times, g.Spec.Window.From)
+	end, _ := slices.BinarySearch(times, g.Spec.Window.To)
+	if n := min(len(times)-end, cadence.PauseLead-g.beyond); run.Finite(block.SumOf(values[end : end+n])) {
 		end, g.beyond = end+n, g.beyond+n
 	}
-	for ; end < len(times) && g.beyond < pauseLead; end++ {
-		if finite(values[end]) {
+	for ; end < len(times) && g.beyond < cadence.PauseLead; end++ {
+		if run.Finite(values[end]) {
 			g.beyond++
 		}
 	}
-	first = lastFinite(values[:first], pauseLead)
+	first = lastFinite(values[:first], cadence.PauseLead)
 	r, had := &g.recent, len(g.recent.Times)
 	r.Times, r.Values = append(r.Times, times[first:end]...), append(r.Values, values[first:end]...)
-	if !finite(block.SumOf(r.Values[had:])) {
+	if !run.Finite(block.SumOf(r.Values[had:])) {
 		r.Times, r.Values = r.Times[:had], r.Values[:had]
 		for i := first; i < end; i++ {
-			if finite(values[i]) {
+			if run.Finite(values[i]) {
 				r.Times, r.Values = append(r.Times, times[i]), append(r.Values, values[i])
 			}
 		}
 	}
-	if n := min(pauseContext-len(g.head.Times), len(r.Times)-had); g.cut {
+	if n := min(cadence.PauseContext-len(g.head.Times), len(r.Times)-had); g.cut {
 		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
 	}
 	if len(r.Times) >= heldReadings {
@@ -200,9 +183,9 @@ func (g *Integrator) Add(times []int64, values []float64) {
 
 // advance adds the holds that no later reading can change, and drops the readings that no other hold depends on.
 func (g *Integrator) advance() {
-	if n := len(g.recent.Times); n-pauseLead > g.done {
-		g.addHolds(n - pauseLead)
-		spent := max(n-pauseContext, 0)
+	if n := len(g.recent.Times); n-cadence.PauseLead > g.done {
+		g.addHolds(n - cadence.PauseLead)
+		spent := max(n-cadence.PauseContext, 0)
 		g.recent.Discard(spent)
 		g.done -= spent
 	}
@@ -212,45 +195,45 @@ func (g *Integrator) advance() {
 func (g *Integrator) addHolds(limit int) {
 	first := g.done
 	g.done = limit
-	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
-	followed, rule := min(limit, len(times)-1), &g.register.declared.Rule
+	times, values, w := g.recent.Times, g.recent.Values, &g.Spec.Window
+	followed, rule := min(limit, len(times)-1), g.register.Declared.Interval
 	begun, _ := slices.BinarySearch(times, w.From)
-	for i := max(first, begun-1); i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
-		if reach <= i && i < followed && times[i] >= w.From {
-			if i += g.addSteady(times[i:followed+1], values[i:followed], rule.steadyBand(times[i-reach:i+1])); i == limit {
+	for i := max(first, begun-1); i < limit && times[i] < w.To && len(g.List) <= MaxRows; i++ {
+		if cadence.Reach <= i && i < followed && times[i] >= w.From {
+			if i += g.addSteady(times[i:followed+1], values[i:followed], rule.SteadyBand(times[i-cadence.Reach:i+1])); i == limit {
 				return
 			}
 		}
-		if reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-reach]) <= longestInterval {
+		if cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
 			// A live meter's last reading surely holds for the rest of the window. A slow one's hold may be only assumed.
-			if h := holdAtMost(times, i, rule.steadyBand(times[i-reach:]).longest()); h.end >= min(w.To, w.Now) {
-				g.add(times[i], values[i], h)
+			if h := cadence.HoldAtMost(times, i, rule.SteadyBand(times[i-cadence.Reach:]).Longest()); h.End >= min(w.To, w.Now) {
+				g.AddHold(times[i], values[i], h)
 				return
 			}
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
-			h := rule.hold(times, i)
-			g.add(times[i], values[i], h)
-			g.markSilence(rule, times[i], h, nextAfter(times, i))
+			h := rule.Hold(times, i)
+			g.AddHold(times[i], values[i], h)
+			g.MarkSilence(rule, times[i], h, cadence.NextAfter(times, i))
 		}
 	}
 }
 
 // addSteady is a faster add for as many readings as have gaps within usual, in buckets that are known and whole. It returns how many.
-func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n int) {
-	t, next, now := times[0], times[1:][:len(values)], g.spec.Window.Now
-	b := g.bucketOf(t)
+func (g *Integrator) addSteady(times []int64, values []float64, usual cadence.Band) (n int) {
+	t, next, now := times[0], times[1:][:len(values)], g.Spec.Window.Now
+	b := g.BucketOf(t)
 	if t >= min(b.to, now) {
 		return 0
 	}
 	share := g.of(b)
 	for since, area := t, 0.0; ; n++ {
-		for to := b.to; n < len(values) && next[n] < to && usual.has(next[n]-t) && math.Abs(values[n]) < vastValue; n++ {
+		for to := b.to; n < len(values) && next[n] < to && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue; n++ {
 			area, t = area+values[n]*float64(next[n]-t), next[n]
 		}
-		goesOn := n < len(values) && usual.has(next[n]-t) && math.Abs(values[n]) < vastValue && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
+		goesOn := n < len(values) && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue && b.to == b.End && b.End != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
 		if goesOn {
-			area, t = area+values[n]*float64(b.end-t), b.end
+			area, t = area+values[n]*float64(b.End-t), b.End
 		}
 		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(t-since), true
 		if !goesOn {
@@ -264,38 +247,38 @@ func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n i
 
 // part returns the series so far, for another Integrator to go on with. It is valid until the next call.
 func (g *Integrator) part() Part {
-	if g.spec.Increase {
+	if g.Spec.Increase {
 		return Part{blocks: g.register.blocks}
 	}
 	if g.advance(); g.wantsHead() {
 		return Part{Head: g.head}
 	}
-	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
+	return Part{Head: g.head, Shares: g.List, Tail: g.recent}
 }
 
 // DoubtSilences says that the series' meter may have been on feeders that are not read.
-func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
+func (g *Integrator) DoubtSilences() { g.register.Elsewhere = &UnknownWhereabouts }
 
 // NoteForgotten says that the series is among those of a keeper's Spec.Forgotten.
-func (g *Integrator) NoteForgotten() { g.register.outage.forgotten = true }
+func (g *Integrator) NoteForgotten() { g.register.Outage.Forgotten = true }
 
 // NoteSeries takes the series' key.
 func (g *Integrator) NoteSeries(key string) {
-	g.register.outage.note(&g.spec.Outages, key)
-	if g.register.declared = g.spec.declarationOf(key); g.spec.HasForgotten(key) {
+	g.register.Outage.Note(&g.Spec.Outages, key)
+	if g.register.Declared = g.Spec.DeclarationOf(key); g.Spec.HasForgotten(key) {
 		g.NoteForgotten()
 	}
 }
 
 // AddPart takes the next stretch of the series.
 func (g *Integrator) AddPart(p *Part) {
-	if r := &g.register; g.spec.Increase {
+	if r := &g.register; g.Spec.Increase {
 		for _, b := range p.blocks {
 			b.Block = slices.Clone(b.Block) // its frame is given back
 			r.addBlock(b)
 		}
 		if r.bytes > maxStoredBytes {
-			g.err = cmp.Or(g.err, r.decode(r.blocks, &g.shares))
+			g.err = cmp.Or(g.err, r.decode(r.blocks, &g.Spreader))
 			r.dropBlocks()
 		}
 		return
@@ -305,21 +288,21 @@ func (g *Integrator) AddPart(p *Part) {
 	if g.join(p.Shares); len(p.Tail.Times) > 0 {
 		r := &g.recent
 		r.Times, r.Values = append(r.Times[:0], p.Tail.Times...), append(r.Values[:0], p.Tail.Values...)
-		g.done = max(len(r.Times)-pauseLead, 0)
+		g.done = max(len(r.Times)-cadence.PauseLead, 0)
 	}
 }
 
 // Overflowed reports whether the series has given more than MaxRows shares.
-func (g *Integrator) Overflowed() bool { return len(g.list) > MaxRows }
+func (g *Integrator) Overflowed() bool { return len(g.List) > MaxRows }
 
 // Finish ends the series. Its shares are valid until Reset, and are not all there if they are more than MaxRows.
 func (g *Integrator) Finish() []Share {
-	if g.spec.Increase {
-		g.err = cmp.Or(g.err, g.register.finish(&g.shares))
+	if g.Spec.Increase {
+		g.err = cmp.Or(g.err, g.register.finish(&g.Spreader))
 	} else {
 		g.addHolds(len(g.recent.Times))
 	}
-	return g.list
+	return g.List
 }
 
 // Err says why some of the series' readings could not be decoded.

@@ -6,22 +6,24 @@ import (
 	"sort"
 	"strings"
 
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 // A step that reaches beyond the margins is not seen, so the bucket at its near end lacks its share. Spec.Outages says where that is so.
 
-// outage is what Spec.Outages says of one register.
-type outage struct {
+// Outage is what Spec.Outages says of one register.
+type Outage struct {
 	before, after, around bool
 	begun, ended, ahead   bool
-	// forgotten says that it is among Spec.Forgotten.
-	forgotten bool
+	// Forgotten says that it is among Spec.Forgotten.
+	Forgotten bool
 }
 
-// note takes a series that has readings of the register.
-func (o *outage) note(all *Outages, series string) {
+// Note takes a series that has readings of the register.
+func (o *Outage) Note(all *Outages, series string) {
 	o.before, o.after, o.around = o.before || all.Before.Has(series), o.after || all.After.Has(series), o.around || all.Around.Has(series)
 	o.begun, o.ended = o.begun || !all.SoughtBefore || all.Begun.Has(series), o.ended || !all.SoughtAfter || all.Ended.Has(series)
 	o.ahead = o.ahead || all.Ahead.Has(series)
@@ -62,36 +64,36 @@ func onEmptyFeeder(series []byte) bool {
 
 // markOutage marks the bucket of the first of the register's readings, or of the last, unless the meter spent the margin beyond on another feeder.
 // It is in doubt if there is an outage, and estimated if none has been ruled out.
-func (r *register) markOutage(s *shares, p run.Points, last bool) {
-	found, cleared := r.outage.before, r.outage.begun
-	near, end := cut(p, 0, min(absenceReach, len(p.Times))), readingAt(p, 0)
+func (r *Register) markOutage(s *Spreader, p run.Points, last bool) {
+	found, cleared := r.Outage.before, r.Outage.begun
+	near, end := p.Cut(0, min(absenceReach, len(p.Times))), p.At(0)
 	if n := len(p.Times); last {
-		found, cleared = r.outage.after, r.outage.ended && !r.outage.ahead
-		near, end = cut(p, max(n-absenceReach, 0), n), readingAt(p, n-1)
+		found, cleared = r.Outage.after, r.Outage.ended && !r.Outage.ahead
+		near, end = p.Cut(max(n-absenceReach, 0), n), p.At(n-1)
 	}
-	if w := &s.spec.Window; !found && (cleared || r.isForeign(end.time)) || end.time <= w.From || end.time >= w.To {
+	if w := &s.Spec.Window; !found && (cleared || r.isForeign(end.Time)) || end.Time <= w.From || end.Time >= w.To {
 		return
 	}
-	start := s.bucketOf(end.time).start
-	at, listed := slices.BinarySearchFunc(s.list, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
-	if listed && start < end.time && !r.elsewhere.claimsMargin(s.spec, near, last) {
-		s.list[at].Doubtful, s.list[at].Estimated = s.list[at].Doubtful || found, true
+	start := s.BucketOf(end.Time).Start
+	at, listed := slices.BinarySearchFunc(s.List, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
+	if listed && start < end.Time && !r.Elsewhere.claimsMargin(s.Spec, near, last) {
+		s.List[at].Doubtful, s.List[at].Estimated = s.List[at].Doubtful || found, true
 	}
 }
 
 // claimsMargin is claim for a step between own's readings and the far end of a margin, with the most growth that is plain use.
-func (e *elsewhere) claimsMargin(spec *Spec, own run.Points, later bool) bool {
+func (e *Elsewhere) claimsMargin(spec *Spec, own run.Points, later bool) bool {
 	if e == nil || len(own.Times) < 2 {
 		return false
 	}
 	from, to := spec.Margins()
 	n := len(own.Times)
-	end, far, place, step, sign := readingAt(own, 0), from, 0, 0, -1.0
+	end, far, place, step, sign := own.At(0), from, 0, 0, -1.0
 	if later {
-		end, far, place, step, sign = readingAt(own, n-1), to, n, n-1, 1
+		end, far, place, step, sign = own.At(n-1), to, n, n-1, 1
 	}
-	growth := plainPace * levelsOf(own).pace(0, 0).rate * between(min(end.time, far), max(end.time, far))
-	own = run.Points{Times: slices.Insert(slices.Clone(own.Times), place, far), Values: slices.Insert(slices.Clone(own.Values), place, end.value+sign*growth)}
-	_, left := e.claim(own, step, verdict{growth: growth})
+	growth := estimator.PlainPace * estimator.LevelsOf(own).Pace(0, 0).Rate * timeline.Between(min(end.Time, far), max(end.Time, far))
+	own = run.Points{Times: slices.Insert(slices.Clone(own.Times), place, far), Values: slices.Insert(slices.Clone(own.Values), place, end.Value+sign*growth)}
+	_, left := e.claim(own, step, estimator.Verdict{Growth: growth})
 	return !left
 }

@@ -7,7 +7,9 @@ import (
 	"sort"
 	"time"
 
+	"meterline/internal/points/cadence"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 )
 
@@ -72,15 +74,9 @@ func (s *Spec) checkRules() error {
 	return nil
 }
 
-// declaration is all that is declared of one series. The zero value declares nothing.
-type declaration struct {
-	Rule
-	resets    *Buckets
-	exchanges []Exchange
-}
-
-func (s *Spec) declarationOf(series string) (d declaration) {
-	if d.exchanges = exchangesOf(s.Exchanges.List, series); len(s.Rules) == 0 {
+// DeclarationOf returns all that is declared of a series.
+func (s *Spec) DeclarationOf(series string) (d estimator.Declaration) {
+	if d.Exchanges = exchangesOf(s.Exchanges.List, series); len(s.Rules) == 0 {
 		return d
 	}
 	_, meter, channel, _ := keys.Cut(series)
@@ -94,44 +90,25 @@ func (s *Spec) declarationOf(series string) (d declaration) {
 		}
 		return s.Rules[n-1], true
 	}
-	var found bool
-	if d.Rule, found = last(meter); found && d.Last < meter {
-		d.Rule, _ = last("")
+	rule, found := last(meter)
+	if found && rule.Last < meter {
+		rule, _ = last("")
 	}
+	d.Kind, d.Top, d.MaxRate, d.Interval = rule.Kind, rule.Top, rule.MaxRate, cadence.Interval(rule.Interval)
 	if d.Kind == declared.Counter {
-		d.resets = &s.Resets[d.Reset]
+		d.Resets = &s.Resets[rule.Reset]
 	}
 	return d
 }
 
 // MayFall reports whether a series is declared to, so that no values can tell its meter from another.
 func (s *Spec) MayFall(series keys.Series) bool {
-	d := s.declarationOf(series.Key())
-	return d.isNet() || d.resets != nil || len(d.exchanges) > 0
+	d := s.DeclarationOf(series.Key())
+	return d.IsNet() || d.Resets != nil || len(d.Exchanges) > 0
 }
 
-func (r *Rule) isNet() bool { return r.Kind == declared.Net }
+// HasUniqueIDs reports whether an id is declared to be one meter on all feeders.
+func (s *Spec) HasUniqueIDs() bool { return s.IDs == declared.IDsUnique }
 
-// hold is holdOf, unless an interval is declared.
-func (r *Rule) hold(times []int64, i int) hold {
-	if r.Interval == 0 {
-		return holdOf(times, i)
-	}
-	return holdAtMost(times, i, holdFor(r.Interval))
-}
-
-// steadyBand is the function of that name, unless an interval is declared.
-func (r *Rule) steadyBand(times []int64) band {
-	if r.Interval == 0 {
-		return steadyBand(times)
-	}
-	return band{width: holdFor(r.Interval)}
-}
-
-// silenceAfter is the function of that name, unless an interval is declared.
-func (r *Rule) silenceAfter(times []int64, i int) bool {
-	if r.Interval == 0 {
-		return silenceAfter(times, i)
-	}
-	return !r.hold(times, i).followed
-}
+// JoinsFeeders is false if an id is declared to be another meter on each.
+func (s *Spec) JoinsFeeders() bool { return s.IDs != declared.IDsPerFeeder }

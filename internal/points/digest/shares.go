@@ -4,7 +4,10 @@ import (
 	"math"
 	"sort"
 
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 // MaxRows bounds a total, which is held in memory until its last meter has been read.
@@ -55,37 +58,38 @@ func (s *Share) areaOver(nanoseconds float64) float64 {
 // counts reports whether the series is in its bucket's count.
 func (s *Share) counts() bool { return s.Reported && !s.Doubtful && s.guessed <= s.Covered*3/4 }
 
-// bucket begins at start and stops before end. Only its times from <= t < to count.
-type bucket struct{ start, end, from, to int64 }
+// Bucket begins at start and stops before end. Only its times from <= t < to count.
+type Bucket struct{ Start, End, from, to int64 }
 
-// shares spreads one series' readings over buckets, in time order.
-type shares struct {
-	spec *Spec
+// Spreader spreads one series' readings over buckets, in time order.
+type Spreader struct {
+	Spec *Spec
 	// noExtras says that the shares are for an asker who has not set Spec.Extras.
 	noExtras bool
-	// list stops growing once it is past MaxRows.
-	list []Share
+	// List stops growing once it is past MaxRows.
+	List []Share
 	// known is consecutive buckets, which the next series is likely to need too. The one last used is known[at].
-	known []bucket
+	known []Bucket
 	at    int
 }
 
-func (s *shares) bucketOf(t int64) *bucket {
-	if n := len(s.known); n > 0 && s.known[0].start <= t && t < s.known[n-1].end {
-		if t >= s.known[s.at].end {
+// BucketOf returns the bucket of a time. It is valid until the next call.
+func (s *Spreader) BucketOf(t int64) *Bucket {
+	if n := len(s.known); n > 0 && s.known[0].Start <= t && t < s.known[n-1].End {
+		if t >= s.known[s.at].End {
 			s.at++
 		}
-		if b := &s.known[s.at]; t < b.start || t >= b.end {
-			s.at = sort.Search(n, func(i int) bool { return t < s.known[i].end })
+		if b := &s.known[s.at]; t < b.Start || t >= b.End {
+			s.at = sort.Search(n, func(i int) bool { return t < s.known[i].End })
 		}
 		return &s.known[s.at]
 	}
-	start, end := s.spec.Buckets.Around(t)
-	if n := len(s.known); n > MaxRows || n > 0 && s.known[n-1].end != start {
+	start, end := s.Spec.Buckets.Around(t)
+	if n := len(s.known); n > MaxRows || n > 0 && s.known[n-1].End != start {
 		s.known = s.known[:0]
 	}
-	w := &s.spec.Window
-	b := bucket{start, end, max(start, w.From), min(end, w.To)}
+	w := &s.Spec.Window
+	b := Bucket{start, end, max(start, w.From), min(end, w.To)}
 	if b.from < w.Now {
 		b.to = min(b.to, w.Now)
 	}
@@ -93,102 +97,113 @@ func (s *shares) bucketOf(t int64) *bucket {
 	return &s.known[s.at]
 }
 
-// inOneBucket reports whether all the time between two readings counts in one bucket.
-func (s *shares) inOneBucket(time, next int64) bool {
-	w := &s.spec.Window
-	return w.From <= time && time < w.To && next <= min(s.bucketOf(time).end, w.To)
+// InOneBucket reports whether all the time between two readings counts in one bucket.
+func (s *Spreader) InOneBucket(time, next int64) bool {
+	w := &s.Spec.Window
+	return w.From <= time && time < w.To && next <= min(s.BucketOf(time).End, w.To)
 }
 
-func (s *shares) of(b *bucket) *Share {
-	if n := len(s.list); n > 0 && s.list[n-1].Start == b.start {
-		return &s.list[n-1]
+func (s *Spreader) of(b *Bucket) *Share {
+	if n := len(s.List); n > 0 && s.List[n-1].Start == b.Start {
+		return &s.List[n-1]
 	}
 	return s.begun(b)
 }
 
-func (s *shares) begun(b *bucket) *Share {
-	s.list = append(s.list, Share{})
-	share := &s.list[len(s.list)-1]
-	share.Start, share.Length = b.start, float64(b.to-b.from)
+func (s *Spreader) begun(b *Bucket) *Share {
+	s.List = append(s.List, Share{})
+	share := &s.List[len(s.List)-1]
+	share.Start, share.Length = b.Start, float64(b.to-b.from)
 	return share
 }
 
-// add takes a reading of a load. If it or the next is dated after the present, then either that or the clocks are wrong.
+// AddHold takes a reading of a load. If it or the next is dated after the present, then either that or the clocks are wrong.
 // So from the present on its hold is an estimate, even where it adds nothing.
-func (s *shares) add(time int64, value float64, h hold) {
-	w := &s.spec.Window
-	end, marked := min(h.end, w.To), min(h.end, w.To)
+func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
+	w := &s.Spec.Window
+	end, marked := min(h.End, w.To), min(h.End, w.To)
 	if time < w.Now {
-		if end = min(end, w.Now); !h.followed && !h.relieved {
+		if end = min(end, w.Now); !h.Followed && !h.Relieved {
 			marked = end
 		}
 	}
-	for t := max(time, w.From); t < marked && len(s.list) <= MaxRows; {
-		b := s.bucketOf(t)
+	for t := max(time, w.From); t < marked && len(s.List) <= MaxRows; {
+		b := s.BucketOf(t)
 		if held := float64(min(end, b.to) - t); held > 0 {
 			share := s.of(b)
 			share.addHeld(value, held)
-			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.doubtful
-			share.Estimated = share.Estimated || min(end, b.to) > h.guessedFrom(time)
+			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.Doubtful
+			share.Estimated = share.Estimated || min(end, b.to) > h.GuessedFrom(time)
 		}
-		if min(marked, b.end) > w.Now {
+		if min(marked, b.End) > w.Now {
 			share := s.of(b)
 			share.Estimated, share.silences.only = true, 0
 		}
-		t = b.end
+		t = b.End
 	}
 }
 
 // spread takes a register's growth between two readings, which is taken to be even.
-func (s *shares) spread(time, next int64, v verdict, silent bool) {
-	w, length := &s.spec.Window, between(time, next)
-	for t, end := max(time, w.From), min(next, w.To); t < end && len(s.list) <= MaxRows; {
-		b := s.bucketOf(t)
+func (s *Spreader) spread(time, next int64, v estimator.Verdict, silent bool) {
+	w, length := &s.Spec.Window, timeline.Between(time, next)
+	for t, end := max(time, w.From), min(next, w.To); t < end && len(s.List) <= MaxRows; {
+		b := s.BucketOf(t)
 		share := s.of(b)
-		inside := float64(min(end, b.end) - t)
-		share.Area, share.Covered = share.Area+v.growth*(inside/length), share.Covered+inside
-		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.doubtful
-		share.Estimated = share.Estimated || v.estimated || v.growth != 0 && inside < length && (silent && !v.paused || b.isShortBeside(length))
-		if v.growth != 0 && b.guesses(inside, length, silent) {
+		inside := float64(min(end, b.End) - t)
+		share.Area, share.Covered = share.Area+v.Growth*(inside/length), share.Covered+inside
+		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.Doubtful
+		share.Estimated = share.Estimated || v.Estimated || v.Growth != 0 && inside < length && (silent && !v.Paused || b.isShortBeside(length))
+		if v.Growth != 0 && b.guesses(inside, length, silent) {
 			share.guessed += inside
 		}
-		if v.unread {
+		if v.Unread {
 			share.unread += length
-			share.Estimated = share.Estimated || share.unread*unreadShare > between(b.from, b.to)
+			share.Estimated = share.Estimated || share.unread*unreadShare > timeline.Between(b.from, b.to)
 		}
-		t = b.end
+		t = b.End
 	}
 }
 
 // addRises is spread for each step of a series that is no register, between readings in one bucket.
-func (s *shares) addRises(p run.Points) {
-	share := s.of(s.bucketOf(p.Times[0]))
+func (s *Spreader) addRises(p run.Points) {
+	share := s.of(s.BucketOf(p.Times[0]))
 	area, last := share.Area, p.Values[0]
 	for _, value := range p.Values[1:] {
 		// The bits of a fall, or of a rise that overflows, are no less than those of infinity.
 		rise := math.Float64bits(value - last)
 		area, last = area+math.Float64frombits(rise&-uint64(oneIf(rise < math.Float64bits(math.Inf(1))))), value
 	}
-	share.Area, share.Covered, share.Reported, share.Doubtful = area, share.Covered+between(p.Times[0], p.Times[len(p.Times)-1]), true, true
+	share.Area, share.Covered, share.Reported, share.Doubtful = area, share.Covered+timeline.Between(p.Times[0], p.Times[len(p.Times)-1]), true, true
 }
 
 // guesses reports whether a step says little about the part of it that is inside the bucket. It says enough if that is nearly
 // all of it, or if the meter is read about once a bucket, or if it is a silence that is brief beside the bucket.
-func (b *bucket) guesses(inside, length float64, silent bool) bool {
-	return inside < length*7/8 && (b.isShortBeside(length) || silent && length > between(b.from, b.to)/2)
+func (b *Bucket) guesses(inside, length float64, silent bool) bool {
+	return inside < length*7/8 && (b.isShortBeside(length) || silent && length > timeline.Between(b.from, b.to)/2)
 }
 
-func (b *bucket) isShortBeside(step float64) bool { return step > 1.5*between(b.start, b.end) }
+func (b *Bucket) isShortBeside(step float64) bool { return step > 1.5*timeline.Between(b.Start, b.End) }
 
 // join appends the shares of a later part of the series.
-func (s *shares) join(later []Share) {
-	if n := len(s.list); n > 0 && len(later) > 0 && s.list[n-1].Start == later[0].Start {
-		last, next := &s.list[n-1], &later[0]
+func (s *Spreader) join(later []Share) {
+	if n := len(s.List); n > 0 && len(later) > 0 && s.List[n-1].Start == later[0].Start {
+		last, next := &s.List[n-1], &later[0]
 		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
 		last.vast, last.Estimated = last.vast+next.vast, last.Estimated || next.Estimated
 		last.silences.add(next.silences)
 		last.silences.only /= 2 // both parts are of one meter
 		later = later[1:]
 	}
-	s.list = append(s.list, later...)
+	s.List = append(s.List, later...)
+}
+
+// unreadShare says how much of a bucket may lie between a counter's last readings and their resets, before that makes the figure an estimate.
+const unreadShare = 100
+
+// oneIf takes no branch, which readings would mispredict.
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -1,6 +1,10 @@
 package digest
 
-import "meterline/internal/points/keys"
+import (
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
+)
 
 // With no declared interval, it is a guess that a silent meter draws nothing, since it may report only on a change.
 // So it is estimated for as long as any interval would have let its reading hold, unless it has turned out to be gone.
@@ -19,37 +23,30 @@ func (s *silences) add(other silences) {
 
 // silentUntil returns when that ends for a reading, given the time of its meter's next, or keys.MaxTime.
 func (w *Window) silentUntil(time, next int64) int64 {
-	if !inSight(time, min(next, w.Now)) {
+	if !cadence.InSight(time, min(next, w.Now)) {
 		return keys.MinTime
 	}
-	return min(next, after(time, longestHold), w.Now, w.To)
+	return min(next, timeline.After(time, cadence.LongestHold), w.Now, w.To)
 }
 
-func nextAfter(times []int64, i int) int64 {
-	if i+1 < len(times) {
-		return times[i+1]
-	}
-	return keys.MaxTime
-}
-
-// markSilence follows add.
-func (s *shares) markSilence(rule *Rule, time int64, h hold, next int64) {
-	if s.noExtras || rule.Interval != 0 || h.end >= next {
+// MarkSilence follows add.
+func (s *Spreader) MarkSilence(declared cadence.Interval, time int64, h cadence.Hold, next int64) {
+	if s.noExtras || declared != 0 || h.End >= next {
 		return
 	}
-	w := &s.spec.Window
-	from, until := max(h.end, w.From), w.silentUntil(time, next)
+	w := &s.Spec.Window
+	from, until := max(h.End, w.From), w.silentUntil(time, next)
 	if from >= until {
 		return
 	}
-	if first := s.silentAt(from); until > s.bucketOf(from).end {
+	if first := s.silentAt(from); until > s.BucketOf(from).End {
 		first.silences.begun++
 		s.silentAt(until-1).silences.ended++
 	}
 }
 
-func (s *shares) silentAt(t int64) *Share {
-	share := s.of(s.bucketOf(t))
+func (s *Spreader) silentAt(t int64) *Share {
+	share := s.of(s.BucketOf(t))
 	if share.Covered == 0 && !share.Estimated {
 		share.silences.only = 1
 	}
@@ -61,17 +58,17 @@ func (s *shares) silentAt(t int64) *Share {
 func (e Edges) SilencesFit(s *Spec, series string, to int64) bool {
 	w := s.Window
 	nearFrom, nearTo := s.Margins()
-	first, end := e.inside(w)
+	first, end := e.Inside(w)
 	for _, i := range [...]int{first - 1, end - 1} {
-		if i < 0 || e[i] >= nearFrom && (nextAfter(e, i) < nearTo || inSight(e[i], w.Now)) {
+		if i < 0 || e[i] >= nearFrom && (cadence.NextAfter(e, i) < nearTo || cadence.InSight(e[i], w.Now)) {
 			continue
 		}
 		// Any gaps that have not been seen are taken to be short.
-		var room [context]uint64
-		unseen := max(reach-i, 0) + max(i+1+lead-len(e), 0)
-		held := after(e[i], usualHold(appendNearGaps(room[:unseen], e, i)))
-		if w.silentUntil(e[i], min(nextAfter(e, i), to)) > max(held, w.From) {
-			return s.declarationOf(series).Interval != 0
+		var room [cadence.Context]uint64
+		unseen := max(cadence.Reach-i, 0) + max(i+1+cadence.Lead-len(e), 0)
+		held := timeline.After(e[i], cadence.UsualHold(cadence.AppendNearGaps(room[:unseen], e, i)))
+		if w.silentUntil(e[i], min(cadence.NextAfter(e, i), to)) > max(held, w.From) {
+			return s.DeclarationOf(series).Interval != 0
 		}
 	}
 	return true
@@ -83,7 +80,7 @@ func (s *Spec) Finish(loads []Load, presentInDoubt bool) []Load {
 	w := &s.Window
 	present := int64(keys.MaxTime)
 	if w.Now < w.To {
-		present, _ = s.Buckets.Around(before(w.Now, 1))
+		present, _ = s.Buckets.Around(timeline.Before(w.Now, 1))
 	}
 	silent, kept := 0, loads[:0]
 	for _, l := range loads {

@@ -12,11 +12,12 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Exchange Steps
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -145,16 +146,9 @@ type Rule struct {
 // Exchanges are those within the margins of an increase.
 type Exchanges struct {
 	// List ascends by series and time.
-	List []Exchange
+	List []estimator.Exchange
 	// LeftOutFrom, if set, is the first series whose exchanges did not all fit the call. From there on, keepers leave the adding up to the client.
 	LeftOutFrom string
-}
-
-// Exchange is a declared.Exchange, with the key of the series that it is of.
-type Exchange struct {
-	Series         string
-	Time           int64
-	Final, Initial float64
 }
 
 // Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.

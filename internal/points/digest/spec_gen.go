@@ -5,6 +5,7 @@ package digest
 import (
 	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 
 	"github.com/tinylib/msgp/msgp"
@@ -120,60 +121,6 @@ func (z *Buckets) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Exchange) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendString(o, z.Series)
-	o = msgp.AppendInt64(o, z.Time)
-	o = msgp.AppendFloat64(o, z.Final)
-	o = msgp.AppendFloat64(o, z.Initial)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Exchange) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Series, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	z.Final, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Final")
-		return
-	}
-	z.Initial, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Initial")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Exchange) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Series) + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Exchanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -215,7 +162,7 @@ func (z *Exchanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.List) >= int(zb0002) {
 		z.List = (z.List)[:zb0002]
 	} else {
-		z.List = make([]Exchange, zb0002)
+		z.List = make([]estimator.Exchange, zb0002)
 	}
 	for za0001 := range z.List {
 		bts, err = z.List[za0001].UnmarshalMsg(bts)
@@ -1321,7 +1268,7 @@ func (z *plainSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Exchanges.List) >= int(zb0012) {
 		z.Exchanges.List = (z.Exchanges.List)[:zb0012]
 	} else {
-		z.Exchanges.List = make([]Exchange, zb0012)
+		z.Exchanges.List = make([]estimator.Exchange, zb0012)
 	}
 	for za0006 := range z.Exchanges.List {
 		bts, err = z.Exchanges.List[za0006].UnmarshalMsg(bts)

@@ -2,9 +2,10 @@ package digest
 
 import (
 	"math"
-	"slices"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
@@ -20,7 +21,7 @@ type clippedBlock struct {
 
 // storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
 type storedRegister struct {
-	register
+	Register
 	blocks []clippedBlock
 	bytes  int
 	// aside is a block that is looked at by itself.
@@ -29,9 +30,9 @@ type storedRegister struct {
 
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
-	r.readings.Reset()
-	if r.register = (register{readings: r.readings}); spec.Absences {
-		r.elsewhere = &unknownWhereabouts
+	r.Readings.Reset()
+	if r.Register = (Register{Readings: r.Readings}); spec.Absences {
+		r.Elsewhere = &UnknownWhereabouts
 	}
 }
 
@@ -45,56 +46,56 @@ func (r *storedRegister) addBlock(b clippedBlock) {
 }
 
 // decode gives some blocks' readings to the register.
-func (r *storedRegister) decode(blocks []clippedBlock, s *shares) error {
+func (r *storedRegister) decode(blocks []clippedBlock, s *Spreader) error {
 	for _, b := range blocks {
-		if _, err := r.take(b); err != nil || len(s.list) > MaxRows {
+		if _, err := r.take(b); err != nil || len(s.List) > MaxRows {
 			return err
 		}
-		r.bookSome(s, registerSight)
+		r.BookSome(s, RegisterSight)
 	}
 	return nil
 }
 
 // take adds a block's readings, which it mostly decodes in place. It returns their values, which are valid until the next call.
 func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
-	own, had := &r.readings, len(r.readings.Times)
+	own, had := &r.Readings, len(r.Readings.Times)
 	if own.Times, own.Values, err = b.Decode(own.Times, own.Values); err != nil {
 		return nil, err
 	}
-	fresh := cut(*own, had, len(own.Times))
+	fresh := own.Cut(had, len(own.Times))
 	if first, last := fresh.Times[0], fresh.Times[len(fresh.Times)-1]; b.from <= first && last < b.to && (had == 0 || own.Times[had-1] < first) && b.HasOnlyDecimals() {
 		return fresh.Values, nil
 	}
-	*own = cut(*own, 0, had)
+	*own = own.Cut(0, had)
 	r.addAll(fresh.Between(b.from, b.to)) // which only moves them down
 	return own.Values[had:], nil
 }
 
 // finish leaves the margins' blocks undecoded if they cannot change a verdict in the window. That is so if the rest
 // shows a pace and is all use, and every earlier reading is below all the rest, and every later one above.
-func (r *storedRegister) finish(s *shares) error {
+func (r *storedRegister) finish(s *Spreader) error {
 	rest := r.blocks
-	if len(r.readings.Times) == 0 {
-		first, end, sound := r.takeMiddle(&s.spec.Window)
+	if len(r.Readings.Times) == 0 {
+		first, end, sound := r.takeMiddle(&s.Spec.Window)
 		switch {
 		case !sound:
-			r.readings.Reset()
+			r.Readings.Reset()
 		case first == 0 && end == len(r.blocks):
 			rest = nil
-		case !onlyUse(r.readings) || !r.liesBetween(r.blocks[:first], r.blocks[end:]):
+		case !estimator.OnlyUse(r.Readings) || !r.liesBetween(r.blocks[:first], r.blocks[end:]):
 			if rest = r.blocks[end:]; first > 0 {
-				r.readings.Reset()
+				r.Readings.Reset()
 				rest = r.blocks
 			}
-		case r.declared.saysNothing():
-			r.bookBy(account{Points: r.readings}, s, keys.MaxTime)
+		case r.Declared.SaysNothing():
+			r.bookBy(estimator.Account{Points: r.Readings}, s, keys.MaxTime)
 			return nil
 		default:
 			rest = nil
 		}
 	}
 	err := r.decode(rest, s)
-	r.book(s, keys.MaxTime)
+	r.Book(s, keys.MaxTime)
 	return err
 }
 
@@ -113,13 +114,13 @@ func (r *storedRegister) takeMiddle(w *Window) (first, end int, sound bool) {
 	for i := first; i < end; i++ {
 		values, err := r.take(r.blocks[i])
 		switch {
-		case err != nil || len(r.readings.Times) > 4*registerSight:
+		case err != nil || len(r.Readings.Times) > 4*RegisterSight:
 			return first, end, false
 		case i == first && first > 0 && !showsPace(values):
 			for first--; first > 0 && !r.showsPace(r.blocks[first]); {
 				first--
 			}
-			r.readings.Reset()
+			r.Readings.Reset()
 			i = first - 1
 		case i+1 == end && end < len(r.blocks) && !showsPace(values):
 			end++
@@ -135,30 +136,17 @@ func (r *storedRegister) showsPace(b clippedBlock) bool {
 
 func showsPace(values []float64) bool {
 	changes := 0
-	for i := 1; i < len(values) && changes < lead; i++ {
+	for i := 1; i < len(values) && changes < cadence.Lead; i++ {
 		changes += oneIf(values[i] != values[i-1])
 	}
-	return changes == lead
-}
-
-// onlyUse reports whether there are readings, and every step between them is surely use, as it then is with more in sight too.
-func onlyUse(p run.Points) bool {
-	if onlyRises(p) {
-		return true
-	}
-	if len(p.Values) == 0 || !slices.IsSorted(p.Values) {
-		return false
-	}
-	a := accounts{levels: levelsOf(p)}
-	a.findStops()
-	return a.stops == nil
+	return changes == cadence.Lead
 }
 
 // liesBetween reports whether the readings, which never fall, are above all of some blocks and below all of others.
 func (r *storedRegister) liesBetween(earlier, later []clippedBlock) bool {
 	_, below := extremes(earlier)
 	above, _ := extremes(later)
-	return below <= r.readings.Values[0] && r.readings.Values[len(r.readings.Values)-1] <= above
+	return below <= r.Readings.Values[0] && r.Readings.Values[len(r.Readings.Values)-1] <= above
 }
 
 // extremes are NaN if any value is.

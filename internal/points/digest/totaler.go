@@ -26,7 +26,7 @@ type totaler struct {
 }
 
 func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
-	if w := &t.series.spec.Window; r.Last >= w.From && r.First < w.To {
+	if w := &t.series.Spec.Window; r.Last >= w.From && r.First < w.To {
 		work = r.Count()
 	}
 	return work, t.series.addRun(r, from, to)
@@ -40,19 +40,19 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 	}
 	feeder, meter, channel, _ := keys.Cut(series)
 	none := keys.AppendID(make([]byte, 0, 1), "")
-	ids := [...][2][]byte{AllTogether: {none, none}, EachFeeder: {feeder, none}, EachMeter: {feeder, meter}}[g.spec.Group]
+	ids := [...][2][]byte{AllTogether: {none, none}, EachFeeder: {feeder, none}, EachMeter: {feeder, meter}}[g.Spec.Group]
 	if t.nextGroup = append(append(append(t.nextGroup[:0], totalTag, keys.SpacePoints), ids[0]...), ids[1]...); !bytes.Equal(t.nextGroup, t.group) {
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
-	if ended && !g.cut && g.spec.Exchanges.cover(series) {
-		t.total.AddShares(g.spec, channel, g.Finish())
+	if ended && !g.cut && g.Spec.Exchanges.cover(series) {
+		t.total.AddShares(g.Spec, channel, g.Finish())
 	} else {
 		part := g.part()
 		t.payload = appendPart(t.payload[:0], &part, !g.noExtras)
 		body = appendPayloadRecord(body, series, t.payload)
 	}
-	t.overflowed = t.overflowed || max(len(g.list), t.total.Len()) > MaxRows
+	t.overflowed = t.overflowed || max(len(g.List), t.total.Len()) > MaxRows
 	return body, g.Err()
 }
 

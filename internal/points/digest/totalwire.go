@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/cadence"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
@@ -146,7 +147,7 @@ func (r *Reader) ReadPart(p *Part) bool {
 		for i := range n {
 			points.Times, points.Values = append(points.Times, words(items).integer(i)), append(points.Values, words(items).float(n+i))
 		}
-		if rest = later; !ok || n > pauseContext || !ascends(points.Times, func(t int64) int64 { return t }) {
+		if rest = later; !ok || n > cadence.PauseContext || !ascends(points.Times, func(t int64) int64 { return t }) {
 			return false
 		}
 	}

@@ -17,13 +17,13 @@ func (t *Total) MarkUnseen(spec *Spec, all []Unseen) {
 	}
 	// In the bucket of a reading its meter may be counted already, so those are only a least number.
 	whole, least := map[place]int{}, map[place]int{}
-	buckets, w := shares{spec: spec}, &spec.Window
+	buckets, w := Spreader{Spec: spec}, &spec.Window
 	var last place
 	for i, u := range all {
 		c := t.channel([]byte(u.Channel))
 		for from := max(u.From, w.From); from < min(u.To, w.To) && t.rows <= MaxRows; {
-			b := buckets.bucketOf(from)
-			p := place{c, t.find(c, b.start)}
+			b := buckets.BucketOf(from)
+			p := place{c, t.find(c, b.Start)}
 			if l := &c.loads[p.at]; l.Held == 0 {
 				l.add(0, 0, 0, 1) // as for any other step whose growth is not known
 			}
@@ -34,7 +34,7 @@ func (t *Total) MarkUnseen(spec *Spec, all []Unseen) {
 			default:
 				least[p]++
 			}
-			from, last = b.end, p
+			from, last = b.End, p
 		}
 	}
 	for p, n := range least {
@@ -47,8 +47,8 @@ func (t *Total) MarkUnseen(spec *Spec, all []Unseen) {
 
 // MayPass reports whether a series' register could read a value on its way from one reading to a later one.
 func (s *Spec) MayPass(series string, from, value, to float64) bool {
-	switch d := s.declarationOf(series); {
-	case d.isNet() || d.resets != nil:
+	switch d := s.DeclarationOf(series); {
+	case d.IsNet() || d.Resets != nil:
 		return true
 	case to < from:
 		return from <= value || value <= to

@@ -1,0 +1,47 @@
+package estimator
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/declared"
+)
+
+// Declaration is all that is declared of one series. The zero value declares nothing.
+type Declaration struct {
+	Kind         declared.Kind
+	Top, MaxRate float64
+	cadence.Interval
+	// Resets is nil unless it is a counter. exchanges ascend by time.
+	Resets    Schedule
+	Exchanges []Exchange
+}
+
+// Schedule is the times at which a counter is reset.
+type Schedule interface {
+	// Around returns the two with last <= t < next.
+	Around(t int64) (last, next int64)
+}
+
+// IsNet reports whether the register runs both ways.
+func (d *Declaration) IsNet() bool { return d.Kind == declared.Net }
+
+// exchangesIn returns those with from <= time <= to.
+func (d *Declaration) exchangesIn(from, to int64) []Exchange {
+	list := d.Exchanges[sort.Search(len(d.Exchanges), func(i int) bool { return d.Exchanges[i].Time >= from }):]
+	return list[:sort.Search(len(list), func(i int) bool { return list[i].Time > to })]
+}
+
+// Join takes in the declaration of the same meter on another feeder.
+func (d *Declaration) Join(other *Declaration) {
+	all := d.Exchanges
+	for _, e := range other.Exchanges {
+		if at, known := slices.BinarySearchFunc(all, e, func(a, b Exchange) int { return cmp.Compare(a.Time, b.Time) }); !known {
+			all = slices.Insert(all, at, e)
+		}
+	}
+	*d = *other
+	d.Exchanges = all
+}
