@@ -217,6 +217,7 @@ func (a *analyst) ask() bool {
 		source, err = a.answer(&plan.Plan{Select: p.Select, Source: p.Source, Bucket: p.Bucket, Per: p.Per})
 	}
 	a.w.logf("the analyst's plan of source %d gave %d rows: %v", p.Source, len(got), err)
+	a.w.logValue("its rows", got)
 	switch {
 	case errors.Is(err, route.ErrUnavailable) || errors.Is(err, errErrandEnded):
 		a.w.counts["plans failed"]++

@@ -273,6 +273,9 @@ func (c *client) meter(i int) (meter string, home int) {
 func (c *client) drawPoints() []point {
 	w := c.w
 	c.latest++
+	if w.wide && w.chance(0.7) {
+		return c.everyFeeder()
+	}
 	points := make([]point, 1+w.rand.IntN(pick(w, 2, 20)))
 	for i := range points {
 		meter, feeder := c.meter(w.rand.IntN(metersEach))
@@ -381,6 +384,7 @@ func (c *client) query(request route.Request, then func(error)) {
 		err := query.Err()
 		c.answer = answer
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
+		w.logValue("its points and gaps", answer, query.Gaps())
 		w.complain(w.ledger.see(&request, began, answer))
 		switch {
 		case err != nil:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -13,44 +14,68 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// runner plays one seed. trace may be nil.
+type runner func(seed uint64, trace io.Writer) (Counts, error)
+
+// casts are the flags that choose who acts in a run. They exclude each other.
+var casts = []struct {
+	flag string
+	run  runner
+	help string
+}{
+	{"erase", RunErasing, "add an admin who deletes points and changes the retention"},
+	{"join", RunJoining, "add clients who send the same readings under several feeders, and under none"},
+	{"ids", RunDeclaring, "as --join, with an admin who changes the ids and is interrupted"},
+	{"plans", RunAnalysing, "add an analyst whose filters, groups, totals and increases are held to naive twins"},
+	{"upgrade", RunUpgrading, "add an operator who swaps programs back and forth, and then finishes an upgrade"},
+	{"mirror", RunMirroring, "as --erase or --join, with a copy of all points that is fed only by changes"},
+	{"polls", RunPolling, "add whole polls of meters that lose their feeder, with little room for rows of turns"},
+}
+
+// variants are the flags that set bits of the seed. They go with any cast.
+var variants = []struct {
+	flag string
+	bits uint64
+	help string
+}{
+	{"gather", GatheringSeeds, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed"},
+	{"carry", CourierSeeds, "the same, by way of couriers; adds 2^32 + 2^31"},
+	{"reserves", ReserveSeeds, "give the logs reserves, and fill disks more often; adds 2^30"},
+	{"wide", WideSeeds, "have many writes go straight to eight leaders or more; adds 2^29"},
+}
+
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase, join, ids, gather, carry, plans, upgrade, mirror, polls, reserves bool
+	var trace, wire, hash bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			out := command.OutOrStdout()
-			run, flags := Run, ""
-			if erase {
-				run, flags = RunErasing, " --erase"
-			} else if join {
-				run, flags = RunJoining, " --join"
-			} else if ids {
-				run, flags = RunDeclaring, " --ids"
-			} else if plans {
-				run, flags = RunAnalysing, " --plans"
-			} else if polls {
-				run, flags = RunPolling, " --polls"
-			} else if upgrade {
-				run, flags = RunUpgrading, " --upgrade"
-			} else if mirror {
-				run, flags = RunMirroring, " --mirror"
+			isSet := func(flag string) bool { set, _ := command.Flags().GetBool(flag); return set }
+			out, run, flags := command.OutOrStdout(), runner(Run), ""
+			for _, cast := range casts {
+				if isSet(cast.flag) {
+					run, flags = cast.run, " --"+cast.flag
+				}
 			}
-			if gather {
-				first |= GatheringSeeds
+			for _, variant := range variants {
+				if isSet(variant.flag) {
+					first |= variant.bits
+				}
 			}
-			if carry {
-				first |= CourierSeeds
+			if wire {
+				out = wireTrace{out}
 			}
-			if reserves {
-				first |= ReserveSeeds
-			}
-			if trace {
+			if trace || wire {
 				_, err := run(first, out)
 				return err
+			}
+			// A run holds a few megabytes, so the collector would otherwise run all the time.
+			defer debug.SetGCPercent(debug.SetGCPercent(800))
+			if hash {
+				return hashMany(command, run, first, runs)
 			}
 			return runMany(command, run, first, runs, flags)
 		},
@@ -58,44 +83,62 @@ func Command() *cobra.Command {
 	command.Flags().Uint64Var(&first, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&runs, "runs", 1000, "number of consecutive seeds")
 	command.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print what happens")
-	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
-	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
-	command.Flags().BoolVar(&ids, "ids", false, "as --join, with an admin who changes the ids and is interrupted")
-	command.Flags().BoolVar(&gather, "gather", false, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed")
-	command.Flags().BoolVar(&carry, "carry", false, "the same, by way of couriers; adds 2^32 + 2^31")
-	command.Flags().BoolVar(&reserves, "reserves", false, "give the logs reserves, and fill disks more often; adds 2^30")
-	command.Flags().BoolVar(&plans, "plans", false, "add an analyst whose filters, groups, totals and increases are held to naive twins")
-	command.Flags().BoolVar(&upgrade, "upgrade", false, "add an operator who swaps programs back and forth, and then finishes an upgrade")
-	command.Flags().BoolVar(&mirror, "mirror", false, "as --erase or --join, with a copy of all points that is fed only by changes")
-	command.Flags().BoolVar(&polls, "polls", false, "add whole polls of meters that lose their feeder, with little room for rows of turns")
-	command.MarkFlagsMutuallyExclusive("erase", "join", "ids", "plans", "upgrade", "mirror", "polls")
+	command.Flags().BoolVar(&wire, "wire", false, "as --trace, with a checksum of every message and answer")
+	command.Flags().BoolVar(&hash, "hash", false, "print for each seed a hash of what --wire would print, and judge nothing")
+	command.MarkFlagsMutuallyExclusive("trace", "wire", "hash")
+	var exclusive []string
+	for _, cast := range casts {
+		command.Flags().Bool(cast.flag, false, cast.help)
+		exclusive = append(exclusive, cast.flag)
+	}
+	command.MarkFlagsMutuallyExclusive(exclusive...)
+	for _, variant := range variants {
+		command.Flags().Bool(variant.flag, false, variant.help)
+	}
+	command.AddCommand(compareCommand())
 	return command
 }
 
-func runMany(command *cobra.Command, run func(uint64, io.Writer) (Counts, error), first, runs uint64, flags string) error {
-	out := command.OutOrStdout()
-	// A run holds a few megabytes, so the collector would otherwise run all the time.
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	var lock sync.Mutex
-	total, finished, failed := Counts{}, 0, 0
+// eachSeed plays seeds on all cores, until ctx ends.
+func eachSeed(ctx context.Context, first, runs uint64, play func(seed uint64)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := first; seed < first+runs && command.Context().Err() == nil; seed++ {
-		group.Go(func() error {
-			counts, err := run(seed, nil)
-			lock.Lock()
-			defer lock.Unlock()
-			for what, n := range counts {
-				total[what] += n
-			}
-			if finished++; err != nil {
-				failed++
-				fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed, false)+flags)
-			}
-			return nil
-		})
+	for seed := first; seed < first+runs && ctx.Err() == nil; seed++ {
+		group.Go(func() error { play(seed); return nil })
 	}
-	_ = group.Wait() // the runs return no errors
+	_ = group.Wait() // none returns an error
+}
+
+func hashMany(command *cobra.Command, run runner, first, runs uint64) error {
+	hashes := make([]uint64, runs)
+	eachSeed(command.Context(), first, runs, func(seed uint64) {
+		hashes[seed-first] = hashed(func(trace io.Writer) (Counts, error) { return run(seed, trace) })
+	})
+	if err := command.Context().Err(); err != nil {
+		return err
+	}
+	for i, hash := range hashes {
+		fmt.Fprintf(command.OutOrStdout(), hashLine, first+uint64(i), hash)
+	}
+	return nil
+}
+
+func runMany(command *cobra.Command, run runner, first, runs uint64, flags string) error {
+	out := command.OutOrStdout()
+	var lock sync.Mutex
+	total, finished, failed := Counts{}, 0, 0
+	eachSeed(command.Context(), first, runs, func(seed uint64) {
+		counts, err := run(seed, nil)
+		lock.Lock()
+		defer lock.Unlock()
+		for what, n := range counts {
+			total[what] += n
+		}
+		if finished++; err != nil {
+			failed++
+			fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed, false)+flags)
+		}
+	})
 	for _, what := range slices.Sorted(maps.Keys(total)) {
 		fmt.Fprintf(out, "%12d %s\n", total[what], what)
 	}

@@ -54,6 +54,7 @@ func (w *world) latency() time.Duration {
 func (w *world) carry(from *machine, packet node.Packet) {
 	to := w.byAddr[packet.Addr]
 	link := [2]*machine{from, to}
+	w.logWire(packet.Data, "%s sends %s a packet (bulk %t, sure %t)", from, to, packet.Bulk, packet.Sure)
 	if packet.Sure && !packet.Bulk {
 		delete(w.weather.filtered, link)
 	}
@@ -131,6 +132,7 @@ func (x *exchange) broken(failure route.Failure) {
 }
 
 func (x *exchange) send(frame []byte) {
+	x.w.logWire(frame, "a frame answers method %d (closed %t)", x.method, x.closed)
 	if x.w.chance(x.w.weather.loss / 4) {
 		x.broken(route.Broken)
 	}
@@ -145,6 +147,7 @@ func (x *exchange) answer(reply msgp.Marshaler) {
 
 func (w *world) call(addr string, x *exchange) {
 	to := w.byAddr[addr]
+	w.logWire(x.request, "%s is called with method %d (class %d, age %v)", to, x.method, x.class, x.age)
 	if w.straggle(addr, x); x.straggles && w.chance(0.5) {
 		w.after(w.upTo(2*time.Second), func() { w.resend(addr, x) })
 		return

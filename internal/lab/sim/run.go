@@ -42,6 +42,7 @@ func play(seed uint64, trace io.Writer, story func(*world)) (counts Counts, err 
 	defer w.endErrands()
 	defer func() {
 		counts = w.counts
+		w.logValue("the counts", counts)
 		switch value := recover().(type) {
 		case nil:
 		case violation:
@@ -84,6 +85,9 @@ func (w *world) found() {
 	}
 	if !w.runUntil(healLimit, joined) || successes > 1 {
 		w.failf("%d inits succeeded, and the nodes do not all belong to one cluster", successes)
+	}
+	if w.wide {
+		w.spreadOut()
 	}
 	for range w.shape.clients {
 		w.clients = append(w.clients, w.newClient())

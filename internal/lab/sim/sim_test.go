@@ -3,13 +3,12 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"testing"
 )
 
 // seedSet is a kind of random run, and how many of its seeds every test run takes.
 type seedSet struct {
-	run   func(uint64, io.Writer) (Counts, error)
+	run   runner
 	count uint64
 }
 
@@ -27,13 +26,25 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {
+	repeats := func(name string, run runner, seed uint64) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var first, second bytes.Buffer
+			_, _ = run(seed, wireTrace{&first})
+			_, _ = run(seed, wireTrace{&second})
+			if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+				t.Errorf("seed %d gave two different traces", seed)
+			}
+		})
+	}
 	for seed := uint64(1); seed <= 4; seed++ {
-		var first, second bytes.Buffer
-		_, _ = Run(seed, &first)
-		_, _ = Run(seed, &second)
-		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
-			t.Errorf("seed %d gave two different traces", seed)
-		}
+		repeats(fmt.Sprint(seed), Run, seed)
+	}
+	for _, cast := range casts {
+		repeats(cast.flag, cast.run, 1)
+	}
+	for _, variant := range variants {
+		repeats(variant.flag, Run, variant.bits+1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -20,8 +21,9 @@ import (
 )
 
 var (
-	traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
-	storySeeds = flag.Uint64("story-seeds", 8, "seeds for each story")
+	traceLines  = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
+	storySeeds  = flag.Uint64("story-seeds", 8, "seeds for each story")
+	storyHashes = flag.Bool("story-hashes", false, "print the hash of each story's trace, and judge nothing")
 )
 
 // pointsRange is the founding range that holds the leftmost points.
@@ -81,7 +83,10 @@ func playSeed(t *testing.T, seed uint64, whole func(*world)) {
 	t.Helper()
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		t.Parallel()
-		if _, err := play(seed, nil, whole); err != nil {
+		if *storyHashes {
+			hash := hashed(func(trace io.Writer) (Counts, error) { return play(seed, trace, whole) })
+			fmt.Printf(hashLine, t.Name(), hash)
+		} else if _, err := play(seed, nil, whole); err != nil {
 			var trace strings.Builder
 			_, _ = play(seed, &trace, whole)
 			lines := strings.Split(trace.String(), "\n")

@@ -74,6 +74,10 @@ type world struct {
 	agenda                  agenda
 	events                  uint64
 	trace                   io.Writer
+	// tracesWire adds every message to the trace.
+	tracesWire bool
+	// wide has clients often write to every feeder at once.
+	wide bool
 
 	shape    shape
 	machines []*machine
@@ -120,6 +124,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
+	_, w.tracesWire = trace.(wireTrace)
 	if w.shape = drawShape(w); seed >= GatheringSeeds {
 		w.gatherEverything()
 	}
@@ -131,6 +136,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	if seed&ReserveSeeds != 0 {
 		w.stockReserves()
+	}
+	if seed&WideSeeds != 0 {
+		w.widen()
 	}
 	return w
 }
