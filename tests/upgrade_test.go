@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"meterline/internal/base/format"
 	"meterline/internal/wire/transport"
 )
 
@@ -83,7 +85,7 @@ func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 // unconvert marks a node's folder as an earlier release's.
 func (n *node) unconvert() {
 	folder{n.t, n.dir}.edit("identity.json", func(b []byte) []byte {
-		return bytes.Replace(b, []byte(`"format": 5`), []byte(`"format": 2`), 1)
+		return bytes.Replace(b, fmt.Appendf(nil, `"format": %d`, format.Latest), []byte(`"format": 2`), 1)
 	})
 }
 

@@ -12,7 +12,7 @@ const (
 	// Earliest is the first that this program can run at.
 	Earliest Version = 4
 	// Latest is the last.
-	Latest Version = 5
+	Latest Version = 6
 )
 
 // Span is the versions from Earliest through Latest.
@@ -57,3 +57,9 @@ type V5 struct{}
 
 // Version implements Speaker.
 func (V5) Version() Version { return 5 }
+
+// V6 stands for version 6.
+type V6 struct{}
+
+// Version implements Speaker.
+func (V6) Version() Version { return 6 }

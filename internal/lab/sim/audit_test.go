@@ -47,7 +47,7 @@ func deposeQuietLeader(w *world) {
 // A stranger comes to the empty feeder under merged rows of version 4, and a reading that its feeder holds is then corrected.
 // A hidden correction fails the test. The result is the error of the first read.
 func correctAStranger(t *testing.T, meanwhile func(*world)) error {
-	return symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+	return symptomOf(t, calmAtVersion4, func(w *world) error {
 		w.rollForward(w.machines)
 		j := w.newJoiners(declared.IDsUndeclared)
 		w.splitAt(pointsRange, keys.EmptyFeeder.End)
@@ -91,7 +91,7 @@ func correctAStranger(t *testing.T, meanwhile func(*world)) error {
 }
 
 func TestTheUpgradeDisputesNoReadingThatIsOnlyMoving(t *testing.T) {
-	if err := symptomOf(t, calmBeforeUpgrade, func(w *world) (err error) {
+	if err := symptomOf(t, calmAtVersion4, func(w *world) (err error) {
 		w.rollForward(w.machines)
 		j := w.newJoiners(declared.IDsUndeclared)
 		w.splitAt(pointsRange, keys.EmptyFeeder.End)

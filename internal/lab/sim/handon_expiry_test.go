@@ -86,5 +86,5 @@ func TestKnownBugARetentionThatEndsBetweenStepsLeavesReadingsWithoutTheirExchang
 }
 
 func TestKnownBugAtVersion4AnExchangeExpiresBeforeItsReadings(t *testing.T) {
-	knownbug.Shows(t, playExpiring(t, calmBeforeUpgrade, func(e expiring) error { return e.checkIncreases(2, 4.25) }))
+	knownbug.Shows(t, playExpiring(t, calmAtVersion4, func(e expiring) error { return e.checkIncreases(2, 4.25) }))
 }

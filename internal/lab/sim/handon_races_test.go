@@ -154,7 +154,7 @@ func TestAnExchangeThatIsDeclaredDuringADeleteIsKept(t *testing.T) {
 }
 
 func TestKnownBugAtVersion4ADeleteTakesAnExchangeThatComesMeanwhile(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+	knownbug.Shows(t, symptomOf(t, calmAtVersion4, func(w *world) error {
 		j := w.newJoiners(declared.IDsUnique)
 		j.declare(1, declared.IDsUnique)
 		w.unique = true

@@ -154,7 +154,7 @@ func TestKnownBugAtVersion4ADebtFromWhileUniqueIDsSpreadUndoesALaterWrite(t *tes
 }
 
 func undoneAtVersion4(t *testing.T, untold keys.Span, earlier ...string) error {
-	return symptomOf(t, calmBeforeUpgrade, func(w *world) error {
+	return symptomOf(t, calmAtVersion4, func(w *world) error {
 		d := w.newJoiners(declared.IDsUndeclared).newDeclarer()
 		w.splitAt(w.splitAt(pointsRange, keys.EmptyFeeder.End), keys.Feeders("30", "30").Start)
 		later := d.oweAcrossUniqueIDs(untold, earlier...)

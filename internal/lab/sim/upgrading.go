@@ -25,7 +25,7 @@ func (w *world) Version() format.Version {
 // RunUpgrading is Run with an operator who swaps machines' programs back and forth in one storm, and finishes the upgrade in the next.
 func RunUpgrading(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
-		w.beforeUpgrade = true
+		w.foundedAt = earlierVersion
 		w.scaleIndexLife()
 		w.found()
 		faults := w.shape.faults
@@ -45,11 +45,13 @@ func RunUpgrading(seed uint64, trace io.Writer) (Counts, error) {
 	})
 }
 
-var earlierProgram = format.Span{Earliest: earlierVersion, Latest: earlierVersion}
+func (w *world) earlierProgram() format.Span {
+	return format.Span{Earliest: format.First, Latest: w.foundedAt}
+}
 
 func (m *machine) spoken() format.Span {
-	if m.w.beforeUpgrade && !m.upgraded {
-		return earlierProgram
+	if m.w.foundedAt != 0 && !m.upgraded {
+		return m.w.earlierProgram()
 	}
 	return format.Spoken()
 }
@@ -165,7 +167,7 @@ func (m *machine) openEarlier() (err error) {
 	w := m.w
 	opened, err := node.Open(node.Config{
 		Self: m.self, Disk: m.disk.Clone(), Rand: w.fork(), Heartbeat: node.DefaultHeartbeat, Tuning: w.shape.tuning, Policy: w.shape.policy,
-		Log: w.shape.log, Store: w.shape.store, Logger: w.logger("a copy of " + m.self.Name), WallClock: m.wallClock, Spoken: earlierProgram,
+		Log: w.shape.log, Store: w.shape.store, Logger: w.logger("a copy of " + m.self.Name), WallClock: m.wallClock, Spoken: w.earlierProgram(),
 	}, time.Second)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func TestUpgradingSeeds(t *testing.T) {
 func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
-		w.beforeUpgrade = true
+		w.foundedAt = earlierVersion
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
@@ -78,7 +78,7 @@ func TestAnUpgradeIsFinishedInAStorm(t *testing.T) {
 func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, func(w *world) {
-		w.beforeUpgrade = true
+		w.foundedAt = earlierVersion
 		w.scaleIndexLife()
 		w.found()
 		w.requireHealth()
@@ -98,7 +98,12 @@ func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 
 func calmBeforeUpgrade(w *world) {
 	calm(w)
-	w.beforeUpgrade = true
+	w.foundedAt = earlierVersion
+}
+
+func calmAtVersion4(w *world) {
+	calm(w)
+	w.foundedAt = 4
 }
 
 func (w *world) restartAs(m *machine, upgraded bool) {

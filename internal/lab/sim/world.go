@@ -106,9 +106,9 @@ type world struct {
 	wavePace time.Duration
 	// heals counts the times that all faults were ended.
 	heals int
-	// beforeUpgrade gives machines the earlier program until they are upgraded. It is set before the cluster is founded.
-	beforeUpgrade bool
-	version       format.Version
+	// foundedAt, unless zero, gives machines a program that speaks no later version until they are upgraded.
+	foundedAt format.Version
+	version   format.Version
 	// finishOrdered means that the cluster may have gone on to nextVersion.
 	finishOrdered bool
 	// lossAccepted lifts the checks that need three copies.
