@@ -77,7 +77,7 @@ func TestTheTransformerRecipeFetchesOnlyAggregates(t *testing.T) {
 	sent := regexp.MustCompile("Remote SQL: (.*)").FindStringSubmatch(psql(t, theirs, setUp+"explain verbose "+join))[1]
 	t.Log(sent)
 	plan := psql(t, ours, "explain "+strings.ReplaceAll(sent, "$1", "'2025-01-01'"))
-	if !strings.Contains(peaks, "(4 rows)") || !strings.Contains(plan, "Keepers: group by (feeder, meter) every 15m0s") || strings.Contains(plan, "Gateway: group") {
+	if !strings.Contains(peaks, "(4 rows)") || !strings.Contains(plan, "Keepers: group by (meter) every 15m0s") || strings.Contains(plan, "Gateway: group") {
 		t.Errorf("%s\n%s", peaks, plan)
 	}
 }

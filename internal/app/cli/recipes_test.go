@@ -12,15 +12,53 @@ import (
 	"meterline/internal/app/demo"
 )
 
-func TestRecipesRunAsWritten(t *testing.T) {
-	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil || runtime.GOOS != "linux" {
-		t.Skip("the recipes need curl and GNU date")
-	}
-	page, err := os.ReadFile("../../../docs/guide/recipes.md")
+// recipe is the commands under one heading of docs/guide/recipes.md.
+type recipe struct {
+	title    string
+	commands []string
+}
+
+func readPage(t testing.TB, name string) string {
+	page, err := os.ReadFile("../../../docs/guide/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return string(page)
+}
+
+func readRecipes(t *testing.T) (recipes []recipe) {
+	if _, err := exec.LookPath("curl"); err != nil || runtime.GOOS != "linux" {
+		t.Skip("the recipes need curl and GNU date")
+	}
+	// A line that is indented further goes on with the command before it.
+	for line := range strings.Lines(strings.ReplaceAll(readPage(t, "recipes.md"), "\n      ", " ")) {
+		if strings.HasPrefix(line, "#") {
+			recipes = append(recipes, recipe{title: strings.Trim(line, "# \n")})
+		} else if strings.HasPrefix(line, "    ") {
+			last := &recipes[len(recipes)-1]
+			last.commands = append(last.commands, strings.TrimSpace(line))
+		}
+	}
+	return recipes
+}
+
+// shell runs a command of the manual in a folder, and returns its standard output.
+func (u user) shell(dir, command string) string {
+	u.t.Helper()
+	var errs strings.Builder
+	cmd := exec.CommandContext(u.t.Context(), "sh", "-c", strings.ReplaceAll(command, "localhost:8420", u.addr))
+	cmd.Dir, cmd.Stderr = dir, &errs
+	cmd.Env = []string{"METERLINE_ADDR=" + u.addr, "TZ=UTC", "PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}
+	output, err := cmd.Output()
+	if err != nil {
+		u.t.Fatalf("%s: %v\n%s%s", command, err, output, errs.String())
+	}
+	return string(output)
+}
+
+func TestRecipesRunAsWritten(t *testing.T) {
+	t.Parallel()
+	recipes := readRecipes(t)
 	_, u := startCluster(t)
 	c, err := client.New(client.Config{Addrs: []string{u.addr}})
 	if err == nil {
@@ -31,18 +69,10 @@ func TestRecipesRunAsWritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir, printed := t.TempDir(), ""
-	// A line that is indented further goes on with the command before it.
-	for line := range strings.Lines(strings.ReplaceAll(string(page), "\n      ", " ")) {
-		if !strings.HasPrefix(line, "    ") {
-			continue
+	for _, r := range recipes {
+		for _, command := range r.commands {
+			printed += u.shell(dir, command)
 		}
-		cmd := exec.CommandContext(t.Context(), "sh", "-c", strings.ReplaceAll(line, "localhost:8420", u.addr))
-		cmd.Dir, cmd.Env = dir, []string{"METERLINE_ADDR=" + u.addr, "PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}
-		output, err := cmd.CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s: %v\n%s", line, err, output)
-		}
-		printed += string(output)
 	}
 	for _, part := range []string{"energy.kwh", "8820", summaryHeader + ",,power.kw,"} {
 		u.contains(printed, part)
