@@ -83,7 +83,7 @@ Nobody has followed these:
 
 - 10,000 lines of 500 fields, with many corrections, took 105 s on a busy machine. Telegraf would send them again for ever.
 - A stray line end after a request, and 4 s of silence, once gave the next write 503. Two stalls of 3 s in one request get 204.
-- `import` drops a late `.5 kWh` under `kwh_estimated`, if that column was empty at first and the row has no other reading. It was seen once.
+- `import` drops a late `.5 kWh` under `kwh_estimated`, if that column was empty at first and the row has no other reading. That has [since been mended](bugs/import-dropped-readings-under-a-qualifiers-name.md).
 - By the code, an exchange that is declared just as a restore claims its meter can still be overwritten by it.
 - A delete whose bound lies between an exchange's two points leaves half of it, and so an estimated step.
 - Beside steady declarations, deletes that hand on thousands of exchanges took 41 to 83 s, against 2 to 20 s before e51eb9fd. With ranges down, one outlasted its `--timeout` by 29 s.

@@ -9,5 +9,6 @@ Any whole numbers under `estimated` also passed for codes of quality.
 Refusing every number there would have been simpler, but a code of quality beside a missing reading is ordinary.
 
 **The first fix was short.** A model testing it lost the same readings under `factor`, and as `2.5 kWh`. A multiplier now gets the check too, and a number with a unit counts in a column that was empty.
+It then still lost `.5 kWh`, since a number with a unit had to begin with a digit. Now it may also have an exponent, a true minus sign or a no-break space.
 
 **Test.** `TestReadingsUnderAQualifiersNameAreNotDropped`, of which seven cases failed without the fix.

@@ -54,7 +54,7 @@ func parseNonFinite(cell string) (float64, bool) {
 	return decimal.ParseNonFinite(cell)
 }
 
-var quantitySyntax = regexp.MustCompile(`^[-+<>~(\p{Sc} ]*\d[\d.,' ]*([\p{L}\p{Sc}%°)²³]{0,5}(/\p{L}{1,4})?|-)$`)
+var quantitySyntax = regexp.MustCompile(`^[-−+<>~(\p{Sc}\p{Zs}]*[.,]?\d[\d.,'\p{Zs}]*([eE][-+]?\d+\p{Zs}+)?([\p{L}\p{Sc}%°)²³]{0,5}(/\p{L}{1,4})?|-)$`)
 
 // isQuantity matches a number with a unit, whose column must not be dropped as text.
 func isQuantity(cell string) bool { return quantitySyntax.MatchString(cell) }

@@ -18,6 +18,9 @@ func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 		{two("time,actual,estimated", "150,", ",200"), Options{}, "/1/actual " + first + " 150; /1/estimated " + second + " 200"},
 		{"time,kw,factor\n" + pastTheHead("1.5,") + "1806706000,,0.9\n", Options{}, `!"factor" had no numbers at first`},
 		{"time,kwh,kwh_estimated\n" + pastTheHead("1.5,") + "1806706000,,2.5 kWh\n", Options{}, `!"kwh_estimated" had no numbers at first`},
+		{"time,kwh,kwh_estimated\n" + pastTheHead("1.5,") + "1806706000,,.5 kWh\n", Options{}, `!"kwh_estimated" had no numbers at first`},
+		{"time,kwh,kwh_estimated\n" + pastTheHead("1.5,") + "1806706000,,1.5E-3 kWh\n", Options{}, `!"kwh_estimated" had no numbers at first`},
+		{"time,kwh,kwh_estimated\n" + pastTheHead("1.5,") + "1806706000,,\u22122.5\u00a0kWh\n", Options{}, `!"kwh_estimated" had no numbers at first`},
 		// Codes beside a missing reading are ordinary.
 		{two("time,kw,quality", "1.5,192", ",0"), Options{}, "/1/kw " + first + " 1.5"},
 		{two("time,kw,estimated", "1.5,0", ",1"), Options{}, "/1/kw " + first + " 1.5"},
