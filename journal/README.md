@@ -87,5 +87,6 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
+| | [Pinned reads](pinned-reads.md) | How does a long answer stay right while readings move, and why does it not starve on a fleet? |
 | | [Estimates](estimates.md) | Which figures are guesses, how long does an uneven reading hold, and what do declared ids change? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |

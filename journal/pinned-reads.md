@@ -1,0 +1,65 @@
+# Pinned reads
+
+## The problem
+
+A query meets each range at another moment. A reading that changes feeder meanwhile could so come twice, or not at all. Twelve checks looked for that at an answer's end, and the best that they could do for a long one was to fail.
+At e91e0900, an hourly increase of 4,600 meters failed 10 times of 10 while one meter a second got its feeder, and 4 of 4 while one was refiled. Asking again could not help.
+
+## The design
+
+A **pin** is a keeper's view of a range at one entry. A **stir** is an entry that could make two ranges disagree about a reading's feeder: a delete, a new debt, a payment, or whatever orders a survey.
+
+**Invariant.** All of a query's pins are taken in one interval in which none of their ranges has a stir. A reading moves only by a debt, or by a write and a delete. So the pins have each reading filed as it was at some moment, or else show its debt, and refuse a scan of it as a range would.
+
+An attempt has three rounds. Each is one call to every node that has a seat in the keys, for all its ranges.
+
+| round | a node | the client |
+|---|---|---|
+| Mark | Gives each seat's last entry, with no read check, and names the other seats' nodes. | Calls those too, and keeps each key's latest entry. |
+| Take | Makes a read check on each range that it keeps, and pins it. It draws an id for those pins. | Uses only the keepers that answer before the next round begins. |
+| Check | Makes another read check, and names each range's latest stir. | Needs one keeper of each key to name none after the mark. Otherwise it begins again. |
+
+Safety rests on the check alone, and on no clock. Entries are compared key by key, since a key's only rise through splits. Scans then go to the keepers that have pins, by the routes of that moment, and need no read check.
+So an answer outlasts splits, moves of seats, and the loss of two keepers. The directory is not pinned: an entry is saved before its meter's first point and never removed, so a later listing has all that the pins have.
+
+**Holds give progress.** The first attempt holds nothing. After one has met a stir, the Mark asks each node to put off deletes, and writes that would leave a debt. A leader answers once its debts are paid, or after a second.
+A hold is on keys and goes to all five seats' nodes, so it outlasts splits and changes of leader with no log entry. It ends with the Check, or after 2 s. A range whose moves have waited 2 s heeds no hold for the next second, so readers cannot starve them.
+A payer's drops and amendments are never held, and nor is a delete for which a write is waiting.
+
+## The model
+
+`go test -v ./experiments/pins` plays seeded stories of one reading on three feeders and three keepers, with splits, lagging seats, lapsed holds, changes of leader, restarts and late calls.
+None of 30,035 answers had a filing that was not stored while the query ran. Each part that is left out gives some, in 40,000 stories:
+
+| left out | wrong answers |
+|---|---|
+| The first round; the last | 240; 144 |
+| The read check of a pin; of the check | 2,303; 74 |
+| Counting a delete; a new debt; a payment | 52; 18; 20 |
+| Refusing owed keys | 3,072 |
+| A half's inheriting its range's last stir | 59 |
+| Ignoring a pin that comes after the checks began | 79 |
+| The node's own id, so that a call which comes again after a restart pins anew | 12 |
+
+## Progress on a fleet
+
+If one range fails its check, the whole attempt is made again. Pinning only that range again would not do: its new mark must come before all pins, and so all are new. So a failed check has to be rare.
+The same command has a model of that, for 70,000 ranges on 3,000 nodes. It assumes round trips of 2 ms, 20 µs of the client's for each call, and 0.3 s to pay debts. Each cell has the mean attempts, of at most 100, and their time.
+
+| stirs, and changes of leader or splits, a second | no holds | a call for each range, 1,024 at once | a call for each node, holds on leaders | the same, on all seats |
+|---|---|---|---|---|
+| 1 and 1 | 1.4, 0.5 s | never | 1.3, 0.5 s | 1.3, 0.5 s |
+| 100 and 25 | never | never | 2.0, 1.0 s | 2.0, 1.0 s |
+| 2,000 and 500 | never | never | 15.6, 9.8 s | 2.0, 1.0 s |
+
+A call for each keeper of each range takes 4.6 s a round, which no hold can last.
+
+## Options
+
+| option | why not |
+|---|---|
+| Two rounds, with the check or the mark in the pin's call | The model's first row. One misses a delete followed by a write, and the other a write followed by a delete. |
+| Pin by a log entry, so that keepers' pins are equal | A read would write to 70,000 logs, and fail on a full disk. Unequal pins differ only by plain writes, which every read already bears. |
+| No holds: find the meters that were stirred, and pin those again apart | Each scan would be cut at those meters, an export would need the directory, and a meter that moves all the time would still starve the query. |
+| Mark only ranges with no debt | One debt that cannot be paid would shut out its whole range. Counting a payment as a stir lets the pin show the debt instead. |
+| Pin a view whose head goes on taking writes | It would show the write that follows another range's delete. |
