@@ -106,7 +106,7 @@ func TestSummaries(t *testing.T) {
 	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6 estimated=0"
 	u.equal(arrowRows(t, u.request(200, "GET", "/v1/summary?meter=1&every=1m&format=arrow", "")), firstRow+"\n"+secondRow)
 	stdout, _ = u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "parquet")
-	u.equal(parquetRows(t, stdout), firstRow+"\n"+secondRow)
+	u.equal(parquetRows(t, stdout), firstRow+"\n"+strings.Replace(secondRow, "time=60000000000", "time=60000000", 1)) // in microseconds
 
 	for query, complaint := range map[string]string{
 		"meter=1": "every", "every=1h": "meter or a feeder", "meter=1&every=500ms": "whole number of seconds", "meter=1&every=0mo": "positive",

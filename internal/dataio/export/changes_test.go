@@ -74,9 +74,16 @@ func readChanges(format Format, data []byte) (rows []map[string]any, err error) 
 				return nil, err
 			}
 			for _, name := range []string{"time", "end_time"} {
-				if row[name] != row[name+"_ns"] {
+				micros, rounded := row[name].(int64)
+				nanos, exact := row[name+"_ns"].(int64)
+				// A point's time is rounded down, and a deletion's bounds up.
+				off := time.Unix(0, nanos).Sub(time.UnixMicro(micros))
+				if row["value"] == nil {
+					off = -off
+				}
+				if rounded != exact || off < 0 || off >= time.Microsecond {
 					return nil, fmt.Errorf("the times of %v differ", row)
-				} else if nanos, ok := row[name].(int64); ok {
+				} else if exact {
 					row[name] = timeAsText(nanos)
 				}
 			}

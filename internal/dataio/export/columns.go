@@ -53,6 +53,7 @@ type columnWriter interface {
 	// writeColumns adds rows of one series, given as its layout lists them.
 	writeColumns(series keys.Series, columns []numbers) error
 	// writeRows adds rows that have a cell for each name, number and rare column. Names are never null, and floats always.
+	// Their times are the bounds of windows.
 	writeRows(rows [][]Cell) error
 	Ender
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -54,7 +55,8 @@ type partialRow struct {
 	Feeder  string  `parquet:"feeder,optional"`
 	Meter   string  `parquet:"meter,optional"`
 	Channel string  `parquet:"channel,optional"`
-	Time    int64   `parquet:"time,optional,timestamp(nanosecond)"`
+	Time    int64   `parquet:"time,optional,timestamp(microsecond)"`
+	Nanos   int64   `parquet:"time_ns,optional"`
 	Value   float64 `parquet:"value,optional"`
 	Missing string  `parquet:"missing,optional"`
 }
@@ -113,8 +115,10 @@ var readers = map[Format]func([]byte) (answer, error){
 		for _, r := range rows {
 			if r.Missing != "" {
 				a.missing = append(a.missing, r.Missing)
+			} else if !time.UnixMicro(r.Time).Equal(time.Unix(0, r.Nanos).Truncate(time.Microsecond)) {
+				return a, fmt.Errorf("the times of %v differ", r)
 			} else {
-				a.points = append(a.points, point{keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel}, r.Time, math.Float64bits(r.Value)})
+				a.points = append(a.points, point{keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel}, r.Nanos, math.Float64bits(r.Value)})
 			}
 		}
 		return a, err

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -18,9 +19,15 @@ const (
 	parquetBatchRows = 4096
 )
 
-// nanosColumn repeats a point's time as a plain integer, since DuckDB cuts any time that has a zone to microseconds.
+// nanosColumn has a point's exact time as a plain integer. Timestamps are in microseconds, since Spark refuses a file with finer ones.
 // It comes last, so that the other columns are where Arrow has them.
 const nanosColumn = "time_ns"
+
+// microsDown returns the microsecond that a time lies in.
+func microsDown(nanos int64) int64 { return time.Unix(0, nanos).UnixMicro() }
+
+// microsUp is for the bounds of a window, which then holds the same whole microseconds as before.
+func microsUp(nanos int64) int64 { return time.Unix(0, nanos).Add(time.Microsecond - 1).UnixMicro() }
 
 // parquetSchema goes by way of a struct, since only that keeps the columns in order.
 func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
@@ -39,7 +46,7 @@ func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 		case textKind:
 			add(reflect.TypeFor[string](), "", column.name)
 		case timeKind:
-			add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", column.name)
+			add(reflect.TypeFor[int64](), ",timestamp(microsecond),delta", column.name)
 		case integerKind:
 			add(reflect.TypeFor[int64](), ",delta", column.name)
 		case floatKind:
@@ -65,7 +72,9 @@ type parquetWriter struct {
 	present int
 	// missingAt and nanosAt are the positions of those columns, or past the last.
 	missingAt, nanosAt int
-	cells              []parquet.Value
+	// kinds are those of the columns that follow the names.
+	kinds []numberKind
+	cells []parquet.Value
 }
 
 func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter {
@@ -78,8 +87,8 @@ func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter
 		w.nanosAt++
 	}
 	var floats []string
-	for _, column := range l.numbers {
-		if column.kind == floatKind {
+	for _, column := range slices.Concat(l.numbers, l.rare) {
+		if w.kinds = append(w.kinds, column.kind); column.kind == floatKind {
 			floats = append(floats, column.name)
 		}
 	}
@@ -96,6 +105,10 @@ func (w *parquetWriter) open(schema *parquet.Schema, floats []string) {
 	w.file = parquet.NewGenericWriter[any](w.out, options...)
 }
 
+func (w *parquetWriter) isTimestamp(column int) bool {
+	return column >= len(nameColumns) && column < w.missingAt && w.kinds[column-len(nameColumns)] == timeKind
+}
+
 func (w *parquetWriter) writeColumns(s keys.Series, columns []numbers) error {
 	names := [...]string{s.Feeder, s.Meter, s.Channel}
 	for from := 0; from < len(columns[0].integers); from += len(w.cells) {
@@ -108,6 +121,10 @@ func (w *parquetWriter) writeColumns(s keys.Series, columns []numbers) error {
 			switch {
 			case number < 0:
 				fill(cells, parquet.ByteArrayValue([]byte(names[c])).Level(0, w.present, c))
+			case number < len(columns) && w.isTimestamp(c):
+				for i, nanos := range columns[number].integers[from:][:len(cells)] {
+					cells[i] = parquet.Int64Value(microsDown(nanos)).Level(0, w.present, c)
+				}
 			case number < len(columns) && columns[number].floats == nil:
 				for i, integer := range columns[number].integers[from:][:len(cells)] {
 					cells[i] = parquet.Int64Value(integer).Level(0, w.present, c)
@@ -151,6 +168,8 @@ func (w *parquetWriter) writeRows(rows [][]Cell) error {
 				cells[i] = parquet.NullValue().Level(0, 0, c)
 			case isText:
 				cells[i] = parquet.ByteArrayValue([]byte(cell.Text)).Level(0, 1, c)
+			case w.isTimestamp(c):
+				cells[i] = parquet.Int64Value(microsUp(cell.Int)).Level(0, 1, c)
 			default:
 				cells[i] = parquet.Int64Value(cell.Int).Level(0, 1, c)
 			}

@@ -67,6 +67,23 @@ func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
 	}
 }
 
+// Spark refuses a whole file for one timestamp in nanoseconds.
+func TestParquetHasTimestampsInMicroseconds(t *testing.T) {
+	var changes bytes.Buffer
+	if err := newChangeWriter(&changes, Parquet, true).Finish(nil); err != nil {
+		t.Fatal(err)
+	}
+	file, err := parquet.OpenFile(bytes.NewReader(changes.Bytes()), int64(changes.Len()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, schema := range []*parquet.Schema{parquetSchema(pointLayout, true), parquetSchema(summaryLayout, true), file.Schema()} {
+		if text := schema.String(); strings.Contains(text, "NANOS") || !strings.Contains(text, "MICROS") {
+			t.Error(text)
+		}
+	}
+}
+
 func TestParquetHasExactTimesAndNoBoundsThatHideNaN(t *testing.T) {
 	for _, gaps := range [][]client.Gap{nil, {{From: "a", To: "b"}}} {
 		var out bytes.Buffer
