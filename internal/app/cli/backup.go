@@ -26,8 +26,14 @@ func storageFlags(cmd *cobra.Command) func(path string) client.Storage {
 	fromEnvironment(flags, "s3-endpoint", "s3-region", "s3-access-key")
 	return func(path string) client.Storage {
 		s3.SecretKey, s3.SessionToken = os.Getenv(environmentPrefix+"S3_SECRET_KEY"), os.Getenv(environmentPrefix+"S3_SESSION_TOKEN")
-		return client.Storage{Path: path, S3: s3}
+		timeout, _ := flags.GetDuration("timeout") // every such command has it
+		return client.Storage{Path: path, S3: s3, Timeout: timeout}
 	}
+}
+
+// storageTimeoutFlag is for the commands that need no cluster.
+func storageTimeoutFlag(cmd *cobra.Command) {
+	cmd.Flags().Duration("timeout", backupTimeout, "how long a request to S3 may go on failing")
 }
 
 // tellParts adds a line now and then.
@@ -84,6 +90,7 @@ func backupCommand() *cobra.Command {
 func backupListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list SOURCE", Short: "List the backups in a folder or in S3", Args: cobra.ExactArgs(1)}
 	storage, asJSON := storageFlags(cmd), cmd.Flags().Bool("json", false, "print JSON")
+	storageTimeoutFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		backups, err := client.ListBackups(cmd.Context(), storage(args[0]))
 		if err != nil {
@@ -98,6 +105,7 @@ func backupPruneCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "prune SOURCE", Short: "Verify the last finished backup and remove older ones, to free a full place", Args: cobra.ExactArgs(1)}
 	keep := cmd.Flags().Int("keep", 0, "remove all but this `number` of finished backups")
 	strict(cmd.Flags())
+	storageTimeoutFlag(cmd)
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
 		if r.Finished {
 			sayf(out, "backup %d is sound, and all but the last %d are removed", r.Number, *keep)

@@ -37,9 +37,18 @@ type Storage struct {
 	// Path is a folder, or s3://BUCKET/PREFIX. Nodes that do not see the same folder at that path leave their work to this client.
 	Path string `json:"path"`
 	S3   S3     `json:"s3,omitzero"`
+	// Timeout is how long a request to S3 may go on failing. The default is Config.Timeout, or two minutes with no Client.
+	Timeout time.Duration `json:"-"`
 }
 
-// S3 says how to reach S3-compatible storage. Nothing is taken from the environment or from a metadata service.
+const defaultStorageTimeout = 2 * time.Minute
+
+func (c *Client) withTimeout(s Storage) Storage {
+	s.Timeout = cmp.Or(s.Timeout, c.remote.Timeout)
+	return s
+}
+
+// S3 says how to reach S3-compatible storage. No key is taken from the environment or from a metadata service.
 type S3 struct {
 	// Endpoint is a URL, such as https://s3.eu-west-1.amazonaws.com.
 	Endpoint string `json:"endpoint"`
@@ -51,7 +60,7 @@ type S3 struct {
 }
 
 func (s Storage) open() (*backup.Archive, error) {
-	return backup.Open(objects.Place{Path: s.Path, S3: objects.S3(s.S3)})
+	return backup.Open(objects.Place{Path: s.Path, S3: objects.S3(s.S3), Patience: cmp.Or(s.Timeout, defaultStorageTimeout)})
 }
 
 // BackupOptions may be left zero.
@@ -130,7 +139,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if options.Rate < 0 || options.Keep < 0 {
 		return report, route.Invalid(errors.New("the rate and the number to keep cannot be negative"))
 	}
-	archive, err := dest.open()
+	archive, err := c.withTimeout(dest).open()
 	if err != nil {
 		return report, err
 	}
@@ -409,7 +418,7 @@ func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Actio
 	return report, nil
 }
 
-// verifyPatience lets a verification ride out a brief failure of the place.
+// verifyPatience lets a verification ride out a brief failure of a folder.
 const verifyPatience = 5 * time.Second
 
 // VerifyBackup reads and checks every point of a backup on this machine, and needs no cluster.
@@ -420,7 +429,7 @@ func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (B
 		return BackupReport{}, explainBackup(err)
 	}
 	report, err := b.run(ctx, &backup.Crew{
-		Machines: make([]string, runtime.GOMAXPROCS(0)), Patience: verifyPatience, Progress: tellProgress(options.Progress),
+		Machines: make([]string, runtime.GOMAXPROCS(0)), Patience: cmp.Or(b.archive.Place.Patience, verifyPatience), Progress: tellProgress(options.Progress),
 		Do: func(ctx context.Context, _ string, task backup.Task) (backup.Result, error) {
 			return new(backup.Worker).Do(ctx, task)
 		},
@@ -430,7 +439,7 @@ func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (B
 
 // VerifyBackup is the function of that name with the nodes sharing the work. It needs the admin right.
 func (c *Client) VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (report BackupReport, err error) {
-	b, err := options.choose(ctx, source)
+	b, err := options.choose(ctx, c.withTimeout(source))
 	if err != nil {
 		return report, explainBackup(err)
 	}

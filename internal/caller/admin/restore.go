@@ -79,7 +79,7 @@ func (c *Client) ClaimRestore(ctx context.Context, source Storage, options Resto
 func (c *Client) planRestore(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (r *restore, err error) {
 	order := restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1, Follows: claim, Strict: true}
 	r = &restore{client: c, options: options, order: order, horizon: keys.MinTime}
-	if r.chosen, err = options.open(source); err != nil {
+	if r.chosen, err = options.open(c.withTimeout(source)); err != nil {
 		return nil, err
 	}
 	if r.crew, err = c.newCrew(ctx, protocol.MethodRestore, r.archive, options.Progress); err != nil {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
@@ -22,6 +23,9 @@ import (
 // looks for a base, and looks for later beginnings before it finishes and again before it removes anything.
 // So of two that overlap, the earlier gives way. A pruning ends an attempt by removing its beginning, and then looks
 // for its notice of finishing. The attempt stores that notice, and then looks for its beginning. So one sees the other.
+//
+// A place may seem empty for a while, as when its disks are away. So a listing that decides what is removed must show
+// a name that is known to be there, and a pruning reads each manifest before it removes that.
 type Archive struct {
 	Place objects.Place
 	store objects.Store
@@ -81,17 +85,17 @@ func (a *Archive) listNames(ctx context.Context) (entries []Entry, err error) {
 }
 
 // Manifest reads an attempt's manifest.
-func (a *Archive) Manifest(ctx context.Context, e Entry) (*Manifest, error) {
-	data, err := get(ctx, a.store, e.name(), maxDocumentBytes)
+func (a *Archive) Manifest(ctx context.Context, e Entry) (m *Manifest, err error) {
+	_, err = get(ctx, a.store, e.name(), maxDocumentBytes, func(data []byte) error {
+		m = new(Manifest)
+		err := decode(data, m)
+		if err == nil && (m.ID != e.ID || e.Finished && slices.ContainsFunc(m.Parts, func(p Part) bool { return p.Index == "" })) {
+			return errors.New("it is not the manifest that its name says")
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	m := new(Manifest)
-	if err = decode(data, m); err == nil && (m.ID != e.ID || e.Finished && slices.ContainsFunc(m.Parts, func(p Part) bool { return p.Index == "" })) {
-		err = errors.New("it is not the manifest that its name says")
-	}
-	if err != nil {
-		return nil, damaged(e.name(), err)
 	}
 	return m, nil
 }
@@ -136,9 +140,12 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	if err != nil {
 		return "", err
 	}
-	var parts []Part
+	parts, err := a.admit(ctx, m, entries)
+	if err != nil {
+		return "", err
+	}
 	// Pruning spares higher numbers than its own, which a removed manifest may have left.
-	stored, err := a.attemptsStored(ctx)
+	stored, err := a.attemptsStored(ctx, nil)
 	if err != nil {
 		return "", err
 	}
@@ -148,14 +155,7 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	}
 	chance := make([]byte, 4)
 	if rand.Read(chance); len(entries) > 0 {
-		last, err := a.lastReadable(ctx, entries)
-		if err == nil {
-			err = a.admit(m, last)
-		}
-		if err != nil {
-			return "", err
-		}
-		highest, parts = max(highest, entries[0].ID), last.Parts
+		highest = max(highest, entries[0].ID)
 	}
 	m.ID, m.Parts = ID(fmt.Sprintf("%08d-%x", highest.Number()+1, chance)), plan(parts, bounds)
 	for _, key := range cuts {
@@ -165,8 +165,8 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		return "", err
 	}
 	// An earlier attempt that is not finished by now will find this one, and give way.
-	if entries, err = a.List(ctx); err != nil {
-		return "", err
+	if entries, err = a.readmit(ctx, m); err != nil {
+		return "", errors.Join(err, a.tidy(ctx, Entry{ID: m.ID}.name()))
 	}
 	m.Follows, m.Resumes = []ID{}, m.ID
 	for _, e := range entries {
@@ -178,6 +178,30 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	}
 	base = LastFinished(entries)
 	return base, a.inherit(ctx, m.Parts, base)
+}
+
+// readmit returns the attempts once m has begun. Only now can a place that seems empty be told from one that is.
+func (a *Archive) readmit(ctx context.Context, m *Manifest) ([]Entry, error) {
+	entries, err := a.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.ID == m.ID })
+	if _, err := a.admit(ctx, m, others); err != nil {
+		return nil, err
+	}
+	return entries, a.requireNewest(entries, m.ID)
+}
+
+// tidyGrace is how long tidy goes on once its context has ended.
+const tidyGrace = 5 * time.Second
+
+// tidy removes a file that would stand in the way of later commands, also if this one has been interrupted.
+func (a *Archive) tidy(ctx context.Context, name string) error {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(tidyGrace, cancel) })()
+	return a.store.Remove(lasting, name)
 }
 
 // inherit gives parts the indexes that a backup's manifest names. A task that ran twice has left another, which a pruning may be removing.
@@ -217,9 +241,33 @@ func (a *Archive) lastReadable(ctx context.Context, entries []Entry) (m *Manifes
 }
 
 // admit keeps an empty cluster, or a copy, from pushing out on schedule the backups of the one that has the points.
-func (a *Archive) admit(m, last *Manifest) error {
+// It returns the parts of the cluster's last attempt.
+func (a *Archive) admit(ctx context.Context, m *Manifest, entries []Entry) ([]Part, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	last, err := a.lastReadable(ctx, entries)
+	if err != nil {
+		return nil, err
+	}
+	// A stranger that was killed before it was refused has left its beginning, which gives it no right to the place.
+	if id := LastFinished(entries); id != "" && id < last.ID {
+		if finished, err := a.Manifest(ctx, Entry{id, true}); err == nil && finished.Cluster != last.Cluster {
+			last = finished
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return last.Parts, a.requireKin(m, last)
+}
+
+func (a *Archive) errStranger() error {
+	return invalidf("%s holds backups of another cluster; give this one a place of its own", a.Place.Path)
+}
+
+func (a *Archive) requireKin(m, last *Manifest) error {
 	if last.Cluster != m.Cluster {
-		return invalidf("%s holds backups of another cluster; give this one a place of its own", a.Place.Path)
+		return a.errStranger()
 	}
 	own, ownErr := lineage.Parse(m.Lineage)
 	stored, err := lineage.Parse(last.Lineage)
@@ -284,14 +332,11 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 		err = a.MayFinish(ctx, m.ID)
 	}
 	if err == nil {
-		if err = a.put(ctx, m.ID, finished.name(), encode(m)); err != nil && !isFull(err) {
+		if err = a.put(ctx, m.ID, finished.name(), encode(m)); err != nil && !objects.NotStored(err) {
 			return err // the manifest may yet arrive, so the notice stays
 		}
 	}
-	if isFull(err) {
-		err = fmt.Errorf("%w: %w", errFull, err)
-	}
-	if err := errors.Join(err, a.store.Remove(context.WithoutCancel(ctx), notice)); err != nil {
+	if err := errors.Join(err, a.tidy(ctx, notice)); err != nil {
 		return err
 	}
 	return a.settle(ctx, m)
@@ -305,7 +350,7 @@ func (a *Archive) put(ctx context.Context, id ID, name string, data []byte) erro
 			return overtaken
 		}
 	}
-	return err
+	return explainFull(err)
 }
 
 // settle follows the storing of a manifest, during which a later attempt may have begun, or the mount have gone.
@@ -318,24 +363,32 @@ func (a *Archive) settle(ctx context.Context, m *Manifest) error {
 	} else if err != nil {
 		return err
 	}
-	names, err := a.store.List(ctx, folder)
-	if err != nil {
-		return err
+	if _, err = a.Manifest(ctx, finished); err == nil {
+		_, err = getIndex(ctx, a.store, folder, m.Parts[0].Index)
 	}
-	if _, there := names[m.Parts[0].Index]; !there {
-		return errors.Join(damaged(folder+"/"+m.Parts[0].Index, errors.New("it is missing")), a.store.Remove(ctx, finished.name()))
+	if errors.Is(err, ErrDamaged) {
+		return errors.Join(err, a.store.Remove(ctx, finished.name()))
+	} else if err != nil {
+		return err
 	}
 	return a.store.Remove(ctx, Entry{ID: m.ID}.name())
 }
 
 // MayFinish fails with ErrInvalid if an attempt has been overtaken, or ended by PruneWithoutAdding.
 func (a *Archive) MayFinish(ctx context.Context, id ID) error {
-	entries, err := a.listIfNewest(ctx, id)
-	switch {
-	case err != nil:
+	entries, err := a.List(ctx)
+	if err != nil {
 		return err
+	}
+	return a.requireNewest(entries, id)
+}
+
+func (a *Archive) requireNewest(entries []Entry, id ID) error {
+	switch {
 	case len(entries) == 0:
 		return invalidf("%s no longer has number %d: `meterline backup prune` has ended it, or the place is no longer mounted", a.Place.Path, id.Number())
+	case entries[0].ID > id:
+		return invalidf("a later backup to %s has begun, and takes over from number %d", a.Place.Path, id.Number())
 	case entries[0].ID != id:
 		return invalidf("%s no longer has number %d: `meterline backup prune` has ended it", a.Place.Path, id.Number())
 	}
@@ -361,31 +414,47 @@ func (a *Archive) confirm(ctx context.Context, part Part) error {
 func (a *Archive) listIfNewest(ctx context.Context, id ID) ([]Entry, error) {
 	entries, err := a.List(ctx)
 	if err == nil && len(entries) > 0 && entries[0].ID > id {
-		err = invalidf("a later backup to %s has begun, and takes over from number %d", a.Place.Path, id.Number())
+		err = a.requireNewest(entries, id)
 	}
 	return entries, err
 }
 
-func get(ctx context.Context, store objects.Store, name string, limit int64) ([]byte, error) {
-	data, err := store.Get(ctx, name, limit)
-	switch {
+// unsound is what is wrong with an object's bytes.
+type unsound struct{ error }
+
+// get returns an object that passes a check. One in cold storage counts as damaged, so that a backup stores its points afresh.
+func get(ctx context.Context, store objects.Store, name string, limit int64, check func([]byte) error) ([]byte, error) {
+	data, err := store.Get(ctx, name, limit, func(data []byte) error {
+		if err := check(data); err != nil {
+			return unsound{err}
+		}
+		return nil
+	})
+	switch fault, isUnsound := errors.AsType[unsound](err); {
+	case isUnsound:
+		err = damaged(name, fault.error)
 	case errors.Is(err, fs.ErrNotExist):
-		err = damaged(name, errors.New("it is missing"))
+		err = damaged(name, errMissing)
 	case errors.Is(err, objects.ErrTooLarge):
 		err = damaged(name, objects.ErrTooLarge)
+	case errors.Is(err, objects.ErrCold):
+		err = damaged(name, objects.ErrCold)
 	case vfs.Damage(err):
 		err = damaged(name, err)
 	}
 	return data, err
 }
 
+var errMissing = errors.New("it is missing")
+
 // getObject returns an index or a piece that has the checksum in its name.
 func getObject(ctx context.Context, store objects.Store, folder, name string, limit int64) ([]byte, error) {
-	data, err := get(ctx, store, folder+"/"+name, limit)
-	if err == nil && !strings.Contains(name, checksum(data)) {
-		return nil, damaged(folder+"/"+name, errors.New("its checksum is wrong"))
-	}
-	return data, err
+	return get(ctx, store, folder+"/"+name, limit, func(data []byte) error {
+		if !strings.Contains(name, checksum(data)) {
+			return errors.New("its checksum is wrong")
+		}
+		return nil
+	})
 }
 
 func getIndex(ctx context.Context, store objects.Store, folder, name string) (*index, error) {

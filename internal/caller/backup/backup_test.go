@@ -309,7 +309,8 @@ func TestBackupReusesNothingFromBeforeItsBase(t *testing.T) {
 	folder := second.Parts[0].Span.folder()
 	check(t, a.store.Remove(t.Context(), folder+"/"+second.Parts[0].Index))
 	backUp(t, a, live)
-	check(t, a.sweep(t.Context(), folder, first.ID, nil))
+	names, err := a.store.List(t.Context(), folder)
+	check(t, errors.Join(err, a.remove(t.Context(), folder, nil, names, func(name string) bool { return storedUpTo(name, first.ID) })))
 	mustRestore(t, a, 0, live)
 }
 
@@ -322,7 +323,7 @@ func TestPruneLeavesOtherFilesAlone(t *testing.T) {
 	}
 	check(t, a.Prune(t.Context(), m.ID, 1))
 	for _, name := range names {
-		_, err := a.store.Get(t.Context(), name, 0)
+		_, err := a.store.Get(t.Context(), name, 0, func([]byte) error { return nil })
 		check(t, err)
 	}
 }

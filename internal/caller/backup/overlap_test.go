@@ -145,9 +145,9 @@ type slowToGet struct {
 	before func()
 }
 
-func (s slowToGet) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+func (s slowToGet) Get(ctx context.Context, name string, limit int64, check func([]byte) error) ([]byte, error) {
 	s.before()
-	return s.Store.Get(ctx, name, limit)
+	return s.Store.Get(ctx, name, limit, check)
 }
 
 // overtake adds a backup, and removes all others.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,12 @@ var ErrUnseen = errors.New("the backup cannot be reached from here")
 
 var errFull = errors.New("the place is full; make room, as with `meterline backup prune`")
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+func explainFull(err error) error {
+	if objects.Full(err) {
+		return fmt.Errorf("%w: %w", errFull, err)
+	}
+	return err
+}
 
 // Worker carries out tasks. If a task's context has an admission.Turn, the work takes turns with the node's.
 type Worker struct {
@@ -129,6 +135,7 @@ func (w *Worker) Do(ctx context.Context, task Task) (Result, error) {
 	if task.Action == Announce {
 		return Result{}, nil
 	}
+	task.Place.Patience = min(cmp.Or(task.Place.Patience, placePatience), placePatience)
 	store, err := task.Place.Open()
 	if err != nil {
 		return Result{}, invalidf("%w", err)
@@ -157,22 +164,19 @@ func (j *job) do() (err error) {
 	if unseen := j.see(); errors.Is(unseen, ErrUnseen) || err == nil {
 		return unseen
 	}
-	if isFull(err) {
-		return fmt.Errorf("%w: %w", errFull, err)
-	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		return fmt.Errorf("%w: %w", ErrUnseen, err)
 	}
-	return err
+	return explainFull(err)
 }
 
-// seePatience lets a task go to another machine soon if this one's mount hangs.
-const seePatience = 10 * time.Second
+// placePatience lets a task go to another machine soon if this one's mount hangs, or it is cut off from S3.
+const placePatience = 10 * time.Second
 
 // see keeps a node from filling a folder of its own that only has the same path, and from adding to a backup that is over.
 func (j *job) see() (err error) {
 	var names map[string]int64
-	ctx, cancel := context.WithTimeout(j.ctx, seePatience)
+	ctx, cancel := context.WithTimeout(j.ctx, placePatience)
 	defer cancel()
 	j.turn.Aside(func() { names, err = j.store.List(ctx, manifestsFolder) })
 	_, begun := names[string(j.Backup)+begunSuffix]

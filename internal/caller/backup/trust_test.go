@@ -171,7 +171,7 @@ type unreadable struct {
 	cause error
 }
 
-func (u unreadable) Get(_ context.Context, name string, _ int64) ([]byte, error) {
+func (u unreadable) Get(_ context.Context, name string, _ int64, _ func([]byte) error) ([]byte, error) {
 	return nil, &os.PathError{Op: "read", Path: name, Err: u.cause}
 }
 

@@ -16,7 +16,7 @@ func TestABucketIsAddressedAtItsEndpointAndSignedForItsRegion(t *testing.T) {
 		{"store.example.com:9000", "", "us-east-1"},
 		{"store.example.com:9000", "north", "north"},
 	} {
-		store, err := openBucket("backups", S3{Endpoint: "https://" + c.host, Region: c.given, AccessKey: "key", SecretKey: "secret"})
+		store, err := openBucket("backups", S3{Endpoint: "https://" + c.host, Region: c.given, AccessKey: "key", SecretKey: "secret"}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +31,7 @@ func TestABucketIsAddressedAtItsEndpointAndSignedForItsRegion(t *testing.T) {
 }
 
 func TestARegionThatIsNotTheEndpointsIsRefused(t *testing.T) {
-	_, err := openBucket("backups", S3{Endpoint: "https://s3.eu-west-1.amazonaws.com", Region: "us-east-2", AccessKey: "key", SecretKey: "secret"})
+	_, err := openBucket("backups", S3{Endpoint: "https://s3.eu-west-1.amazonaws.com", Region: "us-east-2", AccessKey: "key", SecretKey: "secret"}, 0)
 	if err == nil || !strings.Contains(err.Error(), "eu-west-1, not us-east-2") {
 		t.Error(err)
 	}

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 )
 
-// folder is a Store in a file system. A Put that is cut short leaves a file whose name begins with the object's.
+// folder keeps objects in a file system. A Put that is cut short leaves a file whose name begins with the object's.
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }

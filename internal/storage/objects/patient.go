@@ -13,7 +13,7 @@ const requestPatience = 3 * time.Minute
 
 // patient is a Store that gives up on the calls of a file system, which a hung mount never returns from.
 type patient struct {
-	store Store
+	store folder
 	path  string
 }
 
@@ -55,8 +55,12 @@ func (p patient) Put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-func (p patient) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
-	return await(ctx, p.path, func() ([]byte, error) { return p.store.Get(ctx, name, limit) })
+func (p patient) Get(ctx context.Context, name string, limit int64, check func([]byte) error) ([]byte, error) {
+	data, err := await(ctx, p.path, func() ([]byte, error) { return p.store.Get(ctx, name, limit) })
+	if err != nil {
+		return nil, err
+	}
+	return data, check(data)
 }
 
 func (p patient) List(ctx context.Context, folder string) (map[string]int64, error) {

@@ -28,7 +28,7 @@ func TestAHungFolderFailsItsCalls(t *testing.T) {
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	_, first := store.Get(ctx, "pipe", 0)
+	_, first := store.Get(ctx, "pipe", 0, isContents)
 	_, next := store.List(t.Context(), "")
 	for _, err := range []error{first, next} {
 		if err == nil || !strings.Contains(err.Error(), "does not answer") {
