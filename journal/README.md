@@ -83,6 +83,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Changes](changes.md) | How does a bounded record tell a copy all that it has missed? |
 | | [Pulling changes](pulling-changes.md) | How does a table show a deletion, and where does a cursor go? |
 | | [Backup](backup.md) | How does a backup know what has changed, and what does it cost the main job? |
+| | [Odd replies from S3](odd-replies-from-s3.md) | What may be concluded from one reply? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |

@@ -38,8 +38,9 @@ With no repeats on the nodes, a task of a thousand requests would never finish u
 ## The test, and wrong guesses
 
 `TestNoOddReplyFromS3SpoilsABackup` spoils each request of a backup, a stranger's backup, a pruning and a restore in turn: once, and for a while or for good. A seed picks the oddities, and `-every-oddity` takes all.
-Its first run found three faults in the first design.
+Its first runs found three faults in the first design, and an older one.
 
 - An `ETag` equal to the MD5 was taken as proof of a PUT. Another, empty store gives that too.
 - Repeating only the page that failed never got past one bad token. The listing now begins again, and only a new name counts as headway.
 - A DELETE and its confirmation can both go to a store that seems empty. A pruning now lists each folder again, with its witness.
+- If the newest backup's index seemed damaged at its second reading, a pruning spared an unfinished attempt's files and said nothing. It now fails.

@@ -259,7 +259,7 @@ func (a *Archive) needed(ctx context.Context, folder string, stored map[string]i
 		}
 		if damage == nil {
 			continue
-		} else if !errors.Is(damage, ErrDamaged) {
+		} else if !errors.Is(damage, ErrDamaged) || b.id == kept[0].id {
 			return nil, nil, damage
 		}
 		for name := range stored {
