@@ -18,6 +18,14 @@ Read against `go.etcd.io/raft/v3` 3.7.0. Nothing was found wrong. These are the 
 | A heartbeat commits without checking the log, and panics past its end. | `handleHeartbeat`. So a seat that has lost entries must not run until it has them again. |
 | Seat ids avoid zero and the two highest numbers. | They are odd, and below 2^63. |
 
+A second reading found three places that seemed to break the library's terms. Each was counted, with prints put into the code, over the simulator's 150 plain seeds and its stories of handing over the lead. None is a fault.
+
+| what seemed wrong | what happened | why it holds |
+|---|---|---|
+| `Storage.Entries` may give none while it waits for the disk, and the scan before a campaign panics on none. | It gave none 14,526 times, always to a leader. 25 of 4,514 campaigns had entries to scan, and in all Raft's applied index was the seat's. | Only applied entries are fetched late, and the scan begins after them. So `advance` must answer each apply message in the step that applies it. |
+| Raft drops a proposal during a transfer, which would answer a write with `Overloaded`. | In 1,288 transfers, queued writes were held back 503 times, and none was dropped. | `commitToProposeOn` gives no entry while there is a transferee. The reading had missed that. |
+| An append message's responses go out though a changed commit index is not synced. | 178,740 times, and 983 seats opened with entries past their commit index. The checker found nothing. | `MustSync` says that it need not be. A commit index that falls behind two changes of voters would be unsafe, but the second change comes with the first one's commit, and `persist` puts both in one unit of the log. That part is argued, not provoked. |
+
 ## The file system
 
 Read against the Linux pages for `fsync`, `flock` and `statfs`. New names are synced through their folder, a failed sync is followed by

@@ -159,7 +159,8 @@ func (s *seat) handleReady() {
 }
 
 // persist adds a Ready's entries and hard state to the shared log, and holds
-// the responses until all that they vouch for is synced.
+// the responses until all that they vouch for is synced. Both go in one unit: after a crash, a seat
+// that had a change of voters without the commit of the one before could campaign among too old a set.
 func (s *seat) persist(ready *raft.Ready, responses []*pb.Message) {
 	if len(ready.Entries) > 0 {
 		entries := make([]wal.Entry, len(ready.Entries))

@@ -106,7 +106,7 @@ func (s *seat) transfer(to cluster.SeatID) bool {
 	if self, _ := s.state.Descriptor.Seat(s.id); s.fitness(self) >= outgoing && l.deleting.putsOff(now) {
 		return false
 	}
-	// Writes wait during a transfer, so one that fails is not repeated at once.
+	// Writes wait during a transfer, in takeEntry, so one that fails is not repeated at once.
 	l.transferAt = now + 3*transferBeats*busyBeat
 	s.host.Peers.NoteWork(now) // Raft times a transfer in ticks
 	s.raft.TransferLeader(uint64(to))

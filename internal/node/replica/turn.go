@@ -58,6 +58,7 @@ func (s *seat) advance() bool {
 			return true
 		}
 	}
+	// At once, or a campaign would scan applied entries, of which raftLog may give none.
 	s.deliver(next.GetResponses())
 	s.feed() // at once, since reads wait while a store is behind
 	return true
