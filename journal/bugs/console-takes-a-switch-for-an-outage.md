@@ -13,7 +13,7 @@ That costs a listing of the feeder's meters, and a second search for outages if 
 **Rejected, and not built.** Not to expect a meter while it is away. In a wide window a step has only the mean number of meters, so a short switch would hide another meter's outage in that step.
 A meter that is dark on its way out or back would need a search of its own.
 
-**Left as it is.** With undeclared ids, the manual says that this is no move, since a namesake could hide a real outage. The warning stays there.
+**Left as it is.** Undeclared ids were [followed later](../console-outages.md#a-move-or-a-namesake).
 A meter that is dark while it is away is shown on the feeder that it comes back to, since no reading tells when it was switched back.
 
 **Test.** `TestBrowserFollowsMetersThatAreSwitchedAwayAndBack`, which failed in all four of its views with no missed reading. It also has five real outages that must show.

@@ -225,7 +225,7 @@ func TestBrowserKeepsOddFiguresReadableAndMarksEstimates(t *testing.T) {
 		lone := client.Point{Feeder: "e", Meter: "lone", Channel: "kw", Time: day.Add(30 * time.Minute).UnixNano(), Value: 5}
 		s.save(b.t, append(steady("e", 2, 0, 720, time.Minute, 1), lone))
 		b.look("feeder=e", "00:00", "12:00")
-		b.seeTotals("Latest total 2 Lowest total 2 Mean total 2.007 estimated Highest total 7 estimated")
+		b.seeTotals("Latest total 2 Lowest total 2 with gaps Mean total 2.007 estimated, with gaps Highest total 7 estimated, with gaps")
 		b.see("#resolution", "1 step estimated")
 		if marked := b.evaluate("plot.data[4].filter((value) => value !== null)"); marked != "7" {
 			b.t.Errorf("the chart marks %s", marked)

@@ -1,12 +1,10 @@
 package console_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 // switched has four meters that report for two days. Two of them are on another feeder, beside its own one, for one hour in three.
@@ -34,6 +32,24 @@ func TestBrowserFollowsMetersThatAreSwitchedAwayAndBack(t *testing.T) {
 
 	s.save(t, switched("a", 0, 0, 0))
 	b.run("an id that may be two meters is not followed", func(b tab) {
+		namesake := steady("z", 1, -1440, 1440, 5*time.Minute, 1)
+		for i := range namesake {
+			namesake[i].Feeder, namesake[i].Time = "z-other", namesake[i].Time+int64(time.Minute)
+		}
+		s.save(b.t, switched("z", 0, 0, 0), namesake)
+		b.open("feeder=z" + near)
+		b.see("#caution", "3 of 4 meters")
+	})
+	b.run("undeclared ids that take turns are followed", func(b tab) {
+		b.seeNoCaution("feeder=a" + near)
+		b.seeNoCaution("feeder=a" + wide)
+		b.seeNoCaution("meter=a1" + wide)
+		s.save(b.t, switched("y", 3, leave+quarter, back-quarter))
+		b.open("feeder=y" + wide)
+		b.see("#caution", "3 of 4 meters were reporting, as at about 2025-05-05 13:")
+	})
+	b.run("ids per feeder are not followed", func(b tab) {
+		s.stand(b.t, "GET /v1/declarations", 200, `{"ids":"per-feeder"}`)
 		b.open("feeder=a" + near)
 		b.see("#caution", "2 of 4 meters")
 	})
@@ -71,28 +87,34 @@ func TestBrowserFollowsMetersThatAreSwitchedAwayAndBack(t *testing.T) {
 	})
 }
 
-// Meter a0 goes away and back, then moves for good, and dies there. Meter a1 then goes away and back.
-func TestKnownBugTheConsoleExpectsAMeterThatCameBackAndThenLeft(t *testing.T) {
+// cameBackAndLeft has a meter that goes away and back, moves for good, and dies there. Another then goes away and back, while a third may be dark.
+func cameBackAndLeft(feeder string, dark bool) (points []client.Point) {
+	for _, p := range steady(feeder, 4, 0, 240, time.Minute, 1) {
+		at, meter := time.Unix(0, p.Time).Sub(day).Minutes(), p.Meter[len(feeder)]-'0'
+		if meter == 0 && (20 < at && at < 40 || at > 100) || meter == 1 && 190 < at && at < 210 {
+			p.Feeder += "-spare"
+		}
+		if (meter != 0 || at < 170) && (meter != 2 || !dark || at < 195 || at > 205) {
+			points = append(points, p)
+		}
+	}
+	return points
+}
+
+func TestBrowserExpectsNoMeterThatCameBackAndThenLeft(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
 	s := startSecured(t)
 	b := s.openConsole(t, chromium)
+	s.save(t, cameBackAndLeft("a", false), cameBackAndLeft("b", true))
+	look := func(b tab) {
+		for _, window := range []string{"&from=2025-05-05T00:00&to=2025-05-05T04:00", "&from=2025-05-05T03:00&to=2025-05-05T04:00", "&to=2025-05-05T04:00&last=30d"} {
+			b.seeNoCaution("feeder=a" + window)
+			b.open("feeder=b" + window)
+			b.see("#caution", "At times 2 of 3 meters were reporting, as at about 2025-05-05 03:1")
+		}
+	}
+	b.run("undeclared ids", look)
 	must(t, s.client.DeclareIDs(t.Context(), client.IDsUnique))
-	var points []client.Point
-	for _, p := range steady("a", 4, 0, 240, time.Minute, 1) {
-		at := time.Unix(0, p.Time).Sub(day).Minutes()
-		if p.Meter == "a0" && (20 < at && at < 40 || at > 100) || p.Meter == "a1" && 190 < at && at < 210 {
-			p.Feeder = "b"
-		}
-		if p.Meter != "a0" || at < 170 {
-			points = append(points, p)
-		}
-	}
-	s.save(t, points)
-	b.open("feeder=a&from=2025-05-05T00:00&to=2025-05-05T04:00")
-	var symptom error
-	if caution := b.text("#caution"); caution != "" {
-		symptom = errors.New(caution)
-	}
-	knownbug.MayShow(t, symptom)
+	b.run("unique ids", look)
 }

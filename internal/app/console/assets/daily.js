@@ -3,7 +3,7 @@
 import { read, Refusal } from "./api.js";
 import { counted, rounded, whole } from "./format.js";
 import { DARK_AFTER, fetchPaceBefore, sampleOf } from "./pace.js";
-import { fetchLatest, fetchOutage, firstMissing, least, markOf, most, outageCautions, selection, sum, summaryOf } from "./series.js";
+import { fetchLatest, fetchOutage, firstMissing, least, markWithGaps, most, outageCautions, selection, sum, summaryOf } from "./series.js";
 import { ALL_TIME, bounds, DAY } from "./window.js";
 
 const MAX_DAYS = 3700;
@@ -25,7 +25,7 @@ async function fetchCover(question, firstDay, signal) {
   };
 }
 
-const markOfDays = (days) => [markOf(...days), days.some((day) => day.gaps) && "with gaps"].filter(Boolean).join(", ") || undefined;
+const markOfDays = (days) => markWithGaps(days, days.some((day) => day.gaps));
 
 export async function fetchDays(question, signal) {
   const { subject, channel, window } = question;
@@ -56,7 +56,7 @@ export async function fetchDays(question, signal) {
       feeder && ["Meters counted", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
     ].filter(Boolean),
     cautions: [
-      ...outageCautions(cover.outage, cover.latest, window),
+      ...outageCautions(cover.outage, window),
       days.some((day) => day.estimated > 0 && day.count === 0 && day.sum === 0) && TOO_FEW_READINGS,
       !feeder && fullest > 1 && `Up to ${counted(fullest, "meter")} on different feeders have this id, and are added up.`,
     ].filter(Boolean),

@@ -1,16 +1,16 @@
 // Tells a meter that has moved to another feeder from one that has gone dark.
 //
-// A stay is {feeder, meter, at}: an id on one feeder, and the time of its last reading there.
+// A stay is {feeder, meter, channel, at}: an id on one feeder, and the channel and time of its last reading there.
 
 import { get, literal, read } from "./api.js";
-import { DARK_AFTER } from "./pace.js";
+import { DARK_AFTER, fetchPaceBefore } from "./pace.js";
 
 // Proxies refuse an address of 8 KB, and one may have two lists.
 const LIST_BYTES = 3000;
 // A move that so many requests have not shown counts as none.
 const MAX_LOOKS_BACK = 100;
 
-const stayOf = ({ feeder, meter, time }) => ({ feeder, meter, at: Date.parse(time) });
+const stayOf = ({ feeder, meter, channel, time }) => ({ feeder, meter, channel, at: Date.parse(time) });
 
 function latestBy(key, points) {
   const stays = new Map();
@@ -83,12 +83,25 @@ async function lookBack(stays, question, ask) {
   return found;
 }
 
-// sideBySide returns the stays during which the id also reported on the feeder where it goes on.
-async function sideBySide(stays, question, ask) {
+// lastTrips maps those stays during which the id also reported elsewhere to its last reading there, and to the last here up to that one.
+async function lastTrips(stays, question, ask) {
   const there = await lookBack(stays.map((stay) => ({ ...stay, feeder: stay.elsewhere, stay })), question, ask);
   // A meter that has gone back has readings there too, but all from before it came here.
   const here = await lookBack([...there].map(([{ stay }, at]) => ({ ...stay, at: at + 1, stay })), question, ask);
-  return new Set([...here.keys()].map(({ stay }) => stay));
+  return new Map([...here].map(([{ stay, at }, left]) => [stay, { left, away: at - 1 }]));
+}
+
+// namesakesAmong returns the stays of some trips, but for those on which the id took turns: it was dark there when it left, and dark here when it came back.
+async function namesakesAmong(trips, question, ask, signal) {
+  const apart = [...trips].filter(([, { left, away }]) => left < away).slice(0, MAX_LOOKS_BACK);
+  const before = await lookBack(apart.map(([stay, { left }]) => ({ ...stay, feeder: stay.elsewhere, at: left + 1, stay })), question, ask);
+  const earlier = new Map([...before].map(([{ stay }, at]) => [stay, at])), namesakes = new Set(trips.keys());
+  const paceAt = (stay, feeder, at) => fetchPaceBefore([{ ...stay, feeder, time: new Date(at).toISOString() }], signal);
+  await Promise.all(apart.map(async ([stay, { left, away }]) => {
+    const hold = DARK_AFTER * Math.max(...(await Promise.all([paceAt(stay, stay.feeder, left), paceAt(stay, stay.elsewhere, away)])));
+    if (hold > 0 && away - left > hold && !(left - earlier.get(stay) <= hold)) namesakes.delete(stay);
+  }));
+  return namesakes;
 }
 
 // followMeters adds to each stay the feeder on which its id reported later (elsewhere), whether that is a move, and when it was
@@ -111,21 +124,40 @@ export async function followMeters(stays, question, signal) {
     // A later reading is no move if it names no feeder, or the same one, having come between two requests.
     return { ...stay, heard: Math.max(stay.at, later?.at ?? stay.at, unplaced.get(stay.meter)?.at ?? stay.at) };
   });
-  const namesakes = ids === "unique" ? new Set() : await sideBySide(followed.filter((stay) => stay.elsewhere && stay.feeder !== ""), question, ask);
+  const doubted = ids === "unique" ? [] : followed.filter((stay) => stay.elsewhere && stay.feeder !== "");
+  const namesakes = await namesakesAmong(await lastTrips(doubted, question, ask), question, ask, signal);
   return { stays: followed.map((stay) => ({ ...stay, moved: Boolean(stay.elsewhere) && !namesakes.has(stay) })), missing };
 }
 
-// findReturned gives the ids of one feeder's stays that were on another in between. Unless ids are unique, that may have been a namesake.
+// findReturned gives the ids of one feeder's stays that were on another in between. It leaves out those that may have a namesake.
 export async function findReturned(stays, question, signal) {
-  const missing = [], ask = asker(missing, signal), trips = [];
-  if (stays.length === 0 || (await fetchIDs(signal)) !== "unique") return { ids: new Set(), missing };
+  const missing = [], ask = asker(missing, signal), others = [], ids = stays.length > 0 && (await fetchIDs(signal));
+  if (stays.length === 0 || ids === "per-feeder") return { ids: new Set(), missing };
   const here = new Map(stays.map((stay) => [stay.meter, stay]));
   for (const list of lists([...here.keys()])) {
     for (const { feeder, meter } of (await ask("/v1/meters", { meter: list })).meters) {
-      if (feeder !== "" && feeder !== here.get(meter).feeder) trips.push({ ...here.get(meter), elsewhere: feeder });
+      if (feeder !== "" && feeder !== here.get(meter).feeder) others.push({ ...here.get(meter), elsewhere: feeder });
     }
   }
-  return { ids: new Set([...(await sideBySide(trips, question, ask))].map(({ meter }) => meter)), missing };
+  const trips = await lastTrips(others, question, ask), returned = new Set([...trips.keys()].map(({ meter }) => meter));
+  for (const { meter } of ids === "unique" ? [] : await namesakesAmong(trips, question, ask, signal)) returned.delete(meter);
+  return { ids: returned, missing };
+}
+
+// findMixed gives the feeders whose readings one id's summaries mix, as those of two meters. Such a summary names only one feeder for each bucket.
+export async function findMixed(summary, summaries, signal) {
+  const missing = [], ask = asker(missing, signal);
+  const feeders = summary.feeder === null ? (await ask("/v1/meters", { meter: summary.meter })).meters.map(({ feeder }) => feeder).filter((id) => id !== "") : [];
+  if (feeders.length < 2 || (await fetchIDs(signal)) === "unique") return { feeders: [], missing };
+  const question = { latest: true, channel: summary.channel, to: summary.to }, from = Date.parse(summary.from);
+  const onEach = (path, request) => Promise.all(feeders.map((feeder) => ask(path, { ...request, meter: summary.meter, feeder: literal(feeder) })));
+  const [own, latest] = await Promise.all([onEach("/v1/summary", summary), onEach("/v1/points", question)]);
+  const stays = staysOf(latest.flatMap(({ points }) => points)).filter(({ at }) => at >= from);
+  const count = (buckets) => buckets.reduce((total, s) => total + s.count, 0), doubled = count(own.flatMap((answer) => answer.summaries)) > count(summaries);
+  const pairs = doubled ? [] : stays.flatMap((stay) => stays.filter((other) => other !== stay).map((other) => ({ ...stay, elsewhere: other.feeder })));
+  const trips = new Map([...(await lastTrips(pairs, question, ask))].filter(([, { away }]) => away >= from));
+  const namesakes = [...(await namesakesAmong(trips, question, ask, signal))];
+  return { feeders: stays.map(({ feeder }) => feeder).filter((feeder) => doubled || namesakes.some((stay) => [stay.feeder, stay.elsewhere].includes(feeder))), missing };
 }
 
 // darkOnTheWay returns those of some moved stays after which the id was heard nowhere for a while, as when a blackout ends with a change of feeder.

@@ -7,14 +7,16 @@
 import { get, read, Refusal } from "./api.js";
 import { drawable } from "./chart.js";
 import { counted, idText, rounded, whole } from "./format.js";
-import { darkOnTheWay, fetchIDs, findReturned, followMeters, readMeters, staysOf } from "./moves.js";
+import { darkOnTheWay, fetchIDs, findMixed, findReturned, followMeters, readMeters, staysOf } from "./moves.js";
 import { fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
 import { countedTogether, fetchSpans, shortfalls } from "./shortfall.js";
 import { judgeSteps, widened } from "./steps.js";
-import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText } from "./window.js";
+import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, MINUTE } from "./window.js";
 
 const MAX_BUCKETS = 750;
+// Around an outage, a feeder's extremes come from up to this many finer steps.
+const MAX_FINE_STEPS = 5000;
 const MAX_POINTS = 1500;
 // Up to this many readings are fetched, to draw a bucket that has NaN among its values.
 const MAX_SIFTED = 200_000;
@@ -47,18 +49,20 @@ async function fetchMeterSeries(question, summary, signal) {
   if (count === 0 || missing.length > 0) return { summary, missing, figures: meterFigures(summaries), ...bucketed(summaries) };
 
   const total = { ...summary, total: true }, few = count <= MAX_POINTS;
-  const [raw, steps] = await Promise.all([
-    few || (spoilt && count <= MAX_SIFTED) ? read("/v1/points", selection(subject, channel, window), signal) : {}, read("/v1/summary", total, signal)]);
+  const [raw, steps, mixed] = await Promise.all([
+    few || (spoilt && count <= MAX_SIFTED) ? read("/v1/points", selection(subject, channel, window), signal) : {}, read("/v1/summary", total, signal),
+    findMixed(summary, summaries, signal)]);
   const outage = await fetchOutage(question, total, steps.summaries, [], signal);
   // The figures are the node's wherever it has any, so that no zoom changes what they mean.
   const buckets = raw.points ? sifted(summaries, raw.points) : summaries, series = few ? pointSeries(raw.points) : bucketed(buckets);
   const oddValues = raw.points
     ? `${whole(sum(buckets, (s) => s.undrawn ?? 0))} of ${counted(count, "reading")} are NaN, infinite or too large to draw. The chart, minimum, mean and maximum leave them out.`
     : "Some readings are NaN or infinite, and so are the figures that include them. Zoom in to leave them out.";
-  const last = outage.stopped ? await fetchLatest(question, bounds(window).to, signal) : { points: [] };
+  const namesakes = mixed.feeders.length > 0 && `This id has readings under several feeders side by side (${mixed.feeders.map(idText).join(", ")}), so it may be more than one meter. ` +
+    "The chart and the figures mix them, and at equal times the figures take the first feeder's. Choose a feeder to see one meter.";
   return {
-    ...series, summary, missing: firstMissing(raw, steps, outage, last), short: outage.short, figures: meterFigures(buckets, outage.stopped),
-    cautions: [...outageCautions(outage, last.points, window), spoilt && oddValues, ...(series.cautions ?? [])].filter(Boolean),
+    ...series, summary, missing: firstMissing(raw, steps, outage, mixed), short: outage.short, figures: meterFigures(buckets, outage.stopped),
+    cautions: [...outageCautions(outage, window), spoilt && oddValues, ...(namesakes ? [namesakes] : (series.cautions ?? []))].filter(Boolean),
   };
 }
 
@@ -73,30 +77,38 @@ export async function fetchOutage(question, total, steps, latest, signal) {
   const followed = await followMeters(shortfalls(covered.spans, earlier.points.length).length > 0 ? staysOf(latest) : [], lastReadings, signal);
   const moved = followed.stays.filter((stay) => stay.moved), lately = moved.filter(({ at }) => at >= question.window.from), ids = new Set(moved.map(({ meter }) => meter));
   const pace = await fetchPaceBefore(sampleOf(latest.filter(({ meter }) => ids.has(meter))), signal);
-  const lacking = (spans, before, gone) => shortfalls(spans, before, gone.map(({ at }) => at), HOLD_IN_PACES * pace);
-  let short = lacking(covered.spans, earlier.points.length, moved), anywhere = {};
+  const lacking = (spans, before) => shortfalls(spans, before, moved.map(({ at }) => at), HOLD_IN_PACES * pace);
+  let short = lacking(covered.spans, earlier.points.length), anywhere = {};
   const returned = await findReturned(short.length > 0 ? staysOf(latest).filter(({ at }) => at >= question.window.from) : [], lastReadings, signal);
   if (returned.ids.size > 0) {
-    anywhere = await fetchSpansFollowing(returned.ids, question, total, latest, earlier.points, signal);
-    // Where the feeder itself lacks no meter, a dark one has yet to come, or has left for good.
-    short = lacking(anywhere.spans, anywhere.before, moved.filter(({ meter }) => !returned.ids.has(meter)))
-      .filter((span) => short.some((own) => own.from < span.to && span.from < own.to));
+    anywhere = await fetchSpansFollowing(returned.ids, moved, question, total, latest, earlier.points, signal);
+    // Where the feeder itself lacks no meter, a dark one has yet to come.
+    short = lacking(anywhere.spans, anywhere.before).filter((span) => short.some((own) => own.from < span.to && span.from < own.to));
   }
+  const stopped = covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0);
+  const last = stopped ? await fetchLatest(question, to, signal) : { points: [] };
+  const stop = last.points.length > 0 ? most(last.points, (p) => Date.parse(p.time)) : undefined;
   return {
-    short, missing: firstMissing(covered, earlier, followed, returned, anywhere),
-    stopped: covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0),
+    short, stopped, stop, missing: firstMissing(covered, earlier, followed, returned, anywhere, last),
+    // These are not just the end of the readings.
+    gaps: short.filter((span) => !(span.from >= stop)),
     delayed: await darkOnTheWay(lately, pace, lastReadings, signal),
-    worst: short.reduce((worst, span) => (span.reporting / span.expected < worst.reporting / worst.expected ? span : worst), short[0]),
   };
 }
 
-// fetchSpansFollowing covers a window with a feeder's meters, and counts those with some ids on whichever feeder they were.
+// fetchSpansFollowing covers a window with a feeder's meters, and counts those with some ids on whichever feeder they were, until they moved for good.
 // Merely not to expect them while they are away would hide another meter's outage in the same step. So many had readings before.
-async function fetchSpansFollowing(ids, { window }, total, meters, earlier, signal) {
+async function fetchSpansFollowing(ids, moved, { window }, total, meters, earlier, signal) {
   const followed = meters.filter(({ meter }) => ids.has(meter)), others = (points) => points.filter(({ meter }) => !ids.has(meter));
-  const groups = [[followed, null], [others(meters), total.feeder]].filter(([group]) => group.length > 0);
+  const ends = new Map(moved.map(({ meter, at }) => [meter, at + 1]));
   const fetchTotal = async (request) => {
-    const answers = await Promise.all(groups.map(([group, feeder]) => readMeters("/v1/summary", group, { ...request, feeder }, signal)));
+    const from = Date.parse(request.from), to = Date.parse(request.to), endOf = ({ meter }) => Math.min(ends.get(meter) ?? to, to);
+    // Those that leave within one step can share a request. On any clock, a minute lies within one longer step.
+    const together = Math.min(lengthOf(request.every), MINUTE);
+    const groups = [...Map.groupBy(followed.filter((p) => endOf(p) > from), (p) => Math.ceil(endOf(p) / together)).values()];
+    const answers = await Promise.all([
+      ...groups.map((group) => [group, { feeder: null, ...(most(group, endOf) < to && { to: new Date(most(group, endOf)).toISOString() }) }]), [others(meters), {}],
+    ].filter(([group]) => group.length > 0).map(([group, own]) => readMeters("/v1/summary", group, { ...request, ...own }, signal)));
     return { summaries: countedTogether(answers.flatMap(({ summaries }) => summaries)), missing: firstMissing(...answers) };
   };
   const [steps, heard] = await Promise.all([fetchTotal(total),
@@ -105,12 +117,18 @@ async function fetchSpansFollowing(ids, { window }, total, meters, earlier, sign
   return { spans: covered.spans, before: others(earlier).length + heard.points.length, missing: firstMissing(steps, heard, covered) };
 }
 
-export const outageCautions = ({ worst, delayed, stopped }, latest, { clock }) => [
-  worst && `At times ${worst.expected === 1 ? "the meter was not" : `${whole(worst.reporting)} of ${whole(worst.expected)} meters were`} reporting, as at about ${clock.text(worst.from)}. ` +
-    "Such times are shaded, and the figures count only what was reported.",
-  delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
-  stopped && latest.length > 0 && `The readings stop at about ${clock.text(most(latest, (p) => Date.parse(p.time)))}.`,
-];
+const worstOf = (spans) => spans.reduce((worst, span) => (span.reporting / span.expected < worst.reporting / worst.expected ? span : worst), spans[0]);
+
+export function outageCautions({ short, gaps, delayed, stop }, { clock }) {
+  const worst = worstOf(short), gap = worstOf(gaps);
+  const words = (span) => `${span.expected === 1 ? "the meter was not" : `${whole(span.reporting)} of ${whole(span.expected)} meters were`} reporting, as at about ${clock.text(span.from)}.`;
+  return [
+    gap && gap !== worst && `At times ${words(gap)}`,
+    worst && `At times ${words(worst)} Such times are shaded, and the figures count only what was reported.`,
+    delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
+    stop !== undefined && `The readings stop at about ${clock.text(stop)}.`,
+  ];
+}
 
 // sifted describes each bucket by those of its points that can be drawn, and counts the others.
 function sifted(summaries, points) {
@@ -135,17 +153,35 @@ async function fetchFeederSeries(question, perMeter, signal) {
   const spoilt = new Set(byMeter.summaries.filter((s) => typeof s.min !== "number" || typeof s.max !== "number").map((s) => s.meter)).size;
   // A meter that is dark throughout the window tells nothing of the pace.
   const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from);
-  const pace = Math.max(await fetchPace(perMeter, sampleOf(heard.length > 0 ? heard : latest.points), signal), bucket);
-  const steps = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
-  const runs = judgeSteps(steps.summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
+  const sample = sampleOf(heard.length > 0 ? heard : latest.points);
+  const steps = await fetchSteps(summary, window, await fetchPace(perMeter, sample, signal), signal);
   const outage = await fetchOutage(question, summary, steps.summaries, latest.points, signal);
+  const fine = outage.short.length > 0 ? await fetchFineSteps(summary, window, steps, sample, signal) : steps;
   return {
-    summary, missing: firstMissing(steps, latest, byMeter, outage), bucket, short: outage.short,
-    whyEmpty: runs.length === 0 && heard.length > 0 && "The readings in this window are all NaN or infinite.",
-    ...feederSeries(runs, question, outage, lengthText(perMeter.every), [
-      ...outageCautions(outage, latest.points, window),
+    summary, missing: firstMissing(steps, latest, byMeter, outage, fine), bucket, short: outage.short,
+    whyEmpty: steps.judged.length === 0 && heard.length > 0 && "The readings in this window are all NaN or infinite.",
+    ...feederSeries(steps, fine, question, outage, [
+      ...outageCautions(outage, window),
       spoilt > 0 && `Some readings of ${counted(spoilt, "meter")} are NaN or infinite, and count as missed.`]),
   };
+}
+
+// fetchSteps adds to the answer for a total its steps as steps.js judges them, and their length in words.
+async function fetchSteps(total, window, metersPace, signal) {
+  const bucket = lengthOf(total.every), pace = Math.max(metersPace, bucket);
+  const answer = await read("/v1/summary", { ...total, ...bounds(widened(window, bucket, pace)) }, signal);
+  return { ...answer, each: lengthText(total.every), judged: judgeSteps(answer.summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace).flat() };
+}
+
+// fetchFineSteps covers the readings again, since a step that an outage begins or ends in shows neither the load with it nor that without.
+async function fetchFineSteps(total, window, steps, sample, signal) {
+  if (steps.judged.length === 0) return steps;
+  const bucket = lengthOf(total.every), from = Math.max(steps.judged[0].time, window.from), to = Math.min(window.clock.bucketEnd(steps.judged.at(-1).time, bucket), window.to);
+  const every = bucketFor({ from, to }, Math.min(MAX_FINE_STEPS, (to - from) / MINUTE));
+  if (3 * lengthOf(every) > bucket) return steps;
+  const pace = Math.min(await fetchPaceBefore(sample, signal), MAX_FINE_STEPS * lengthOf(every));
+  const fine = await fetchSteps({ ...total, every }, { from, to, now: window.now, clock: window.clock }, pace, signal);
+  return fine.missing?.length > 0 || fine.judged.some((s) => s.finished) ? fine : steps;
 }
 
 // findEdge returns the ten seconds that hold a window's first reading (0) or its last (-1), or null if it has none.
@@ -186,6 +222,8 @@ const valueText = (value) => String(value).replace(/^NaN.*/, "NaN");
 
 export const markOf = (...steps) => (steps.some((s) => s?.estimated > 0) ? "estimated" : undefined);
 
+export const markWithGaps = (steps, gaps) => [markOf(...steps), gaps && "with gaps"].filter(Boolean).join(", ") || undefined;
+
 function meterFigures(summaries, stopped) {
   const sound = summaries.filter((s) => !(s.undrawn >= s.count)), last = summaries.at(-1)?.last, mark = markOf(...summaries);
   const text = (value) => (sound.length === 0 ? "none" : rounded(value)), drawn = (s) => s.count - (s.undrawn ?? 0);
@@ -219,20 +257,25 @@ function meterSeries(summaries, each) {
   };
 }
 
-function feederSeries(runs, { measure }, { short, stopped }, each, cautions) {
-  const spread = measure === "spread", steps = runs.flat();
+// finishedOf falls back on all the steps.
+const finishedOf = ({ judged }) => (judged.some((s) => s.finished) ? judged.filter((s) => s.finished) : judged);
+
+// feederSeries draws one set of steps, and takes its extremes from another that may be finer.
+function feederSeries(drawn, fine, { measure }, { short, gaps, stopped }, cautions) {
+  const spread = measure === "spread", { judged: steps, each } = drawn;
   const value = (s) => (spread ? s.mean : s.sum);
   const noun = spread ? "average" : "total";
-  const finished = steps.filter((s) => s.finished), rough = finished.length === 0, used = rough ? steps : finished;
-  const fewest = Math.min(least(used, (s) => s.count), least(short, (span) => span.reporting)), fullest = most(used, (s) => s.count);
+  const used = finishedOf(drawn), rough = !steps.some((s) => s.finished), close = finishedOf(fine);
+  const fewest = Math.min(least(used, (s) => s.count), least(short, (span) => span.reporting)), fullest = most(steps, (s) => s.count);
   // A total passes over readings that are not finite, so such a figure has overflowed.
   const text = (level) => (Number.isFinite(level) ? rounded(level) : "too large"), overflows = steps.some((s) => /Inf/.test(value(s)));
-  const extreme = (label, level) => [`${label}, ${each} mean`, text(level), markOf(used.find((s) => value(s) === level && !s.estimated) ?? used.find((s) => value(s) === level))];
+  const mark = (...some) => markWithGaps(some, gaps.length > 0);
+  const extreme = (label, level) => [`${label}, ${fine.each} mean`, text(level), mark(close.find((s) => value(s) === level && !s.estimated) ?? close.find((s) => value(s) === level))];
   const figures = [
     [`Latest ${noun}, ${each} mean`, text(used.map(value).at(-1)), stopped ? "stale" : markOf(used.at(-1))],
-    extreme(`Lowest ${noun}`, least(used, value)),
-    [(spread ? "Overall average" : "Mean total") + (rough ? "" : ", finished steps"), text(sum(used, value) / used.length), markOf(...used)],
-    extreme(`Highest ${noun}`, most(used, value)),
+    extreme(`Lowest ${noun}`, least(close, value)),
+    [(spread ? "Overall average" : "Mean total") + (rough ? "" : ", finished steps"), text(sum(used, value) / used.length), mark(...used)],
+    extreme(`Highest ${noun}`, most(close, value)),
     ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`, short.length > 0 ? "with gaps" : undefined],
   ];
   return {
