@@ -384,7 +384,10 @@ func (c *client) query(request route.Request, then func(error)) {
 		err := query.Err()
 		c.answer = answer
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
-		w.logValue("its points and gaps", answer, query.Gaps())
+		w.logValue("its points", answer)
+		for _, gap := range query.Gaps() {
+			w.logValue("a gap", gap.Span, gap.Reason, gap.Lost)
+		}
 		w.complain(w.ledger.see(&request, began, answer))
 		switch {
 		case err != nil:
