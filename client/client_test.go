@@ -39,7 +39,7 @@ func TestAnswersAreOrderedAndMerged(t *testing.T) {
 		"9/007@1=9":                                                     {Meters: []string{"007"}, From: time.Date(1000, 1, 1, 0, 0, 0, 0, time.UTC), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)},
 		"":                                                              {Meters: []string{"7", "unknown"}, Channels: []string{"volts"}},
 	} {
-		rows, err := read(t.Context(), c, q)
+		rows, err := readRows(t.Context(), c, q)
 		must(t, err)
 		var got []string
 		for _, r := range rows {
@@ -60,7 +60,7 @@ func TestValuesAndExtremeTimesComeBackExactly(t *testing.T) {
 		must(t, b.AddBytes(nil, []byte("m"), nil, times[i], math.Float64frombits(bits[i])))
 	}
 	must(t, c.WriteBatch(t.Context(), &b))
-	rows, err := read(t.Context(), c, client.Query{Meters: []string{"m"}})
+	rows, err := readRows(t.Context(), c, client.Query{Meters: []string{"m"}})
 	if must(t, err); len(rows) != len(bits) {
 		t.Fatalf("got %v", rows)
 	}
@@ -88,7 +88,7 @@ func TestBadInputIsRefusedBeforeAnyCall(t *testing.T) {
 		{Feeders: []client.FeederSpan{{Last: long}}}, {Meters: []string{"1"}, Channels: []string{"\x00"}},
 		{Meters: []string{"1"}, From: time.Unix(2, 0), To: time.Unix(1, 0)},
 	} {
-		_, err := read(t.Context(), c, q)
+		_, err := readRows(t.Context(), c, q)
 		wantError(t, err, client.ErrInvalid)
 	}
 	_, err := client.New(client.Config{Addrs: []string{"localhost"}})
@@ -128,10 +128,10 @@ func TestPartialAnswer(t *testing.T) {
 	f.kill(5, 6, 7)
 
 	q := allFeeders
-	_, err := read(t.Context(), c, q)
+	_, err := readRows(t.Context(), c, q)
 	wantError(t, err, client.ErrUnavailable)
 	q.Partial = true
-	rows, err := read(t.Context(), c, q)
+	rows, err := readRows(t.Context(), c, q)
 	partial, ok := errors.AsType[*client.PartialError](err)
 	if !ok || len(rows) != 2 || len(partial.Missing) != 1 {
 		t.Fatalf("got %v and %v", rows, err)
@@ -188,13 +188,13 @@ func TestRights(t *testing.T) {
 	stranger := f.client(t, client.Config{Credentials: filepath.Join(dir, "read"), Token: "wrong"})
 
 	must(t, writer.Write(t.Context(), onePoint))
-	if rows, err := read(t.Context(), reader, allFeeders); err != nil || len(rows) != 1 {
+	if rows, err := readRows(t.Context(), reader, allFeeders); err != nil || len(rows) != 1 {
 		t.Errorf("got %v and %v", rows, err)
 	}
 	wantError(t, reader.Write(t.Context(), onePoint), client.ErrDenied, client.ErrRefused)
 	wantError(t, reader.Init(t.Context(), client.InitOptions{}), client.ErrDenied)
 	for _, c := range []*client.Client{writer, stranger} {
-		_, err = read(t.Context(), c, allFeeders)
+		_, err = readRows(t.Context(), c, allFeeders)
 		wantError(t, err, client.ErrDenied)
 	}
 }
@@ -211,7 +211,7 @@ func TestAQueryOutwaitsSlowKeepers(t *testing.T) {
 		}
 		return f.honest(c)
 	})
-	if rows, err := read(t.Context(), f.client(t, client.Config{}), allFeeders); err != nil || len(rows) != 1 {
+	if rows, err := readRows(t.Context(), f.client(t, client.Config{}), allFeeders); err != nil || len(rows) != 1 {
 		t.Errorf("got %v and %v", rows, err)
 	}
 }

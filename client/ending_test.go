@@ -196,7 +196,7 @@ func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
 	f, c := start(t, 5)
 	f.register("1", "m")
 	f.answerNoInquiryUntilRead()
-	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}})
+	rows, err := readRows(t.Context(), c, client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}})
 	if must(t, err); len(rows) != 11 {
 		t.Errorf("got %v", rows)
 	}

@@ -12,7 +12,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/lab/testport"
@@ -144,12 +144,12 @@ func start(t testing.TB, nodes int) (*fake, *client.Client) {
 	return f, f.client(t, client.Config{})
 }
 
-func read(ctx context.Context, c *client.Client, q client.Query) ([]routetest.Row, error) {
+func readRows(ctx context.Context, c *client.Client, q client.Query) ([]routetest.Row, error) {
 	rows := c.Query(ctx, q)
 	defer rows.Close()
 	var all []routetest.Row
 	for rows.Next() {
-		all = routetest.AppendRows(all, (*route.Columns)(rows.Columns()))
+		all = routetest.AppendRows(all, (*read.Columns)(rows.Columns()))
 	}
 	return all, rows.Err()
 }

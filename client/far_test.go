@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -139,7 +139,7 @@ func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 func checkWholeTotal(t *testing.T, got []routetest.Summary, history []routetest.Row, end time.Time, meters int64) {
 	t.Helper()
 	spec := &digest.Spec{Kind: digest.Totals, Window: digest.Window{From: keys.MinTime, To: end.UnixNano(), Now: keys.MaxTime}}
-	want := routetest.Total(history, route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, Digest: spec, Far: route.Far{All: true}}, func(at int64) (start, end int64) {
+	want := routetest.Total(history, read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, Digest: spec, Far: read.Far{All: true}}, func(at int64) (start, end int64) {
 		start = at - at%int64(time.Hour)
 		return start, start + int64(time.Hour)
 	})

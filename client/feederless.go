@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"meterline/internal/base/admission"
-	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/keys"
 )
 
@@ -50,9 +50,9 @@ func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
 }
 
 // ErrManyLookUps refuses a batch for its MaxLookUps.
-var ErrManyLookUps = route.ErrManyFeeders
+var ErrManyLookUps = write.ErrManyFeeders
 
-func (b *Batch) limit(write *route.Write) {
+func (b *Batch) limit(write *write.Write) {
 	if b.MaxLookUps > 0 {
 		write.InFewRounds()
 	}
@@ -81,7 +81,7 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 	if err != nil {
 		return 0, nil, err
 	}
-	err = c.remote.Send(ctx, p.Points, func(write *route.Write) {
+	err = c.remote.Send(ctx, p.Points, func(write *write.Write) {
 		b.limit(write)
 		p.Prepare(write, b.smallPieces)
 	}, p.Check)

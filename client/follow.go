@@ -5,6 +5,7 @@ import (
 	"runtime/metrics"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 )
 
@@ -30,7 +31,7 @@ func followBytesOf(memory int64) int64 {
 
 func (c *Client) follow(bytes int64) {
 	c.start(func(network route.Network) route.Operation {
-		c.follower = c.remote.Router().Follow(network, route.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0), Start: c.start})
+		c.follower = c.remote.Router().Follow(network, read.Following{Bytes: bytes, Cores: runtime.GOMAXPROCS(0), Start: c.start})
 		return c.follower
 	})
 }

@@ -64,7 +64,7 @@ func TestManyWorkersUnderFaults(t *testing.T) {
 					points = append(points, client.Point{Feeder: fmt.Sprint(time / 7 % feeders), Meter: meter, Time: int64(time), Value: value(time)})
 				}
 				writeErr := c.Write(ctx, points)
-				rows, err := read(ctx, c, client.Query{Meters: []string{meter}})
+				rows, err := readRows(ctx, c, client.Query{Meters: []string{meter}})
 				if err = errors.Join(writeErr, err); err != nil || len(rows) != (round+1)*batchPoints {
 					t.Errorf("meter %s has %d points after round %d: %v", meter, len(rows), round, err)
 					return

@@ -115,7 +115,7 @@ func once(t *testing.T, rows []routetest.Row) map[meterMinute]string {
 
 func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
-		rows, err := read(t.Context(), c, client.Query{All: true})
+		rows, err := readRows(t.Context(), c, client.Query{All: true})
 		if must(t, err); len(once(t, rows)) != len(feederOf) {
 			t.Errorf("%d of %d readings are given", len(rows), len(feederOf))
 		}
@@ -124,10 +124,10 @@ func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 
 func TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder(t *testing.T) {
 	forRacingSites(t, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
-		rows, err := read(t.Context(), c, client.Query{Feeders: emptyFeeder})
+		rows, err := readRows(t.Context(), c, client.Query{Feeders: emptyFeeder})
 		must(t, err)
 		given := once(t, rows)
-		rows, err = read(t.Context(), c, client.Query{All: true})
+		rows, err = readRows(t.Context(), c, client.Query{All: true})
 		must(t, err)
 		for m, feeder := range once(t, rows) {
 			if _, found := given[m]; feeder == "" && !found {
@@ -139,7 +139,7 @@ func TestTheEmptyFeederAloneGivesEveryReadingThatStillHasNoFeeder(t *testing.T) 
 
 func TestLastReadingsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 	forRacingSites(t, func(t *testing.T, c *client.Client, feederOf map[meterMinute]string) {
-		rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
+		rows, err := readRows(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
 		must(t, err)
 		ends := map[keys.Series]int{}
 		for m, feeder := range once(t, rows) {
@@ -189,7 +189,7 @@ func TestLastReadingsAndSummariesAreServedWhileReadingsKeepGettingTheirFeeders(t
 	var latest, summaries error
 	for seed := range uint64(16) {
 		c, _ := racingSite(t, seed, everyScan)
-		rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
+		rows, err := readRows(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
 		once(t, rows)
 		latest = cmp.Or(latest, err)
 		c, _ = racingSite(t, seed, everyScan)
@@ -212,7 +212,7 @@ func TestAnUnusedEmptyFeederCostsOneListing(t *testing.T) {
 			f.put("", "1", "kw", 1, 7)
 		}
 	})
-	rows, err := read(t.Context(), c, client.Query{All: true})
+	rows, err := readRows(t.Context(), c, client.Query{All: true})
 	if must(t, err); len(rows) != 1 || rows[0].Value != 2 || others.Load() > 0 {
 		t.Errorf("got %v, and %d more scans were made", rows, others.Load())
 	}
@@ -294,7 +294,7 @@ func TestOrdinaryWritesAndDeletesFailNoIncrease(t *testing.T) {
 			t.Errorf("got %v for %+v", each, q)
 		}
 	}
-	_, err := read(t.Context(), c, client.Query{All: true})
+	_, err := readRows(t.Context(), c, client.Query{All: true})
 	must(t, err)
 }
 

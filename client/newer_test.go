@@ -24,7 +24,7 @@ func TestNewerBlockIsAnErrorAndNeverAnAnswer(t *testing.T) {
 		}
 		return frames, err
 	})
-	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}})
+	rows, err := readRows(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}})
 	if wantError(t, err, client.ErrUnavailable); len(rows) > 0 {
 		t.Errorf("got %v", rows)
 	}

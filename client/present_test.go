@@ -51,7 +51,7 @@ func withClocksFrom(t *testing.T, first int, lead time.Duration, tells func(node
 
 func TestLatestTakesThePresentFromMostNodes(t *testing.T) {
 	f, from := aDayAhead(t)
-	rows, err := read(t.Context(), f.client(t, client.Config{Addrs: f.addrs}), client.Query{Meters: []string{"1"}, Latest: true})
+	rows, err := readRows(t.Context(), f.client(t, client.Config{Addrs: f.addrs}), client.Query{Meters: []string{"1"}, Latest: true})
 	if err != nil || len(rows) != 1 || rows[0].Time != from.Add(23*time.Hour).UnixNano() {
 		t.Fatalf("got %v and %v, want the last hour's reading", rows, err)
 	}
@@ -71,7 +71,7 @@ var lastReading = client.Query{Meters: []string{"1"}, Latest: true}
 
 func wantLastReading(t *testing.T, c *client.Client, at time.Time) {
 	t.Helper()
-	if rows, err := read(t.Context(), c, lastReading); err != nil || len(rows) != 1 || rows[0].Time != at.UnixNano() {
+	if rows, err := readRows(t.Context(), c, lastReading); err != nil || len(rows) != 1 || rows[0].Time != at.UnixNano() {
 		t.Errorf("got %v and %v, want the reading of %v", rows, err, at)
 	}
 }
@@ -90,7 +90,7 @@ func TestAClientThatCannotLearnThePresentDoesNotTrustItsOwnClock(t *testing.T) {
 	var mended atomic.Bool
 	f, from := withClocks(t, 24*time.Hour, func(node int) bool { return node < 2 || mended.Load() })
 	c := f.client(t, client.Config{Addrs: f.addrs, Patience: time.Second})
-	if rows, err := read(t.Context(), c, lastReading); !errors.Is(err, client.ErrUnavailable) || len(rows) > 0 {
+	if rows, err := readRows(t.Context(), c, lastReading); !errors.Is(err, client.ErrUnavailable) || len(rows) > 0 {
 		t.Errorf("got %v and %v, want a refusal", rows, err)
 	}
 	total := c.Summarize(t.Context(), client.SummaryQuery{Query: client.Query{All: true, From: from, Partial: true}, Months: 1200, Total: true})

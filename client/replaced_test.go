@@ -69,7 +69,7 @@ func TestAQueryThatOverlapsAReplacementHasTheReadingOnce(t *testing.T) {
 		}
 		return f.honest(c)
 	})
-	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("9")}})
+	rows, err := readRows(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("9")}})
 	if must(t, err); len(rows) != 1 {
 		t.Errorf("a whole answer has %v", rows)
 	}

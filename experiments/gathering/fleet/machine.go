@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -22,8 +24,8 @@ import (
 // machine has a real router and gatherer. Its ranges are stand-ins that store nothing.
 type machine struct {
 	addr          string
-	router        *route.Router
-	gatherer      *route.Gatherer
+	router        *caller.Caller
+	gatherer      *gather.Gatherer
 	links         map[*machine]*link
 	slowness      float64
 	dead, flooded bool
@@ -56,10 +58,10 @@ func (m *machine) steal() {
 
 func newMachine(addr string) *machine {
 	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
-	m.router = route.New(route.Config{
+	m.router = caller.New(route.Config{
 		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, TimeOfDay: func() int64 { return int64(now) },
 	})
-	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task route.Task) {
+	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task gather.Task) {
 		d := &driver{machine: m, op: task, ended: func() {}}
 		task.Over(d)
 		d.Wake()

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster"
 	"meterline/internal/node/tree"
 	"meterline/internal/points/batch"
@@ -40,7 +40,7 @@ var (
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
-	queueLimit  = flag.Duration("queue", route.CarriedQueueLimit, "wait for the core from which new carried writes are refused")
+	queueLimit  = flag.Duration("queue", gather.CarriedQueueLimit, "wait for the core from which new carried writes are refused")
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
 	verbose     = flag.Bool("v", false, "whether to print why each write failed")

@@ -7,7 +7,7 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -50,13 +50,13 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 			waits.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
 			// A spare ticket would take its holder past the door.
 			load := s.gate.Load(flow.Write)
-			if outcome.Strained = outcome.Strained || load.Congested; load.Congested && (!carried || load.RetryAfter >= route.CarriedQueueLimit) {
+			if outcome.Strained = outcome.Strained || load.Congested; load.Congested && (!carried || load.RetryAfter >= gather.CarriedQueueLimit) {
 				outcome.Spare = receipts.Ticket{}
 			}
 			send(outcome)
 		}
 	case !s.ready():
-		answer(route.RefuseAsCutOff(item))
+		answer(gather.RefuseAsCutOff(item))
 		return
 	case item.To != "":
 		s.metrics.carried.Inc()
@@ -89,7 +89,7 @@ func (c *parcelCall) Run(turn *admission.Turn) {
 	}
 	r.metrics.parcels.Inc()
 	// The door lets every parcel in, so new writes are turned away here.
-	busy := r.gate.Load(flow.Write).RetryAfter >= route.CarriedQueueLimit
+	busy := r.gate.Load(flow.Write).RetryAfter >= gather.CarriedQueueLimit
 	r.gatherer.Open(c.parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 		if busy && !item.Begun {
 			r.gate.Refuse(flow.Write)

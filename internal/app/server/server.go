@@ -19,7 +19,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/admission"
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
@@ -83,7 +83,7 @@ type server struct {
 	guard    *auth.Guard
 	security transport.Security
 	gateway  *client.Client
-	gatherer *route.Gatherer
+	gatherer *gather.Gatherer
 	// reach is what any client of this node needs.
 	reach    client.Config
 	mesh     *transport.Mesh

@@ -19,7 +19,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/app/server"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -97,7 +97,7 @@ func stretch(rng *rand.Rand, meter, length int) (points []client.Point) {
 	return points
 }
 
-func randomSummary(rng *rand.Rand, berlin *time.Location) (q client.SummaryQuery, request route.Request) {
+func randomSummary(rng *rand.Rand, berlin *time.Location) (q client.SummaryQuery, request read.Request) {
 	q.Every = []time.Duration{10 * time.Second, 7 * time.Minute, time.Hour, 24 * time.Hour}[rng.IntN(4)]
 	q.Zone, q.Total = []*time.Location{time.UTC, berlin}[rng.IntN(2)], rng.IntN(2) == 0
 	request.From, request.To = summaryStart-1, summaryStart+summarySteps*summaryStep

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
@@ -83,7 +84,7 @@ type AsideRows struct {
 	fetch     func(from keys.Key) (protocol.AsideReply, error)
 	reply     protocol.AsideReply
 	records   chunk.Reader
-	columns   route.Columns
+	columns   read.Columns
 	exchanges []digest.Exchange
 	err       error
 }
@@ -144,7 +145,7 @@ func (r *AsideRows) decode() error {
 }
 
 // Columns returns the batch, which is valid until the next call of Next.
-func (r *AsideRows) Columns() *route.Columns { return &r.columns }
+func (r *AsideRows) Columns() *read.Columns { return &r.columns }
 
 // Err says why Next returned false, and is nil at the end.
 func (r *AsideRows) Err() error { return r.err }

@@ -12,8 +12,10 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/digest"
@@ -110,12 +112,12 @@ type BackupReport struct {
 
 func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backup {
 	b := Backup{Number: m.ID.Number(), Began: m.Began, Finished: finished}
-	var gaps []route.Gap
+	var gaps []scan.Gap
 	for _, part := range m.Parts {
 		b.Points, b.Bytes = b.Points+part.Points, b.Bytes+part.Bytes
 		for _, lost := range part.Lost {
 			if backup.Wanted(only, keys.Span(lost)) {
-				gaps = append(gaps, route.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
+				gaps = append(gaps, scan.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
 			}
 		}
 	}
@@ -219,8 +221,8 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	readings := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
-	for _, request := range []route.Request{readings, settle.ExchangesOf(readings)} {
+	readings := read.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
+	for _, request := range []read.Request{readings, settle.ExchangesOf(readings)} {
 		if found, err := c.findsAny(ctx, request); found || err != nil {
 			return []keys.Key{keys.EmptyFeeder.End}, err
 		}
@@ -228,7 +230,7 @@ func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	return nil, nil
 }
 
-func (c *Client) findsAny(ctx context.Context, request route.Request) (bool, error) {
+func (c *Client) findsAny(ctx context.Context, request read.Request) (bool, error) {
 	for {
 		rows := query.ReadWhatIsLeft(ctx, c.remote, request)
 		found := rows.Next()

@@ -14,9 +14,12 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/digest"
@@ -174,7 +177,7 @@ type BackupSource struct {
 
 // Scan implements backup.Points.
 func (p BackupSource) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
-	rows := query.Read(ctx, p.Host, route.Request{
+	rows := query.Read(ctx, p.Host, read.Request{
 		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Unwatched: true, Near: p.Near,
 	})
 	defer rows.Close()
@@ -205,7 +208,7 @@ func (p BackupSource) Changes(ctx context.Context, span keys.Span, cursor string
 	if errors.Is(err, query.ErrStaleCursor) || errors.Is(err, route.ErrInvalid) {
 		changed, now, err = query.Changed(ctx, p.Host, span, "")
 	}
-	_, marked := errors.AsType[route.MarkedError](err)
+	_, marked := errors.AsType[scan.MarkedError](err)
 	if err == nil && cursor != "" {
 		marked, err = p.hasDisputes(ctx, span)
 	}
@@ -217,7 +220,7 @@ func (p BackupSource) Changes(ctx context.Context, span keys.Span, cursor string
 
 // hasDisputes lists the feeders, since a dispute is no change. That also waits for a survey which may yet find one.
 func (p BackupSource) hasDisputes(ctx context.Context, span keys.Span) (bool, error) {
-	rows := query.Read(ctx, p.Host, route.Request{
+	rows := query.Read(ctx, p.Host, read.Request{
 		Spans: []keys.Span{span}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, Background: true, Unwatched: true, Near: p.Near,
 	})
 	defer rows.Close()
@@ -243,7 +246,7 @@ func (p backupPoints) Write(ctx context.Context, task *backup.Task, fill func(*b
 		restore.Holds = append(restore.Holds, keys.Selection{Span: keys.Span(held.Span), From: held.From, To: held.To})
 	}
 	err := restore.Write(p.client.remote.Operations(ctx), points)
-	if _, expired := errors.AsType[*route.ExpiredError](err); expired {
+	if _, expired := errors.AsType[*write.ExpiredError](err); expired {
 		return nil
 	}
 	return explainFence(err)

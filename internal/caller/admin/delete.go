@@ -9,9 +9,11 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -68,7 +70,7 @@ func (c *Client) deleteRequest(ctx context.Context, q plan.Select) (request prot
 
 // deleteOutcome takes that of its erase.
 func deleteOutcome(err error) error {
-	switch failure, failed := errors.AsType[*route.EraseError](err); {
+	switch failure, failed := errors.AsType[*write.EraseError](err); {
 	case !failed:
 		return err
 	case failure.Touched:
@@ -102,16 +104,16 @@ func describeDelete(q *plan.Select) string {
 }
 
 // spansOf returns the keys that a request reads. For a meter they lie under every feeder that the directory lists.
-func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys.Span, err error) {
-	if len(read.Meters) == 0 {
-		return read.Spans, nil
+func (c *Client) spansOf(ctx context.Context, request *read.Request) (spans []keys.Span, err error) {
+	if len(request.Meters) == 0 {
+		return request.Spans, nil
 	}
-	entries := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true}
-	for _, meter := range read.Meters {
+	entries := read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true}
+	for _, meter := range request.Meters {
 		entries.Spans = append(entries.Spans, keys.Directory(meter))
 	}
 	add := func(feeder, meter string) {
-		if span := keys.Meter(feeder, meter); len(read.Spans) == 0 || slices.ContainsFunc(read.Spans, span.Overlaps) {
+		if span := keys.Meter(feeder, meter); len(request.Spans) == 0 || slices.ContainsFunc(request.Spans, span.Overlaps) {
 			spans = append(spans, span)
 		}
 	}
@@ -124,7 +126,7 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	}
 	writtenOff := false
 	for _, gap := range rows.Gaps() {
-		if times := gap.Unfilled; times != nil && times.From < read.To && read.From < times.To {
+		if times := gap.Unfilled; times != nil && times.From < request.To && request.From < times.To {
 			return nil, settle.ErrUnrestored
 		}
 		writtenOff = writtenOff || gap.WrittenOff()
@@ -132,7 +134,7 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	if !writtenOff {
 		return spans, nil
 	}
-	wanted := slices.Sorted(slices.Values(read.Meters))
+	wanted := slices.Sorted(slices.Values(request.Meters))
 	err = c.remote.LookUp(ctx).EachMeter(func(feeder, meter string) {
 		if _, found := slices.BinarySearch(wanted, meter); found {
 			add(feeder, meter)
@@ -141,8 +143,8 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	return spans, err
 }
 
-func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *route.Erase {
-	return c.remote.RunErase(ctx, func(net route.Network) *route.Erase { return c.remote.Router().Erase(net, request, c.remote.Timeout) })
+func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *write.Erase {
+	return c.remote.RunErase(ctx, func(net route.Network) *write.Erase { return c.remote.Router().Erase(net, request, c.remote.Timeout) })
 }
 
 func describeLeft(left []keys.Span) string {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/batch"
@@ -103,7 +104,7 @@ func (r roster) losses() (all []protocol.Loss) {
 // The directory's marks need no word: they go with the last mark on points.
 func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	// The settings' range must be back first, or it would have yet to be marked.
-	if _, err := query.LossOnly(query.Read(ctx, c.remote, route.Request{Spans: []keys.Span{settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
 	partials, err := c.partialRestores(ctx)
@@ -191,7 +192,7 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings 
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
 func (c *Client) mendDirectory(ctx context.Context, earlier roster) error {
 	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
-	if _, err := query.LossOnly(query.Read(ctx, c.remote, route.Request{Spans: []keys.Span{directory, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{directory, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
-	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -87,7 +87,7 @@ func (c *Client) RetentionSince(ctx context.Context, held int64) (Retention, err
 // SomeRangeIsWhole reports whether a range of points has lost nothing. It then holds the last retention that reached every range.
 func SomeRangeIsWhole(ctx context.Context, host query.Host) (bool, error) {
 	rest := keys.Spans{keys.Space(keys.SpacePoints)}
-	rows := query.Read(ctx, host, route.Request{Spans: rest, From: 1, To: 2, Partial: true})
+	rows := query.Read(ctx, host, read.Request{Spans: rest, From: 1, To: 2, Partial: true})
 	err := rows.Drain()
 	for _, gap := range rows.Gaps() {
 		rest = rest.Without(gap.Span)

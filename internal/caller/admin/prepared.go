@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -17,7 +18,7 @@ import (
 )
 
 // ErrOvertaken is why a Prepared act fails if what it would change may have changed since.
-var ErrOvertaken = route.ErrOvertaken
+var ErrOvertaken = write.ErrOvertaken
 
 // Prepared is a delete or a change of a setting that has yet to be done. It is for a gateway, which
 // cannot know how long a request was on its way: the request quotes a Fence that its sender was given earlier.
@@ -78,7 +79,7 @@ func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at 
 	readCtx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	state, err := setting.Get(readCtx, c.remote.Setting(retentionSetting))
-	var tickets []route.Ticket
+	var tickets []write.Ticket
 	if err == nil && period != 0 {
 		tickets, err = c.tickets(ctx, protocol.EraseRequest{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: plan.Nanoseconds(at.Add(-period), keys.MinTime)})
 	}
@@ -142,20 +143,20 @@ func replaceOnce(ctx context.Context, log setting.Log, read setting.State, value
 	return err
 }
 
-func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]route.Ticket, error) {
-	erase := c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
+func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]write.Ticket, error) {
+	erase := c.remote.RunErase(ctx, func(net route.Network) *write.Erase {
 		return c.remote.Router().GetTickets(net, request, c.remote.Timeout)
 	})
 	return erase.Tickets(), erase.Err()
 }
 
-func (c *Client) useTickets(ctx context.Context, request protocol.EraseRequest, tickets []route.Ticket) error {
-	return c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
+func (c *Client) useTickets(ctx context.Context, request protocol.EraseRequest, tickets []write.Ticket) error {
+	return c.remote.RunErase(ctx, func(net route.Network) *write.Erase {
 		return c.remote.Router().UseTickets(net, request, tickets, c.remote.Timeout)
 	}).Err()
 }
 
-func fenceOf(act string, tickets []route.Ticket) string {
+func fenceOf(act string, tickets []write.Ticket) string {
 	ids := make([]protocol.Ticket, len(tickets))
 	for i, t := range tickets {
 		ids[i] = t.ID

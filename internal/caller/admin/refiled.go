@@ -6,7 +6,7 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
@@ -27,7 +27,7 @@ func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *
 	// Only a backup that says that it is partial may rest on a partial read.
 	partial := len(describeBackup(m, true, nil).Missing) > 0
 	r := backup.Refiler{Archive: archive, Manifest: m, PerFeeder: filing.PerFeeder(), Read: func(meter string, times turns.Times, visit backup.Visitor) (bool, error) {
-		return c.readMeter(ctx, route.Request{Meters: []string{meter}, Apart: true, Exchanges: true, From: times.From, To: times.To, Partial: partial}, visit)
+		return c.readMeter(ctx, read.Request{Meters: []string{meter}, Apart: true, Exchanges: true, From: times.From, To: times.To, Partial: partial}, visit)
 	}}
 	err = persist(ctx, func() error {
 		removed, written, err := filing.Since()
@@ -45,7 +45,7 @@ func (c *Client) mendRefilings(ctx context.Context, archive *backup.Archive, m *
 	return r.Moved, err
 }
 
-func (c *Client) readMeter(ctx context.Context, request route.Request, visit backup.Visitor) (whole bool, err error) {
+func (c *Client) readMeter(ctx context.Context, request read.Request, visit backup.Visitor) (whole bool, err error) {
 	rows := query.Read(ctx, c.remote, request)
 	defer rows.Close()
 	for rows.Next() {

@@ -14,7 +14,9 @@ import (
 
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -190,7 +192,7 @@ func (r *restore) plan(ctx context.Context) error {
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
 		return nil
 	}
-	return r.client.requireEmpty(ctx, route.Request{Spans: r.scope(), From: keys.MinTime, To: keys.MaxTime})
+	return r.client.requireEmpty(ctx, read.Request{Spans: r.scope(), From: keys.MinTime, To: keys.MaxTime})
 }
 
 // requireReplacements refuses to restore the empty feeder without the readings that hide its replaced copies.
@@ -338,7 +340,7 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 // requireHeldEmpty makes one query for each window. Nobody else can write there now, so what is empty stays so.
 // A reading with no feeder would give way to the backup's.
 func (r *restore) requireHeldEmpty(ctx context.Context, holds []restoring.Hold, untouched keys.Spans) error {
-	var requests []route.Request
+	var requests []read.Request
 	for _, hold := range holds {
 		spans := untouched.Near(hold.Span).Within(hold.Span)
 		if len(spans) == 0 || !hold.OfPoints() {
@@ -347,7 +349,7 @@ func (r *restore) requireHeldEmpty(ctx context.Context, holds []restoring.Hold, 
 		if last := len(requests) - 1; last >= 0 && requests[last].From == hold.From && requests[last].To == hold.To {
 			requests[last].Spans = append(requests[last].Spans, spans...)
 		} else {
-			requests = append(requests, route.Request{Spans: spans, From: hold.From, To: hold.To})
+			requests = append(requests, read.Request{Spans: spans, From: hold.From, To: hold.To})
 		}
 	}
 	for _, request := range requests {
@@ -493,13 +495,13 @@ func (r *restore) tell(ctx context.Context, spans ...keys.Span) (restoring.Marks
 
 // explainFence keeps a restore that the ranges have refused from trying again.
 func explainFence(err error) error {
-	if refusal, ok := errors.AsType[*route.RestoreError](err); ok && refusal.Fenced {
+	if refusal, ok := errors.AsType[*write.RestoreError](err); ok && refusal.Fenced {
 		return fmt.Errorf("%w: %s", backup.ErrInvalid, refusal.Error())
 	}
 	return err
 }
 
-func (c *Client) requireEmpty(ctx context.Context, request route.Request) error {
+func (c *Client) requireEmpty(ctx context.Context, request read.Request) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	request.Exchanges = true

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -145,7 +146,7 @@ func (c *Client) stepEmptyFeeder(ctx context.Context, r protocol.Retention) (rea
 		Note: "step first, and keep " + r.Period.String(), Spans: []keys.Span{keys.EmptyFeeder},
 		Retention: &r,
 	}
-	told := c.remote.RunErase(ctx, func(net route.Network) *route.Erase {
+	told := c.remote.RunErase(ctx, func(net route.Network) *write.Erase {
 		return c.remote.Router().StepInOrder(net, request, c.remote.Timeout)
 	})
 	if reached, err = told.Reached(), told.Err(); err == nil && reached == 0 {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
@@ -49,7 +50,7 @@ func (c *Client) Search(ctx context.Context, place Place) (SearchPath, error) {
 	d := c.remote.NewDriver(ctx)
 	defer d.End()
 	// It never writes, so its seed need not be unique.
-	cold := route.New(route.Config{Seeds: c.remote.Router().Contacts(1), Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	cold := caller.New(route.Config{Seeds: c.remote.Router().Contacts(1), Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 	began, recorder := c.remote.Now(), &hopRecorder{driver: d}
 	find := cold.Find(recorder, place.key())
 	for !find.Done() {

@@ -3,7 +3,7 @@ package query
 import (
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -64,10 +64,10 @@ func (a *Answer) Rows() *plan.Rows {
 }
 
 // Columns is Rows for readings that take no further step. It costs nothing.
-func (a *Answer) Columns() *route.Columns { return a.source.columns() }
+func (a *Answer) Columns() *read.Columns { return a.source.columns() }
 
 // Digested is Columns for the other sources.
-func (a *Answer) Digested() *route.Digested { return a.source.digested() }
+func (a *Answer) Digested() *read.Digested { return a.source.digested() }
 
 // Err is nil if Next has returned false because the answer was complete. If Partial was asked for, a *PartialError
 // means that it is of all the points that were available. Any other error means that it was cut short.

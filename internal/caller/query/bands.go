@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -76,7 +76,7 @@ func (b *bands) add(of band) error {
 			err = b.try(of, spans)
 		}
 		switch b.bandReads++; {
-		case !errors.Is(err, route.ErrMoved) && !errors.Is(err, errRefiled), errors.Is(err, errHoldsMuch), tries == narrowestReads, b.bandReads >= maxBandReads:
+		case !errors.Is(err, read.ErrMoved) && !errors.Is(err, errRefiled), errors.Is(err, errHoldsMuch), tries == narrowestReads, b.bandReads >= maxBandReads:
 			return err
 		case len(cuts) > 0:
 			return b.addParts(of, cuts)
@@ -86,7 +86,7 @@ func (b *bands) add(of band) error {
 
 // survey returns a band's keys on the total's feeders, and some ids that part those of its meters which have had no feeder, or several.
 func (b *bands) survey(of band) (spans keys.Spans, cuts []string, err error) {
-	rows := b.run.read(route.Request{Spans: []keys.Span{of.under(directory.Start.Series)}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Meters}})
+	rows := b.run.read(read.Request{Spans: []keys.Span{of.under(directory.Start.Series)}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Meters}})
 	feeders, movers, stride := map[string]bool{"": true}, 0, 1
 	var meter, mover string
 	for rows.Next() {

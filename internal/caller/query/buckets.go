@@ -1,7 +1,7 @@
 package query
 
 import (
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 )
 
@@ -16,13 +16,13 @@ const (
 
 // Buckets is the merging half of summaries and totals. It puts the parts of a read together, wherever they happened to be cut.
 type Buckets struct {
-	query *route.Query
-	next  func(*route.Digested) progress
-	out   route.Digested
+	query *read.Query
+	next  func(*read.Digested) progress
+	out   read.Digested
 }
 
 // NewBuckets takes a query that has just been made for a request.
-func NewBuckets(q *route.Query, request *route.Request) *Buckets {
+func NewBuckets(q *read.Query, request *read.Request) *Buckets {
 	if request.Digest.Kind == digest.Totals {
 		return &Buckets{query: q, next: newTotals(q, request).next}
 	}
@@ -33,9 +33,9 @@ func NewBuckets(q *route.Query, request *route.Request) *Buckets {
 func (b *Buckets) Next() bool { return b.query.Err() == nil && b.next(&b.out) == ready }
 
 // Digested returns the current run, whose rows are valid until Next.
-func (b *Buckets) Digested() *route.Digested { return &b.out }
+func (b *Buckets) Digested() *read.Digested { return &b.out }
 
-func nextPart(q *route.Query, out *route.Part) progress {
+func nextPart(q *read.Query, out *read.Part) progress {
 	switch given, ended := q.NextPart(out); {
 	case given:
 		return ready

@@ -7,7 +7,9 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -129,7 +131,7 @@ func (p *Pull) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report
 		}
 		return hear(mark, report)
 	}
-	return p.run.read(route.Request{From: keys.MinTime, To: keys.MaxTime, Nested: p.rows != nil, Inquiry: &route.Inquiry{Marks: marks, Heard: heard}}).Drain()
+	return p.run.read(read.Request{From: keys.MinTime, To: keys.MaxTime, Nested: p.rows != nil, Inquiry: &scan.Inquiry{Marks: marks, Heard: heard}}).Drain()
 }
 
 // nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only
@@ -244,7 +246,7 @@ func (p *Pull) followMoves() (err error) {
 func (p *Pull) goOn() {
 	switch m := p.moves; {
 	case p.feeders != nil:
-		of := route.Request{Spans: p.feeders, From: p.within.From, To: p.within.To, Channels: p.within.Channels}
+		of := read.Request{Spans: p.feeders, From: p.within.From, To: p.within.To, Channels: p.within.Channels}
 		p.filing, p.err = p.run.noteFiling(&of, p.feeders)
 		p.feeders = nil
 	case m != nil && m.bytes > 0 && len(p.ahead) == 0:
@@ -277,7 +279,7 @@ func (p *Pull) Next() bool {
 				return true
 			}
 		case len(p.reads) > 0:
-			p.rows, p.reads = p.run.read(route.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
+			p.rows, p.reads = p.run.read(read.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
 		case p.moves != nil && p.moves.bytes >= namedBytes:
 			p.err = p.followMoves()
 		case p.rows != nil && p.rows.Next():
@@ -314,9 +316,9 @@ func ofReadings(deletion *keys.Selection) *keys.Selection {
 func (p *Pull) Deletion() *keys.Selection { return p.deletion }
 
 // Columns returns the current points, which are valid until Next or Close.
-func (p *Pull) Columns() *route.Columns {
+func (p *Pull) Columns() *read.Columns {
 	if p.rows == nil {
-		return new(route.Columns)
+		return new(read.Columns)
 	}
 	return p.rows.Columns()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -32,8 +33,8 @@ func Check(p *plan.Plan) error {
 }
 
 // Request returns the read of a checked selection's points.
-func Request(s *plan.Select) route.Request {
-	request := route.Request{Meters: s.Meters, Apart: s.Apart, Channels: s.Channels, From: s.From, To: s.To, Partial: s.Partial}
+func Request(s *plan.Select) read.Request {
+	request := read.Request{Meters: s.Meters, Apart: s.Apart, Channels: s.Channels, From: s.From, To: s.To, Partial: s.Partial}
 	if s.All {
 		request.Spans = []keys.Span{keys.Space(keys.SpacePoints)}
 	}
@@ -49,7 +50,7 @@ var kinds = [...]digest.Kind{
 }
 
 // compile returns the read of a plan's source, as far as that is known without asking the cluster.
-func compile(p *plan.Plan) (request route.Request, err error) {
+func compile(p *plan.Plan) (request read.Request, err error) {
 	if err := p.Select.Check(); err != nil {
 		return request, route.Invalid(err)
 	}
@@ -73,7 +74,7 @@ func compile(p *plan.Plan) (request route.Request, err error) {
 	return request, route.Invalid(err)
 }
 
-func addHints(request *route.Request, now time.Time) {
+func addHints(request *read.Request, now time.Time) {
 	from, to := time.Unix(0, request.From), time.Unix(0, request.To)
 	open := request.To == keys.MaxTime
 	if open {
@@ -84,7 +85,7 @@ func addHints(request *route.Request, now time.Time) {
 	request.Recent = now.Sub(from) <= followReach && (open || now.Sub(to) <= to.Sub(from))
 }
 
-func addBuckets(request *route.Request, b plan.Bucket) (err error) {
+func addBuckets(request *read.Request, b plan.Bucket) (err error) {
 	if request.Digest.Buckets, err = digest.NewBuckets(b.Every, b.Months, cmp.Or(b.Zone, time.UTC), request.From, request.To); err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func addBuckets(request *route.Request, b plan.Bucket) (err error) {
 	return nil
 }
 
-func addTotal(request *route.Request, p *plan.Plan) error {
+func addTotal(request *read.Request, p *plan.Plan) error {
 	s, spec := &p.Select, request.Digest
 	switch {
 	case p.Per == plan.PerFeeder && len(s.Meters) > 0:

@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -19,7 +19,7 @@ type sharedMeters struct {
 }
 
 // findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt.
-func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found bool) {
+func (r *run) findMeters(request *read.Request) (shared digest.SeriesSet, found bool) {
 	var spans []keys.Span
 	asked := keys.Spans(request.Spans).Disjoint()
 	whole := r.eachMeter(entriesOfMeters(request.Meters), func(names []keys.Series, unique bool) bool {
@@ -34,7 +34,7 @@ func (r *run) findMeters(request *route.Request) (shared digest.SeriesSet, found
 		if len(on) > 1 {
 			shared.Keys = append(shared.Keys, on...)
 		}
-		return len(on) <= route.MaxFeedersOfMeter
+		return len(on) <= read.MaxFeedersOfMeter
 	})
 	if !whole {
 		return digest.SeriesSet{All: true}, false
@@ -85,7 +85,7 @@ func (r *run) sharedMeters(spans keys.Spans, charged *int) (shared sharedMeters)
 		if on := keysWithin(names, spans); len(on) > 1 {
 			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
 		}
-		if shared.crowded = shared.crowded || len(names) > route.MaxOtherFeeders; size <= *charged+heldBytes {
+		if shared.crowded = shared.crowded || len(names) > read.MaxOtherFeeders; size <= *charged+heldBytes {
 			return true
 		}
 		more := size - *charged
@@ -103,7 +103,7 @@ func (r *run) eachMeter(spec *digest.Spec, take func(names []keys.Series, unique
 	if len(spec.Meters) > digest.MaxNames {
 		return false
 	}
-	rows := r.read(route.Request{Spans: []keys.Span{directory}, From: keys.MinTime, To: keys.MaxTime, Digest: spec})
+	rows := r.read(read.Request{Spans: []keys.Span{directory}, From: keys.MinTime, To: keys.MaxTime, Digest: spec})
 	defer rows.Close()
 	var names []keys.Series
 	for rows.Next() {

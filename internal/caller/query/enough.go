@@ -1,7 +1,7 @@
 package query
 
 import (
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -22,7 +22,7 @@ func enoughOf(p *plan.Plan) int {
 }
 
 // cutToEnough narrows the first read.
-func (s *source) cutToEnough(request *route.Request) error {
+func (s *source) cutToEnough(request *read.Request) error {
 	if s.owed = 0; s.enough == 0 || s.reads > 1 {
 		return nil
 	}

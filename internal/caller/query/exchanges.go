@@ -7,7 +7,9 @@ import (
 	"maps"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
@@ -25,7 +27,7 @@ const heldExchanges = 1 << 16
 var errHandedOn = fmt.Errorf("%w (a delete may have handed an exchange on)", errRefiled)
 
 // EachExchange gives those that are stored for a request's series and times, some at a time. A long list fails if one may have been handed on meanwhile.
-func EachExchange(ctx context.Context, host Host, of route.Request, take func([]digest.Exchange) error) error {
+func EachExchange(ctx context.Context, host Host, of read.Request, take func([]digest.Exchange) error) error {
 	r := exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}, overflow: take}
 	if err := r.read(); err != nil {
 		return err
@@ -34,21 +36,21 @@ func EachExchange(ctx context.Context, host Host, of route.Request, take func([]
 }
 
 // Exchanges returns them all at once.
-func Exchanges(ctx context.Context, host Host, of route.Request) ([]digest.Exchange, error) {
+func Exchanges(ctx context.Context, host Host, of read.Request) ([]digest.Exchange, error) {
 	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}}).all()
 }
 
 // ExchangesOfMeters is Exchanges for some meters, each on one feeder. It may add those of their other feeders.
 func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) ([]digest.Exchange, error) {
 	among := setOfMeters(meters)
-	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: route.Request{Spans: route.SpansByFeeder(among.Keys), From: from, To: to}, among: among}).all()
+	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: read.Request{Spans: read.SpansByFeeder(among.Keys), From: from, To: to}, among: among}).all()
 }
 
 // exchangeRead finds every exchange, though a delete may hand it on from a feeder that has yet to be read to one that has been.
 // The empty feeder is read first. The meters that any other may have handed on are read again by meter, which follows them.
 type exchangeRead struct {
 	run *run
-	of  route.Request
+	of  read.Request
 	// feeders are whole ones, to which exchanges are followed, or none for all.
 	feeders keys.Spans
 	among   digest.SeriesSet
@@ -57,7 +59,7 @@ type exchangeRead struct {
 	overflowed bool
 
 	list []digest.Exchange
-	gaps []route.Gap
+	gaps []scan.Gap
 }
 
 func (r *exchangeRead) all() ([]digest.Exchange, error) {
@@ -136,9 +138,9 @@ func (r *exchangeRead) take(rows *Reader) error {
 	return rows.Query.Err()
 }
 
-func (r *exchangeRead) addGaps(gaps []route.Gap) {
+func (r *exchangeRead) addGaps(gaps []scan.Gap) {
 	for _, gap := range gaps {
-		r.gaps = route.AddGap(r.gaps, gap, true)
+		r.gaps = scan.AddGap(r.gaps, gap, true)
 	}
 }
 

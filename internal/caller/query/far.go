@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -23,7 +23,7 @@ const seriesPerScan = 2048
 // farSearch finds the series whose load in a window depends on readings beyond its margins, such as those that report once a day.
 type farSearch struct {
 	lookUp
-	total *route.Request
+	total *read.Request
 	// unsure says that there are too many to name, or that their feeders could not be looked up.
 	unsure bool
 	// held counts the series that the search has at hand.
@@ -41,7 +41,7 @@ type farSearch struct {
 const clockSlack = int64(3 * time.Second)
 
 // setPresent ends a total of loads at the time that most clocks tell. They may be the wrong ones.
-func (r *run) setPresent(total *route.Request) error {
+func (r *run) setPresent(total *read.Request) error {
 	own := r.host.TimeOfDay()
 	now, latest, err := r.host.Present(r.ctx)
 	w := &total.Digest.Window
@@ -54,7 +54,7 @@ func (r *run) setPresent(total *route.Request) error {
 }
 
 // findFar sets the Far of a total of loads.
-func (r *run) findFar(total *route.Request) error {
+func (r *run) findFar(total *read.Request) error {
 	s := farSearch{lookUp: lookUp{run: r}, total: total, merges: merges(total) && (len(total.Meters) > 0 || total.ManyFeeders)}
 	var near, first, horizon stretch
 	near.from, near.to = total.Digest.Margins()
@@ -71,7 +71,7 @@ func (r *run) findFar(total *route.Request) error {
 	sequels := near.to != keys.MaxTime
 	if err == nil && !s.unsure && merges && len(total.Meters) > 0 && sequels {
 		spec, from, to := total.Digest.Sequels()
-		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
+		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *read.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
 	if err == nil && !s.unsure && merges {
 		strays = inKeyOrder(slices.Concat(strays, s.silent, s.lasting))
@@ -102,7 +102,7 @@ func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
 }
 
 // misfits returns the series that may not fit the margins, by their readings in some times.
-func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (far route.Far, err error) {
+func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (far read.Far, err error) {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Rules: s.total.Digest.Rules}
 	var series keys.Series
 	var edges digest.Edges
@@ -132,7 +132,7 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 		return true
 	}
 	s.held, s.strays = 0, nil
-	err = s.read(meters, spans, times, spec, func(part *route.Digested) {
+	err = s.read(meters, spans, times, spec, func(part *read.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
 			if series, edges = part.Series, edges[:0]; len(meters) > 0 {
@@ -194,7 +194,7 @@ func idOf(series keys.Series) keys.Series {
 func (s *farSearch) misfitsTogether(lanes []keys.Series, times stretch) (ids map[keys.Series]bool, err error) {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
 	edges := map[keys.Series]digest.Edges{}
-	err = s.readSeries(lanes, times, *spec, func(lane keys.Series, part *route.Digested) {
+	err = s.readSeries(lanes, times, *spec, func(lane keys.Series, part *read.Digested) {
 		all := append(edges[idOf(lane)], part.Edges...)
 		slices.Sort(all)
 		edges[idOf(lane)] = slices.Compact(all).Join(nil, spec.Window)
@@ -212,7 +212,7 @@ func (s *farSearch) withOtherFeeders(found []keys.Series, times stretch) ([]keys
 	if err != nil || s.unsure {
 		return nil, err
 	}
-	err = s.readSeries(others, times, digest.Spec{Kind: digest.Channels}, func(other keys.Series, _ *route.Digested) { found = append(found, other) })
+	err = s.readSeries(others, times, digest.Spec{Kind: digest.Channels}, func(other keys.Series, _ *read.Digested) { found = append(found, other) })
 	return found, err
 }
 
@@ -262,7 +262,7 @@ func (s *farSearch) asked(spans keys.Spans) (parts keys.Spans) {
 }
 
 // readSeries is read for some series in key order. Keepers skip the meters between them, so that they take few scans however they are scattered.
-func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.Spec, take func(keys.Series, *route.Digested)) error {
+func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.Spec, take func(keys.Series, *read.Digested)) error {
 	var spans keys.Spans
 	// A total of some meters must not need the ranges between them.
 	perSpan := 1
@@ -276,7 +276,7 @@ func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.
 	for some := range slices.Chunk(series, perSpan) {
 		spans = append(spans, some[0].Span().Hull(some[len(some)-1].Span()))
 	}
-	return s.read(nil, s.asked(spans), times, &spec, func(part *route.Digested) {
+	return s.read(nil, s.asked(spans), times, &spec, func(part *read.Digested) {
 		if at, wanted := slices.BinarySearchFunc(series, part.Series, compareSeries); wanted {
 			take(series[at], part)
 		}
@@ -284,11 +284,11 @@ func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.
 }
 
 // read gives each part of a digest to take, until the search is unsure.
-func (s *farSearch) read(meters []string, spans []keys.Span, times stretch, spec *digest.Spec, take func(*route.Digested)) error {
+func (s *farSearch) read(meters []string, spans []keys.Span, times stretch, spec *digest.Spec, take func(*read.Digested)) error {
 	if len(meters)+len(spans) == 0 {
 		return nil
 	}
-	rows := s.run.read(route.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Unwatched: true, Digest: spec})
+	rows := s.run.read(read.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Unwatched: true, Digest: spec})
 	for !s.unsure && rows.Next() {
 		take(rows.Digested())
 	}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -42,10 +44,10 @@ type filing struct {
 }
 
 // noteFiling is for a read of some spans, which have all that a request's feeders hold of its meters.
-func (r *run) noteFiling(of *route.Request, spans keys.Spans) (*filing, error) {
+func (r *run) noteFiling(of *read.Request, spans keys.Spans) (*filing, error) {
 	f := &filing{run: r, within: of.Reach(), feeders: keys.Spans(of.Spans).Disjoint(), partial: of.Partial}
 	if r.outages == nil {
-		r.outages = route.Outages{}
+		r.outages = scan.Outages{}
 	}
 	var asked []changes.Mark
 	for _, span := range spans.Disjoint() {
@@ -75,7 +77,7 @@ func spansOfMarks(marks []changes.Mark) (spans keys.Spans) {
 }
 
 // spansOf returns the keys that could not be read.
-func spansOf(gaps []route.Gap) (spans keys.Spans) {
+func spansOf(gaps []scan.Gap) (spans keys.Spans) {
 	for _, gap := range gaps {
 		if !gap.Lost {
 			spans = append(spans, gap.Span)
@@ -85,12 +87,12 @@ func spansOf(gaps []route.Gap) (spans keys.Spans) {
 }
 
 // ask returns the keys that gave no report. Marks of loss are left to the read, whose times they may spare.
-func (f *filing) ask(marks []changes.Mark, view protocol.View, hear func(changes.Mark, *changes.Report)) (down []route.Gap, err error) {
-	rows := f.run.read(route.Request{From: f.within.From, To: f.within.To, Partial: true, AsStored: view == protocol.AsStored, Inquiry: &route.Inquiry{
+func (f *filing) ask(marks []changes.Mark, view protocol.View, hear func(changes.Mark, *changes.Report)) (down []scan.Gap, err error) {
+	rows := f.run.read(read.Request{From: f.within.From, To: f.within.To, Partial: true, AsStored: view == protocol.AsStored, Inquiry: &scan.Inquiry{
 		Marks: marks, Heard: func(mark changes.Mark, report *changes.Report) error { hear(mark, report); return nil },
 	}})
 	_ = rows.Drain() // its error and its gaps are taken apart
-	return slices.DeleteFunc(rows.Gaps(), func(gap route.Gap) bool { return gap.Lost }), rows.Query.Err()
+	return slices.DeleteFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Lost }), rows.Query.Err()
 }
 
 // leaveOut is for keys of which the answer has nothing.
@@ -111,7 +113,7 @@ func (f *filing) leaveOutSilent(read keys.Span) {
 }
 
 // advance moves the marks to the present, adds to written, and returns what has been deleted.
-func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err error) {
+func (f *filing) advance() (removed []keys.Selection, down []scan.Gap, err error) {
 	if !f.partial {
 		clear(f.run.outages) // the read has got past any range that was down
 	}
@@ -137,7 +139,7 @@ func (f *filing) advance() (removed []keys.Selection, down []route.Gap, err erro
 }
 
 // confirm fails with errRefiled if a reading may have been refiled since it was noted, or last confirmed. For a partial answer, it returns the keys that cannot tell.
-func (f *filing) confirm() (down []route.Gap, err error) {
+func (f *filing) confirm() (down []scan.Gap, err error) {
 	removed, down, err := f.advance()
 	if err == nil {
 		err = f.findRefiled(removed, f.arrived())
@@ -162,7 +164,7 @@ func (f *filing) arrived() []keys.Selection {
 }
 
 // suspects is confirm for a reader that can read some meters again. It returns those, in ascending order.
-func (f *filing) suspects() (meters []string, down []route.Gap, err error) {
+func (f *filing) suspects() (meters []string, down []scan.Gap, err error) {
 	removed, down, err := f.advance()
 	if err != nil {
 		return nil, nil, err
@@ -171,7 +173,7 @@ func (f *filing) suspects() (meters []string, down []route.Gap, err error) {
 	if !known && !f.partial {
 		return nil, nil, errUnchecked
 	} else if !known {
-		return nil, append(down, route.Gap{Span: directory, Reason: errUnchecked.Error()}), nil
+		return nil, append(down, scan.Gap{Span: directory, Reason: errUnchecked.Error()}), nil
 	}
 	for pair := range found {
 		name, _ := keys.ParseSeries(pair) // it was made by Series.Key

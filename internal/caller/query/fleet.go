@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -25,7 +25,7 @@ type fleet struct {
 	*source
 	// steps are the source's if its rows are each meter's, and so whole as they come. The rows of a feeder, or of all, must be added up first.
 	steps  *steps
-	total  route.Request
+	total  read.Request
 	ledger ledger
 	// unseen are marked once both reads have been added up.
 	unseen []digest.Unseen
@@ -37,7 +37,7 @@ type fleet struct {
 }
 
 // sweep makes the first read of a searched request, and returns the second.
-func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
+func (f *fleet) sweep(total read.Request) (second read.Request, err error) {
 	total.Summand, total.Newcomer = true, nil // it follows a meter to any feeder
 	if f.total = total; total.Digest.Group == digest.EachMeter {
 		f.steps = f.source.steps
@@ -53,7 +53,7 @@ func (f *fleet) sweep(total route.Request) (second route.Request, err error) {
 	if err == nil && f.steps != nil {
 		err = f.redoSteps()
 	}
-	total.Known = &route.Known{Meters: f.named.Keys, Within: new(append(route.SpansByFeeder(f.named.Keys), f.takenBack...).Disjoint())}
+	total.Known = &read.Known{Meters: f.named.Keys, Within: new(append(read.SpansByFeeder(f.named.Keys), f.takenBack...).Disjoint())}
 	// No keeper has a whole group of these.
 	total.Digest, total.Stepped = new(*total.Digest), nil
 	total.Digest.Steps = nil
@@ -98,7 +98,7 @@ func meterOf(key string) string { return key[len(keys.FirstID(key)):] }
 
 // list returns, in order, those of some meters in ascending spans that may bear on the total.
 func (f *fleet) list(spans keys.Spans, among digest.SeriesSet) (names []string, err error) {
-	request := route.Request{Spans: spans, Channels: f.total.Channels, Digest: &digest.Spec{Kind: digest.Meters, Meters: among.Keys, Listed: !among.All}}
+	request := read.Request{Spans: spans, Channels: f.total.Channels, Digest: &digest.Spec{Kind: digest.Meters, Meters: among.Keys, Listed: !among.All}}
 	if request.From, request.To = f.total.Digest.Margins(); f.total.Far.All {
 		request.From, request.To = f.total.Digest.Horizon()
 	}

@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
@@ -32,7 +33,7 @@ func (s *exchangeSearch) looksOutside() bool {
 	return s.increase.Digest.Absences && !readsAll(s.increase)
 }
 
-func (s *exchangeSearch) take(d *route.Digested) {
+func (s *exchangeSearch) take(d *read.Digested) {
 	if len(s.stored) <= MaxExchanges {
 		s.stored = digest.AppendExchanges(s.stored, d.Series, d.Rows)
 	}
@@ -77,13 +78,13 @@ func (s *exchangeSearch) hashOf(meter keys.Series) uint64 {
 
 // shutOutNewcomers is for the meters that come to the increase's feeders from now on, since their exchanges may lie on others.
 // It takes the gaps of the read that met the rest.
-func (s *exchangeSearch) shutOutNewcomers(gaps []route.Gap) {
+func (s *exchangeSearch) shutOutNewcomers(gaps []scan.Gap) {
 	if !s.looksOutside() || !s.increase.Digest.JoinsFeeders() || s.increase.Digest.Unsure {
 		return
 	}
 	for _, gap := range gaps {
 		if gap.Lost && len(s.increase.Meters) > 0 { // the sum may not read that meter, and so not meet its mark
-			s.increase.Doubted = route.AddGap(slices.Clip(s.increase.Doubted), gap, true)
+			s.increase.Doubted = scan.AddGap(slices.Clip(s.increase.Doubted), gap, true)
 		}
 	}
 	slices.Sort(s.sought)
@@ -115,7 +116,7 @@ func (s *exchangeSearch) seekOutside() error {
 		return err
 	}
 	among := setOfMeters(outside)
-	request := route.Request{Spans: route.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
+	request := read.Request{Spans: read.SpansByFeeder(among.Keys), Channels: s.increase.Channels, Partial: s.increase.Partial}
 	request.From, request.To = s.increase.Digest.Margins()
 	read := exchangeRead{among: among, list: s.stored}
 	err = read.take(s.run.read(settle.ExchangesOf(request)))
@@ -127,7 +128,7 @@ func (s *exchangeSearch) seekOutside() error {
 // seekAgain adds those that a delete or a declaration has moved from a feeder that had yet to be read to one that had been.
 func (s *exchangeSearch) seekAgain() error {
 	r := s.increase
-	again := exchangeRead{run: s.run, of: route.Request{Channels: r.Channels, Partial: r.Partial}, among: digest.SeriesSet{All: true}}
+	again := exchangeRead{run: s.run, of: read.Request{Channels: r.Channels, Partial: r.Partial}, among: digest.SeriesSet{All: true}}
 	// With undeclared ids, a delete also hands them on between the increase's own feeders, which are not joined.
 	_, one := keys.OneFeeder(keys.Spans(r.Spans).Hull())
 	twins := !r.Digest.HasUniqueIDs() && len(r.Meters) == 0 && !one

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
 
-// ledger keeps apart what each stretch of a read has given, so that it can be taken back. See route.Request.Stretched.
+// ledger keeps apart what each stretch of a read has given, so that it can be taken back. See read.Request.Stretched.
 // It stays within ReliedBytes by adding up the sums of neighbours. What is for a plan's steps cannot be added up, and is then forgotten.
 type ledger struct {
 	// Each page has 1<<shift stretches.
@@ -29,7 +29,7 @@ type page struct {
 	// sums has each feeder's, or else entries and loads have what was given to the steps.
 	sums    map[string]*digest.Total
 	entries [][]byte
-	loads   []route.Digested
+	loads   []read.Digested
 }
 
 func newLedger() ledger { return ledger{pages: []*page{{start: keys.Everything.Start}}} }
@@ -41,7 +41,7 @@ func (l *ledger) begin(stretch keys.Key) {
 }
 
 // add takes the loads of a feeder, or of all.
-func (l *ledger) add(d *route.Digested) error {
+func (l *ledger) add(d *read.Digested) error {
 	err := l.addTo(l.pages[d.InStretch>>l.shift], d.Feeder, digest.ChannelLoads{Channel: d.Channel, Loads: d.Loads})
 	for ; err == nil && l.bytes > ReliedBytes; l.shift++ {
 		if len(l.pages) == 1 {
@@ -72,7 +72,7 @@ func (p *page) markUnseen(spec *digest.Spec, all []digest.Unseen) error {
 	for feeder, unseen := range groups {
 		sum := p.sumOf(feeder)
 		if sum.MarkUnseen(spec, unseen); sum.Len() > digest.MaxRows {
-			return route.ErrTotalTooLarge
+			return read.ErrTotalTooLarge
 		}
 	}
 	return nil
@@ -86,7 +86,7 @@ func (l *ledger) addTo(p *page, feeder string, more digest.ChannelLoads) error {
 		l.bytes += pieceBytes + len(feeder) + len(more.Channel)
 	}
 	if sum.Len() > digest.MaxRows {
-		return route.ErrTotalTooLarge
+		return read.ErrTotalTooLarge
 	}
 	return nil
 }
@@ -99,7 +99,7 @@ func (l *ledger) join(pages int) error {
 		if old[i] = nil; i%pages == 0 {
 			l.pages = append(l.pages, &page{start: p.start})
 		}
-		for _, each := range p.pieces(&route.Request{Summand: true}) {
+		for _, each := range p.pieces(&read.Request{Summand: true}) {
 			d := &each.digested
 			if err := l.addTo(l.pages[i/pages], d.Feeder, digest.ChannelLoads{Channel: d.Channel, Loads: d.Loads}); err != nil {
 				return err
@@ -110,17 +110,17 @@ func (l *ledger) join(pages int) error {
 }
 
 // pieces takes its sums, in key order, as a request wants them.
-func (p *page) pieces(r *route.Request) (all []piece) {
+func (p *page) pieces(r *read.Request) (all []piece) {
 	for _, feeder := range slices.SortedFunc(maps.Keys(p.sums), keys.CompareIDs) {
 		for _, c := range finish(r, p.sums[feeder].Take()) {
-			all = append(all, piece{digested: route.Digested{Series: keys.Series{Feeder: feeder, Channel: c.Channel}, Loads: c.Loads}})
+			all = append(all, piece{digested: read.Digested{Series: keys.Series{Feeder: feeder, Channel: c.Channel}, Loads: c.Loads}})
 		}
 	}
 	return all
 }
 
 // keepEntriesOf has it keep a copy of all that a request gives to its steps.
-func (l *ledger) keepEntriesOf(request *route.Request) {
+func (l *ledger) keepEntriesOf(request *read.Request) {
 	give := request.Stepped
 	request.Stretched, request.Stepped = l.begin, func(entries []byte) error {
 		if l.hasRoom(len(entries)) {
@@ -131,10 +131,10 @@ func (l *ledger) keepEntriesOf(request *route.Request) {
 	}
 }
 
-func (l *ledger) keepLoads(d *route.Digested) {
+func (l *ledger) keepLoads(d *read.Digested) {
 	if l.hasRoom(pieceBytes + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*len(d.Loads)) {
 		p := l.pages[d.InStretch]
-		p.loads = append(p.loads, route.Digested{Series: d.Series, Loads: slices.Clone(d.Loads)})
+		p.loads = append(p.loads, read.Digested{Series: d.Series, Loads: slices.Clone(d.Loads)})
 	}
 }
 

@@ -3,7 +3,7 @@ package query
 import (
 	"context"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
@@ -12,7 +12,7 @@ type Filing struct{ noted *filing }
 
 // NoteFiling comes before the first read. With ids per feeder, the empty one counts as any other.
 func NoteFiling(ctx context.Context, host Host, perFeeder bool) (Filing, error) {
-	noted, err := (&run{host: host, ctx: ctx}).noteFiling(&route.Request{From: keys.MinTime, To: keys.MaxTime}, keys.Spans{allPoints})
+	noted, err := (&run{host: host, ctx: ctx}).noteFiling(&read.Request{From: keys.MinTime, To: keys.MaxTime}, keys.Spans{allPoints})
 	noted.heedsUnnamed = perFeeder
 	return Filing{noted}, err
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -25,7 +27,7 @@ const (
 // Within the margins, such a register looks like one that has only just been fitted, or has been taken out.
 type outageSearch struct {
 	lookUp
-	increase *route.Request
+	increase *read.Request
 	// earlier and later lead away from the window. The first of each is the margin.
 	earlier, later []stretch
 	// aheadOf, unless zero, is where the present has ended those.
@@ -72,7 +74,7 @@ func (s sighting) with(d distance, edges digest.Edges) sighting {
 var hidden = sighting{beyondMargin, keys.MaxTime, keys.MinTime}
 
 // findOutages sets the Outages, Unseen and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
-func (r *run) findOutages(increase *route.Request) error {
+func (r *run) findOutages(increase *read.Request) error {
 	if increase.From >= increase.To {
 		return nil
 	}
@@ -130,7 +132,7 @@ func (s *outageSearch) scout() error {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}
 	from, to := spec.Margins()
-	rows := s.run.read(route.Request{
+	rows := s.run.read(read.Request{
 		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
 	})
 	defer rows.Close()
@@ -166,7 +168,7 @@ func (s *outageSearch) scout() error {
 	}
 	exchanges.shutOutNewcomers(rows.Gaps())
 	if names.isWhole() {
-		r.Known = &route.Known{Meters: names.keys}
+		r.Known = &read.Known{Meters: names.keys}
 	}
 	if err := s.endRead(rows); err != nil {
 		return err
@@ -180,7 +182,7 @@ func (s *outageSearch) scout() error {
 // listAhead finds the series with readings that the search has passed over for their dates.
 func (s *outageSearch) listAhead() error {
 	r := s.increase
-	rows := s.run.readWhatIsLeft(route.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: s.aheadOf, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Channels}})
+	rows := s.run.readWhatIsLeft(read.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: s.aheadOf, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Channels}})
 	var found []openSeries
 	for len(found)*outageNameBytes <= OutageBytes && rows.Next() {
 		found = append(found, openSeries{Series: rows.Digested().Series})
@@ -346,7 +348,7 @@ func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, e
 	}
 	feeders, err := s.feedersOfMeters(meters)
 	if s.directoryDown = s.increase.Partial && errors.Is(err, route.ErrUnavailable); s.directoryDown {
-		s.lost, s.increase.Doubted = keys.Spans{directory}, route.AddGap(s.increase.Doubted, route.Gap{Span: directory, Reason: err.Error()}, true)
+		s.lost, s.increase.Doubted = keys.Spans{directory}, scan.AddGap(s.increase.Doubted, scan.Gap{Span: directory, Reason: err.Error()}, true)
 		return feeders, nil
 	}
 	return feeders, err
@@ -389,9 +391,9 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFi
 }
 
 // edgesOf takes series in key order. It goes round the feeders between them, and the meters that were not asked for, which may be down.
-func (s *outageSearch) edgesOf(some []keys.Series, times stretch) route.Request {
+func (s *outageSearch) edgesOf(some []keys.Series, times stretch) read.Request {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: times.from, To: times.to}, Group: digest.EachFeeder, Listed: true}
-	request := route.Request{From: times.from, To: times.to, Digest: spec}
+	request := read.Request{From: times.from, To: times.to, Digest: spec}
 	for i, series := range some {
 		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && len(s.increase.Meters) == 0)
 		request.Channels = append(request.Channels, series.Channel)
@@ -412,10 +414,10 @@ func (s *outageSearch) endRead(rows *Reader) error {
 	return nil
 }
 
-func (s *outageSearch) leaveOut(gaps []route.Gap) {
+func (s *outageSearch) leaveOut(gaps []scan.Gap) {
 	for _, gap := range gaps {
 		if !gap.Lost {
-			s.increase.Far.Gaps = route.AddGap(s.increase.Far.Gaps, gap, true)
+			s.increase.Far.Gaps = scan.AddGap(s.increase.Far.Gaps, gap, true)
 		}
 	}
 }

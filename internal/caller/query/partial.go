@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 )
 
 // PartialError ends an answer that lacks some keys.
@@ -30,7 +31,7 @@ type Gap struct {
 }
 
 // NewPartialError puts gaps into words.
-func NewPartialError(gaps []route.Gap) *PartialError {
+func NewPartialError(gaps []scan.Gap) *PartialError {
 	e := &PartialError{Missing: make([]Gap, len(gaps))}
 	for i, gap := range gaps {
 		e.Missing[i] = Gap{

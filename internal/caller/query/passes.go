@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
@@ -100,7 +100,7 @@ func (p *passes) sumFollows(on []string, from, to string) bool {
 func (p *passes) isAsked(key string) bool { return len(p.feeders.Near(keys.Under(key))) > 0 }
 
 // searchWatched makes the search, and notes what confirmPasses needs.
-func (s *source) searchWatched(request *route.Request) error {
+func (s *source) searchWatched(request *read.Request) error {
 	r, spec, unsearched := s.run, *request.Digest, *request
 	p := new(passes)
 	r.deletions, r.passes = r.host.Router().WatchDeletions(), p

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/keys"
@@ -21,7 +22,7 @@ var errManyMoved = fmt.Errorf("%w: too many readings got their feeders during th
 
 // pullMoves is what a pull of the empty feeder and others keeps for that.
 type pullMoves struct {
-	unnamed route.Seen
+	unnamed read.Seen
 	// marks are the empty feeder's, from before it was read. hadSome says that the reader may have earlier points there.
 	marks   []changes.Mark
 	hadSome bool
@@ -37,7 +38,7 @@ type namedRun struct {
 }
 
 // pass takes the next run of points, and reports whether it has left out any.
-func (m *pullMoves) pass(run *route.Columns) (leftOut bool) {
+func (m *pullMoves) pass(run *read.Columns) (leftOut bool) {
 	series, points := []byte(keys.Series{Meter: run.Meter, Channel: run.Channel}.Key()), len(run.Times)
 	if run.Feeder == "" {
 		m.unnamed.Add(series, run.Times)
@@ -81,7 +82,7 @@ func (m *pullMoves) forgetAlwaysNamed(r *run) {
 		for i := range some {
 			meters[i] = some[i].meter
 		}
-		rows := r.read(route.Request{Spans: []keys.Span{directory}, From: keys.MinTime, To: keys.MaxTime, Digest: entriesOfMeters(meters), Nested: true})
+		rows := r.read(read.Request{Spans: []keys.Span{directory}, From: keys.MinTime, To: keys.MaxTime, Digest: entriesOfMeters(meters), Nested: true})
 		for rows.Next() {
 			if entry := rows.Digested(); entry.Meter == "" { // its two ids are the other way round
 				unnamed[entry.Feeder] = true

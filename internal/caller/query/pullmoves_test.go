@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
 func TestAWideDeletionSparesThePointsThatWereGiven(t *testing.T) {
 	m := new(pullMoves)
 	for _, meter := range []string{"4", "2"} {
-		m.pass(&route.Columns{Meter: meter, Channel: "kw", Times: []int64{5}, Values: []float64{1}})
+		m.pass(&read.Columns{Meter: meter, Channel: "kw", Times: []int64{5}, Values: []float64{1}})
 	}
 	parts := m.spare(keys.Selection{Span: keys.EmptyFeeder, From: 0, To: 10})
 	for _, meter := range []string{"1", "2", "3", "4", "5"} {

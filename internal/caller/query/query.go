@@ -6,6 +6,8 @@ import (
 	"context"
 	"time"
 
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/plan"
@@ -13,7 +15,7 @@ import (
 
 // Host is what queries take from outside.
 type Host interface {
-	Router() *route.Router
+	Router() *caller.Caller
 	// Drive returns the driver of one read.
 	Drive(context.Context) Driver
 	// Now is the router's clock, and TimeOfDay is this machine's, in nanoseconds since 1970.
@@ -58,14 +60,14 @@ func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
 // Failed returns an answer that has only an error.
 func Failed(err error) *Answer { return &Answer{source: source{err: err}, closed: true} }
 
-func start(ctx context.Context, host Host, p *plan.Plan, request route.Request) *Answer {
+func start(ctx context.Context, host Host, p *plan.Plan, request read.Request) *Answer {
 	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
 	a.begin(request, nil)
 	return a
 }
 
 // begin gives the answer a new source, which reads the declarations if it needs them and is given none.
-func (a *Answer) begin(request route.Request, facts *declared.Facts) {
+func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 	p := a.plan
 	rest, err := p.Steps()
 	if err != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 )
 
 // run is what the reads of one answer share. Each is made through it, and so is counted.
@@ -12,9 +14,9 @@ type run struct {
 	host Host
 	ctx  context.Context
 	// outages, if set, has its partial reads wait only once for each range that is down.
-	outages route.Outages
+	outages scan.Outages
 	// deletions, if set, is shown their frames. passes, if set, is told what a search finds.
-	deletions *route.DeletionWatch
+	deletions *scan.DeletionWatch
 	passes    *passes
 	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
 	soughtCharged int
@@ -25,9 +27,9 @@ type run struct {
 	shared Explanation
 }
 
-// Reader is a route.Query that waits for its answer, and is for one goroutine at a time.
+// Reader is a read.Query that waits for its answer, and is for one goroutine at a time.
 type Reader struct {
-	*route.Query
+	*read.Query
 	run *run
 	// buckets is set for summaries and totals.
 	buckets *Buckets
@@ -37,22 +39,22 @@ type Reader struct {
 }
 
 // Read starts one read, and is for those who work on points as they are stored. Close it, or read it to the end.
-func Read(ctx context.Context, host Host, request route.Request) *Reader {
+func Read(ctx context.Context, host Host, request read.Request) *Reader {
 	return (&run{host: host, ctx: ctx}).read(request)
 }
 
 // ReadWhatIsLeft is Read for what a write depends on. It passes over marks of loss, since
 // those are lifted only once the lost data has been written again. Call End in place of Close.
-func ReadWhatIsLeft(ctx context.Context, host Host, request route.Request) *Reader {
+func ReadWhatIsLeft(ctx context.Context, host Host, request read.Request) *Reader {
 	return (&run{host: host, ctx: ctx}).readWhatIsLeft(request)
 }
 
-func (r *run) readWhatIsLeft(request route.Request) *Reader {
+func (r *run) readWhatIsLeft(request read.Request) *Reader {
 	request.Partial, request.Unwatched = true, true
 	return r.read(request)
 }
 
-func (r *run) read(request route.Request) *Reader {
+func (r *run) read(request read.Request) *Reader {
 	rows := &Reader{run: r, driver: r.host.Drive(r.ctx)}
 	rows.Query, r.open = r.host.Router().Query(rows.driver, r.complete(request, rows.driver)), append(r.open, rows)
 	if request.Digest != nil && request.Digest.Kind.Buckets() {
@@ -65,14 +67,14 @@ func (r *run) read(request route.Request) *Reader {
 	return rows
 }
 
-func (r *run) complete(request route.Request, d Driver) route.Request {
+func (r *run) complete(request read.Request, d Driver) read.Request {
 	request.Vast, request.Interrupted, request.Outages, request.Deletions = d.Vast(), r.ctx.Err, r.outages, r.deletions
 	request.UnnamedFirst = request.UnnamedFirst || r.passes != nil
 	return request
 }
 
 // look makes the first look of a request's watch. It returns nil if there is no watch.
-func (r *run) look(request route.Request) *route.Query {
+func (r *run) look(request read.Request) *read.Query {
 	d := r.host.Drive(r.ctx)
 	defer d.End()
 	look := r.host.Router().Look(d, r.complete(request, d))
@@ -86,7 +88,7 @@ func (r *run) look(request route.Request) *route.Query {
 }
 
 // Read implements settle.Reader.
-func (r *run) Read(request route.Request, each func(*route.Query) bool) *route.Query {
+func (r *run) Read(request read.Request, each func(*read.Query) bool) *read.Query {
 	return r.read(request).Each(each)
 }
 
@@ -144,7 +146,7 @@ func (r *Reader) poll() bool {
 }
 
 // Digested returns the current run of a digest, whose rows are valid until Next.
-func (r *Reader) Digested() *route.Digested {
+func (r *Reader) Digested() *read.Digested {
 	if r.buckets != nil {
 		return r.buckets.Digested()
 	}
@@ -152,7 +154,7 @@ func (r *Reader) Digested() *route.Digested {
 }
 
 // Each calls each for every run until that returns false, and returns the closed query.
-func (r *Reader) Each(each func(*route.Query) (goOn bool)) *route.Query {
+func (r *Reader) Each(each func(*read.Query) (goOn bool)) *read.Query {
 	defer r.Close()
 	for r.Next() {
 		if !each(r.Query) {
@@ -165,7 +167,7 @@ func (r *Reader) Each(each func(*route.Query) (goOn bool)) *route.Query {
 // Err is a *PartialError if the read has gaps, and has not failed.
 func (r *Reader) Err() error { return outcomeOf(r.Query.Err(), r.Gaps()) }
 
-func outcomeOf(err error, gaps []route.Gap) error {
+func outcomeOf(err error, gaps []scan.Gap) error {
 	if err == nil && len(gaps) > 0 {
 		return NewPartialError(gaps)
 	}

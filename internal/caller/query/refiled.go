@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
@@ -158,7 +158,7 @@ func (f *filing) pointsIn(places byPair, most int) (byPair, error) {
 	if len(all) == 0 {
 		return nil, nil
 	}
-	rows := f.run.read(route.Request{Selections: all, From: f.within.From, To: f.within.To})
+	rows := f.run.read(read.Request{Selections: all, From: f.within.From, To: f.within.To})
 	defer rows.Close()
 	points := byPair{}
 	for rows.Next() {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 )
 
@@ -16,13 +16,13 @@ import (
 var ReliedBytes = 32 << 20
 
 var (
-	errMeterMoved  = fmt.Errorf("%w: a meter came to another feeder", route.ErrMoved)
-	errUnconfirmed = fmt.Errorf("%w: the directory cannot tell which meters are on several feeders", route.ErrMoved)
-	errHoldsMuch   = fmt.Errorf("%w: the answer is too long to hold back", route.ErrMoved)
+	errMeterMoved  = fmt.Errorf("%w: a meter came to another feeder", read.ErrMoved)
+	errUnconfirmed = fmt.Errorf("%w: the directory cannot tell which meters are on several feeders", read.ErrMoved)
+	errHoldsMuch   = fmt.Errorf("%w: the answer is too long to hold back", read.ErrMoved)
 )
 
 // rely returns the meters that are on several of a request's feeders, or all if the read is not to rely on the directory.
-func (s *source) rely(request *route.Request) sharedMeters {
+func (s *source) rely(request *read.Request) sharedMeters {
 	if s.relied == nil && !s.untrusted && s.reads < maxReads {
 		shared := s.run.sharedMeters(request.Spans, &s.listsCharged[0])
 		if s.untrusted = shared.All; !shared.All {
@@ -37,7 +37,7 @@ func (s *source) rely(request *route.Request) sharedMeters {
 
 // spareListing has a total look into only the meters that are on several feeders, so that the others' names never leave the keepers.
 // That is for a census that has been too large, and for an increase of every feeder. It is not for rows of each meter, which stream and bring their names anyway.
-func (s *source) spareListing(request *route.Request) {
+func (s *source) spareListing(request *read.Request) {
 	switch spec := request.Digest; {
 	case request.Partial:
 		return
@@ -49,7 +49,7 @@ func (s *source) spareListing(request *route.Request) {
 		return
 	}
 	if shared := s.rely(request); !shared.All && (!shared.crowded || s.manyMeters) {
-		request.Known, s.fleet = &route.Known{Meters: shared.Keys}, &fleet{source: s, ledger: newLedger()}
+		request.Known, s.fleet = &read.Known{Meters: shared.Keys}, &fleet{source: s, ledger: newLedger()}
 	} else if !s.judgesMeters() {
 		s.relied = nil
 	}

@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -12,12 +12,12 @@ import (
 // only the stretches that it is in are read again, and the steps are then taken anew on what all stretches have given.
 type retake struct {
 	*steps
-	request route.Request
+	request read.Request
 	ledger  ledger
 }
 
 // newRetake has a request with steps keep each stretch's entries.
-func newRetake(s *steps, request *route.Request) (*retake, error) {
+func newRetake(s *steps, request *read.Request) (*retake, error) {
 	if request.Looked = s.source.run.look(*request); request.Looked != nil && request.Looked.Err() != nil {
 		return nil, request.Looked.Err()
 	}

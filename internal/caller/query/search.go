@@ -1,7 +1,7 @@
 package query
 
 import (
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -40,15 +40,15 @@ func (a stretch) hull(b stretch) stretch {
 // MetersPerLook is how many a search holds at a time.
 const MetersPerLook = 4096
 
-func merges(r *route.Request) bool {
+func merges(r *read.Request) bool {
 	return r.Digest.JoinsFeeders() && (len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether)
 }
 
-func readsAll(r *route.Request) bool {
+func readsAll(r *read.Request) bool {
 	return len(r.Meters) == 0 && len(r.Spans) == 1 && r.Spans[0] == keys.Space(keys.SpacePoints)
 }
 
-func takesIn(r *route.Request, feeder string) bool {
+func takesIn(r *read.Request, feeder string) bool {
 	return keys.Spans(r.Spans).Overlaps(keys.Feeders(feeder, feeder))
 }
 

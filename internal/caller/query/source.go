@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -21,13 +23,13 @@ const (
 	maxReads = 4
 )
 
-// source reads a plan's source. A read may end with route.ErrMoved or errRefiled, and is then made again.
+// source reads a plan's source. A read may end with read.ErrMoved or errRefiled, and is then made again.
 // So such an answer, if it fits in heldBytes, is given only once it is sure.
 type source struct {
 	run     *run
-	request route.Request
+	request read.Request
 	// search, if set, completes the request before each read.
-	search func(*route.Request) error
+	search func(*read.Request) error
 	// steps, if set, reads it in place of next.
 	steps *steps
 	// rows is the read that is under way, if any, and the last of so many.
@@ -46,7 +48,7 @@ type source struct {
 	enough, owed int
 	// filing is set if readings could be refiled among the keys that are read. doubted are those of a partial answer for which it cannot vouch.
 	filing  *filing
-	doubted []route.Gap
+	doubted []scan.Gap
 	passes  *passes
 	// fleet, if set, does that for a total, of which rows is then only the last read.
 	fleet *fleet
@@ -56,7 +58,7 @@ type source struct {
 	untrusted bool
 	// banded says that it is a band of a total, or has tried those.
 	banded bool
-	// mayYield says that the first read may end with route.ErrManyMeters, and manyMeters that it has.
+	// mayYield says that the first read may end with read.ErrManyMeters, and manyMeters that it has.
 	mayYield, manyMeters bool
 	// charged is the memory that it has taken beyond heldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
 	charged      int
@@ -64,7 +66,7 @@ type source struct {
 	// ready is what is held back. It follows current, which is nil while the read's own run is current.
 	ready   []piece
 	current *piece
-	gaps    []route.Gap
+	gaps    []scan.Gap
 	// ahead is the Ahead of the reads that have ended.
 	ahead bool
 	err   error
@@ -72,8 +74,8 @@ type source struct {
 
 // piece is consecutive points, rows or loads of one series.
 type piece struct {
-	columns  route.Columns
-	digested route.Digested
+	columns  read.Columns
+	digested read.Digested
 }
 
 // prepare asks the cluster what the request depends on. It fails only if the present is not known.
@@ -92,7 +94,7 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 		}
 		s.undeclared = facts.Unsure
 		request.Digest.Declare(*facts, request.Channels)
-		if r.outages, s.search = (route.Outages{}), r.findOutages; p.Source == plan.Loads {
+		if r.outages, s.search = (scan.Outages{}), r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar
 			err = r.setPresent(request)
 		}
@@ -109,13 +111,13 @@ func (s *source) lackPresent(err error) {
 	s.gaps = s.allAsGaps(err)
 }
 
-func (s *source) allAsGaps(cause error) (gaps []route.Gap) {
+func (s *source) allAsGaps(cause error) (gaps []scan.Gap) {
 	spans := s.request.Spans
 	if len(spans) == 0 {
 		spans = []keys.Span{keys.Space(keys.SpacePoints)}
 	}
 	for _, span := range spans {
-		gaps = append(gaps, route.Gap{Span: span, Reason: cause.Error()})
+		gaps = append(gaps, scan.Gap{Span: span, Reason: cause.Error()})
 	}
 	return gaps
 }
@@ -147,7 +149,7 @@ func (s *source) read() {
 }
 
 // nextRequest does all that comes before a read.
-func (s *source) nextRequest() (request route.Request, err error) {
+func (s *source) nextRequest() (request read.Request, err error) {
 	// Meters that keep moving cannot upset the last read.
 	if request = s.request; len(s.near) > 0 && s.reads < maxReads-1 {
 		if spans, known := s.run.feedersOf(s.near, request.Spans); known {
@@ -173,7 +175,7 @@ func (s *source) nextRequest() (request route.Request, err error) {
 }
 
 // noteFiling is for a read in key order of several feeders. A read by meter follows its readings by itself.
-func (s *source) noteFiling(request *route.Request) (err error) {
+func (s *source) noteFiling(request *read.Request) (err error) {
 	if len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
 		return nil
 	}
@@ -188,7 +190,7 @@ func (s *source) noteFiling(request *route.Request) (err error) {
 }
 
 // noteFilingOfMeters is for meters that the steps have turned into their keys. They may have been refiled since those were listed.
-func (s *source) noteFilingOfMeters(request *route.Request) error {
+func (s *source) noteFilingOfMeters(request *read.Request) error {
 	if err := s.noteFiling(request); err != nil || s.filing == nil {
 		return err
 	}
@@ -200,7 +202,7 @@ func (s *source) noteFilingOfMeters(request *route.Request) error {
 }
 
 // complete makes the search, after the first look of any watch.
-func (s *source) complete(request *route.Request) error {
+func (s *source) complete(request *read.Request) error {
 	if request.Looked = s.run.look(*request); request.Looked != nil && request.Looked.Err() != nil {
 		return request.Looked.Err()
 	}
@@ -224,7 +226,7 @@ func (s *source) charge(bytes int) error {
 func (s *source) endRead(err error) (again bool) {
 	s.gaps, s.ahead, s.rows = s.rows.Gaps(), s.rows.Ahead(), nil
 	for _, gap := range s.doubted {
-		s.gaps = route.AddGap(s.gaps, gap, true)
+		s.gaps = scan.AddGap(s.gaps, gap, true)
 	}
 	return err != nil && s.mayReadAgain(err)
 }
@@ -232,18 +234,18 @@ func (s *source) endRead(err error) (again bool) {
 // mayReadAgain takes the error of a read, and ends the answer with it unless another read can do better.
 func (s *source) mayReadAgain(err error) bool {
 	switch s.untrusted = s.untrusted || s.distrusts(err); {
-	case errors.Is(err, route.ErrManyMeters):
+	case errors.Is(err, read.ErrManyMeters):
 		s.manyMeters = true
 	case s.wantsBands(err) && s.readInBands():
 		return false
 	case errors.Is(err, errRefiled) && !s.streaming && s.reads < s.mostReads():
 		s.ready = nil
 		return true
-	case !errors.Is(err, route.ErrMoved) || s.streaming || s.reads >= maxReads && !s.request.Partial:
+	case !errors.Is(err, read.ErrMoved) || s.streaming || s.reads >= maxReads && !s.request.Partial:
 		s.stop(err)
 		return false
 	case s.reads >= maxReads:
-		s.request.Skipped = append(s.request.Skipped, route.Gap{Span: keys.EmptyFeeder, Reason: err.Error()})
+		s.request.Skipped = append(s.request.Skipped, scan.Gap{Span: keys.EmptyFeeder, Reason: err.Error()})
 	}
 	s.ready, s.request.Mended = nil, s.request.Mended || !errors.Is(err, errMeterMoved) && !s.distrusts(err)
 	return true
@@ -251,7 +253,7 @@ func (s *source) mayReadAgain(err error) bool {
 
 // wantsBands reports whether a total has been overtaken twice, the last time by readings that got or changed their feeders.
 func (s *source) wantsBands(err error) bool {
-	overtaken := errors.Is(err, errRefiled) || errors.Is(err, route.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
+	overtaken := errors.Is(err, errRefiled) || errors.Is(err, read.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
 	return overtaken && s.reads > 1 && !s.streaming && !s.banded && len(s.request.Meters) == 0 && digest.KindOf(s.request.Digest) == digest.Totals
 }
 
@@ -304,28 +306,28 @@ func (s *source) mayStream() bool {
 	if s.rows == nil || !s.rows.WantsMending() {
 		return true
 	}
-	s.rows.Fail(route.ErrMoved)
+	s.rows.Fail(read.ErrMoved)
 	return false
 }
 
-func (s *source) columns() *route.Columns {
+func (s *source) columns() *read.Columns {
 	switch {
 	case s.current != nil:
 		return &s.current.columns
 	case s.rows != nil:
 		return s.rows.Columns()
 	}
-	return new(route.Columns)
+	return new(read.Columns)
 }
 
-func (s *source) digested() *route.Digested {
+func (s *source) digested() *read.Digested {
 	switch {
 	case s.current != nil:
 		return &s.current.digested
 	case s.rows != nil:
 		return s.rows.Digested()
 	}
-	return new(route.Digested)
+	return new(read.Digested)
 }
 
 // size returns the points, rows or loads of the current run.

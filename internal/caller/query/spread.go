@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -104,7 +106,7 @@ func (m *exchangedMeter) appendOn(list []digest.Exchange, feeder string, ids dec
 	return list
 }
 
-// reach is a route.Request.Spread.
+// reach is a read.Request.Spread.
 func (s *spread) reach(meters []string) digest.Exchanges {
 	var more []digest.Exchange
 	for _, key := range meters {
@@ -141,7 +143,7 @@ func (s *source) confirmSpread() error {
 	if s.search == nil || len(s.request.Meters) > 0 || r.passes.spread == nil || len(r.passes.spread.lacking) == 0 || !r.deletions.Stirred() {
 		return nil
 	}
-	of := route.Request{Spans: slices.Collect(maps.Values(r.passes.spread.lacking)), Channels: s.request.Channels, Partial: s.request.Partial}
+	of := read.Request{Spans: slices.Collect(maps.Values(r.passes.spread.lacking)), Channels: s.request.Channels, Partial: s.request.Partial}
 	of.From, of.To = s.request.Digest.Margins()
 	now := exchangeRead{among: digest.SeriesSet{All: true}}
 	if err := now.take(r.read(settle.ExchangesOf(of))); err != nil {
@@ -150,6 +152,6 @@ func (s *source) confirmSpread() error {
 	if len(now.list) > MaxExchanges || slices.ContainsFunc(now.list, r.passes.spread.lacks) {
 		return errHandedOn
 	}
-	s.doubted = append(s.doubted, slices.DeleteFunc(now.gaps, func(gap route.Gap) bool { return gap.Lost })...)
+	s.doubted = append(s.doubted, slices.DeleteFunc(now.gaps, func(gap scan.Gap) bool { return gap.Lost })...)
 	return nil
 }

@@ -3,7 +3,7 @@ package query
 import (
 	"cmp"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -19,11 +19,11 @@ type steps struct {
 	// retake is set if that read can have some of its keys made again.
 	retake *retake
 	// sieve is set once filtered readings stream, if some may come again with a feeder.
-	sieve func(*route.Columns) bool
+	sieve func(*read.Columns) bool
 }
 
 // begin readies the steps for a read, and has its request carry them.
-func (s *steps) begin(request *route.Request) (err error) {
+func (s *steps) begin(request *read.Request) (err error) {
 	shared, pushed := s.share(request)
 	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
 	if s.retake = nil; !pushed {
@@ -41,7 +41,7 @@ func (s *steps) begin(request *route.Request) (err error) {
 }
 
 // share reports whether keepers can take steps, and returns the meters that may then be on several of the feeders that are read.
-func (s *steps) share(request *route.Request) (shared digest.SeriesSet, pushed bool) {
+func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bool) {
 	p, all := s.plan, digest.SeriesSet{All: true}
 	switch {
 	case p.Source == plan.Readings && len(request.Meters) > 0:
@@ -102,7 +102,7 @@ func (s *steps) nextReady() bool {
 			return true
 		}
 		rows := s.merger.Rows()
-		run := route.Columns{Feeder: rows.Feeder, Meter: rows.Meter, Channel: rows.Channel, Times: rows.Times, Values: rows.Figures[0]}
+		run := read.Columns{Feeder: rows.Feeder, Meter: rows.Meter, Channel: rows.Channel, Times: rows.Times, Values: rows.Figures[0]}
 		if s.sieve(&run) {
 			rows.Times, rows.Figures[0] = run.Times, run.Values
 			return true

@@ -1,7 +1,7 @@
 package query
 
 import (
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/lanes"
@@ -9,15 +9,15 @@ import (
 
 // summaries joins the buckets that frames, ranges and feeders have cut.
 type summaries struct {
-	query  *route.Query
+	query  *read.Query
 	folder digest.Folder
 	// held waits for the next part, which may continue its last bucket.
-	held, fresh route.Part
+	held, fresh read.Part
 	// merging is set for a summary by meter in which a reading has one value.
 	merging *merging
 }
 
-func newSummaries(q *route.Query, request *route.Request) *summaries {
+func newSummaries(q *read.Query, request *read.Request) *summaries {
 	s := &summaries{query: q, folder: digest.Folder{Buckets: &request.Digest.Buckets}}
 	if len(request.Meters) > 0 && !request.EveryValue {
 		s.merging = &merging{query: q, times: stretch{request.From, request.To}}
@@ -27,22 +27,22 @@ func newSummaries(q *route.Query, request *route.Request) *summaries {
 
 // merging turns the points of meters that are on several feeders into rows, and passes on the keepers' rows of the others.
 type merging struct {
-	query *route.Query
+	query *read.Query
 	times stretch
 	// rows is made when it is first needed. It has those of series, which goes on while open is set.
 	rows   *lanes.Merged
 	series keys.Series
 	open   bool
 	// next has been read, and is waiting its turn if ahead is set.
-	next  route.Part
+	next  read.Part
 	ahead bool
 }
 
-func (m *merging) nextPart(out *route.Part) progress {
+func (m *merging) nextPart(out *read.Part) progress {
 	for p := &m.next; ; {
 		if m.rows != nil {
 			if feeder, rows := m.rows.Take(); len(rows) > 0 {
-				out.Form, out.Series, out.Rows = route.KeptForm, m.series, append(out.Rows[:0], rows...)
+				out.Form, out.Series, out.Rows = read.KeptForm, m.series, append(out.Rows[:0], rows...)
 				out.Feeder = feeder
 				return ready
 			}
@@ -57,11 +57,11 @@ func (m *merging) nextPart(out *route.Part) progress {
 			m.open, m.ahead = false, state == ready
 		case state != ready:
 			return state
-		case p.Form == route.PointsForm && !m.query.FollowsMeters():
-			out.Form, out.Series, out.Points = route.PointsForm, p.Series, p.Points
+		case p.Form == read.PointsForm && !m.query.FollowsMeters():
+			out.Form, out.Series, out.Points = read.PointsForm, p.Series, p.Points
 			return ready
-		case p.Form == route.KeptForm:
-			out.Form, out.Series, out.Rows, p.Rows = route.KeptForm, p.Series, p.Rows, out.Rows
+		case p.Form == read.KeptForm:
+			out.Form, out.Series, out.Rows, p.Rows = read.KeptForm, p.Series, p.Rows, out.Rows
 			return ready
 		default:
 			if m.rows == nil {
@@ -73,7 +73,7 @@ func (m *merging) nextPart(out *route.Part) progress {
 	}
 }
 
-func (s *summaries) next(out *route.Digested) progress {
+func (s *summaries) next(out *read.Digested) progress {
 	for {
 		switch state := s.nextPart(&s.fresh); {
 		case state == waiting || state == finished && len(s.held.Rows) == 0:
@@ -81,7 +81,7 @@ func (s *summaries) next(out *route.Digested) progress {
 		case state == finished:
 			*out, s.held.Rows = s.held.Digested, nil
 			return ready
-		case s.fresh.Form == route.PointsForm:
+		case s.fresh.Form == read.PointsForm:
 			s.fresh.Rows = s.folder.Points(s.fresh.Rows[:0], s.fresh.Points.Times, s.fresh.Points.Values)
 		}
 		if n := len(s.held.Rows) - 1; n >= 0 && s.continues() && s.held.Rows[n].Start == s.fresh.Rows[0].Start {
@@ -95,7 +95,7 @@ func (s *summaries) next(out *route.Digested) progress {
 	}
 }
 
-func (s *summaries) nextPart(out *route.Part) progress {
+func (s *summaries) nextPart(out *read.Part) progress {
 	if s.merging != nil {
 		return s.merging.nextPart(out)
 	}

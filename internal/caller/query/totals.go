@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/lanes"
@@ -13,13 +13,13 @@ import (
 
 // totals adds the keepers' loads together, and finishes the series that no one frame held whole.
 type totals struct {
-	query   *route.Query
-	request *route.Request
+	query   *read.Query
+	request *read.Request
 	spec    *digest.Spec
 	// unseen are those of the request that are not yet marked.
 	unseen []digest.Unseen
 	// part is the next to be added, if state is ready.
-	part  route.Part
+	part  read.Part
 	state progress
 	// series is being read, into one of integrator and lanes.
 	series     keys.Series
@@ -41,7 +41,7 @@ type totals struct {
 	ended              bool
 }
 
-func newTotals(q *route.Query, request *route.Request) *totals {
+func newTotals(q *read.Query, request *read.Request) *totals {
 	t := &totals{query: q, request: request, spec: q.Spec(), unseen: request.Unseen, state: waiting}
 	ofLanes := &t.total
 	if request.Far.Turns {
@@ -54,7 +54,7 @@ func newTotals(q *route.Query, request *route.Request) *totals {
 	return t
 }
 
-func (t *totals) next(out *route.Digested) progress {
+func (t *totals) next(out *read.Digested) progress {
 	for !t.ended && len(t.summed) == 0 {
 		if t.state == waiting {
 			if t.state = nextPart(t.query, &t.part); t.state == waiting {
@@ -87,7 +87,7 @@ func (t *totals) next(out *route.Digested) progress {
 }
 
 // finish is digest.Spec.Finish for a group's channels, unless more is to be added to them.
-func finish(r *route.Request, all []digest.ChannelLoads) []digest.ChannelLoads {
+func finish(r *read.Request, all []digest.ChannelLoads) []digest.ChannelLoads {
 	if r.Summand {
 		return all
 	}
@@ -127,9 +127,9 @@ func (t *totals) entersUnseen(next keys.Series) bool {
 }
 
 // giveOut takes the next channel's loads, as far as they are under one feeder.
-func (t *totals) giveOut(out *route.Digested) {
+func (t *totals) giveOut(out *read.Digested) {
 	next := &t.summed[0]
-	*out = route.Digested{Series: t.summedGroup, Loads: next.Loads, InStretch: t.summedStretch}
+	*out = read.Digested{Series: t.summedGroup, Loads: next.Loads, InStretch: t.summedStretch}
 	out.Channel = next.Channel
 	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
 		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {
@@ -149,15 +149,15 @@ func (t *totals) leaves(group keys.Series) bool {
 	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.FollowsMeters()
 }
 
-func (t *totals) add(p *route.Part) {
-	if p.Form == route.LoadsForm {
+func (t *totals) add(p *read.Part) {
+	if p.Form == read.LoadsForm {
 		t.total.AddLoads([]byte(p.Channel), p.Loads)
 		t.check()
 		return
 	}
 	t.spec.Exchanges = t.query.Exchanges()
 	name := p.Series
-	if p.Form == route.PointsForm {
+	if p.Form == read.PointsForm {
 		name.Feeder = ""
 	}
 	if name != t.series {
@@ -173,7 +173,7 @@ func (t *totals) add(p *route.Part) {
 		t.lanes.NoteForgotten()
 	}
 	switch {
-	case p.Form == route.KeptForm:
+	case p.Form == read.KeptForm:
 		t.integrator.NoteSeries(name.Key())
 		t.integrator.AddPart(&p.Stretch)
 	case p.Elsewhere:
@@ -225,7 +225,7 @@ func (t *totals) endSeries() {
 
 func (t *totals) check() {
 	if max(t.total.Len(), t.ofLanes.Len()) > digest.MaxRows || t.integrator.Overflowed() {
-		t.query.Fail(route.ErrTotalTooLarge)
+		t.query.Fail(read.ErrTotalTooLarge)
 	}
 	if err := t.lanes.Err(); err != nil {
 		t.query.Fail(err)

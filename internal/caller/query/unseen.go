@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -50,7 +50,7 @@ func (s *outageSearch) scoutBeyond() error {
 		return nil
 	}
 	ends := &digest.Spec{Kind: digest.Ends, Window: digest.Window{From: r.From, To: r.From}, Increase: true}
-	rows := s.run.readWhatIsLeft(route.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: s.earlier[0].from, To: s.later[2].to, Digest: ends})
+	rows := s.run.readWhatIsLeft(read.Request{Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: s.earlier[0].from, To: s.later[2].to, Digest: ends})
 	defer rows.Close()
 	for last, met := (keys.Series{}), false; rows.Next(); {
 		d := rows.Digested()
@@ -267,7 +267,7 @@ func (s *outageSearch) probe(probes keys.Spans, steps []step) (values map[filed]
 	for _, each := range steps {
 		stepsOf[idOf(each.to.lane)] = append(stepsOf[idOf(each.to.lane)], each)
 	}
-	request := route.Request{From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Probed, Probes: probes}}
+	request := read.Request{From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Probed, Probes: probes}}
 	for some := range slices.Chunk(probes, seriesPerScan) {
 		request.Spans = append(request.Spans, some.Hull())
 	}
@@ -290,7 +290,7 @@ func (s *outageSearch) probe(probes keys.Spans, steps []step) (values map[filed]
 }
 
 // orderUnseen puts a request's in the order of its answer, and joins those of one meter that meet.
-func orderUnseen(r *route.Request) {
+func orderUnseen(r *read.Request) {
 	compare := func(a, b digest.Unseen) int {
 		if merges(r) {
 			a.Feeder, b.Feeder = "", ""
@@ -310,7 +310,7 @@ func orderUnseen(r *route.Request) {
 }
 
 // compareGroups orders feeders and meters as a request's answer does.
-func compareGroups(r *route.Request, a, b keys.Series) int {
+func compareGroups(r *read.Request, a, b keys.Series) int {
 	meters := keys.CompareIDs(a.Meter, b.Meter)
 	if len(r.Meters) > 0 {
 		return cmp.Or(meters, compareLanes(a.Feeder, b.Feeder))

@@ -11,6 +11,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -151,7 +152,7 @@ func KeepLooking(ctx context.Context, try func() error) error {
 		err = try()
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return route.ErrTimeout
+		return write.ErrTimeout
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/route"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -24,7 +25,7 @@ var ErrClosed = errors.New("the client is closed")
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
-	router *route.Router
+	router *caller.Caller
 	Pool   *transport.Pool
 	// Timeout bounds a write, or a question, whose context has no deadline.
 	Timeout time.Duration
@@ -53,13 +54,13 @@ func New(routing route.Config, pool *transport.Pool, timeout time.Duration) *Clu
 	}
 	routing.Rand, routing.IndexLife, routing.TimeOfDay = rand.New(rand.NewChaCha8(seed)), indexLife, c.TimeOfDay
 	routing.Cluster = pool
-	c.router = route.New(routing)
+	c.router = caller.New(routing)
 	c.Closed, c.close = context.WithCancel(context.Background())
 	return c
 }
 
 // Router returns what all of the client's operations share.
-func (c *Cluster) Router() *route.Router { return c.router }
+func (c *Cluster) Router() *caller.Caller { return c.router }
 
 // TimeOfDay returns this machine's, in nanoseconds since 1970.
 func (*Cluster) TimeOfDay() int64 { return time.Now().UnixNano() }

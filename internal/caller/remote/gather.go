@@ -3,12 +3,12 @@ package remote
 import (
 	"context"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/gather"
 )
 
 // NewGatherer returns a node's gatherer, each of whose tasks has a goroutine.
-func (c *Cluster) NewGatherer(maxBytes int) *route.Gatherer {
-	return c.router.NewGatherer(c.Now, maxBytes, func(task route.Task) {
+func (c *Cluster) NewGatherer(maxBytes int) *gather.Gatherer {
+	return c.router.NewGatherer(c.Now, maxBytes, func(task gather.Task) {
 		c.Spawn(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), task.Life())
 			defer cancel()

@@ -4,9 +4,12 @@ import (
 	"context"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 )
 
@@ -24,22 +27,22 @@ func (c *Cluster) LookUp(ctx context.Context) *settle.LookUp {
 	return &settle.LookUp{Cluster: c.Operations(ctx)}
 }
 
-func (o operations) Read(request route.Request, each func(*route.Query) bool) *route.Query {
+func (o operations) Read(request read.Request, each func(*read.Query) bool) *read.Query {
 	return query.Read(o.ctx, o.client, request).Each(each)
 }
 
-func (o operations) Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error {
+func (o operations) Write(points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error {
 	ctx, cancel := o.client.Bounded(o.ctx)
 	defer cancel()
 	return o.client.Send(ctx, points, prepare, check)
 }
 
-func (o operations) Erase(begin func(*route.Router, route.Network, time.Duration) *route.Erase) *route.Erase {
-	return o.client.RunErase(o.ctx, func(net route.Network) *route.Erase { return begin(o.client.router, net, o.client.Timeout) })
+func (o operations) Erase(begin func(*caller.Caller, route.Network, time.Duration) *write.Erase) *write.Erase {
+	return o.client.RunErase(o.ctx, func(net route.Network) *write.Erase { return begin(o.client.router, net, o.client.Timeout) })
 }
 
 // RunErase returns the erase once it has ended.
-func (c *Cluster) RunErase(ctx context.Context, begin func(route.Network) *route.Erase) *route.Erase {
+func (c *Cluster) RunErase(ctx context.Context, begin func(route.Network) *write.Erase) *write.Erase {
 	d := c.NewDriver(ctx)
 	defer d.End()
 	erase := begin(d)

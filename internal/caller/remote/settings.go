@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -58,7 +60,7 @@ func (l settingLog) readPastMark(ctx context.Context) (entries []setting.Entry, 
 
 // readFrom is readPastMark for the entries from a version on.
 func (l settingLog) readFrom(ctx context.Context, first int64) (entries []setting.Entry, lossy bool, err error) {
-	rows := query.Read(ctx, l.client, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
+	rows := query.Read(ctx, l.client, read.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
 	defer rows.Close()
 	for rows.Next() {
 		for _, version := range rows.Columns().Times {
@@ -79,7 +81,7 @@ func (l settingLog) Add(ctx context.Context, e setting.Entry) error {
 	var points batch.Builder
 	points.Add([]byte(keys.Setting(l.name).Start.Series+e.Value), e.Version, 0)
 	err := l.client.Write(ctx, &points)
-	if refusal, ok := errors.AsType[*route.RestoreError](err); ok && refusal.Fenced {
+	if refusal, ok := errors.AsType[*write.RestoreError](err); ok && refusal.Fenced {
 		return setting.ErrOvertaken
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
@@ -24,35 +25,35 @@ type Point struct {
 }
 
 // Send needs a context with a deadline, and check if the write is to be checked.
-func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error {
+func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error {
 	deadline, _ := ctx.Deadline()
 	d := c.NewDriver(ctx)
 	defer d.End()
-	write := c.router.Write(d, points, time.Until(deadline))
-	prepare(write)
-	write.OnlyWhile(admission.WantedOf(ctx))
-	for interrupt := ctx.Done(); !write.Done(); d.Step(write, interrupt) {
-		if due := write.TakeChecks(); due != nil {
-			d.turn.Aside(func() { check(write, due) })
+	op := c.router.Write(d, points, time.Until(deadline))
+	prepare(op)
+	op.OnlyWhile(admission.WantedOf(ctx))
+	for interrupt := ctx.Done(); !op.Done(); d.Step(op, interrupt) {
+		if due := op.TakeChecks(); due != nil {
+			d.turn.Aside(func() { check(op, due) })
 		}
 		if err := ctx.Err(); err != nil && interrupt != nil {
 			if errors.Is(err, context.DeadlineExceeded) {
-				err = route.ErrTimeout
+				err = write.ErrTimeout
 			}
-			write.Stop(err)
+			op.Stop(err)
 			interrupt = nil
 		}
 	}
-	return write.Err()
+	return op.Err()
 }
 
 // SendAsStored is Send for points that stay on the feeders that they name, even the empty one.
 func (c *Cluster) SendAsStored(ctx context.Context, points *batch.Builder) error {
-	return c.Send(ctx, points, func(*route.Write) {}, passAll)
+	return c.Send(ctx, points, func(*write.Write) {}, passAll)
 }
 
 // passAll answers the checks of a write that has no reading without a feeder. It may have exchanges there.
-func passAll(write *route.Write, checks []route.Check) {
+func passAll(write *write.Write, checks []write.Check) {
 	for _, check := range checks {
 		write.Checked(check, true)
 	}
@@ -66,7 +67,7 @@ func (c *Cluster) Write(ctx context.Context, points *batch.Builder) error {
 	ctx, cancel := c.Bounded(ctx)
 	defer cancel()
 	err := c.SendAsStored(ctx, points)
-	if expired, ok := errors.AsType[*route.ExpiredError](err); ok {
+	if expired, ok := errors.AsType[*write.ExpiredError](err); ok {
 		return NewExpiredError(expired, points.Len())
 	}
 	return err
@@ -86,7 +87,7 @@ type ExpiredError struct {
 }
 
 // NewExpiredError takes the points that had expired, of so many that were written.
-func NewExpiredError(expired *route.ExpiredError, written int) *ExpiredError {
+func NewExpiredError(expired *write.ExpiredError, written int) *ExpiredError {
 	e := &ExpiredError{Saved: written - len(expired.Points), Horizon: time.Unix(0, expired.Horizon), outcome: route.ErrUnknown}
 	if e.Saved == 0 {
 		e.outcome = route.ErrRefused

@@ -23,37 +23,37 @@ type cache struct {
 }
 
 type entry struct {
-	// route is replaced and never changed, since operations keep the pointer.
-	route *cluster.Route
+	// Route is replaced and never changed, since operations keep the pointer.
+	Route *cluster.Route
 	// index is the latest committed entry that the range has reported to a write.
 	index whereabouts.Stamp
-	// staleAt is when index is too old to begin a write with.
-	staleAt time.Duration
+	// StaleAt is when index is too old to begin a write with.
+	StaleAt time.Duration
 	// doubtAt is when a write may next ask whether a busy node still leads.
 	doubtAt time.Duration
 	lastUse uint64
-	// shunned is a keeper that lately refused to serve this range, perhaps
+	// Shunned is a keeper that lately refused to serve this range, perhaps
 	// because it is still copying history.
-	shunned      string
+	Shunned      string
 	shunnedUntil time.Duration
 }
 
-// place is what the cache knows about one key.
-type place struct {
+// Place is what the cache knows about one key.
+type Place struct {
 	// entry.route is nil if no cached range holds the key.
 	entry
-	// span is the range's keys, or the hole between two cached ranges.
-	span keys.Span
+	// Span is the range's keys, or the hole between two cached ranges.
+	Span keys.Span
 }
 
-// committed returns the latest entry of the range that is known to be committed.
-func (e *entry) committed() whereabouts.Stamp {
-	return max(e.index, whereabouts.StampAt(e.route.Epoch, e.route.Changed.Index))
+// Committed returns the latest entry of the range that is known to be committed.
+func (e *entry) Committed() whereabouts.Stamp {
+	return max(e.index, whereabouts.StampAt(e.Route.Epoch, e.Route.Changed.Index))
 }
 
 func (c *cache) find(start keys.Key) (int, bool) {
 	return slices.BinarySearchFunc(c.entries, start, func(e *entry, key keys.Key) int {
-		return e.route.Span.Start.Compare(key)
+		return e.Route.Span.Start.Compare(key)
 	})
 }
 
@@ -66,23 +66,23 @@ func (c *cache) floor(key keys.Key) int {
 	return i - 1
 }
 
-func (c *cache) lookup(key keys.Key) place {
-	at := place{span: keys.Everything}
+func (c *cache) lookup(key keys.Key) Place {
+	at := Place{Span: keys.Everything}
 	i := c.floor(key)
 	if i+1 < len(c.entries) {
-		at.span.End = c.entries[i+1].route.Span.Start
+		at.Span.End = c.entries[i+1].Route.Span.Start
 	}
 	if i < 0 {
 		return at
 	}
 	e := c.entries[i]
-	if !key.Less(e.route.Span.End) {
-		at.span.Start = e.route.Span.End
+	if !key.Less(e.Route.Span.End) {
+		at.Span.Start = e.Route.Span.End
 		return at
 	}
 	c.uses++
 	e.lastUse = c.uses
-	return place{entry: *e, span: at.span.Intersect(e.route.Span)}
+	return Place{entry: *e, Span: at.Span.Intersect(e.Route.Span)}
 }
 
 // learn keeps a route unless it has a newer one. Between equal generations, a seat
@@ -91,21 +91,21 @@ func (c *cache) learn(route cluster.Route, firsthand bool) {
 	if route.Span.Empty() || len(route.Seats) == 0 {
 		return
 	}
-	if i := c.floor(route.Span.Start); i >= 0 && c.entries[i].route.Overrules(&route.Descriptor) {
+	if i := c.floor(route.Span.Start); i >= 0 && c.entries[i].Route.Overrules(&route.Descriptor) {
 		return
 	}
 	c.dropOverruled(&route)
 	i, found := c.find(route.Span.Start)
 	if !found {
 		c.uses++
-		c.entries = slices.Insert(c.entries, i, &entry{route: &route, lastUse: c.uses})
+		c.entries = slices.Insert(c.entries, i, &entry{Route: &route, lastUse: c.uses})
 		if len(c.entries) > c.limit {
 			c.evict()
 		}
 		return
 	}
 	e := c.entries[i]
-	old := e.route
+	old := e.Route
 	if route.Generation() < old.Generation() || route.Generation() == old.Generation() && !firsthand {
 		return
 	}
@@ -114,7 +114,7 @@ func (c *cache) learn(route cluster.Route, firsthand bool) {
 	} else if route.Leader == 0 {
 		route.Leader = old.Leader
 	}
-	e.route = &route
+	e.Route = &route
 }
 
 func (c *cache) dropOverruled(by *cluster.Route) {
@@ -123,7 +123,7 @@ func (c *cache) dropOverruled(by *cluster.Route) {
 	}
 	from, _ := c.find(by.Span.Start)
 	to, _ := c.find(by.Span.End)
-	kept := slices.DeleteFunc(c.entries[from:to], func(e *entry) bool { return by.Overrules(&e.route.Descriptor) })
+	kept := slices.DeleteFunc(c.entries[from:to], func(e *entry) bool { return by.Overrules(&e.Route.Descriptor) })
 	c.entries = slices.Delete(c.entries, from+len(kept), to)
 }
 
@@ -153,7 +153,7 @@ func (c *cache) approaches(key keys.Key) []*cluster.Route {
 	var routes []*cluster.Route
 	nearest := c.floor(key)
 	for i := nearest; i >= 0 && i > nearest-maxClimb; i-- {
-		if route := c.entries[i].route; i == nearest || route.Level > routes[len(routes)-1].Level {
+		if route := c.entries[i].Route; i == nearest || route.Level > routes[len(routes)-1].Level {
 			routes = append(routes, route)
 		}
 	}
@@ -162,4 +162,20 @@ func (c *cache) approaches(key keys.Key) []*cluster.Route {
 		routes[0], routes[1] = routes[1], routes[0]
 	}
 	return routes
+}
+
+// shunTime is how long a keeper that could not serve a range is asked last for it.
+const shunTime = time.Second
+
+// ShunKeeper notes that one has refused to serve a range.
+func (r *Router) ShunKeeper(now time.Duration, route *cluster.Route, addr string) {
+	r.update(route, func(e *entry) { e.Shunned, e.shunnedUntil = addr, now+shunTime })
+}
+
+// Shuns reports whether the keeper at Shunned is still to be asked last.
+func (e *entry) Shuns(now time.Duration) bool { return now < e.shunnedUntil }
+
+// SameVersion reports whether two routes, which may be nil, are of one range and generation.
+func SameVersion(a, b *cluster.Route) bool {
+	return a == b || a != nil && b != nil && a.ID == b.ID && a.Generation() == b.Generation()
 }

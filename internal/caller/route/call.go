@@ -1,6 +1,5 @@
-// Package route decides which node to ask for what: it searches the tree,
-// tiles scans, and retries writes. It does no I/O and reads no clock, so the
-// client and the simulator run the same code.
+// Package route finds ranges and paces the calls to their nodes. Packages scan, read, write and gather build their operations on it.
+// None of them does I/O or reads a clock, so the client and the simulator run the same code.
 //
 // A driver makes an Operation, calls Step whenever one of its calls has news
 // or the time given by Wake has come, and ends with Close. One goroutine at a
@@ -36,7 +35,7 @@ func Invalid(err error) error {
 	return nil
 }
 
-// Operation is a Query, a Write or a Find.
+// Operation is work that makes calls, such as a query, a write or a Find.
 type Operation interface {
 	Step(now time.Duration)
 	// Wake is when to call Step if no call has news before. It may be past.
@@ -95,86 +94,96 @@ type Call struct {
 	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
 	Unhurried bool
 
-	// forMany marks a carried wave's. To refuse it would fail nearly all of the cluster's writes.
-	forMany bool
-	// forEntries marks a parcel that waits only for the directory.
-	forEntries bool
-	// forRange is zero unless the call is for one.
-	forRange cluster.RangeID
-	env      *env
-	stream   Stream
-	started  time.Duration
+	// ForMany marks a carried wave's. To refuse it would fail nearly all of the cluster's writes.
+	ForMany bool
+	// ForEntries marks a parcel that waits only for the directory.
+	ForEntries bool
+	// ForRange is zero unless the call is for one.
+	ForRange cluster.RangeID
+	env      *Env
+	Stream   Stream
+	Started  time.Duration
 	paced
-	// answeredAt is when the first frame came, or zero.
-	answeredAt time.Duration
+	// AnsweredAt is when the first frame came, or zero.
+	AnsweredAt time.Duration
 	closed     bool
-	frames     [][]byte
-	err        error
-	failure    Failure
+	Frames     [][]byte
+	Err        error
+	Failure    Failure
 }
 
 // Deliver hands over the next reply frame, which must stay intact until released.
 func (c *Call) Deliver(now time.Duration, frame []byte) {
 	if c.closed {
-		c.stream.Release(frame)
+		c.Stream.Release(frame)
 		return
 	}
-	if c.answeredAt == 0 {
-		c.answeredAt = now
+	if c.AnsweredAt == 0 {
+		c.AnsweredAt = now
 		c.Heard(now, flow.Report{})
 	}
-	c.frames = append(c.frames, frame)
+	c.Frames = append(c.Frames, frame)
 }
 
 // Fail says that no more frames will come. It is harmless after the last one.
 func (c *Call) Fail(failure Failure, err error) {
-	if c.err == nil {
-		c.failure, c.err = failure, err
+	if c.Err == nil {
+		c.Failure, c.Err = failure, err
 	}
 }
 
-// take returns the oldest unread frame.
-func (c *Call) take() ([]byte, bool) {
-	if len(c.frames) == 0 {
+// Take returns the oldest unread frame.
+func (c *Call) Take() ([]byte, bool) {
+	if len(c.Frames) == 0 {
 		return nil, false
 	}
-	frame := c.frames[0]
-	c.frames = c.frames[1:]
+	frame := c.Frames[0]
+	c.Frames = c.Frames[1:]
 	return frame, true
 }
 
-// ended reports whether a call with one reply frame has its outcome.
-func (c *Call) ended() bool { return len(c.frames) > 0 || c.err != nil }
+// HasOutcome reports whether a call with one reply frame has its outcome.
+func (c *Call) HasOutcome() bool { return len(c.Frames) > 0 || c.Err != nil }
 
-// reaskAfter is when a node that is silent on a read may be asked again, in case it has lost the call.
-const reaskAfter = 750 * time.Millisecond
+// ReaskAfter is when a node that is silent on a read may be asked again, in case it has lost the call.
+const ReaskAfter = 750 * time.Millisecond
 
-// awaited reports whether the call is for addr, and has yet to leave or left less than limit ago.
-func (c *Call) awaited(addr string, now, limit time.Duration) bool {
-	if c.Addr != addr || now < c.started+limit {
+// Awaited reports whether the call is for addr, and has yet to leave or left less than limit ago.
+func (c *Call) Awaited(addr string, now, limit time.Duration) bool {
+	if c.Addr != addr || now < c.Started+limit {
 		return c.Addr == addr
 	}
-	sentAt, _ := c.env.router.progress(c)
+	sentAt, _ := c.env.Router.Progress(c)
 	return sentAt == 0 || now < sentAt+limit
 }
 
 // blamesNode reports whether the call failed, and not by the caller's own doing.
 func (c *Call) blamesNode() bool {
-	return c.err != nil && c.failure != Busy && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
+	return c.Err != nil && c.Failure != Busy && !errors.Is(c.Err, context.Canceled) && !errors.Is(c.Err, context.DeadlineExceeded)
 }
 
 type decoder interface {
 	UnmarshalMsg([]byte) ([]byte, error)
 }
 
-// decode reads the one reply of an ended call. A reply that makes no sense fails the call.
-func (c *Call) decode(reply decoder) bool {
-	frame, ok := c.take()
+// Decode reads the one reply of an ended call. A reply that makes no sense fails the call.
+func (c *Call) Decode(reply decoder) bool {
+	frame, ok := c.Take()
 	if !ok {
 		return false
 	}
 	_, err := reply.UnmarshalMsg(frame)
-	c.stream.Release(frame)
-	c.failure, c.err = Broken, err
+	c.Stream.Release(frame)
+	c.Failure, c.Err = Broken, err
 	return err == nil
+}
+
+var errNeverSent = errors.New("busy or out of reach, so the points were never sent")
+
+// Withdraw fails a call that has yet to be sent, and reports whether it was one.
+func (c *Call) Withdraw() (unsent bool) {
+	if unsent = c.Stream.Withdraw(); unsent {
+		c.Fail(Busy, errNeverSent)
+	}
+	return unsent
 }

@@ -9,8 +9,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// complaints keeps the last thing that went wrong with each of a few nodes.
-type complaints []complaint
+// Complaints keeps the last thing that went wrong with each of a few nodes.
+type Complaints []complaint
 
 type complaint struct {
 	addr, text string
@@ -20,7 +20,8 @@ type complaint struct {
 
 const maxComplaints = 8
 
-func (c *complaints) note(addr, text string) {
+// Note replaces a node's complaint.
+func (c *Complaints) Note(addr, text string) {
 	*c = slices.DeleteFunc(*c, func(old complaint) bool { return old.addr == addr })
 	if len(*c) == maxComplaints {
 		*c = (*c)[1:]
@@ -28,37 +29,38 @@ func (c *complaints) note(addr, text string) {
 	*c = append(*c, complaint{addr: addr, text: strings.TrimPrefix(text, "node "+addr+": ")})
 }
 
-// failed notes a call that ended with an error.
-func (c *complaints) failed(call *Call) {
-	c.note(call.Addr, call.err.Error())
-	(*c)[len(*c)-1].denied = call.failure == Denied
+// Failed notes a call that ended with an error.
+func (c *Complaints) Failed(call *Call) {
+	c.Note(call.Addr, call.Err.Error())
+	(*c)[len(*c)-1].denied = call.Failure == Denied
 }
 
-// refused notes a keeper's fault.
-func (c *complaints) refused(addr string, fault protocol.Fault) {
-	c.note(addr, FaultText(fault))
+// Refused notes a keeper's fault.
+func (c *Complaints) Refused(addr string, fault protocol.Fault) {
+	c.Note(addr, FaultText(fault))
 	(*c)[len(*c)-1].behind = fault.Code == protocol.Behind || fault.Code == protocol.Overloaded
 }
 
-// ruleOut reports whether the node's last trouble was more than being slow.
-func (c complaints) ruleOut(addr string) bool {
+// RuleOut reports whether the node's last trouble was more than being slow.
+func (c Complaints) RuleOut(addr string) bool {
 	return slices.ContainsFunc(c, func(old complaint) bool { return old.addr == addr && !old.behind })
 }
 
-// silent notes a node that owes an answer, unless it has said something more telling.
-func (c *complaints) silent(addr string) {
-	if !c.has(addr) {
-		c.note(addr, "no answer")
+// Silent notes a node that owes an answer, unless it has said something more telling.
+func (c *Complaints) Silent(addr string) {
+	if !c.Has(addr) {
+		c.Note(addr, "no answer")
 	}
 }
 
-func (c complaints) has(addr string) bool {
+// Has reports whether a node has one.
+func (c Complaints) Has(addr string) bool {
 	return slices.ContainsFunc(c, func(old complaint) bool { return old.addr == addr })
 }
 
-// denial is for when every node has been tried, and is ErrDenied if most of them turned down the
+// Denial is for when every node has been tried, and is ErrDenied if most of them turned down the
 // credentials. A few that do may be strangers at the addresses of dead nodes.
-func (c complaints) denial() error {
+func (c Complaints) Denial() error {
 	denials := slices.DeleteFunc(slices.Clone(c), func(each complaint) bool { return !each.denied })
 	if 2*len(denials) <= len(c) {
 		return nil
@@ -66,15 +68,15 @@ func (c complaints) denial() error {
 	return fmt.Errorf("%w: %s: %s", ErrDenied, denials[0].addr, denials[0].text)
 }
 
-// describe names each node as the route does, if there is one.
-func (c complaints) describe(route *cluster.Route) string {
+// Describe names each node as the route does, if there is one.
+func (c Complaints) Describe(route *cluster.Route) string {
 	if len(c) == 0 {
 		return "the next request had yet to be sent"
 	}
 	parts := make([]string, len(c))
 	for i, each := range c {
 		who := each.addr
-		if seat, ok := seatAt(route, who); ok && seat.Node.Name != who {
+		if seat, ok := SeatAt(route, who); ok && seat.Node.Name != who {
 			who = fmt.Sprintf("%s (%s)", seat.Node.Name, who)
 		}
 		parts[i] = who + ": " + each.text
@@ -82,7 +84,8 @@ func (c complaints) describe(route *cluster.Route) string {
 	return strings.Join(parts, "; ")
 }
 
-func seatAt(route *cluster.Route, addr string) (cluster.Seat, bool) {
+// SeatAt returns the seat with an address. The route may be nil.
+func SeatAt(route *cluster.Route, addr string) (cluster.Seat, bool) {
 	if route != nil {
 		for _, seat := range route.Seats {
 			if seat.Node.Addr == addr {
@@ -112,4 +115,12 @@ func FaultText(fault protocol.Fault) string {
 		return text
 	}
 	return fmt.Sprintf("unexpected answer, code %d", fault.Code)
+}
+
+// DescribeRange says what a range's nodes have answered. The route may be nil.
+func DescribeRange(route *cluster.Route, c Complaints) string {
+	if route == nil {
+		return c.Describe(nil)
+	}
+	return fmt.Sprintf("range %s: %s", route.ID, c.Describe(route))
 }

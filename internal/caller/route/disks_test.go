@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/callertest"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -24,37 +27,37 @@ const diskNodes = 6
 func coldWorld(t *testing.T) *world {
 	w := newWorld(t, 1, diskNodes)
 	for feeder := range diskNodes {
-		w.write(row(feeder, 1, 10, 1))
-		w.cluster.Split(feederKey(feeder))
+		w.Write(callertest.Row(feeder, 1, 10, 1))
+		w.Cluster.Split(callertest.FeederKey(feeder))
 	}
-	w.cluster.Orders = [...]cluster.Order{cluster.BySeries, cluster.InTiles, cluster.ByTime, 0, 0}
+	w.Cluster.Orders = [...]cluster.Order{cluster.BySeries, cluster.InTiles, cluster.ByTime, 0, 0}
 	for f := range diskNodes {
-		w.cluster.Move(feederKey(f), f, (f+1)%diskNodes, (f+2)%diskNodes, (f+3)%diskNodes, (f+4)%diskNodes)
+		w.Cluster.Move(callertest.FeederKey(f), f, (f+1)%diskNodes, (f+2)%diskNodes, (f+3)%diskNodes, (f+4)%diskNodes)
 	}
-	w.restartClient(route.Config{})
+	w.RestartClient(route.Config{})
 	type job struct{ came, ends time.Duration }
 	disks := map[string][]job{}
-	w.serve = func(call *route.Call) reply {
-		answer := w.honest(call)
+	w.Serve = func(call *route.Call) callertest.Reply {
+		answer := w.Honest(call)
 		var request protocol.ScanRequest
 		if _, err := request.UnmarshalMsg(call.Request); err != nil || call.Method != protocol.MethodScan {
 			return answer
 		}
-		seats := w.cluster.Route(request.Selection.Span.Start).Seats
+		seats := w.Cluster.Route(request.Selection.Span.Start).Seats
 		order := seats[slices.IndexFunc(seats, func(s cluster.Seat) bool { return s.Node.Addr == call.Addr })].Order
-		jobs, waited := slices.DeleteFunc(disks[call.Addr], func(j job) bool { return j.ends <= w.now }), time.Duration(0)
+		jobs, waited := slices.DeleteFunc(disks[call.Addr], func(j job) bool { return j.ends <= w.Time }), time.Duration(0)
 		const places = 8
 		if disks[call.Addr] = jobs; len(jobs) > places {
-			waited = w.now - jobs[places].came
+			waited = w.Time - jobs[places].came
 		}
 		if waited >= flow.Silence {
-			return reply{busy: min(waited, flow.MaxPause)}
+			return callertest.Reply{Busy: min(waited, flow.MaxPause)}
 		}
-		if answer.takes = diskTimes[order]; len(jobs) > 0 {
-			answer.takes += jobs[len(jobs)-1].ends - w.now
+		if answer.Takes = diskTimes[order]; len(jobs) > 0 {
+			answer.Takes += jobs[len(jobs)-1].ends - w.Time
 		}
-		disks[call.Addr] = append(jobs, job{w.now, w.now + answer.takes})
-		answer.report = flow.Report{Explained: answer.takes, Congested: waited > flow.QueueTarget}
+		disks[call.Addr] = append(jobs, job{w.Time, w.Time + answer.Takes})
+		answer.Report = flow.Report{Explained: answer.Takes, Congested: waited > flow.QueueTarget}
 		return answer
 	}
 	return w
@@ -70,26 +73,26 @@ func TestQueriesOfOldDataAreServedAtTheDisksCapacity(t *testing.T) {
 	}{{1, 2, 2 * time.Second}, {1, 5, 2 * time.Second}, {6, 2, 2 * time.Second}, {6, 5, 2 * time.Second}, {40, 2, 5 * time.Second}, {40, 5, 5 * time.Second}} {
 		t.Run(fmt.Sprintf("%d clients at %d times", c.clients, c.times), func(t *testing.T) {
 			w := coldWorld(t)
-			var routers []*route.Router
+			var routers []*caller.Caller
 			for range c.clients {
-				w.restartClient(route.Config{})
-				routers = append(routers, w.router)
+				w.RestartClient(route.Config{})
+				routers = append(routers, w.Caller)
 			}
-			anyFeeder := func(i int) route.Request {
-				feeder := w.rand.IntN(diskNodes)
-				w.router = routers[i%c.clients]
-				return feeders(feeder, feeder)
+			anyFeeder := func(i int) read.Request {
+				feeder := w.Rand.IntN(diskNodes)
+				w.Caller = routers[i%c.clients]
+				return callertest.Feeders(feeder, feeder)
 			}
 			w.offer(capacity/4, 20*time.Second, anyFeeder)
 			flood := w.offerWithoutWaiting(c.times*capacity, length, anyFeeder)
-			fell, served, failed := w.now, 0, 0
+			fell, served, failed := w.Time, 0, 0
 			for _, k := range w.offer(capacity/2, 10*time.Second, anyFeeder) {
-				if k.began > fell+c.recovery && k.op.Err() != nil {
+				if k.Began > fell+c.recovery && k.Op.Err() != nil {
 					failed++
 				}
 			}
 			for _, k := range flood {
-				if k.op.Err() == nil && k.began+k.took < fell {
+				if k.Op.Err() == nil && k.Began+k.Took < fell {
 					served++
 				}
 			}
@@ -104,16 +107,16 @@ func TestQueriesOfOldDataAreServedAtTheDisksCapacity(t *testing.T) {
 // Its node answers, and refuses every scan since the first few never end.
 func TestOldDataIsReadBesideAHungDisk(t *testing.T) {
 	w := coldWorld(t)
-	serve := w.serve
-	w.serve = func(call *route.Call) reply {
-		if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
-			return reply{busy: flow.MaxPause}
+	serve := w.Serve
+	w.Serve = func(call *route.Call) callertest.Reply {
+		if call.Addr == w.Addrs[0] && call.Method == protocol.MethodScan {
+			return callertest.Reply{Busy: flow.MaxPause}
 		}
 		return serve(call)
 	}
 	failed := 0
-	for _, k := range w.offer(24, 60*time.Second, func(i int) route.Request { return feeders(i%diskNodes, i%diskNodes) }) {
-		if k.op.Err() != nil {
+	for _, k := range w.offer(24, 60*time.Second, func(i int) read.Request { return callertest.Feeders(i%diskNodes, i%diskNodes) }) {
+		if k.Op.Err() != nil {
 			failed++
 		}
 	}
@@ -124,34 +127,34 @@ func TestOldDataIsReadBesideAHungDisk(t *testing.T) {
 
 func TestASilentKeeperDelaysOldDataNoLongerThanNew(t *testing.T) {
 	w := coldWorld(t)
-	w.serve = nil
-	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
-	w.paused[w.addrs[0]] = true
-	k := w.startQuery(feeders(0, 0))
-	if w.run(); k.op.Err() != nil || k.took > flow.Silence+ms {
-		t.Errorf("the query took %v: %v", k.took, k.op.Err())
+	w.Serve = nil
+	w.offer(10, time.Second, func(int) read.Request { return callertest.Feeders(0, 0) })
+	w.Paused[w.Addrs[0]] = true
+	k := w.StartQuery(callertest.Feeders(0, 0))
+	if w.Run(); k.Op.Err() != nil || k.Took > flow.Silence+ms {
+		t.Errorf("the query took %v: %v", k.Took, k.Op.Err())
 	}
 }
 
 // Its node answers probes, and has room for the scan, which never ends.
 func TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang(t *testing.T) {
 	w := coldWorld(t)
-	w.serve = nil
-	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
-	w.serve = func(call *route.Call) reply {
-		answer := w.honest(call)
-		if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
-			answer.takes = time.Minute
+	w.Serve = nil
+	w.offer(10, time.Second, func(int) read.Request { return callertest.Feeders(0, 0) })
+	w.Serve = func(call *route.Call) callertest.Reply {
+		answer := w.Honest(call)
+		if call.Addr == w.Addrs[0] && call.Method == protocol.MethodScan {
+			answer.Takes = time.Minute
 		}
 		return answer
 	}
-	k := w.startQuery(feeders(0, 0))
-	if w.run(); k.op.Err() != nil || len(k.rows) != 1 || k.took > 1100*ms {
-		t.Fatalf("the query has %d rows after %v: %v", len(k.rows), k.took, k.op.Err())
+	k := w.StartQuery(callertest.Feeders(0, 0))
+	if w.Run(); k.Op.Err() != nil || len(k.Rows) != 1 || k.Took > 1100*ms {
+		t.Fatalf("the query has %d rows after %v: %v", len(k.Rows), k.Took, k.Op.Err())
 	}
 	var symptom error
-	if k.took > flow.Silence+ms {
-		symptom = fmt.Errorf("the query took %v", k.took)
+	if k.Took > flow.Silence+ms {
+		symptom = fmt.Errorf("the query took %v", k.Took)
 	}
 	knownbug.Shows(t, symptom)
 }
@@ -159,53 +162,53 @@ func TestKnownBugAQueryWaitsASecondAtAKeeperWhoseReadsHang(t *testing.T) {
 // To its client, each looks like a read that hangs. Races would fill the dearer keepers' disks.
 func TestSlowScansAmongPromptOnesAreNotRaced(t *testing.T) {
 	w := coldWorld(t)
-	w.serve = nil
-	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
+	w.Serve = nil
+	w.offer(10, time.Second, func(int) read.Request { return callertest.Feeders(0, 0) })
 	scans := 0
-	w.serve = func(call *route.Call) reply {
-		answer := w.honest(call)
+	w.Serve = func(call *route.Call) callertest.Reply {
+		answer := w.Honest(call)
 		if call.Method == protocol.MethodScan {
-			scans, answer.takes = scans+1, flow.Silence+50*ms
+			scans, answer.Takes = scans+1, flow.Silence+50*ms
 		}
 		return answer
 	}
-	if w.expect(feeders(0, 0)); scans != 1 {
+	if w.Expect(callertest.Feeders(0, 0)); scans != 1 {
 		t.Errorf("%d keepers were asked", scans)
 	}
 }
 
 // The other keepers have lately been congested, so none is raced against it.
 func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
-	refusal := func(after time.Duration) reply {
-		return reply{takes: after, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Overloaded}})}}
+	refusal := func(after time.Duration) callertest.Reply {
+		return callertest.Reply{Takes: after, Frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Overloaded}})}}
 	}
-	for name, failure := range map[string]func(*world) reply{
-		"refuses":  func(*world) reply { return refusal(3 * time.Second) },
-		"hangs up": func(*world) reply { return reply{takes: 3 * time.Second, cut: true} },
-		"refuses after the route has changed": func(w *world) reply {
-			w.cluster.Move(feederKey(0), 0, 1, 2, 3, 4)
-			w.router.Learn(w.addrs[0], w.cluster.Route(feederKey(0)))
+	for name, failure := range map[string]func(*world) callertest.Reply{
+		"refuses":  func(*world) callertest.Reply { return refusal(3 * time.Second) },
+		"hangs up": func(*world) callertest.Reply { return callertest.Reply{Takes: 3 * time.Second, Cut: true} },
+		"refuses after the route has changed": func(w *world) callertest.Reply {
+			w.Cluster.Move(callertest.FeederKey(0), 0, 1, 2, 3, 4)
+			w.Caller.Learn(w.Addrs[0], w.Cluster.Route(callertest.FeederKey(0)))
 			return refusal(2200 * ms)
 		},
 	} {
 		w := coldWorld(t)
-		w.serve = func(call *route.Call) reply {
-			answer := w.honest(call)
-			answer.report.Congested = call.Addr != w.addrs[0]
+		w.Serve = func(call *route.Call) callertest.Reply {
+			answer := w.Honest(call)
+			answer.Report.Congested = call.Addr != w.Addrs[0]
 			return answer
 		}
 		for feeder := range diskNodes {
-			w.expect(feeders(feeder, feeder))
+			w.Expect(callertest.Feeders(feeder, feeder))
 		}
-		w.serve = func(call *route.Call) reply {
-			if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
+		w.Serve = func(call *route.Call) callertest.Reply {
+			if call.Addr == w.Addrs[0] && call.Method == protocol.MethodScan {
 				return failure(w)
 			}
-			return w.honest(call)
+			return w.Honest(call)
 		}
-		k := w.startQuery(feeders(0, 0))
-		if w.run(); k.op.Err() != nil || len(k.rows) != 1 || k.took > 3100*ms {
-			t.Errorf("when it %s, the query has %d rows after %v: %v", name, len(k.rows), k.took, k.op.Err())
+		k := w.StartQuery(callertest.Feeders(0, 0))
+		if w.Run(); k.Op.Err() != nil || len(k.Rows) != 1 || k.Took > 3100*ms {
+			t.Errorf("when it %s, the query has %d rows after %v: %v", name, len(k.Rows), k.Took, k.Op.Err())
 		}
 	}
 }
@@ -214,37 +217,37 @@ func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
 func TestAReadAsksTheThirdKeeperWhileTwoAreBehind(t *testing.T) {
 	for _, patience := range []time.Duration{0, 2 * time.Second} {
 		w := coldWorld(t)
-		w.restartClient(route.Config{Patience: patience})
-		w.expect(feeders(0, 0))
-		w.serve = func(call *route.Call) reply {
-			if call.Method != protocol.MethodScan || call.Addr == w.addrs[2] {
-				return w.honest(call)
+		w.RestartClient(route.Config{Patience: patience})
+		w.Expect(callertest.Feeders(0, 0))
+		w.Serve = func(call *route.Call) callertest.Reply {
+			if call.Method != protocol.MethodScan || call.Addr == w.Addrs[2] {
+				return w.Honest(call)
 			}
-			w.cluster.Move(feederKey(0), 0, 1, 2, 3, 4)
-			behind := protocol.Fault{Code: protocol.Overloaded, Routes: []cluster.Route{w.cluster.Route(feederKey(0))}}
-			return reply{takes: 600 * ms, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: behind})}}
+			w.Cluster.Move(callertest.FeederKey(0), 0, 1, 2, 3, 4)
+			behind := protocol.Fault{Code: protocol.Overloaded, Routes: []cluster.Route{w.Cluster.Route(callertest.FeederKey(0))}}
+			return callertest.Reply{Takes: 600 * ms, Frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: behind})}}
 		}
-		w.expect(feeders(0, 0))
+		w.Expect(callertest.Feeders(0, 0))
 	}
 }
 
 // Either would serve if it were asked again, and the third has not been asked at all.
 func TestAQueryGoesOnWhenSlowKeepersTurnItAwayLate(t *testing.T) {
 	w := coldWorld(t)
-	w.serve = func(call *route.Call) reply {
-		answer := w.honest(call)
-		answer.report.Congested = call.Addr == w.addrs[2]
+	w.Serve = func(call *route.Call) callertest.Reply {
+		answer := w.Honest(call)
+		answer.Report.Congested = call.Addr == w.Addrs[2]
 		return answer
 	}
 	for feeder := range diskNodes {
-		w.expect(feeders(feeder, feeder))
+		w.Expect(callertest.Feeders(feeder, feeder))
 	}
-	late := w.now + 3500*ms
-	w.serve = func(call *route.Call) reply {
-		if call.Method != protocol.MethodScan || w.now >= late {
-			return w.honest(call)
+	late := w.Time + 3500*ms
+	w.Serve = func(call *route.Call) callertest.Reply {
+		if call.Method != protocol.MethodScan || w.Time >= late {
+			return w.Honest(call)
 		}
-		return reply{takes: late - w.now, frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Behind, Message: "its disk is slow"}})}}
+		return callertest.Reply{Takes: late - w.Time, Frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Behind, Message: "its disk is slow"}})}}
 	}
-	w.expect(feeders(0, 0))
+	w.Expect(callertest.Feeders(0, 0))
 }

@@ -36,91 +36,93 @@ type entrance struct {
 	inLine, onTheWay time.Duration
 }
 
-// admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
-func (e *env) admit(gate *flow.Window, deadline time.Duration, lane func() uint64) (admitted, refused bool) {
-	r, in := e.router, &e.entrance
+// Admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
+// meansSilence, if set, reports whether those who have places are long silent on purpose.
+func (e *Env) Admit(gate *flow.Window, deadline time.Duration, lane func() uint64, meansSilence func() bool) (admitted, refused bool) {
+	r, in := e.Router, &e.entrance
 	var part uint64
 	if !e.arrived {
-		e.arrived, in.cameAt, in.admittedAt = true, e.now, e.now
-		if in.outer = e.outerPass(); in.outer != nil {
-			e.admitted, in.admittedAt = true, e.now-in.outer.Age()
+		e.arrived, in.cameAt, in.admittedAt = true, e.Now, e.Now
+		if in.outer = e.OuterPass(); in.outer != nil {
+			e.Admitted, in.admittedAt = true, e.Now-in.outer.Age()
 		}
-		if e.passed = e.admitted; !e.admitted {
+		if e.passed = e.Admitted; !e.Admitted {
 			part = lane()
 		}
 	}
-	if e.admitted && (e.passed || e.now < in.admittedAt+flow.Silence) {
+	if e.Admitted && (e.passed || e.Now < in.admittedAt+flow.Silence) {
 		return true, false
 	}
 	r.mu.Lock()
-	defer r.unlock(e.now)
+	defer r.unlock(e.Now)
 	// Those who hold places see to it that they lose them. The many who wait look seldom, in case nobody steps those.
-	if gate.Advance(e.now); e.admitted {
+	if gate.Advance(e.Now); e.Admitted {
 		e.passed = in.gate == nil
 		return true, false
 	}
 	if in.gate == nil {
-		in.gate, in.ticket = gate, flow.Ticket{Lane: flow.Lane{Part: part}, Deadline: deadline, Wake: e.net.Wake}
-		if !e.isWrite() || !r.throttle.inUse() { // carried writes are long silent on purpose
-			gate.NarrowIfSilent(e.now)
+		in.gate, in.ticket = gate, flow.Ticket{Lane: flow.Lane{Part: part}, Deadline: deadline, Wake: e.Net.Wake}
+		if meansSilence == nil || !meansSilence() {
+			gate.NarrowIfSilent(e.Now)
 		}
-		refused = !gate.Enter(e.now, &in.ticket)
+		refused = !gate.Enter(e.Now, &in.ticket)
 	}
-	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
-		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
+	if e.Admitted, in.admittedAt = in.ticket.Granted(), e.Now; !e.Admitted {
+		e.WakeAt = min(in.ticket.Deadline, e.Now+flow.Memory)
 	}
-	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
+	return e.Admitted, refused || !e.Admitted && e.Due(in.ticket.Deadline)
 }
 
-func (e *env) outerPass() flow.Pass {
-	if passing, ok := e.net.(Passing); ok {
+// AdmitWrite is Admit at the gate of writes.
+func (e *Env) AdmitWrite(lane func() uint64, meansSilence func() bool) (admitted, refused bool) {
+	return e.Admit(&e.Router.writeGate, e.Deadline, lane, meansSilence)
+}
+
+// BypassGate lets the operation begin with no place at a gate.
+func (e *Env) BypassGate() { e.Admitted, e.passed = true, true }
+
+// AdmittedAt is when the operation was let in.
+func (e *Env) AdmittedAt() time.Duration { return e.entrance.admittedAt }
+
+// OuterPass returns that of the request which the operation is part of, or nil.
+func (e *Env) OuterPass() flow.Pass {
+	if passing, ok := e.Net.(Passing); ok {
 		return passing.Pass()
 	}
 	return nil
 }
 
-func (e *env) inTheWay() bool {
-	passing, ok := e.net.(Passing)
+// InTheWay reports whether other requests lack the memory that this one holds.
+func (e *Env) InTheWay() bool {
+	passing, ok := e.Net.(Passing)
 	return ok && passing.InTheWay()
 }
 
-// LaneOf returns the range in which a query is thought to begin, or zero.
-func (r *Router) LaneOf(spans []keys.Span, meters []string) uint64 {
-	if len(spans) > 0 {
-		return r.laneAt(spans[0].Start)
-	}
-	if len(meters) > 0 {
-		if feeders := r.guess(meters[0]).feeders; len(feeders) > 0 {
-			return r.laneAt(keys.Meter(feeders[0], meters[0]).Start)
-		}
+// LaneAt returns the cached range of a key, or zero.
+func (r *Router) LaneAt(key keys.Key) uint64 {
+	if at := r.Lookup(key); at.Route != nil {
+		return uint64(at.Route.ID)
 	}
 	return 0
 }
 
-func (r *Router) laneAt(key keys.Key) uint64 {
-	if at := r.lookup(key); at.route != nil {
-		return uint64(at.route.ID)
-	}
-	return 0
-}
+func (e *Env) isWrite() bool { return e.Deadline != 0 }
 
-func (e *env) isWrite() bool { return e.deadline != 0 }
-
-// leave follows the end of the operation.
-func (e *env) leave() {
+// Leave follows the end of the operation.
+func (e *Env) Leave() {
 	if !e.arrived { // as with most queries in an outage, which copies answer
 		return
 	}
-	e.router.mu.Lock()
-	defer e.router.unlock(e.now)
-	if in := &e.entrance; e.isWrite() && e.now >= e.deadline && in.unheard == 0 && !in.renewed {
-		in.standAside(e.now) // it has spent its time being refused, which says nothing of load
+	e.Router.mu.Lock()
+	defer e.Router.unlock(e.Now)
+	if in := &e.entrance; e.isWrite() && e.Now >= e.Deadline && in.unheard == 0 && !in.renewed {
+		in.standAside(e.Now) // it has spent its time being refused, which says nothing of load
 	} else if e.isWrite() && in.onTheWay > 0 && !in.ticket.Stuck() {
-		if in.report(e.now); in.gate != nil {
-			in.gate.Ended(e.now, e.now-in.admittedAt, e.deadline-in.cameAt)
+		if in.report(e.Now); in.gate != nil {
+			in.gate.Ended(e.Now, e.Now-in.admittedAt, e.Deadline-in.cameAt)
 		}
 	}
-	e.entrance.pass(e.now)
+	e.entrance.pass(e.Now)
 }
 
 // report tells whatever let the operation in how it has fared.
@@ -165,7 +167,7 @@ func (in *entrance) pass(now time.Duration) {
 
 // Age returns how long ago the call's request was let in. With its class, that is its priority. Any goroutine may call it.
 func (c *Call) Age(now time.Duration) time.Duration {
-	if c.forMany {
+	if c.ForMany {
 		return flow.Eldest
 	}
 	return min(max(now-c.ticket.Began, 0), flow.Eldest/2)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/callertest"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/wire/protocol"
@@ -12,7 +13,7 @@ import (
 
 // passing is a task that was let in at a door.
 type passing struct {
-	*task
+	*callertest.Task
 	renewals int
 }
 
@@ -28,25 +29,25 @@ func TestASlowRefusalIsNoSignOfLoad(t *testing.T) {
 	for _, congested := range []bool{false, true} {
 		w := warmWorld(t)
 		// Its nodes also serve a sound range, so they are not silent.
-		w.cluster.Move(feederKey(3), 5, 6, 7, 8, 9)
-		w.kill(6, 7)
+		w.Cluster.Move(callertest.FeederKey(3), 5, 6, 7, 8, 9)
+		w.Kill(6, 7)
 		for i := range time.Duration(30) {
-			w.after(i*100*ms, func() { w.startQuery(feeders(3, 3)) })
+			w.After(i*100*ms, func() { w.StartQuery(callertest.Feeders(3, 3)) })
 		}
-		down := w.cluster.Route(feederKey(2)).ID
-		w.serve = func(call *route.Call) reply {
+		down := w.Cluster.Route(callertest.FeederKey(2)).ID
+		w.Serve = func(call *route.Call) callertest.Reply {
 			if call.Method != protocol.MethodScan || routetest.Decode[protocol.ScanRequest](call.Request).Range != down {
-				return w.honest(call)
+				return w.Honest(call)
 			}
 			refusal := routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Unavailable}, Last: true})
-			return reply{frames: [][]byte{refusal}, takes: time.Second, report: flow.Report{Explained: time.Second, Congested: congested}}
+			return callertest.Reply{Frames: [][]byte{refusal}, Takes: time.Second, Report: flow.Report{Explained: time.Second, Congested: congested}}
 		}
-		p := &passing{task: &task{world: w}}
-		query := w.router.Query(p, feeders(2, 2))
-		p.read = func() bool { return !query.Next() }
-		p.begin(query)
-		w.run()
-		if wantError(t, p.op.Err(), route.ErrUnavailable); p.renewals > 0 != congested {
+		p := &passing{Task: &callertest.Task{World: w.World}}
+		query := w.Caller.Query(p, callertest.Feeders(2, 2))
+		p.Read = func() bool { return !query.Next() }
+		p.Begin(query)
+		w.Run()
+		if callertest.WantError(t, p.Op.Err(), route.ErrUnavailable); p.renewals > 0 != congested {
 			t.Errorf("with congested %v, its place was renewed %d times", congested, p.renewals)
 		}
 	}

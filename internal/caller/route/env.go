@@ -9,7 +9,6 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 // maxSleep bounds the time between steps, so that a longer one must be a pause
@@ -19,60 +18,30 @@ const maxSleep = 250 * time.Millisecond
 // Forever stands for any longer wait, so that no sum of times overflows.
 const Forever = 50 * 365 * 24 * time.Hour
 
-// env is what all parts of one operation share.
-type env struct {
-	router *Router
-	net    Network
-	now    time.Duration
-	wake   time.Duration
-	// waited is a clock that runs only while the caller is kept waiting, so
+// Env is what all parts of one operation share.
+type Env struct {
+	Router *Router
+	Net    Network
+	Now    time.Duration
+	WakeAt time.Duration
+	// Waited is a clock that runs only while the caller is kept waiting, so
 	// that a slow reader never makes a range look stuck.
-	waited  time.Duration
-	waiting bool
-	// deadline is the last time for a write to send. A query has patience in its place.
-	deadline time.Duration
-	// wanted, if set, returns an error once the write is to send no more.
-	wanted func() error
-	// overload is the latest refusal for load that any stage of a write has met, at overloadAt.
-	overload   string
-	overloadAt time.Duration
-	entrance   entrance
+	Waited  time.Duration
+	Waiting bool
+	// Deadline is the last time for a write to send. A query has patience in its place.
+	Deadline time.Duration
+	entrance entrance
 	// passed means that it is known to hold no place at the gate.
-	arrived, admitted, passed bool
-	// legs counts those stepped in this step, and legsBefore in the last.
-	legs, legsBefore int
-	trace            Trace
-	// queuedSearch means that in this step a search has left its first hop to others.
-	queuedSearch bool
-	// draining means that the blocks in frames are not wanted.
-	draining bool
-	// inquiry is set if its scans ask for changes.
-	inquiry *Inquiry
-	// looksUp means that its scans are for a write, and may have only that right.
-	looksUp bool
-	// forCopy means that the calls are for a copy, and so for many queries.
-	forCopy bool
-	// spent is the patience that a wait for a copy has used up.
-	spent time.Duration
-	// outages is nil unless the query goes on past ranges that cannot be read.
-	outages Outages
-	// standing is what the ranges have said to scans of points as stored.
-	standing Standing
-	idRule   idRule
-	// ahead says that a keeper has found a reading from aheadOf on.
-	ahead bool
-	// disputed is for Query.Disputed.
-	disputed keys.Span
-	// passesSurvey is for each ScanRequest.
-	passesSurvey bool
-	// These are the Request's.
-	aheadOf    int64
-	view       protocol.View
-	background bool
-	near       string
-	// The latest brief scan of points went to briefTo, at briefAt.
-	briefTo string
-	briefAt time.Duration
+	arrived, passed bool
+	// Admitted means that it has been let in.
+	Admitted bool
+	Tally    Trace
+	// QueuedSearch means that in this step a search has left its first hop to others.
+	QueuedSearch bool
+	// Owed means that others wait for its calls: they are for a write, or for a copy that serves many queries.
+	Owed bool
+	// Spent is the patience that a wait for a copy has used up.
+	Spent time.Duration
 }
 
 // Trace says what an operation did.
@@ -109,54 +78,56 @@ type Visit struct {
 }
 
 // Wake returns the time of the next step that no call will prompt.
-func (e *env) Wake() time.Duration { return e.wake }
+func (e *Env) Wake() time.Duration { return e.WakeAt }
 
 // Trace returns what the operation has done so far.
-func (e *env) Trace() Trace { return e.trace }
+func (e *Env) Trace() Trace { return e.Tally }
 
-func (e *env) begin(now time.Duration) {
-	if e.waiting {
-		e.waited += min(now-e.now, 2*maxSleep)
+// Begin starts a step.
+func (e *Env) Begin(now time.Duration) {
+	if e.Waiting {
+		e.Waited += min(now-e.Now, 2*maxSleep)
 	}
-	e.now, e.wake, e.waiting = now, now+maxSleep, true
-	e.legs, e.legsBefore, e.queuedSearch = 0, e.legs, false
+	e.Now, e.WakeAt, e.Waiting = now, now+maxSleep, true
+	e.QueuedSearch = false
 }
 
-// due reports whether t has come, and if not asks to be stepped then.
-func (e *env) due(t time.Duration) bool {
-	if t > e.now {
-		e.wake = min(e.wake, t)
+// Due reports whether t has come, and if not asks to be stepped then.
+func (e *Env) Due(t time.Duration) bool {
+	if t > e.Now {
+		e.WakeAt = min(e.WakeAt, t)
 	}
-	return t <= e.now
+	return t <= e.Now
 }
 
-// stepAgain asks for a step at once.
-func (e *env) stepAgain() { e.wake = e.now }
+// StepAgain asks for a step at once.
+func (e *Env) StepAgain() { e.WakeAt = e.Now }
 
-// impatient reports whether the caller has waited too long since waited read since.
-func (e *env) impatient(since time.Duration) bool {
-	return e.due(e.now + since + e.router.patience - e.spent - e.waited)
+// Impatient reports whether the caller has waited too long since waited read since.
+func (e *Env) Impatient(since time.Duration) bool {
+	return e.Due(e.Now + since + e.Router.patience - e.Spent - e.Waited)
 }
 
-func (e *env) send(call *Call, request msgp.Marshaler) *Call {
+// Send makes a call, which leaves once its node has room. It must be ended with End.
+func (e *Env) Send(call *Call, request msgp.Marshaler) *Call {
 	body, err := request.MarshalMsg(nil)
 	if err != nil {
 		panic(fmt.Sprintf("route: encoding %T: %v", request, err))
 	}
-	call.Request, call.started, call.env = body, e.now, e
-	if call.stream = e.net.Open(call); e.enter(call) {
-		call.stream.Send()
+	call.Request, call.Started, call.env = body, e.Now, e
+	if call.Stream = e.Net.Open(call); e.enter(call) {
+		call.Stream.Send()
 	}
 	return call
 }
 
-// end closes a call, and tells the router how its node did.
-func (e *env) end(call *Call) {
-	for _, frame := range call.frames {
-		call.err = nil // perhaps only the end of a reply that was not needed
-		call.stream.Release(frame)
+// End closes a call, and tells the router how its node did.
+func (e *Env) End(call *Call) {
+	for _, frame := range call.Frames {
+		call.Err = nil // perhaps only the end of a reply that was not needed
+		call.Stream.Release(frame)
 	}
-	call.frames, call.closed = nil, true
-	call.stream.Close()
-	e.router.callEnded(e.now, call)
+	call.Frames, call.closed = nil, true
+	call.Stream.Close()
+	e.Router.callEnded(e.Now, call)
 }

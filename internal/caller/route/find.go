@@ -12,11 +12,11 @@ import (
 
 // Find looks up the range that holds a key, and has one of its seats confirm it.
 type Find struct {
-	env
+	Env
 	key keys.Key
 	// onward says that the ranges after it are wanted too.
 	onward bool
-	search *search
+	search *Search
 	found  Found
 	done   bool
 	err    error
@@ -31,7 +31,7 @@ type Found struct {
 
 // Find starts a search for the range that holds key.
 func (r *Router) Find(net Network, key keys.Key) *Find {
-	return &Find{env: env{router: r, net: net}, key: key}
+	return &Find{Env: Env{Router: r, Net: net}, key: key}
 }
 
 // Step advances the search.
@@ -39,33 +39,33 @@ func (f *Find) Step(now time.Duration) {
 	if f.done {
 		return
 	}
-	f.begin(now)
+	f.Begin(now)
 	if f.search == nil {
-		f.search = newSearch(&f.env, f.key)
+		f.search = NewSearch(&f.Env, f.key)
 	}
-	if err := f.search.collect(); err != nil {
+	if err := f.search.Collect(); err != nil {
 		f.Close(err)
 		return
 	}
-	at, owner := f.router.lookup(f.key), f.search.owner
-	confirmed := at.route != nil && owner != nil && owner.ID == at.route.ID && owner.Generation() == at.route.Generation()
-	if !confirmed && !f.impatient(0) {
-		if f.onward && at.route == nil {
-			f.search.until = at.span.End
+	at, owner := f.Router.Lookup(f.key), f.search.owner
+	confirmed := at.Route != nil && owner != nil && owner.ID == at.Route.ID && owner.Generation() == at.Route.Generation()
+	if !confirmed && !f.Impatient(0) {
+		if f.onward && at.Route == nil {
+			f.search.Until = at.Span.End
 		}
-		f.search.ask()
+		f.search.Ask()
 		return
 	}
-	f.search.giveUp()
-	if at.route == nil {
-		f.Close(fmt.Errorf("%w: %s", ErrUnavailable, f.search.describe()))
+	f.search.GiveUp()
+	if at.Route == nil {
+		f.Close(fmt.Errorf("%w: %s", ErrUnavailable, f.search.Describe()))
 		return
 	}
-	f.found = Found{Route: *at.route, Confirmed: confirmed}
+	f.found = Found{Route: *at.Route, Confirmed: confirmed}
 	if confirmed {
 		f.found.Route = *owner
 	}
-	f.found.Route.Span = at.span
+	f.found.Route.Span = at.Span
 	f.Close(nil)
 }
 
@@ -82,9 +82,9 @@ func (f *Find) Err() error { return f.err }
 func (f *Find) Close(cause error) {
 	if !f.done {
 		if errors.Is(cause, context.DeadlineExceeded) && f.search != nil {
-			cause = fmt.Errorf("%w: %s", cause, f.search.describe())
+			cause = fmt.Errorf("%w: %s", cause, f.search.Describe())
 		}
 		f.done, f.err = true, cause
-		f.search.close()
+		f.search.Close()
 	}
 }

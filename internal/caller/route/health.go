@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,8 @@ import (
 )
 
 const (
-	maxNodes = 8192
+	// MaxNodes bounds those that a client remembers.
+	MaxNodes = 8192
 	// suspectStrikes is how many races in a row a node may lose before it is avoided.
 	suspectStrikes = 2
 	// A suspect is probed after firstProbe, then half as often each time down to lastProbe.
@@ -54,7 +56,7 @@ type node struct {
 	// follows stand for hundreds of queries each, so they do not wait behind the scans that they would spare.
 	follows flow.Window
 	// spacing is what it has asked of scans.
-	spacing spacing
+	spacing Spacing
 	// lagsUntil is while it is taken to have a slow disk.
 	lagsUntil time.Duration
 	// distance is the least time that a call has spent on its way.
@@ -76,13 +78,13 @@ func (h *health) node(addr string) *node {
 	}
 	n := &node{addr: addr}
 	h.byAddr[addr] = n
-	if len(h.nodes) < maxNodes {
+	if len(h.nodes) < MaxNodes {
 		h.nodes = append(h.nodes, n)
 		return n
 	}
 	delete(h.byAddr, h.nodes[h.oldest].addr)
 	h.nodes[h.oldest] = n
-	h.oldest = (h.oldest + 1) % maxNodes
+	h.oldest = (h.oldest + 1) % MaxNodes
 	return n
 }
 
@@ -128,12 +130,12 @@ func (n *node) cost(now time.Duration) time.Duration {
 	if now < n.lagsUntil {
 		wait += flow.Late
 	}
-	return wait*time.Duration(n.scans+1) + max(n.spacing.openAt()-now, 0)
+	return wait*time.Duration(n.scans+1) + max(n.spacing.OpenAt()-now, 0)
 }
 
-// pick chooses among one or more addresses, which it reorders. It takes one at
+// Pick chooses among one or more addresses, which it reorders. It takes one at
 // random unless a second looks twice as good. A suspect is taken only if all are.
-func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect bool) {
+func (r *Router) Pick(now time.Duration, addrs []string) (addr string, suspect bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := &r.health
@@ -159,15 +161,15 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 	return addrs[i], false
 }
 
-// avoids reports whether a node is a suspect.
-func (r *Router) avoids(now time.Duration, addr string) bool {
-	_, suspect := r.pick(now, []string{addr})
+// Avoids reports whether a node is a suspect.
+func (r *Router) Avoids(now time.Duration, addr string) bool {
+	_, suspect := r.Pick(now, []string{addr})
 	return suspect
 }
 
-// avoidsGatherer asks more in a large cluster, where first calls often lose races, and the next gatherer would have to find and dial all of a span's ranges.
-func (r *Router) avoidsGatherer(now time.Duration, addr string, pace time.Duration) bool {
-	if !r.avoids(now, addr) {
+// AvoidsGatherer asks more in a large cluster, where first calls often lose races, and the next gatherer would have to find and dial all of a span's ranges.
+func (r *Router) AvoidsGatherer(now time.Duration, addr string, pace time.Duration) bool {
+	if !r.Avoids(now, addr) {
 		return false
 	}
 	r.mu.Lock()
@@ -175,32 +177,33 @@ func (r *Router) avoidsGatherer(now time.Duration, addr string, pace time.Durati
 	return pace < protocol.MaxWavePace || r.health.node(addr).failed
 }
 
-// aliveAt returns when a call's node last answered anything.
-func (r *Router) aliveAt(call *Call) time.Duration {
+// AliveAt returns when a call's node last answered anything.
+func (r *Router) AliveAt(call *Call) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return max(call.node.heardAt, call.node.reachedAt)
 }
 
-// stillness is how long a node may answer nothing, not even a probe, before its calls are raced.
+// Stillness is how long a node may answer nothing, not even a probe, before its calls are raced.
 // It is short only for a node that has been prompt. Any other is probably reading its disk, which a race would cost another keeper many times over.
-func (r *Router) stillness(now time.Duration, call *Call) time.Duration {
+func (r *Router) Stillness(now time.Duration, call *Call) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if call.node.measured == 0 || call.window().Congested(now) {
-		return r.silence()
+		return r.Silence()
 	}
-	return min(max(r.hedgeDelay(), leastStillness, 8*call.node.latency), r.silence())
+	return min(max(r.HedgeDelay(), leastStillness, 8*call.node.latency), r.Silence())
 }
 
-// probe has a call's node asked whether it is alive, unless it just has been.
-func (r *Router) probe(now time.Duration, call *Call) {
+// Probe has a call's node asked whether it is alive, unless it just has been.
+func (r *Router) Probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.health.probeIfDue(now, call.node)
 }
 
-func (r *Router) probeSeats(now time.Duration, route *cluster.Route) {
+// ProbeSeats is Probe for each of a range's nodes.
+func (r *Router) ProbeSeats(now time.Duration, route *cluster.Route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, seat := range route.Seats {
@@ -208,15 +211,15 @@ func (r *Router) probeSeats(now time.Duration, route *cluster.Route) {
 	}
 }
 
-// openScans counts this client's at a call's node.
-func (r *Router) openScans(call *Call) int {
+// OpenScans counts this client's at a call's node.
+func (r *Router) OpenScans(call *Call) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return call.node.scans
 }
 
-// lastWord returns when any node last answered.
-func (r *Router) lastWord() time.Duration {
+// LastWord returns when any node last answered.
+func (r *Router) LastWord() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return max(r.heardAt, r.health.reachedAt)
@@ -269,36 +272,80 @@ func (r *Router) callEnded(now time.Duration, call *Call) {
 	}
 	if call.blamesNode() {
 		n.strike(now, suspectStrikes)
-	} else if call.answeredAt > 0 {
+	} else if call.AnsweredAt > 0 {
 		n.strikes = min(n.strikes, suspectStrikes-1)
 	}
 }
 
-// served notes the first good frame of a scan.
-func (r *Router) served(now time.Duration, call *Call) {
+// Served notes the first good frame of a scan.
+func (r *Router) Served(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n := call.node
 	n.strikes, n.probeGap = 0, 0
-	n.measure(now, call.answeredAt-call.started)
-	r.slowRead.observe(call.answeredAt - call.sentAt)
+	n.measure(now, call.AnsweredAt-call.Started)
+	r.slowRead.observe(call.AnsweredAt - call.SentAt)
 }
 
-// lagged notes a scan that was answered Behind. Where any keeper will do, others are then preferred.
-func (r *Router) lagged(now time.Duration, call *Call) {
+// Lagged notes a scan that was answered Behind. Where any keeper will do, others are then preferred.
+func (r *Router) Lagged(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	call.node.lagsUntil = now + latencyLife
 }
 
-// overtaken notes a call that was still silent when a later one answered. One that its node has refused, or has yet to get, proves nothing.
-func (r *Router) overtaken(now time.Duration, call *Call) {
+// Overtaken notes a call that was still silent when a later one answered. One that its node has refused, or has yet to get, proves nothing.
+func (r *Router) Overtaken(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.refusals == 0 && (call.sentAt > 0 || now-call.node.heardAt > flow.Silence) {
+	if call.refusals == 0 && (call.SentAt > 0 || now-call.node.heardAt > flow.Silence) {
 		call.node.strike(now, 1)
 	}
-	if call.Method == protocol.MethodScan && call.answeredAt == 0 {
-		call.node.measure(now, now-call.started)
+	if call.Method == protocol.MethodScan && call.AnsweredAt == 0 {
+		call.node.measure(now, now-call.Started)
 	}
+}
+
+// Sound notes a node's good answer, whose wait says nothing of how scans would fare there.
+func (r *Router) Sound(call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	call.node.strikes, call.node.probeGap = 0, 0
+}
+
+// Shun sends the next writes straight to another gatherer. It is no strike, as this client may well reach the node.
+func (r *Router) Shun(now time.Duration, addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.health.node(addr).shunnedUntil = now + lastProbe
+}
+
+// Shuns reports whether Shun has lately been called for a gatherer.
+func (r *Router) Shuns(now time.Duration, addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now < r.health.node(addr).shunnedUntil
+}
+
+// Costs ranks the orders of keepers' old history for one shape of scan.
+type Costs [cluster.InTiles + 1]int
+
+// Suited cuts keepers down to the best that is not a suspect, however busy it is: overflow to a dearer
+// one would take its disk down too. Suspects stay, for pick to pass over and to probe.
+func (r *Router) Suited(route *cluster.Route, keepers []string, c *Costs) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cost := func(addr string) int {
+		if seat, _ := SeatAt(route, addr); !r.health.node(addr).suspect() {
+			return c[min(seat.Order, cluster.InTiles)]
+		}
+		return 0
+	}
+	least := math.MaxInt
+	for _, addr := range keepers {
+		if c := cost(addr); c > 0 {
+			least = min(least, c)
+		}
+	}
+	return slices.DeleteFunc(keepers, func(addr string) bool { return cost(addr) > least })
 }

@@ -22,16 +22,16 @@ var errInLine = errors.New("busy, and this client's earlier calls to it would us
 type paced struct {
 	node   *node
 	ticket flow.Ticket
-	// sentAt is when it last left, or is due to. It is zero while the call is in line.
-	sentAt         time.Duration
+	// SentAt is when it last left, or is due to. It is zero while the call is in line.
+	SentAt         time.Duration
 	refusals       int
 	heard, ofWrite bool
 	// lengthy means that its node took long over it.
 	lengthy bool
-	// turnAt is when a call that was spaced left, or is due to. It owes nothing before.
-	turnAt published
-	// pause is that of its answer's report.
-	pause time.Duration
+	// TurnAt is when a call that was spaced left, or is due to. It owes nothing before.
+	TurnAt published
+	// Pause is that of its answer's report.
+	Pause time.Duration
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
@@ -40,23 +40,23 @@ func (r *Router) unlock(now time.Duration) {
 	r.granted = nil
 	waits := make([]time.Duration, len(granted))
 	for i, call := range granted {
-		call.sentAt = call.takeTurn(now)
-		waits[i] = call.sentAt - now
+		call.SentAt = call.takeTurn(now)
+		waits[i] = call.SentAt - now
 	}
 	r.mu.Unlock()
 	for i, call := range granted {
-		call.stream.SendAfter(waits[i])
+		call.Stream.SendAfter(waits[i])
 	}
 }
 
 // enter reports whether a new call may leave at once. If not, it has failed or is in line.
-func (e *env) enter(call *Call) bool {
-	r := e.router
+func (e *Env) enter(call *Call) bool {
+	r := e.Router
 	r.mu.Lock()
-	defer r.unlock(e.now)
+	defer r.unlock(e.Now)
 	call.node, call.ofWrite = r.health.node(call.Addr), e.isWrite()
 	call.ticket = flow.Ticket{
-		Lane: flow.Lane{Part: uint64(call.forRange)}, Stage: e.stage(), Began: e.began(), Deadline: cmp.Or(e.deadline, e.now+r.patience),
+		Lane: flow.Lane{Part: uint64(call.ForRange)}, Stage: e.stage(), Began: e.began(), Deadline: cmp.Or(e.Deadline, e.Now+r.patience),
 		Wake: func() { r.granted = append(r.granted, call) },
 	}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
@@ -67,26 +67,26 @@ func (e *env) enter(call *Call) bool {
 	}
 	// Silence narrows the gate of writes. Those that are in must go on, or calls that hang would use up their time in this line.
 	if gated := call.ofWrite && e.entrance.admittedAt != 0; call.Method != protocol.MethodParcel && !gated {
-		call.window().NarrowIfSilent(e.now)
+		call.window().NarrowIfSilent(e.Now)
 	}
-	wait := call.turnIn(e.now)
-	if wait > r.patience/2 || !call.window().Enter(e.now, &call.ticket) {
+	wait := call.turnIn(e.Now)
+	if wait > r.patience/2 || !call.window().Enter(e.Now, &call.ticket) {
 		call.Fail(Busy, errInLine)
-		e.stepAgain()
+		e.StepAgain()
 	} else if call.ticket.Granted() && wait > 0 {
 		call.ticket.Wake()
 	} else if call.ticket.Granted() {
-		call.sentAt = call.takeTurn(e.now)
+		call.SentAt = call.takeTurn(e.Now)
 	}
 	switch in := &e.entrance; {
 	case in.gate == nil && in.outer == nil:
-	case call.window().Silent(e.now):
+	case call.window().Silent(e.Now):
 		// While other nodes answer, this is an outage and no overload, and must hold up nothing else. A wide write still loads those others.
-		if e.now-r.heardAt < flow.Memory && (!e.isWrite() || in.unheard == 1 && in.onTheWay == 0) {
-			in.standAside(e.now)
+		if e.Now-r.heardAt < flow.Memory && (!e.isWrite() || in.unheard == 1 && in.onTheWay == 0) {
+			in.standAside(e.Now)
 		}
 	case call.ticket.PassedOver() && !in.passedOver:
-		in.reportPassedOver(e.now)
+		in.reportPassedOver(e.Now)
 	}
 	return call.ticket.Granted() && wait == 0
 }
@@ -96,7 +96,7 @@ func (c *Call) window() *flow.Window {
 	case protocol.MethodWave:
 		return &c.node.tickets
 	case protocol.MethodGather, protocol.MethodParcel:
-		if c.forEntries { // a stuck directory must not use up the places of known meters
+		if c.ForEntries { // a stuck directory must not use up the places of known meters
 			return &c.node.tickets
 		}
 		return &c.node.offers
@@ -107,16 +107,16 @@ func (c *Call) window() *flow.Window {
 }
 
 // began makes a write that passes no gate an old one. Such is a gatherer's wave, whose members were let in long before.
-func (e *env) began() time.Duration {
+func (e *Env) began() time.Duration {
 	if e.isWrite() {
-		return cmp.Or(e.entrance.admittedAt, e.now-flow.Memory)
+		return cmp.Or(e.entrance.admittedAt, e.Now-flow.Memory)
 	}
-	return cmp.Or(e.entrance.admittedAt, e.now)
+	return cmp.Or(e.entrance.admittedAt, e.Now)
 }
 
-func (e *env) stage() flow.Stage {
+func (e *Env) stage() flow.Stage {
 	switch {
-	case e.isWrite() || e.looksUp || e.forCopy:
+	case e.isWrite() || e.Owed:
 		return flow.Owed
 	case e.entrance.onTheWay > 0:
 		return flow.Begun
@@ -126,7 +126,7 @@ func (e *env) stage() flow.Stage {
 
 // Heard says that the first frame has arrived. Any goroutine may call it; Deliver does if the network has not.
 func (c *Call) Heard(now time.Duration, report flow.Report) {
-	r := c.env.router
+	r := c.env.Router
 	r.mu.Lock()
 	defer r.unlock(now)
 	if c.heard {
@@ -134,7 +134,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	}
 	c.notePause(now, report.Pause)
 	// The least wait ever seen is distance, and the rest is queues.
-	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
+	n, wait := c.node, max(now-c.SentAt-report.Explained, 1)
 	r.heardAt, r.nearest = now, min(cmp.Or(r.nearest, flow.MaxPause), wait)
 	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
 	wait = max(wait-n.distance, 1)
@@ -145,14 +145,14 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	}
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
-	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
-	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.sentAt-c.started+wait > flow.Late {
+	in.inLine, in.onTheWay = max(in.inLine, c.SentAt-c.Started), min(cmp.Or(in.onTheWay, wait), wait)
+	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.SentAt-c.Started+wait > flow.Late {
 		in.renew(now)
 	}
 	if c.Unhurried || c.Method == protocol.MethodGather || c.Method == protocol.MethodParcel || c.Method == protocol.MethodFollow {
 		wait = 0 // they share packets, so fewer of them would be no sooner
 	}
-	c.window().Answered(now, c.sentAt, wait, report.Congested)
+	c.window().Answered(now, c.SentAt, wait, report.Congested)
 	c.sound(now, report.Congested || wait > flow.Late)
 	c.settle(now)
 }
@@ -161,42 +161,42 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 func (c *Call) sound(now time.Duration, loaded bool) {
 	if c.ofWrite {
 		c.window().Sound(now, loaded)
-		c.env.router.writeGate.Sound(now, loaded)
+		c.env.Router.writeGate.Sound(now, loaded)
 	}
 }
 
-// succeeded takes a lengthy call for a sign of load. One that failed is none: a node also takes long to find that a range is down.
-func (e *env) succeeded(call *Call) {
+// Succeeded takes a lengthy call for a sign of load. One that failed is none: a node also takes long to find that a range is down.
+func (e *Env) Succeeded(call *Call) {
 	if call.lengthy { // it is final once a frame has been delivered
-		e.router.mu.Lock()
-		defer e.router.unlock(e.now)
-		e.entrance.renew(e.now)
+		e.Router.mu.Lock()
+		defer e.Router.unlock(e.Now)
+		e.entrance.renew(e.Now)
 	}
 }
 
 // Busy says that the node has refused the call at its door. Any goroutine may call it. The call
 // keeps its place and is sent again, unless that would be too late: then the network must fail it.
 func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
-	r := c.env.router
+	r := c.env.Router
 	r.mu.Lock()
 	c.window().Renew(now, &c.ticket)
-	c.window().Answered(now, c.sentAt, 0, true)
+	c.window().Answered(now, c.SentAt, 0, true)
 	c.env.entrance.renew(now)
 	c.sound(now, true)
 	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
 	pause = max(pause, c.takeTurn(now)-now)
-	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
-	again = !c.heard && c.sentAt < c.ticket.Deadline
+	c.node.heardAt, c.refusals, c.SentAt = now, c.refusals+1, now+pause
+	again = !c.heard && c.SentAt < c.ticket.Deadline
 	r.mu.Unlock()
 	if again {
-		c.stream.SendAfter(pause)
+		c.Stream.SendAfter(pause)
 	}
 	return again
 }
 
 // Ended says that the call has failed. Any goroutine may call it.
 func (c *Call) Ended(now time.Duration) {
-	r := c.env.router
+	r := c.env.Router
 	r.mu.Lock()
 	defer r.unlock(now)
 	c.settle(now)
@@ -216,53 +216,53 @@ func (c *Call) settle(now time.Duration) {
 	}
 }
 
-// progress returns when a call last left, or zero if it is in line, and when its node last said anything.
-func (r *Router) progress(call *Call) (sentAt, heardAt time.Duration) {
+// Progress returns when a call last left, or zero if it is in line, and when its node last said anything.
+func (r *Router) Progress(call *Call) (sentAt, heardAt time.Duration) {
 	r.mu.Lock()
-	defer r.unlock(call.env.now)
-	call.window().Advance(call.env.now)
-	return call.sentAt, call.node.heardAt
+	defer r.unlock(call.env.Now)
+	call.window().Advance(call.env.Now)
+	return call.SentAt, call.node.heardAt
 }
 
-// wasDelayed reports whether all of an operation's answers have been held up on the way, in queues that neither end sees.
-func (e *env) wasDelayed() bool {
-	e.router.mu.Lock()
-	defer e.router.mu.Unlock()
+// WasDelayed reports whether all of an operation's answers have been held up on the way, in queues that neither end sees.
+func (e *Env) WasDelayed() bool {
+	e.Router.mu.Lock()
+	defer e.Router.mu.Unlock()
 	return e.entrance.onTheWay > flow.Late
 }
 
-// heldBack reports whether a call has had to wait in line, or been refused.
-func (r *Router) heldBack(call *Call) bool {
+// HeldBack reports whether a call has had to wait in line, or been refused.
+func (r *Router) HeldBack(call *Call) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return call.sentAt != call.started
+	return call.SentAt != call.Started
 }
 
-// withRoom cuts addrs down to the nodes for which no call of a class is waiting.
-func (r *Router) withRoom(addrs []string, class flow.Class) []string {
+// WithRoom cuts addrs down to the nodes for which no call of a class is waiting.
+func (r *Router) WithRoom(addrs []string, class flow.Class) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Waiting() > 0 })
 }
 
-// uncongested cuts addrs down to the nodes that have not lately said that a class is behind.
-func (r *Router) uncongested(now time.Duration, addrs []string, class flow.Class) []string {
+// Uncongested cuts addrs down to the nodes that have not lately said that a class is behind.
+func (r *Router) Uncongested(now time.Duration, addrs []string, class flow.Class) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Congested(now) })
 }
 
-// afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.
-func (r *Router) afford() bool {
+// Afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.
+func (r *Router) Afford() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.budget.Spend()
 }
 
-// pause returns the wait before another round of tries. With no budget left it is the longest.
-func (e *env) pause(rounds int, longest time.Duration) time.Duration {
+// Pause returns the wait before another round of tries. With no budget left it is the longest.
+func (e *Env) Pause(rounds int, longest time.Duration) time.Duration {
 	const firstPause = 10 * time.Millisecond
-	r := e.router
+	r := e.Router
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if firstPause<<min(rounds, 16) >= longest || !r.budget.Spend() {
@@ -271,11 +271,11 @@ func (e *env) pause(rounds int, longest time.Duration) time.Duration {
 	return flow.Backoff(firstPause, rounds, r.rand.Float64())
 }
 
-// hedgeDelay is how long a read may be silent before it stands out from the rest.
-func (r *Router) hedgeDelay() time.Duration { return 2 * r.slowRead.get() }
+// HedgeDelay is how long a read may be silent before it stands out from the rest.
+func (r *Router) HedgeDelay() time.Duration { return 2 * r.slowRead.Get() }
 
-// silence is how long a node may be silent before others are asked whatever the budget.
-func (r *Router) silence() time.Duration { return max(r.hedgeDelay(), flow.Silence) }
+// Silence is how long a node may be silent before others are asked whatever the budget.
+func (r *Router) Silence() time.Duration { return max(r.HedgeDelay(), flow.Silence) }
 
 // wait is a flow.Percentile that is changed under Router.mu, and may be read without it.
 type wait struct {

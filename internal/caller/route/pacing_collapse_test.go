@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/callertest"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 )
@@ -13,18 +16,18 @@ import (
 func TestALongClosedLoopIsNotTakenForAFlood(t *testing.T) {
 	w, byMeter := overloadedWorld(t)
 	w.queues(true)
-	workers, failed := make([]*task, 3000), 0
-	for end := w.now + 8*time.Second; w.now < end && failed == 0; w.sleep(10 * ms) {
+	workers, failed := make([]*callertest.Task, 3000), 0
+	for end := w.Time + 8*time.Second; w.Time < end && failed == 0; w.Sleep(10 * ms) {
 		for i, k := range workers {
-			if k != nil && k.ended && k.op.Err() != nil {
+			if k != nil && k.Ended && k.Op.Err() != nil {
 				failed++
 			}
-			if k == nil || k.ended {
-				workers[i] = w.startQuery(byMeter(i))
+			if k == nil || k.Ended {
+				workers[i] = w.StartQuery(byMeter(i))
 			}
 		}
 	}
-	w.run()
+	w.Run()
 	if failed > 0 {
 		t.Errorf("%d queries failed", failed)
 	}
@@ -36,13 +39,13 @@ func TestAnOverloadedRangeFailsNoQueryOfASoundOne(t *testing.T) {
 	w.queues(true)
 	sound := func(i int) bool { return i%10 == 0 }
 	failed := 0
-	for i, k := range w.offer(6600, 6*time.Second, func(i int) route.Request {
+	for i, k := range w.offer(6600, 6*time.Second, func(i int) read.Request {
 		if sound(i) {
 			return byFeeder(40)
 		}
 		return byFeeder(1)
 	}) {
-		if sound(i) && k.op.Err() != nil {
+		if sound(i) && k.Op.Err() != nil {
 			failed++
 		}
 	}
@@ -55,38 +58,38 @@ func TestAnOverloadedRangeFailsNoQueryOfASoundOne(t *testing.T) {
 func TestScatteredCollectorsAreServedPastCapacity(t *testing.T) {
 	const cost, duration, collectors = 20 * ms, 20 * time.Second, 20
 	w := wideWorld(t, cost)
-	var routers []*route.Router
+	var routers []*caller.Caller
 	for range collectors {
-		w.restartClient(route.Config{})
-		w.write(w.scattered()...)
-		routers = append(routers, w.router)
+		w.RestartClient(route.Config{})
+		w.Write(w.scattered()...)
+		routers = append(routers, w.Caller)
 	}
 	busyUntil := map[string]time.Duration{}
 	var queued time.Duration
-	w.serve = func(call *route.Call) reply {
-		wait := max(busyUntil[call.Addr]-w.now, 0)
+	w.Serve = func(call *route.Call) callertest.Reply {
+		wait := max(busyUntil[call.Addr]-w.Time, 0)
 		if wait > 2*flow.Late {
-			return reply{busy: wait}
+			return callertest.Reply{Busy: wait}
 		}
-		queued = wait + time.Duration(2*w.rand.Float64()*float64(cost))
-		busyUntil[call.Addr] = w.now + queued
-		answer := w.honest(call)
-		answer.report = flow.Report{Explained: queued, Congested: wait > flow.Late}
+		queued = wait + time.Duration(2*w.Rand.Float64()*float64(cost))
+		busyUntil[call.Addr] = w.Time + queued
+		answer := w.Honest(call)
+		answer.Report = flow.Report{Explained: queued, Congested: wait > flow.Late}
 		return answer
 	}
-	w.delay = func(string) (delay time.Duration) {
+	w.Delay = func(string) (delay time.Duration) {
 		delay, queued = queued+100*time.Microsecond, 0
 		return delay
 	}
-	var tasks []*task
-	for end := w.now + duration; w.now < end; w.sleep(cost / 2) {
-		w.router = routers[len(tasks)%collectors]
-		tasks = append(tasks, w.startWrite(w.scattered(), 3500*ms))
+	var tasks []*callertest.Task
+	for end := w.Time + duration; w.Time < end; w.Sleep(cost / 2) {
+		w.Caller = routers[len(tasks)%collectors]
+		tasks = append(tasks, w.StartWrite(w.scattered(), 3500*ms))
 	}
-	w.run()
+	w.Run()
 	saved := 0
 	for _, k := range tasks {
-		if k.op.Err() == nil {
+		if k.Op.Err() == nil {
 			saved++
 		}
 	}
@@ -98,17 +101,17 @@ func TestScatteredCollectorsAreServedPastCapacity(t *testing.T) {
 // A node refuses at its door without reading the call, so it cannot say that the lead has moved.
 func TestAWriteLeavesABusyNodeThatNoLongerLeads(t *testing.T) {
 	w := warmWorld(t)
-	w.write(row(2, 20, 100, 1))
-	former := w.cluster.Route(feederKey(2)).Seats[0].Node.Addr
-	w.cluster.Elect(feederKey(2), 1)
-	w.serve = func(call *route.Call) reply {
+	w.Write(callertest.Row(2, 20, 100, 1))
+	former := w.Cluster.Route(callertest.FeederKey(2)).Seats[0].Node.Addr
+	w.Cluster.Elect(callertest.FeederKey(2), 1)
+	w.Serve = func(call *route.Call) callertest.Reply {
 		if call.Addr == former {
-			return reply{busy: 100 * ms}
+			return callertest.Reply{Busy: 100 * ms}
 		}
-		return w.honest(call)
+		return w.Honest(call)
 	}
-	k := w.startWrite([]routetest.Row{row(2, 20, 101, 1)}, 3500*ms)
-	if w.run(); k.op.Err() != nil {
-		t.Fatal(k.op.Err())
+	k := w.StartWrite([]routetest.Row{callertest.Row(2, 20, 101, 1)}, 3500*ms)
+	if w.Run(); k.Op.Err() != nil {
+		t.Fatal(k.Op.Err())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/callertest"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/wire/protocol"
@@ -17,40 +18,40 @@ func TestARangeWithNoMajorityShutsNoGate(t *testing.T) {
 	for _, writes := range []bool{false, true} {
 		for _, rate := range []time.Duration{100, 2000} {
 			w := warmWorld(t)
-			w.cluster.Move(feederKey(3), 5, 6, 7, 8, 9)
-			w.write(row(2, 20, 1, 100), row(3, 30, 1, 100))
-			down, fault := w.cluster.Route(feederKey(2)).ID, protocol.Fault{Code: protocol.Unavailable}
-			w.serve = func(call *route.Call) reply {
+			w.Cluster.Move(callertest.FeederKey(3), 5, 6, 7, 8, 9)
+			w.Write(callertest.Row(2, 20, 1, 100), callertest.Row(3, 30, 1, 100))
+			down, fault := w.Cluster.Route(callertest.FeederKey(2)).ID, protocol.Fault{Code: protocol.Unavailable}
+			w.Serve = func(call *route.Call) callertest.Reply {
 				var refusal []byte
 				if call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).Range == down {
 					refusal = routetest.Encode(&protocol.ScanFrame{Fault: fault, Last: true})
 				} else if call.Method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range == down {
 					refusal = routetest.Encode(&protocol.WriteReply{Results: []protocol.WriteResult{{Fault: fault}}})
 				} else {
-					return w.honest(call)
+					return w.Honest(call)
 				}
-				return reply{frames: [][]byte{refusal}, takes: time.Second, report: flow.Report{Explained: time.Second}}
+				return callertest.Reply{Frames: [][]byte{refusal}, Takes: time.Second, Report: flow.Report{Explained: time.Second}}
 			}
-			var sound []*task
-			for i, end := int64(0), w.now+5*time.Second; w.now < end; i++ {
+			var sound []*callertest.Task
+			for i, end := int64(0), w.Time+5*time.Second; w.Time < end; i++ {
 				feeder := 2
 				if i%10 == 0 {
 					feeder = 3
 				}
-				var k *task
+				var k *callertest.Task
 				if writes {
-					k = w.startWrite([]routetest.Row{row(feeder, 10*feeder, 1000+i, float64(1000+i))}, 3500*ms)
+					k = w.StartWrite([]routetest.Row{callertest.Row(feeder, 10*feeder, 1000+i, float64(1000+i))}, 3500*ms)
 				} else {
-					k = w.startQuery(feeders(feeder, feeder))
+					k = w.StartQuery(callertest.Feeders(feeder, feeder))
 				}
-				if w.sleep(time.Second / rate); feeder == 3 {
+				if w.Sleep(time.Second / rate); feeder == 3 {
 					sound = append(sound, k)
 				}
 			}
-			w.run()
+			w.Run()
 			failed := 0
 			for _, k := range sound {
-				if k.op.Err() != nil {
+				if k.Op.Err() != nil {
 					failed++
 				}
 			}
@@ -64,15 +65,15 @@ func TestARangeWithNoMajorityShutsNoGate(t *testing.T) {
 // Its queries leave the client so little of its cores that it hears every answer late, however few calls it makes.
 func TestAClientsQueriesFailNoneOfItsWrites(t *testing.T) {
 	w := warmWorld(t)
-	w.delay = func(string) time.Duration { return 300 * ms }
-	var writes []*task
-	for i, end := int64(0), w.now+12*time.Second; w.now < end; i++ {
-		writes = append(writes, w.startWrite([]routetest.Row{row(2, 20, 1000+i, float64(1000+i))}, 5*time.Second))
-		w.startQuery(feeders(1, 1))
-		w.sleep(4 * ms)
+	w.Delay = func(string) time.Duration { return 300 * ms }
+	var writes []*callertest.Task
+	for i, end := int64(0), w.Time+12*time.Second; w.Time < end; i++ {
+		writes = append(writes, w.StartWrite([]routetest.Row{callertest.Row(2, 20, 1000+i, float64(1000+i))}, 5*time.Second))
+		w.StartQuery(callertest.Feeders(1, 1))
+		w.Sleep(4 * ms)
 	}
-	w.run()
-	if failed := slices.DeleteFunc(writes, func(k *task) bool { return k.op.Err() == nil }); len(failed) > 0 {
-		t.Errorf("%d writes failed: %v", len(failed), failed[0].op.Err())
+	w.Run()
+	if failed := slices.DeleteFunc(writes, func(k *callertest.Task) bool { return k.Op.Err() == nil }); len(failed) > 0 {
+		t.Errorf("%d writes failed: %v", len(failed), failed[0].Op.Err())
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/callertest"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/wire/protocol"
@@ -18,47 +20,47 @@ import (
 func (w *world) queues(shed bool) {
 	freeAt, hop := map[string]time.Duration{}, 100*time.Microsecond
 	var queued time.Duration
-	w.delay = func(string) (delay time.Duration) {
+	w.Delay = func(string) (delay time.Duration) {
 		delay, queued = hop+queued, 0
 		return delay
 	}
-	w.serve = func(call *route.Call) reply {
-		answer, cost := w.honest(call), ms
+	w.Serve = func(call *route.Call) callertest.Reply {
+		answer, cost := w.Honest(call), ms
 		if call.Method != protocol.MethodScan {
 			return answer
 		}
-		if wait := freeAt[call.Addr] - w.now; shed && wait > 2*flow.QueueTarget {
-			answer, cost = reply{busy: wait}, ms/2
+		if wait := freeAt[call.Addr] - w.Time; shed && wait > 2*flow.QueueTarget {
+			answer, cost = callertest.Reply{Busy: wait}, ms/2
 		} else if shed {
-			answer.report = flow.Report{Explained: max(wait, 0) + cost, Congested: wait > flow.QueueTarget}
+			answer.Report = flow.Report{Explained: max(wait, 0) + cost, Congested: wait > flow.QueueTarget}
 		}
-		freeAt[call.Addr] = max(freeAt[call.Addr], w.now) + cost
-		queued = freeAt[call.Addr] - w.now
+		freeAt[call.Addr] = max(freeAt[call.Addr], w.Time) + cost
+		queued = freeAt[call.Addr] - w.Time
 		return answer
 	}
 }
 
 // offer starts queries at a steady rate, and waits for them all.
-func (w *world) offer(perSecond int, length time.Duration, request func(i int) route.Request) []*task {
-	defer w.run()
+func (w *world) offer(perSecond int, length time.Duration, request func(i int) read.Request) []*callertest.Task {
+	defer w.Run()
 	return w.offerWithoutWaiting(perSecond, length, request)
 }
 
-func (w *world) offerWithoutWaiting(perSecond int, length time.Duration, request func(i int) route.Request) (tasks []*task) {
-	for i, end := 0, w.now+length; w.now < end; i++ {
-		tasks = append(tasks, w.startQuery(request(i)))
-		w.sleep(time.Second / time.Duration(perSecond))
+func (w *world) offerWithoutWaiting(perSecond int, length time.Duration, request func(i int) read.Request) (tasks []*callertest.Task) {
+	for i, end := 0, w.Time+length; w.Time < end; i++ {
+		tasks = append(tasks, w.StartQuery(request(i)))
+		w.Sleep(time.Second / time.Duration(perSecond))
 	}
 	return tasks
 }
 
 // overloadedWorld has three keepers of everything, which can answer 1,500 queries by meter a second.
-func overloadedWorld(t *testing.T) (w *world, byMeter func(int) route.Request) {
+func overloadedWorld(t *testing.T) (w *world, byMeter func(int) read.Request) {
 	w = newWorld(t, 1, 5)
 	for meter := range 40 {
-		w.write(row(1, meter, 10, 1))
+		w.Write(callertest.Row(1, meter, 10, 1))
 	}
-	byMeter = func(i int) route.Request { return meters(fmt.Sprint(i % 40)) }
+	byMeter = func(i int) read.Request { return callertest.Meters(fmt.Sprint(i % 40)) }
 	w.offer(100, time.Second/2, byMeter)
 	return w, byMeter
 }
@@ -68,21 +70,21 @@ func TestOverloadWaitsInTheClientAndTheNodesServeAllTheyCan(t *testing.T) {
 	for _, times := range []int{2, 6} {
 		w, byMeter := overloadedWorld(t)
 		w.queues(true)
-		began, served, prompt := w.now, 0, 0
+		began, served, prompt := w.Time, 0, 0
 		for i, k := range w.offer(1500*times, length, byMeter) {
-			switch err := k.op.Err(); {
+			switch err := k.Op.Err(); {
 			case err == nil:
-				k.check(routetest.Answer(w.cluster.Rows(), byMeter(i)))
-				if k.began+k.took < began+length {
+				k.Check(routetest.Answer(w.Cluster.Rows(), byMeter(i)))
+				if k.Began+k.Took < began+length {
 					served++
 				}
-				if k.began > began+length/2 && k.took < 500*ms {
+				if k.Began > began+length/2 && k.Took < 500*ms {
 					prompt++
 				}
 			case !errors.Is(err, route.ErrUnavailable):
 				t.Fatal(err)
-			case k.took > 3*time.Second+100*ms:
-				t.Fatalf("at %d times capacity, a refusal took %v, which is past the patience", times, k.took)
+			case k.Took > 3*time.Second+100*ms:
+				t.Fatalf("at %d times capacity, a refusal took %v, which is past the patience", times, k.Took)
 			}
 		}
 		if served < 0.9*1500*8 || prompt < 0.9*1500*4 {
@@ -96,8 +98,8 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 	w.queues(true)
 	var refusals []time.Duration
 	for _, k := range w.offer(6*1500, 3*time.Second, byMeter) {
-		if errors.Is(k.op.Err(), route.ErrUnavailable) {
-			refusals = append(refusals, k.took)
+		if errors.Is(k.Op.Err(), route.ErrUnavailable) {
+			refusals = append(refusals, k.Took)
 		}
 	}
 	slices.Sort(refusals)
@@ -112,20 +114,20 @@ func TestWindowsEndWithTheOverload(t *testing.T) {
 	w.offer(6000, time.Second, byMeter)
 	w.queues(false)
 	// This query's own scans overfill a narrow window, which must not keep that window alive.
-	wide := func(int) route.Request {
+	wide := func(int) read.Request {
 		var names []string
 		for meter := range 40 {
 			names = append(names, fmt.Sprint(meter))
 		}
-		return meters(names...)
+		return callertest.Meters(names...)
 	}
 	w.offer(10, 1100*ms, wide)
 	for _, k := range w.offer(3000, 50*ms, byMeter) {
-		if err := k.op.Err(); err != nil {
+		if err := k.Op.Err(); err != nil {
 			t.Fatalf("a burst that no node refused: %v", err)
 		}
 	}
-	w.expect(wide(0))
+	w.Expect(wide(0))
 }
 
 func TestAQueueThatNoNodeOwnsUpToIsCutShort(t *testing.T) {
@@ -133,7 +135,7 @@ func TestAQueueThatNoNodeOwnsUpToIsCutShort(t *testing.T) {
 	w.queues(false)
 	tasks, served := w.offer(3000, 5*time.Second, byMeter), 0
 	for _, k := range tasks[len(tasks)-3000:] {
-		if k.op.Err() == nil && k.took < 250*ms {
+		if k.Op.Err() == nil && k.Took < 250*ms {
 			served++
 		}
 	}
@@ -143,18 +145,18 @@ func TestAQueueThatNoNodeOwnsUpToIsCutShort(t *testing.T) {
 }
 
 // spreadWorld has a range for each of its feeders, on different nodes.
-func spreadWorld(t *testing.T) (w *world, byFeeder func(int) route.Request) {
+func spreadWorld(t *testing.T) (w *world, byFeeder func(int) read.Request) {
 	const nodes = 80
 	w = newWorld(t, 1, nodes)
 	for feeder := range nodes {
-		w.write(row(feeder, 1, 10, 1))
-		w.cluster.Split(feederKey(feeder + 1))
+		w.Write(callertest.Row(feeder, 1, 10, 1))
+		w.Cluster.Split(callertest.FeederKey(feeder + 1))
 	}
 	for feeder := range nodes {
-		w.cluster.Move(feederKey(feeder), feeder, (feeder+1)%nodes, (feeder+2)%nodes, (feeder+3)%nodes, (feeder+4)%nodes)
+		w.Cluster.Move(callertest.FeederKey(feeder), feeder, (feeder+1)%nodes, (feeder+2)%nodes, (feeder+3)%nodes, (feeder+4)%nodes)
 	}
-	w.restartClient(route.Config{})
-	byFeeder = func(i int) route.Request { return feeders(i%nodes, i%nodes) }
+	w.RestartClient(route.Config{})
+	byFeeder = func(i int) read.Request { return callertest.Feeders(i%nodes, i%nodes) }
 	w.offer(200, time.Second, byFeeder)
 	return w, byFeeder
 }
@@ -163,20 +165,20 @@ func TestAClientWithAFullLinkStillUsesIt(t *testing.T) {
 	w, byFeeder := spreadWorld(t)
 	// Every answer takes 1 ms of the link, wanted or not.
 	var freeAt, queued time.Duration
-	w.delay = func(string) (delay time.Duration) {
+	w.Delay = func(string) (delay time.Duration) {
 		delay, queued = 100*time.Microsecond+queued, 0
 		return delay
 	}
-	w.serve = func(call *route.Call) reply {
+	w.Serve = func(call *route.Call) callertest.Reply {
 		if call.Method == protocol.MethodScan {
-			freeAt = max(freeAt, w.now) + ms
-			queued = freeAt - w.now
+			freeAt = max(freeAt, w.Time) + ms
+			queued = freeAt - w.Time
 		}
-		return w.honest(call)
+		return w.Honest(call)
 	}
 	tasks, served := w.offer(2000, 6*time.Second, byFeeder), 0
 	for _, k := range tasks[len(tasks)-4000:] {
-		if k.op.Err() == nil && k.took < 250*ms {
+		if k.Op.Err() == nil && k.Took < 250*ms {
 			served++
 		}
 	}
@@ -196,11 +198,11 @@ func TestNeitherDistanceNorSlowNodesPassForAFullLink(t *testing.T) {
 		},
 	} {
 		w, byFeeder := spreadWorld(t)
-		w.delay = delay
-		w.restartClient(route.Config{})
+		w.Delay = delay
+		w.RestartClient(route.Config{})
 		w.offer(50, 4*time.Second, byFeeder)
 		for _, k := range w.offer(1000, 2*time.Second, byFeeder) {
-			if err := k.op.Err(); err != nil {
+			if err := k.Op.Err(); err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/callertest"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/wire/protocol"
@@ -14,16 +15,16 @@ const wideRanges = 40
 // wideWorld has 20 nodes, each of which does one call at a time and takes cost over it.
 func wideWorld(t *testing.T, cost time.Duration) *world {
 	w := newWorld(t, 1, 20)
-	w.load(wideRanges)
-	w.write(w.scattered()...)
+	w.Load(wideRanges)
+	w.Write(w.scattered()...)
 	busyUntil := map[string]time.Duration{}
 	var queued time.Duration
-	w.serve = func(call *route.Call) reply {
-		busyUntil[call.Addr] = max(busyUntil[call.Addr], w.now) + cost
-		queued = busyUntil[call.Addr] - w.now
-		return w.honest(call)
+	w.Serve = func(call *route.Call) callertest.Reply {
+		busyUntil[call.Addr] = max(busyUntil[call.Addr], w.Time) + cost
+		queued = busyUntil[call.Addr] - w.Time
+		return w.Honest(call)
 	}
-	w.delay = func(string) time.Duration {
+	w.Delay = func(string) time.Duration {
 		delay := queued + 100*time.Microsecond
 		queued = 0
 		return delay
@@ -33,26 +34,26 @@ func wideWorld(t *testing.T, cost time.Duration) *world {
 
 func (w *world) scattered() (rows []routetest.Row) {
 	for f := range wideRanges {
-		rows = append(rows, row(f, 10*f, 1, 1+w.rand.Float64()))
+		rows = append(rows, callertest.Row(f, 10*f, 1, 1+w.Rand.Float64()))
 	}
 	return rows
 }
 
 // keepWriting runs closed loops for a while, and returns the writes that ended in it.
-func (w *world) keepWriting(writers int, duration time.Duration) (ended []*task) {
-	tasks := make([]*task, writers)
-	for end := w.now + duration; w.now < end; w.sleep(ms) {
+func (w *world) keepWriting(writers int, duration time.Duration) (ended []*callertest.Task) {
+	tasks := make([]*callertest.Task, writers)
+	for end := w.Time + duration; w.Time < end; w.Sleep(ms) {
 		for i, k := range tasks {
-			if k != nil && k.ended {
-				k.wantSavedOnce()
+			if k != nil && k.Ended {
+				k.WantSavedOnce()
 				ended = append(ended, k)
 			}
-			if k == nil || k.ended {
-				tasks[i] = w.startWrite(w.scattered(), time.Minute)
+			if k == nil || k.Ended {
+				tasks[i] = w.StartWrite(w.scattered(), time.Minute)
 			}
 		}
 	}
-	w.run()
+	w.Run()
 	return ended
 }
 
@@ -69,19 +70,19 @@ func TestWritesKeepTheirRatePastCapacity(t *testing.T) {
 func TestWritesOfferedPastCapacityAreSavedOrRefusedWhole(t *testing.T) {
 	const cost, duration = 50 * ms, 40 * time.Second
 	w := wideWorld(t, cost)
-	var tasks []*task
-	for end := w.now + duration; w.now < end; w.sleep(cost / 2) {
-		tasks = append(tasks, w.startWrite(w.scattered(), 8*time.Second))
+	var tasks []*callertest.Task
+	for end := w.Time + duration; w.Time < end; w.Sleep(cost / 2) {
+		tasks = append(tasks, w.StartWrite(w.scattered(), 8*time.Second))
 	}
 	saved := 0
 	for _, k := range tasks {
-		if k.ended && k.op.Err() == nil {
+		if k.Ended && k.Op.Err() == nil {
 			saved++
-		} else if k.ended {
-			wantError(t, k.op.Err(), route.ErrRefused, "earlier writes")
+		} else if k.Ended {
+			callertest.WantError(t, k.Op.Err(), route.ErrRefused, "earlier writes")
 		}
 	}
-	if w.run(); saved < int(duration/cost)*9/10 {
+	if w.Run(); saved < int(duration/cost)*9/10 {
 		t.Errorf("%d batches were saved, where the nodes have time for %d", saved, duration/cost)
 	}
 }
@@ -89,39 +90,39 @@ func TestWritesOfferedPastCapacityAreSavedOrRefusedWhole(t *testing.T) {
 // Every node owes its only call for a long time, so none shows that it is alive.
 func TestASlowLeaderIsAskedAboutSparingly(t *testing.T) {
 	w := warmWorld(t)
-	w.delay = func(addr string) time.Duration {
-		if addr == w.addrs[5] {
+	w.Delay = func(addr string) time.Duration {
+		if addr == w.Addrs[5] {
 			return 700 * ms
 		}
 		return ms
 	}
-	point := row(2, 20, 1, 101)
-	if w.write(point).wantSavedOnce(point); len(w.calls) > 6 {
-		t.Errorf("%d calls in the first slow write", len(w.calls))
+	point := callertest.Row(2, 20, 1, 101)
+	if w.Write(point).WantSavedOnce(point); len(w.Calls) > 6 {
+		t.Errorf("%d calls in the first slow write", len(w.Calls))
 	}
 	for range 20 {
-		w.calls = nil
-		w.write(point)
+		w.Calls = nil
+		w.Write(point)
 	}
-	if len(w.calls) > 2 {
-		t.Errorf("%d calls once slow writes are usual", len(w.calls))
+	if len(w.Calls) > 2 {
+		t.Errorf("%d calls once slow writes are usual", len(w.Calls))
 	}
 }
 
 func TestWritesResumeInTimeWhenALeaderPausesInASlowCluster(t *testing.T) {
 	for pauseAt := time.Duration(0); pauseAt < time.Second; pauseAt += 100 * ms {
 		w := warmWorld(t)
-		usual := w.delay
-		w.delay = func(string) time.Duration { return time.Second }
+		usual := w.Delay
+		w.Delay = func(string) time.Duration { return time.Second }
 		for range 40 {
-			w.write(row(2, 20, 1, 100))
+			w.Write(callertest.Row(2, 20, 1, 100))
 		}
-		w.delay, w.paused[w.addrs[5]] = usual, true
-		w.after(pauseAt+800*ms, func() { w.cluster.Elect(feederKey(2), 1) })
-		point := row(2, 20, 1, 101)
-		k := w.write(point)
-		if k.wantSavedOnce(point); k.took > pauseAt+2*time.Second {
-			t.Errorf("with an election after %s, the write took %s", pauseAt+800*ms, k.took)
+		w.Delay, w.Paused[w.Addrs[5]] = usual, true
+		w.After(pauseAt+800*ms, func() { w.Cluster.Elect(callertest.FeederKey(2), 1) })
+		point := callertest.Row(2, 20, 1, 101)
+		k := w.Write(point)
+		if k.WantSavedOnce(point); k.Took > pauseAt+2*time.Second {
+			t.Errorf("with an election after %s, the write took %s", pauseAt+800*ms, k.Took)
 		}
 	}
 }
@@ -130,21 +131,21 @@ func TestWritesResumeInTimeWhenALeaderPausesInASlowCluster(t *testing.T) {
 func TestAHeavyPieceLeavesAFormerLeaderInTime(t *testing.T) {
 	for _, paused := range []bool{true, false} {
 		w := warmWorld(t)
-		w.write(row(2, 20, 1, 100))
-		w.paused[w.addrs[5]] = paused
-		w.serve = func(call *route.Call) reply {
-			if call.Addr == w.addrs[5] && call.Method == protocol.MethodWrite {
-				return reply{}
+		w.Write(callertest.Row(2, 20, 1, 100))
+		w.Paused[w.Addrs[5]] = paused
+		w.Serve = func(call *route.Call) callertest.Reply {
+			if call.Addr == w.Addrs[5] && call.Method == protocol.MethodWrite {
+				return callertest.Reply{}
 			}
-			return w.honest(call)
+			return w.Honest(call)
 		}
-		w.after(800*ms, func() { w.cluster.Elect(feederKey(2), 1) })
+		w.After(800*ms, func() { w.Cluster.Elect(callertest.FeederKey(2), 1) })
 		var rows []routetest.Row
 		for i := range int64(40_000) {
-			rows = append(rows, row(2, 20, 1000+i, 101+w.rand.Float64()))
+			rows = append(rows, callertest.Row(2, 20, 1000+i, 101+w.Rand.Float64()))
 		}
-		if k := w.write(rows...); k.op.Err() != nil || k.took > 2*time.Second {
-			t.Errorf("with paused %v, the write took %s: %v", paused, k.took, k.op.Err())
+		if k := w.Write(rows...); k.Op.Err() != nil || k.Took > 2*time.Second {
+			t.Errorf("with paused %v, the write took %s: %v", paused, k.Took, k.Op.Err())
 		}
 	}
 }

@@ -10,13 +10,12 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/base/format"
-	"meterline/internal/caller/follow"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
 
-// Unless told otherwise, a query waits so long for a range that makes no progress, and for a keeper that is only slow.
-const defaultPatience, longestWait = 3 * time.Second, 30 * time.Second
+// DefaultPatience is how long a query waits for a range that makes no progress, and longestWait for a keeper that is only slow.
+const DefaultPatience, longestWait = 3 * time.Second, 30 * time.Second
 
 // Config sets up a Router.
 type Config struct {
@@ -39,32 +38,18 @@ type Config struct {
 	Cluster format.Speaker
 }
 
-// Router is all that a client remembers between operations. All of it but the
-// writers' sequence numbers is hints.
+// Router is what a client remembers of ranges and nodes. All of it is hints.
+// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 type Router struct {
 	seeds               []string
-	patience, indexLife time.Duration
-	// grace is how much longer a keeper that is only slow is waited for.
-	grace time.Duration
-	// shelf is nil unless the router follows.
-	shelf     *follow.Shelf
-	timeOfDay func() int64
+	patience, IndexLife time.Duration
+	// Grace is how much longer a keeper that is only slow is waited for.
+	Grace     time.Duration
+	TimeOfDay func() int64
 	cluster   format.Speaker
 
-	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
-	guesses  guesses
-	alarmed  alarmed
-	plans    plans
-	spares   spares
-	throttle throttle
-	// consignments.mu may be held while mu is taken.
-	consignments consignments
-	// proofMeters is how many meters the next proof may take.
-	proofMeters atomic.Int64
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
 	slowRead, usualWrite wait
-
-	deletions deletions
 
 	// routesMu may be taken while mu is held.
 	routesMu sync.Mutex
@@ -80,18 +65,14 @@ type Router struct {
 	nearest time.Duration
 	// heardAt is when any node last answered.
 	heardAt time.Duration
-	// The gates hold back whole queries and writes.
-	queryGate, writeGate flow.Window
-	// scoutGate takes the place of queryGate for the queries that a copy is about to serve.
-	scoutGate flow.Window
+	// writeGate holds back whole writes. mu also guards the gates that queries bring to Admit.
+	writeGate flow.Window
 	// readsLateUntil is a while after the answer to a query was last held up on its way.
 	readsLateUntil time.Duration
 	// throngedUntil is a while after any node last asked for a pause between scans.
 	throngedUntil time.Duration
 	// granted has the calls that must be sent when mu is released.
 	granted []*Call
-	// writers is a stack, so that the next write fences one just abandoned.
-	writers []*writer
 }
 
 // Version is the cluster's as far as the client has heard. Before its first call, that is the earliest.
@@ -105,7 +86,7 @@ func (r *Router) Version() format.Version {
 // published is a time that is written under a lock, and may be read without it.
 type published struct{ value atomic.Int64 }
 
-func (p *published) get() time.Duration  { return time.Duration(p.value.Load()) }
+func (p *published) Get() time.Duration  { return time.Duration(p.value.Load()) }
 func (p *published) set(t time.Duration) { p.value.Store(int64(t)) }
 
 // New returns a Router that knows only the seeds.
@@ -113,33 +94,34 @@ func New(config Config) *Router {
 	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
 		cluster:   config.Cluster,
-		patience:  min(cmp.Or(config.Patience, defaultPatience), Forever),
-		indexLife: config.IndexLife,
+		patience:  min(cmp.Or(config.Patience, DefaultPatience), Forever),
+		IndexLife: config.IndexLife,
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
 		searching: map[keys.Key]searchedHole{},
 	}
-	if r.plans.scattered = cmp.Or(config.Scattered, defaultScattered); config.Patience == 0 {
-		r.grace = longestWait - defaultPatience
+	if config.Patience == 0 {
+		r.Grace = longestWait - DefaultPatience
 	}
-	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {
-		r.timeOfDay = func() int64 { return keys.MaxTime }
+	if r.TimeOfDay = config.TimeOfDay; r.TimeOfDay == nil {
+		r.TimeOfDay = func() int64 { return keys.MaxTime }
 	}
-	r.queryGate, r.writeGate = flow.Entrance(flow.Small), flow.Entrance(flow.Write)
+	r.writeGate = flow.Entrance(flow.Write)
 	r.slowRead.init(flow.Percentile{OneIn: 20, Value: 5 * time.Millisecond, Least: time.Millisecond, Most: flow.MaxPause})
 	r.usualWrite.init(flow.Percentile{OneIn: 5, Value: flow.Late, Least: flow.Late, Most: time.Minute})
 	return r
 }
 
-func (r *Router) lookup(key keys.Key) place {
+// Lookup returns what the cache knows about a key.
+func (r *Router) Lookup(key keys.Key) Place {
 	r.routesMu.Lock()
 	defer r.routesMu.Unlock()
 	return r.cache.lookup(key)
 }
 
-// learn caches the routes that the node at addr sent.
-func (r *Router) learn(addr string, routes ...cluster.Route) {
+// Learn caches the routes that the node at addr sent.
+func (r *Router) Learn(addr string, routes ...cluster.Route) {
 	if len(routes) == 0 {
 		return
 	}
@@ -148,7 +130,7 @@ func (r *Router) learn(addr string, routes ...cluster.Route) {
 	r.routesMu.Lock()
 	defer r.routesMu.Unlock()
 	for _, route := range routes {
-		_, firsthand := seatAt(&route, addr)
+		_, firsthand := SeatAt(&route, addr)
 		r.cache.learn(route, firsthand)
 		for _, seat := range route.Seats {
 			r.health.node(seat.Node.Addr)
@@ -169,7 +151,7 @@ func (r *Router) noteNodes(addrs []string) {
 func (r *Router) update(route *cluster.Route, change func(*entry)) {
 	r.routesMu.Lock()
 	defer r.routesMu.Unlock()
-	if i, found := r.cache.find(route.Span.Start); found && r.cache.entries[i].route.ID == route.ID {
+	if i, found := r.cache.find(route.Span.Start); found && r.cache.entries[i].Route.ID == route.ID {
 		change(r.cache.entries[i])
 	}
 }
@@ -202,4 +184,28 @@ func (r *Router) Contacts(limit int) []string {
 	}
 	sound = append(sound, suspect...)
 	return sound[:min(limit, len(sound))]
+}
+
+// LookupEach takes the cache's lock once for many keys, since queries contend for it. It extends places to count.
+func (r *Router) LookupEach(places []Place, count int, key func(i int) keys.Key) []Place {
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
+	for i := len(places); i < count; i++ {
+		places = append(places, r.cache.lookup(key(i)))
+	}
+	return places
+}
+
+// NodeCount is how many the client knows of.
+func (r *Router) NodeCount() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.health.nodes)
+}
+
+// LeastTrip is the least time that a call to any node has spent on its way, or zero.
+func (r *Router) LeastTrip() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.nearest
 }

@@ -22,18 +22,18 @@ const (
 	maxSearchesInHole = 2
 )
 
-// search walks the tree towards a key and caches what it hears. It never ends
-// by itself: its owner calls collect, looks at the cache, and calls ask if that
+// Search walks the tree towards a key and caches what it hears. It never ends
+// by itself: its owner calls Collect, looks at the cache, and calls Ask if that
 // is not yet good enough. Usually a parent's hint is, which saves the last hop.
-type search struct {
-	env *env
+type Search struct {
+	env *Env
 	key keys.Key
-	// until, if it is past key, is as far as the owner will go on.
-	until keys.Key
-	// wantsPlan lasts until a node has answered.
-	wantsPlan bool
-	began     time.Duration
-	calls     []*Call
+	// Until, if it is past key, is as far as the owner will go on.
+	Until keys.Key
+	// OnPlan, if set, asks for the plan of gatherers too. It takes the first node's answer, and is then cleared.
+	OnPlan func(now time.Duration, plan *protocol.GatherPlan)
+	began  time.Duration
+	calls  []*Call
 	// leads are groups of addresses to ask, best first. Each group is one range's seats.
 	leads  [][]string
 	asked  []string
@@ -44,7 +44,7 @@ type search struct {
 	hole *keys.Key
 	// owner is the newest route that a seat of the key's range gave for it.
 	owner      *cluster.Route
-	complaints complaints
+	complaints Complaints
 }
 
 // searchedHole counts the searches that began in a hole of the cache, and says when the latest did.
@@ -53,62 +53,63 @@ type searchedHole struct {
 	enteredAt time.Duration
 }
 
-func newSearch(env *env, key keys.Key) *search {
-	return &search{env: env, key: key, began: env.now}
+// NewSearch prepares one, and sends nothing.
+func NewSearch(env *Env, key keys.Key) *Search {
+	return &Search{env: env, key: key, began: env.Now}
 }
 
-// collect takes in replies. It fails only if the credentials are refused.
-func (s *search) collect() error {
+// Collect takes in replies. It fails only if the credentials are refused.
+func (s *Search) Collect() error {
 	if s == nil {
 		return nil
 	}
 	for i := 0; i < len(s.calls); i++ {
 		call := s.calls[i]
-		if !call.ended() {
+		if !call.HasOutcome() {
 			continue
 		}
 		var reply protocol.LocateReply
-		ok := call.decode(&reply)
-		s.env.end(call)
+		ok := call.Decode(&reply)
+		s.env.End(call)
 		s.calls = slices.Delete(s.calls, i, i+1)
 		i--
-		s.nextAt = s.env.now
+		s.nextAt = s.env.Now
 		switch {
 		case ok:
 			for _, earlier := range s.calls[:i+1] {
-				if !earlier.ended() {
-					s.env.router.overtaken(s.env.now, earlier)
+				if !earlier.HasOutcome() {
+					s.env.Router.Overtaken(s.env.Now, earlier)
 				}
 			}
 			s.follow(call.Addr, &reply)
 		default:
-			s.complaints.failed(call)
+			s.complaints.Failed(call)
 		}
 	}
 	if s.rounds > 0 && s.owner == nil && len(s.calls) == 0 {
-		return s.complaints.denial()
+		return s.complaints.Denial()
 	}
 	return nil
 }
 
-func (s *search) follow(addr string, reply *protocol.LocateReply) {
-	s.env.router.learn(addr, reply.Routes...)
+func (s *Search) follow(addr string, reply *protocol.LocateReply) {
+	s.env.Router.Learn(addr, reply.Routes...)
 	// More would push out of a small cache the very route that is sought.
-	s.env.router.learn(addr, reply.Between[:min(len(reply.Between), s.env.router.cache.limit/8)]...)
-	s.env.router.noteNodes(reply.Peers)
-	if s.wantsPlan && len(reply.Routes) > 0 {
-		s.wantsPlan = false
-		s.env.router.plans.learn(s.env.now, reply.Plan)
+	s.env.Router.Learn(addr, reply.Between[:min(len(reply.Between), s.env.Router.cache.limit/8)]...)
+	s.env.Router.noteNodes(reply.Peers)
+	if s.OnPlan != nil && len(reply.Routes) > 0 {
+		s.OnPlan(s.env.Now, reply.Plan)
+		s.OnPlan = nil
 	}
 	if len(reply.Routes) == 0 {
-		s.complaints.note(addr, "knows no range yet (`meterline status` says why)")
+		s.complaints.Note(addr, "knows no range yet (`meterline status` says why)")
 	} else if best := &reply.Routes[0]; reply.Owner && best.Span.Contains(s.key) {
 		if s.owner == nil || s.owner.Generation() <= best.Generation() {
 			s.owner = best
 		}
-		s.nextAt = s.env.now + s.env.router.silence()/4 // it is only watching for change now
+		s.nextAt = s.env.Now + s.env.Router.Silence()/4 // it is only watching for change now
 	} else {
-		s.complaints.note(addr, fmt.Sprintf("points to range %s", best.ID))
+		s.complaints.Note(addr, fmt.Sprintf("points to range %s", best.ID))
 	}
 	var leads [][]string
 	for i := range reply.Routes[:min(len(reply.Routes), maxLeads/4)] {
@@ -126,43 +127,43 @@ func addresses(route *cluster.Route) []string {
 	return addrs
 }
 
-// ask takes the next hop, if one is due.
-func (s *search) ask() {
-	if !s.env.due(s.nextAt) || s.queued() {
+// Ask takes the next hop, if one is due.
+func (s *Search) Ask() {
+	if !s.env.Due(s.nextAt) || s.queued() {
 		return
 	}
 	// A hop that races a silent one is a hedge.
-	if n := len(s.calls); n > 0 && s.raceAt == s.nextAt && !s.env.due(s.calls[n-1].started+s.env.router.silence()) && !s.env.router.afford() {
+	if n := len(s.calls); n > 0 && s.raceAt == s.nextAt && !s.env.Due(s.calls[n-1].Started+s.env.Router.Silence()) && !s.env.Router.Afford() {
 		return
 	}
 	if len(s.asked) == 0 {
-		s.leads = append(s.leads, s.env.router.approaches(s.key)...)
+		s.leads = append(s.leads, s.env.Router.approaches(s.key)...)
 	}
 	addr, ok := s.choose()
 	if !ok {
 		s.leads, s.asked = nil, nil
-		s.nextAt = s.env.now + s.env.pause(s.rounds+1, flow.MaxPause)
+		s.nextAt = s.env.Now + s.env.Pause(s.rounds+1, flow.MaxPause)
 		s.rounds++
-		s.env.due(s.nextAt)
+		s.env.Due(s.nextAt)
 		return
 	}
 	if len(s.calls) == maxOpenHops {
-		s.complaints.silent(s.calls[0].Addr)
-		s.env.router.overtaken(s.env.now, s.calls[0])
-		s.env.end(s.calls[0])
+		s.complaints.Silent(s.calls[0].Addr)
+		s.env.Router.Overtaken(s.env.Now, s.calls[0])
+		s.env.End(s.calls[0])
 		s.calls = s.calls[1:]
 	}
-	s.nextAt = s.env.now + min(s.env.router.hedgeDelay()<<(len(s.calls)+1), s.env.router.silence())
+	s.nextAt = s.env.Now + min(s.env.Router.HedgeDelay()<<(len(s.calls)+1), s.env.Router.Silence())
 	s.raceAt = s.nextAt
-	s.env.due(s.nextAt)
-	s.env.trace.Hops++
+	s.env.Due(s.nextAt)
+	s.env.Tally.Hops++
 	s.asked = append(s.asked, addr)
-	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key, Until: s.until, Plan: s.wantsPlan}))
+	s.calls = append(s.calls, s.env.Send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key, Until: s.Until, Plan: s.OnPlan != nil}))
 }
 
 // choose prefers a sound node of a worse lead to a suspect of a better one,
 // which takes the search round dead ranges.
-func (s *search) choose() (string, bool) {
+func (s *Search) choose() (string, bool) {
 	if len(s.asked) >= maxHops {
 		return "", false
 	}
@@ -172,15 +173,15 @@ func (s *search) choose() (string, bool) {
 		if i < len(s.leads) {
 			addrs = slices.Clone(s.leads[i])
 		} else {
-			addrs = s.env.router.Contacts(maxHops)
+			addrs = s.env.Router.Contacts(maxHops)
 		}
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
-			return slices.Contains(s.asked, addr) || slices.ContainsFunc(s.calls, func(c *Call) bool { return c.awaited(addr, s.env.now, reaskAfter) })
+			return slices.Contains(s.asked, addr) || slices.ContainsFunc(s.calls, func(c *Call) bool { return c.Awaited(addr, s.env.Now, ReaskAfter) })
 		})
 		if len(addrs) == 0 {
 			continue
 		}
-		addr, suspect := s.env.router.pick(s.env.now, addrs)
+		addr, suspect := s.env.Router.Pick(s.env.Now, addrs)
 		// Suspects get every fourth hop, or in a large cluster their turn would never come.
 		if !suspect || len(s.asked)%4 == 3 {
 			return addr, true
@@ -193,29 +194,29 @@ func (s *search) choose() (string, bool) {
 }
 
 // queued reports whether to leave the first hop to other searches for now.
-func (s *search) queued() bool {
-	if len(s.asked) > 0 || s.rounds > 0 || s.env.now >= s.began+2*s.env.router.hedgeDelay() {
+func (s *Search) queued() bool {
+	if len(s.asked) > 0 || s.rounds > 0 || s.env.Now >= s.began+2*s.env.Router.HedgeDelay() {
 		return false
 	}
-	r := s.env.router
+	r := s.env.Router
 	r.routesMu.Lock()
 	defer r.routesMu.Unlock()
 	at := r.cache.lookup(s.key)
-	if at.route != nil {
+	if at.Route != nil {
 		return false
 	}
-	hole := r.searching[at.span.Start]
+	hole := r.searching[at.Span.Start]
 	if hole.searches >= maxSearchesInHole {
 		// Nobody may be stepping those searches.
-		if s.env.now >= hole.enteredAt+2*r.hedgeDelay() {
+		if s.env.Now >= hole.enteredAt+2*r.HedgeDelay() {
 			return false
 		}
-		s.env.due(s.env.now + max(time.Millisecond, r.hedgeDelay()/8))
-		s.env.queuedSearch = true
+		s.env.Due(s.env.Now + max(time.Millisecond, r.HedgeDelay()/8))
+		s.env.QueuedSearch = true
 		return true
 	}
-	r.searching[at.span.Start] = searchedHole{searches: hole.searches + 1, enteredAt: s.env.now}
-	s.hole = &at.span.Start
+	r.searching[at.Span.Start] = searchedHole{searches: hole.searches + 1, enteredAt: s.env.Now}
+	s.hole = &at.Span.Start
 	return false
 }
 
@@ -229,39 +230,40 @@ func (r *Router) approaches(key keys.Key) [][]string {
 	return leads
 }
 
-// describe says why the search has not found its range.
-func (s *search) describe() string {
+// Describe says why the search has not found its range.
+func (s *Search) Describe() string {
 	for _, call := range s.calls {
-		s.complaints.silent(call.Addr)
+		s.complaints.Silent(call.Addr)
 	}
-	return fmt.Sprintf("found no range that holds %s: %s", s.key, s.complaints.describe(nil))
+	return fmt.Sprintf("found no range that holds %s: %s", s.key, s.complaints.Describe(nil))
 }
 
-// giveUp is for an owner that has run out of time. If the seats that answered
+// GiveUp is for an owner that has run out of time. If the seats that answered
 // know nothing as new as the cache does, it is the cache that is wrong: the
 // cluster was founded afresh, or restarted from older data.
-func (s *search) giveUp() {
+func (s *Search) GiveUp() {
 	if s == nil || s.owner == nil {
 		return
 	}
-	r := s.env.router
+	r := s.env.Router
 	r.routesMu.Lock()
 	defer r.routesMu.Unlock()
-	if at := r.cache.lookup(s.key); at.route == nil || at.route.ID != s.owner.ID || at.route.Generation() > s.owner.Generation() {
+	if at := r.cache.lookup(s.key); at.Route == nil || at.Route.ID != s.owner.ID || at.Route.Generation() > s.owner.Generation() {
 		r.cache.drop(s.owner.Span)
 	}
 }
 
-func (s *search) close() {
+// Close ends its calls. The search may be nil.
+func (s *Search) Close() {
 	if s == nil {
 		return
 	}
 	for _, call := range s.calls {
-		s.env.end(call)
+		s.env.End(call)
 	}
 	s.calls = nil
 	if s.hole != nil {
-		r := s.env.router
+		r := s.env.Router
 		r.routesMu.Lock()
 		defer r.routesMu.Unlock()
 		if hole := r.searching[*s.hole]; hole.searches > 1 {
@@ -273,3 +275,6 @@ func (s *search) close() {
 		s.hole = nil
 	}
 }
+
+// IsOnItsWay reports whether the search has neither reached a seat of its range nor run out of nodes to ask.
+func (s *Search) IsOnItsWay() bool { return s != nil && s.owner == nil && s.rounds == 0 }

@@ -45,7 +45,7 @@ func (w *Walk) Step(now time.Duration) {
 		if i+1 < len(w.finds) {
 			next = w.finds[i+1].key
 		}
-		if end := w.router.lookup(find.key).span.End; end.Less(next) {
+		if end := w.router.Lookup(find.key).Span.End; end.Less(next) {
 			w.insert(i+1, end)
 		}
 	}

@@ -8,7 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -18,15 +22,15 @@ import (
 // Reader runs queries to their ends.
 type Reader interface {
 	// Read calls each for every run of the answer until that returns false, and returns the closed query.
-	Read(request route.Request, each func(*route.Query) (goOn bool)) *route.Query
+	Read(request read.Request, each func(*read.Query) (goOn bool)) *read.Query
 }
 
 // Cluster runs all operations to their ends.
 type Cluster interface {
 	Reader
 	// Write has prepare see the write before its first step, and check answer its checks.
-	Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error
-	Erase(begin func(r *route.Router, net route.Network, patience time.Duration) *route.Erase) *route.Erase
+	Write(points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error
+	Erase(begin func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase) *write.Erase
 }
 
 // Do does a job, and returns the change that ends it, if it needs one.
@@ -62,8 +66,8 @@ func Memory(job *turns.Job) (bytes int64) {
 
 func tell(c Cluster, request protocol.EraseRequest) error { return send(c, request).Err() }
 
-func send(c Cluster, request protocol.EraseRequest) *route.Erase {
-	return c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+func send(c Cluster, request protocol.EraseRequest) *write.Erase {
+	return c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 		return r.Erase(net, request, patience)
 	})
 }
@@ -78,12 +82,12 @@ type LookUp struct {
 	// Lost are the keys that it has found written off.
 	Lost keys.Spans
 	// Standing is what the ranges that it has read have said.
-	Standing route.Standing
+	Standing scan.Standing
 	// only, if set, bounds the keys that it reads.
 	only *keys.Span
 }
 
-func (l *LookUp) read(request route.Request, each func(*route.Query) bool) (gaps []route.Gap, err error) {
+func (l *LookUp) read(request read.Request, each func(*read.Query) bool) (gaps []scan.Gap, err error) {
 	request.Partial, request.AsStored = true, true
 	if l.only != nil {
 		request.Spans = keys.Spans(request.Spans).Within(*l.only)
@@ -104,14 +108,14 @@ type gapError struct{ error }
 func (e gapError) Unwrap() error { return e.error }
 
 // unread returns why a partial query has left keys out, if it has.
-func unread(query *route.Query) error {
+func unread(query *read.Query) error {
 	gaps := query.Gaps()
-	if at := slices.IndexFunc(gaps, func(gap route.Gap) bool { return !gap.Lost }); at >= 0 && query.Err() == nil {
+	if at := slices.IndexFunc(gaps, func(gap scan.Gap) bool { return !gap.Lost }); at >= 0 && query.Err() == nil {
 		return gapError{fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gaps[at].Span, gaps[at].Reason)}
 	}
 	return query.Err()
 }
 
-func allTimes(spans ...keys.Span) route.Request {
-	return route.Request{Spans: spans, From: keys.MinTime, To: keys.MaxTime}
+func allTimes(spans ...keys.Span) read.Request {
+	return read.Request{Spans: spans, From: keys.MinTime, To: keys.MaxTime}
 }

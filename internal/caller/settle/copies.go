@@ -3,7 +3,8 @@ package settle
 import (
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -47,7 +48,7 @@ func (l *LookUp) withLastingCopies(named []stored) ([]stored, error) {
 	}
 	settled := allTimes(pairs.Disjoint()...)
 	settled.Digest, settled.Partial, settled.Unwatched = &digest.Spec{Kind: digest.Latest}, true, true
-	if err := unread(l.Cluster.Read(settled, func(*route.Query) bool { return true })); err != nil {
+	if err := unread(l.Cluster.Read(settled, func(*read.Query) bool { return true })); err != nil {
 		return nil, err
 	}
 	holders, err := l.HoldersAmong(readingsOf(named), onlyEmptyFeeder(meters))
@@ -80,6 +81,6 @@ func (l *LookUp) firstShared(pick func(points []stored, feeders map[string][]str
 func Restoring(c Cluster) (bool, error) {
 	request := allTimes(pointSpace)
 	request.Digest = &digest.Spec{Kind: digest.Feeders}
-	gaps, err := (&LookUp{Cluster: c}).read(request, func(*route.Query) bool { return true })
-	return slices.ContainsFunc(gaps, func(gap route.Gap) bool { return gap.Unfilled != nil }), err
+	gaps, err := (&LookUp{Cluster: c}).read(request, func(*read.Query) bool { return true })
+	return slices.ContainsFunc(gaps, func(gap scan.Gap) bool { return gap.Unfilled != nil }), err
 }

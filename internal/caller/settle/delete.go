@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -27,12 +29,12 @@ type Delete struct {
 	Check  func(part *protocol.EraseRequest) error
 }
 
-// Run returns nil or a *route.EraseError. Keys that cannot be reached for now hold up no others.
+// Run returns nil or a *write.EraseError. Keys that cannot be reached for now hold up no others.
 func (d Delete) Run(request protocol.EraseRequest) error {
 	// One that takes several tries is refused before it has removed anything.
 	if whole := request; d.HandOn != nil && len(whole.Spans) > mostWatched {
 		if err := d.Check(&whole); err != nil {
-			return &route.EraseError{Left: whole.Spans, Cause: err}
+			return &write.EraseError{Left: whole.Spans, Cause: err}
 		}
 	}
 	touched, looks := false, 0
@@ -42,16 +44,16 @@ func (d Delete) Run(request protocol.EraseRequest) error {
 			looks = 1
 		}
 		touched, request.Spans = touched || outcome.Touched, outcome.Left
-		if outcome.Cause != nil && (!errors.Is(outcome.Cause, route.ErrOvertaken) || looks == mostLooks) {
-			return &route.EraseError{Left: outcome.Left, Touched: touched, Cause: outcome.Cause}
+		if outcome.Cause != nil && (!errors.Is(outcome.Cause, write.ErrOvertaken) || looks == mostLooks) {
+			return &write.EraseError{Left: outcome.Left, Touched: touched, Cause: outcome.Cause}
 		}
 	}
 	return nil
 }
 
 // try erases only where no exchange has been written since it looked. It has no Cause if all that is Left is yet to be tried.
-func (d Delete) try(request protocol.EraseRequest, again bool) route.EraseError {
-	all, watches := keys.Spans(request.Spans), []route.Ticket{{Spans: request.Spans}}
+func (d Delete) try(request protocol.EraseRequest, again bool) write.EraseError {
+	all, watches := keys.Spans(request.Spans), []write.Ticket{{Spans: request.Spans}}
 	var later, unread keys.Spans
 	var err error
 	if d.HandOn != nil {
@@ -64,29 +66,29 @@ func (d Delete) try(request protocol.EraseRequest, again bool) route.EraseError 
 		err = d.Check(&request)
 	}
 	if err != nil {
-		return route.EraseError{Left: all, Cause: err}
+		return write.EraseError{Left: all, Cause: err}
 	}
-	if failure, failed := errors.AsType[*route.EraseError](d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+	if failure, failed := errors.AsType[*write.EraseError](d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 		return r.EraseWatched(net, request, watches, patience)
 	}).Err()); failed {
-		return route.EraseError{Left: append(later, failure.Left...).Disjoint(), Touched: failure.Touched, Cause: failure.Cause}
+		return write.EraseError{Left: append(later, failure.Left...).Disjoint(), Touched: failure.Touched, Cause: failure.Cause}
 	}
-	return route.EraseError{Left: later, Touched: true}
+	return write.EraseError{Left: later, Touched: true}
 }
 
 // watch waits long only if no range answers.
-func (d Delete) watch(request protocol.EraseRequest, hold bool) (watches []route.Ticket, unwatched keys.Spans, err error) {
+func (d Delete) watch(request protocol.EraseRequest, hold bool) (watches []write.Ticket, unwatched keys.Spans, err error) {
 	count := min(len(request.Spans), mostWatched)
 	request.Spans, unwatched = slices.Clone(request.Spans[:count]), slices.Clone(request.Spans[count:])
 	for first := true; ; first = false {
-		asked := d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+		asked := d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 			brief := min(patience/2, watchPatience)
 			if first {
 				return r.WatchExchanges(net, request, hold, brief)
 			}
 			return r.WatchExchanges(net, request, hold, patience-brief)
 		})
-		switch failure, failed := errors.AsType[*route.EraseError](asked.Err()); {
+		switch failure, failed := errors.AsType[*write.EraseError](asked.Err()); {
 		case !failed:
 			return asked.Tickets(), unwatched, nil
 		case !errors.Is(failure, route.ErrUnavailable) || !first && len(asked.Tickets()) == 0:

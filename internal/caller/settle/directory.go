@@ -7,7 +7,10 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -18,7 +21,7 @@ const entriesPerScan = 64
 
 var (
 	// ErrManyLookUps refuses a look-up for its Most.
-	ErrManyLookUps = route.ErrManyFeeders
+	ErrManyLookUps = write.ErrManyFeeders
 	// ErrUnrestored says that a restore may yet bring a reading, whose feeder is then unknown.
 	ErrUnrestored = fmt.Errorf("%w: a restore has yet to write readings of those meters and times; try again once it has finished", route.ErrUnavailable)
 )
@@ -65,7 +68,7 @@ func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
 	switch {
 	case left < 0:
 		return nil, ErrManyLookUps
-	case slices.ContainsFunc(gaps, func(gap route.Gap) bool { return mayYetBring(gap, readings) }):
+	case slices.ContainsFunc(gaps, func(gap scan.Gap) bool { return mayYetBring(gap, readings) }):
 		return nil, ErrUnrestored
 	case err == nil && slices.ContainsFunc(l.Lost, spans.Overlaps):
 		err = l.EachMeter(add)
@@ -74,22 +77,22 @@ func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
 }
 
 // readEntries may find an entry twice. A query gives its two ids the other way round.
-func (l *LookUp) readEntries(meters keys.Spans, found func(feeder, meter string) (goOn bool)) ([]route.Gap, error) {
+func (l *LookUp) readEntries(meters keys.Spans, found func(feeder, meter string) (goOn bool)) ([]scan.Gap, error) {
 	if len(meters) >= manyScans {
 		starts := make([]string, len(meters))
 		for i, span := range meters {
 			starts[i] = span.Start.Series
 		}
 		slices.Sort(starts)
-		gaps, err := l.read(route.EntriesOf(starts), func(q *route.Query) bool { return found(q.Digested().Meter, q.Digested().Feeder) })
+		gaps, err := l.read(read.EntriesOf(starts), func(q *read.Query) bool { return found(q.Digested().Meter, q.Digested().Feeder) })
 		if !errors.Is(err, route.ErrUnavailable) { // that range may lie between the meters, and not be needed
 			return gaps, err
 		}
 	}
-	return l.read(allTimes(meters...), func(q *route.Query) bool { return found(q.Columns().Meter, q.Columns().Feeder) })
+	return l.read(allTimes(meters...), func(q *read.Query) bool { return found(q.Columns().Meter, q.Columns().Feeder) })
 }
 
-func mayYetBring(gap route.Gap, readings []Reading) bool {
+func mayYetBring(gap scan.Gap, readings []Reading) bool {
 	times := gap.Unfilled
 	return times != nil && slices.ContainsFunc(readings, func(r Reading) bool {
 		return times.From <= r.Time && r.Time < times.To && gap.Span.Overlaps(keys.Directory(r.Meter))
@@ -98,13 +101,13 @@ func mayYetBring(gap route.Gap, readings []Reading) bool {
 
 // readMany reads spans that have a few runs each. In place of many scans it tries one, which also gives the runs between them.
 // each returns the span of that kind in which a run lies.
-func (l *LookUp) readMany(request route.Request, each func(*route.Columns) (in keys.Span, goOn bool)) (gaps []route.Gap, err error) {
+func (l *LookUp) readMany(request read.Request, each func(*read.Columns) (in keys.Span, goOn bool)) (gaps []scan.Gap, err error) {
 	var last keys.Span
 	goOn := true
 	if budget := entriesPerScan * len(request.Spans); len(request.Spans) >= manyScans {
 		wide := request
 		wide.Spans = []keys.Span{keys.Spans(request.Spans).Hull()}
-		gaps, err = l.read(wide, func(q *route.Query) bool {
+		gaps, err = l.read(wide, func(q *read.Query) bool {
 			last, goOn = each(q.Columns())
 			budget--
 			return goOn && budget >= 0
@@ -116,7 +119,7 @@ func (l *LookUp) readMany(request route.Request, each func(*route.Columns) (in k
 		}
 		request.Spans = slices.DeleteFunc(slices.Clone(request.Spans), func(span keys.Span) bool { return span.Start.Less(last.Start) })
 	}
-	more, err := l.read(request, func(q *route.Query) bool {
+	more, err := l.read(request, func(q *read.Query) bool {
 		_, goOn = each(q.Columns())
 		return goOn
 	})
@@ -140,7 +143,7 @@ func (l *LookUp) EachExchanged(span keys.Span, found func(feeder, meter string))
 }
 
 func (l *LookUp) eachExchangedIn(spans keys.Spans, found func(feeder, meter string)) error {
-	_, err := l.read(ExchangesOf(allTimes(spans...)), func(q *route.Query) bool {
+	_, err := l.read(ExchangesOf(allTimes(spans...)), func(q *read.Query) bool {
 		found(q.Digested().Feeder, q.Digested().Meter)
 		return true
 	})
@@ -154,7 +157,7 @@ func (l *LookUp) list(span keys.Span, each func(keys.Series) (goOn bool)) error 
 func (l *LookUp) listEach(spans keys.Spans, each func(keys.Series) (goOn bool)) error {
 	request := allTimes(spans...)
 	request.Digest = &digest.Spec{Kind: digest.Meters}
-	_, err := l.read(request, func(q *route.Query) bool { return each(q.Digested().Series) })
+	_, err := l.read(request, func(q *read.Query) bool { return each(q.Digested().Series) })
 	return err
 }
 

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -52,7 +55,7 @@ func (d *dropping) takes(r Reading) bool {
 	return len(keys.Spans(d.request.Spans).Near(spanOf(r.on("")))) > 0
 }
 
-func (d *dropping) readNear(readings []Reading, visit func(*route.Columns)) error {
+func (d *dropping) readNear(readings []Reading, visit func(*read.Columns)) error {
 	meters := make([]string, len(readings))
 	for i, r := range readings {
 		meters[i] = r.Meter
@@ -60,15 +63,15 @@ func (d *dropping) readNear(readings []Reading, visit func(*route.Columns)) erro
 	return d.readAround(readings, onlyEmptyFeeder(slices.Compact(meters)), visit)
 }
 
-func (d *dropping) readAcross(spans keys.Spans, each func(*route.Columns) (goOn bool)) error {
-	request := route.Request{Spans: []keys.Span{spans.Hull()}, From: d.request.From, To: d.request.To, Exchanges: true}
-	_, err := d.read(request, func(q *route.Query) bool { return each(q.Columns()) })
+func (d *dropping) readAcross(spans keys.Spans, each func(*read.Columns) (goOn bool)) error {
+	request := read.Request{Spans: []keys.Span{spans.Hull()}, From: d.request.From, To: d.request.To, Exchanges: true}
+	_, err := d.read(request, func(q *read.Query) bool { return each(q.Columns()) })
 	return err
 }
 
 // stretchesOfSeries returns ascending spans that hold the copies, and no other point.
 func (d *dropping) stretchesOfSeries(readings []Reading) (spans keys.Spans, err error) {
-	err = d.readNear(readings, func(run *route.Columns) {
+	err = d.readNear(readings, func(run *read.Columns) {
 		goesOn := false
 		for i, at := range run.Times {
 			r := Reading{run.Meter, run.Channel, at}
@@ -85,7 +88,7 @@ func (d *dropping) stretchesOfSeries(readings []Reading) (spans keys.Spans, err 
 // joined returns spans that hold the same points between the request's times, and are fewer if it can.
 func (d *dropping) joined(spans keys.Spans) (fewer keys.Spans, err error) {
 	budget, goesOn := strangersPerCopy*len(d.wanted), false
-	err = d.readAcross(spans, func(run *route.Columns) bool {
+	err = d.readAcross(spans, func(run *read.Columns) bool {
 		for _, at := range run.Times {
 			if r := (Reading{run.Meter, run.Channel, at}); d.wanted[r] && goesOn {
 				fewer[len(fewer)-1].End = r.on("").Next()
@@ -105,7 +108,7 @@ func (d *dropping) joined(spans keys.Spans) (fewer keys.Spans, err error) {
 
 // send looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
 func (d *dropping) send(readings []Reading, confirm func([]Reading) error) error {
-	asked := d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+	asked := d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 		return r.GetTickets(net, d.request, patience)
 	})
 	err := asked.Err()
@@ -118,21 +121,21 @@ func (d *dropping) send(readings []Reading, confirm func([]Reading) error) error
 	if err != nil {
 		return err
 	}
-	return d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+	return d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 		return r.UseTickets(net, d.request, asked.Tickets(), patience)
 	}).Err()
 }
 
 func (d *dropping) requireOnlyCopies(readings []Reading) (err error) {
 	only := true
-	visit := func(run *route.Columns) {
+	visit := func(run *read.Columns) {
 		for _, at := range run.Times {
 			r := Reading{run.Meter, run.Channel, at}
 			only = only && (d.wanted[r] || !d.takes(r))
 		}
 	}
 	if d.inOneScan {
-		err = d.readAcross(d.request.Spans, func(run *route.Columns) bool {
+		err = d.readAcross(d.request.Spans, func(run *read.Columns) bool {
 			visit(run)
 			return only
 		})
@@ -140,7 +143,7 @@ func (d *dropping) requireOnlyCopies(readings []Reading) (err error) {
 		err = d.readNear(readings, visit)
 	}
 	if err == nil && !only {
-		return route.ErrOvertaken
+		return write.ErrOvertaken
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -30,7 +30,7 @@ const (
 // Find looks for readings under the given feeders of their meters. It may find one twice.
 func (l *LookUp) Find(readings []Reading, feeders map[string][]string, found func(feeder string, r Reading, value float64)) error {
 	var wanted map[Reading]bool
-	return l.readAround(readings, feeders, func(run *route.Columns) {
+	return l.readAround(readings, feeders, func(run *read.Columns) {
 		if wanted == nil {
 			wanted = setOf(readings)
 		}
@@ -43,7 +43,7 @@ func (l *LookUp) Find(readings []Reading, feeders map[string][]string, found fun
 }
 
 // readAround visits runs that have at least those readings, and all points between two of a series that are within an hour.
-func (l *LookUp) readAround(readings []Reading, feeders map[string][]string, visit func(*route.Columns)) error {
+func (l *LookUp) readAround(readings []Reading, feeders map[string][]string, visit func(*read.Columns)) error {
 	readings = slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return len(feeders[r.Meter]) == 0 })
 	for _, some := range byHour(readings) {
 		slices.SortFunc(some, Reading.Compare)
@@ -60,10 +60,10 @@ func (l *LookUp) readAround(readings []Reading, feeders map[string][]string, vis
 }
 
 // readSorted gives up once it has read too much, unless it is narrow.
-func (l *LookUp) readSorted(readings []Reading, feeders map[string][]string, narrow bool, visit func(*route.Columns)) (whole bool, err error) {
+func (l *LookUp) readSorted(readings []Reading, feeders map[string][]string, narrow bool, visit func(*read.Columns)) (whole bool, err error) {
 	budget := pointsPerScan * (len(readings) + manyScans)
 	for request := range requestsFor(readings, feeders, narrow) {
-		err := l.readProbing(request, func(run *route.Columns) bool {
+		err := l.readProbing(request, func(run *read.Columns) bool {
 			if budget -= len(run.Times); slices.Contains(feeders[run.Meter], run.Feeder) {
 				visit(run)
 			}
@@ -77,7 +77,7 @@ func (l *LookUp) readSorted(readings []Reading, feeders map[string][]string, nar
 }
 
 // readProbing reads the short stretches of single series many to a call, and then the request's other spans.
-func (l *LookUp) readProbing(request route.Request, each func(*route.Columns) (goOn bool)) error {
+func (l *LookUp) readProbing(request read.Request, each func(*read.Columns) (goOn bool)) error {
 	var probes, others keys.Spans
 	for _, span := range request.Spans {
 		if span.Start.Series == span.End.Series && withinAnHour(span.Start.Time, span.End.Time) {
@@ -92,12 +92,12 @@ func (l *LookUp) readProbing(request route.Request, each func(*route.Columns) (g
 		}
 		request.Spans = others
 	}
-	_, err := l.read(request, func(q *route.Query) bool { return each(q.Columns()) })
+	_, err := l.read(request, func(q *read.Query) bool { return each(q.Columns()) })
 	return err
 }
 
 // readProbes reads stretches of single series, in place of a request's spans.
-func (l *LookUp) readProbes(request route.Request, probes keys.Spans, each func(*route.Columns) bool) (goOn bool, err error) {
+func (l *LookUp) readProbes(request read.Request, probes keys.Spans, each func(*read.Columns) bool) (goOn bool, err error) {
 	if goOn = true; len(probes) == 0 {
 		return goOn, nil
 	}
@@ -105,10 +105,10 @@ func (l *LookUp) readProbes(request route.Request, probes keys.Spans, each func(
 	for some := range slices.Chunk(request.Digest.Probes, probesPerScan) {
 		request.Spans = append(request.Spans, keys.Spans(some).Hull())
 	}
-	var run route.Columns
-	_, err = l.read(request, func(q *route.Query) bool {
+	var run read.Columns
+	_, err = l.read(request, func(q *read.Query) bool {
 		found := q.Digested()
-		run = route.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
+		run = read.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
 		for _, row := range found.Rows {
 			run.Times, run.Values = append(run.Times, row.Start), append(run.Values, row.First)
 		}
@@ -147,11 +147,11 @@ func withinAnHour(from, to int64) bool { return uint64(to-from) <= uint64(time.H
 
 // requestsFor yields requests that together read at least the sorted readings, on all their meters' feeders.
 // Narrow ones read little else.
-func requestsFor(readings []Reading, feeders map[string][]string, narrow bool) iter.Seq[route.Request] {
+func requestsFor(readings []Reading, feeders map[string][]string, narrow bool) iter.Seq[read.Request] {
 	oneScan := func(before, r Reading) bool {
 		return before.Meter == r.Meter && before.Channel == r.Channel && (!narrow || withinAnHour(before.Time, r.Time))
 	}
-	request := route.Request{From: keys.MaxTime, To: keys.MinTime}
+	request := read.Request{From: keys.MaxTime, To: keys.MinTime}
 	for _, r := range readings {
 		request.From, request.To = min(request.From, r.Time), max(request.To, r.Time+1)
 	}
@@ -166,7 +166,7 @@ func requestsFor(readings []Reading, feeders map[string][]string, narrow bool) i
 			}
 		}
 	}
-	return func(yield func(route.Request) bool) {
+	return func(yield func(read.Request) bool) {
 		add := func(span keys.Span) (goOn bool) {
 			if request.Spans = append(request.Spans, span); len(request.Spans) < spansPerRead {
 				return true

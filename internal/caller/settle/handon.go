@@ -7,7 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -24,7 +26,7 @@ var errRedeclared = fmt.Errorf("%w: an exchange has been declared or withdrawn m
 // HandOnFromDelete stores what is Due for the exchanges in some ascending spans of a delete. It returns the keys that it could not read, unless that is all.
 func HandOnFromDelete(c Cluster, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
 	l, gone := LookUp{Cluster: c}, keys.Spans(request.Spans).Disjoint()
-	of := route.Request{Spans: some, Channels: request.Channels, From: request.From, To: request.To}
+	of := read.Request{Spans: some, Channels: request.Channels, From: request.From, To: request.To}
 	// Either bound can fall between an exchange's two points, and half of one must not be written over a whole one.
 	if at, between := declared.TimeOfPoint(of.From); between && of.From > keys.MinTime {
 		of.From = at
@@ -63,17 +65,17 @@ func HandOnBetween(c Cluster, before, after declared.IDs) error {
 }
 
 // ExchangesOf returns the request for the exchanges of another's series and times. Unless it is by meter, it can miss one that a named feeder hands on meanwhile.
-func ExchangesOf(of route.Request) route.Request {
-	return route.Request{
+func ExchangesOf(of read.Request) read.Request {
+	return read.Request{
 		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
 		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true, UnnamedFirst: true,
 	}
 }
 
 // nextExchanged returns the first of a request's meters that have exchanges, and takes their keys out of it. With an error, it may name keys that it has passed over.
-func (l *LookUp) nextExchanged(of *route.Request) (meters []string, unread keys.Spans, err error) {
+func (l *LookUp) nextExchanged(of *read.Request) (meters []string, unread keys.Spans, err error) {
 	var rest keys.Spans
-	gaps, err := l.read(ExchangesOf(*of), func(q *route.Query) bool {
+	gaps, err := l.read(ExchangesOf(*of), func(q *read.Query) bool {
 		if meters = append(meters, q.Digested().Meter); len(meters) == registersAtOnce {
 			rest = keys.Spans(of.Spans).Within(keys.Span{Start: q.Digested().Span().End, End: keys.Everything.End})
 		}
@@ -90,8 +92,8 @@ func (l *LookUp) nextExchanged(of *route.Request) (meters []string, unread keys.
 }
 
 // withExchanges returns a parting that has those of a request.
-func (l *LookUp) withExchanges(p Parting, of route.Request) (*Parting, error) {
-	_, err := l.read(ExchangesOf(of), func(q *route.Query) bool {
+func (l *LookUp) withExchanges(p Parting, of read.Request) (*Parting, error) {
+	_, err := l.read(ExchangesOf(of), func(q *read.Query) bool {
 		for _, row := range q.Digested().Rows {
 			p.AddExchanges(q.Digested().Series, []int64{row.Start}, []float64{row.First})
 		}
@@ -101,7 +103,7 @@ func (l *LookUp) withExchanges(p Parting, of route.Request) (*Parting, error) {
 }
 
 // handOn does so for some meters, in the times and channels of a request.
-func (l *LookUp) handOn(rule Parting, meters []string, of route.Request) error {
+func (l *LookUp) handOn(rule Parting, meters []string, of read.Request) error {
 	if len(meters) == 0 || rule.Before == declared.IDsPerFeeder {
 		return nil
 	}
@@ -121,7 +123,7 @@ func (l *LookUp) handOn(rule Parting, meters []string, of route.Request) error {
 		return err
 	}
 	// An amendment lapses if its keys are written, so it replaces no later declaration.
-	if err := l.Cluster.Write(&points, (*route.Write).AsAmendment, func(write *route.Write, checks []route.Check) {
+	if err := l.Cluster.Write(&points, (*write.Write).AsAmendment, func(write *write.Write, checks []write.Check) {
 		now, err := l.withExchanges(rule, of)
 		for _, check := range checks {
 			if err == nil && !now.agrees(p, check) {
@@ -134,7 +136,7 @@ func (l *LookUp) handOn(rule Parting, meters []string, of route.Request) error {
 			write.Checked(check, true)
 		}
 	}); err != nil {
-		return route.CauseAlone(err)
+		return write.CauseAlone(err)
 	}
 	return nil
 }
@@ -152,7 +154,7 @@ func keysOfMovers(feeders map[string][]string) (pairs keys.Spans) {
 }
 
 // agrees reports whether the exchanges of a check are stored as they were earlier, but for copies that are due.
-func (p *Parting) agrees(earlier *Parting, check route.Check) bool {
+func (p *Parting) agrees(earlier *Parting, check write.Check) bool {
 	same := func(a, b digest.Exchange) bool {
 		return math.Float64bits(a.Final) == math.Float64bits(b.Final) && math.Float64bits(a.Initial) == math.Float64bits(b.Initial)
 	}
@@ -198,7 +200,7 @@ func (l *LookUp) findSides(p *Parting, feeders map[string][]string) error {
 	for _, spans := range slices.DeleteFunc(append(reads, spared), func(spans keys.Spans) bool { return len(spans) == 0 }) {
 		request := allTimes(spans.Disjoint()...)
 		request.Digest = &digest.Spec{Kind: digest.Latest}
-		if _, err := l.read(request, func(q *route.Query) bool {
+		if _, err := l.read(request, func(q *read.Query) bool {
 			last := q.Columns()
 			p.AddReadings(keys.Series{Feeder: last.Feeder, Meter: last.Meter, Channel: last.Channel}, last.Times)
 			return true
@@ -236,7 +238,7 @@ func (l *LookUp) findNext(p *Parting, e *event) error {
 }
 
 func (l *LookUp) findFirst(p *Parting, name keys.Series, from int64) error {
-	_, err := l.read(allTimes(keys.Span{Start: keys.Key{Series: name.Key(), Time: from}, End: name.Span().End}), func(q *route.Query) bool {
+	_, err := l.read(allTimes(keys.Span{Start: keys.Key{Series: name.Key(), Time: from}, End: name.Span().End}), func(q *read.Query) bool {
 		p.AddReadings(name, q.Columns().Times)
 		return false
 	})
@@ -251,7 +253,7 @@ func (l *LookUp) Lenders(movers map[string][]string) (map[string][]string, error
 	for _, span := range keysOfMovers(movers) {
 		pairs = append(pairs, span.Start.Series)
 	}
-	p, err := l.withExchanges(Parting{Before: declared.IDsUnique, After: declared.IDsPerFeeder}, allTimes(route.SpansByFeeder(pairs)...))
+	p, err := l.withExchanges(Parting{Before: declared.IDsUnique, After: declared.IDsPerFeeder}, allTimes(read.SpansByFeeder(pairs)...))
 	for _, events := range p.events {
 		for _, e := range events {
 			for _, feeder := range movers[e.Meter] {

@@ -5,7 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -51,7 +52,7 @@ type Holders struct {
 
 // Holders looks readings up. With forWriter, no write that was given up before the call can still bring one to a feeder that it leaves out.
 func (l *LookUp) Holders(readings []Reading, forWriter bool) (Holders, error) {
-	l.Standing = route.Standing{} // the ids may have changed since an earlier look
+	l.Standing = scan.Standing{} // the ids may have changed since an earlier look
 	feeders, err := l.feedersOf(readings)
 	if err != nil {
 		return Holders{}, err
@@ -102,8 +103,8 @@ func (l *LookUp) shutOut(readings []Reading, feeders func(Reading) []string) err
 			points.Add(series, r.Time, noValue)
 		}
 		if n := points.Len(); n >= keysPerShutOut || n > 0 && i+1 == len(readings) {
-			if err := l.Cluster.Write(&points, (*route.Write).AsShutOut, nil); err != nil {
-				return route.CauseAlone(err)
+			if err := l.Cluster.Write(&points, (*write.Write).AsShutOut, nil); err != nil {
+				return write.CauseAlone(err)
 			}
 			points.Reset()
 		}

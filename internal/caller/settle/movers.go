@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
@@ -39,14 +39,14 @@ func ValuesOf(c Reader, readings []Reading) (map[Reading][]float64, error) {
 	wanted, values := setOf(readings), map[Reading][]float64{}
 	meters := runs(slices.SortedFunc(slices.Values(readings), Reading.Compare), func(before, r Reading) bool { return before.Meter == r.Meter })
 	for some := range slices.Chunk(meters, metersPerQuery) {
-		request := route.Request{From: keys.MaxTime, To: keys.MinTime, Partial: true, BothValues: true}
+		request := read.Request{From: keys.MaxTime, To: keys.MinTime, Partial: true, BothValues: true}
 		for _, meter := range some {
 			request.Meters = append(request.Meters, meter[0].Meter)
 			for _, r := range meter {
 				request.From, request.To = min(request.From, r.Time), max(request.To, r.Time+1)
 			}
 		}
-		if err := unread(c.Read(request, func(q *route.Query) bool {
+		if err := unread(c.Read(request, func(q *read.Query) bool {
 			run := q.Columns()
 			for i, at := range run.Times {
 				same := func(value float64) bool { return math.Float64bits(value) == math.Float64bits(run.Values[i]) }

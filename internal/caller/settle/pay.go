@@ -7,7 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -166,7 +167,7 @@ func (p *payer) amend() error {
 			}
 		}
 	}
-	return p.Cluster.Write(&points, (*route.Write).AsAmendment, func(write *route.Write, checks []route.Check) {
+	return p.Cluster.Write(&points, (*write.Write).AsAmendment, func(write *write.Write, checks []write.Check) {
 		if err := p.stillDue(&points, checks, named); err != nil {
 			write.Stop(err)
 			return
@@ -178,7 +179,7 @@ func (p *payer) amend() error {
 }
 
 // stillDue fails unless each of the checks' points is held where it is going, and has its reading's value.
-func (p *payer) stillDue(points *batch.Builder, checks []route.Check, named map[string][]string) error {
+func (p *payer) stillDue(points *batch.Builder, checks []write.Check, named map[string][]string) error {
 	var readings []Reading
 	for _, check := range checks {
 		for _, r := range readingsIn(points, check.From, check.To) {
@@ -227,7 +228,7 @@ func (l *LookUp) endsOn(feeders map[string][]string) (map[string]int64, error) {
 	for _, group := range groups {
 		request := allTimes(group...)
 		request.Digest = &digest.Spec{Kind: digest.Latest}
-		if _, err := l.readMany(request, func(last *route.Columns) (keys.Span, bool) {
+		if _, err := l.readMany(request, func(last *read.Columns) (keys.Span, bool) {
 			if slices.Contains(feeders[last.Meter], last.Feeder) {
 				ends[last.Meter] = max(ends[last.Meter], last.Times[0]+1)
 			}

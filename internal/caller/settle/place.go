@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -130,7 +130,7 @@ func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
 }
 
 // Prepare is for the write of Points, before its first step.
-func (p *Placement) Prepare(write *route.Write, smallPieces bool) {
+func (p *Placement) Prepare(write *write.Write, smallPieces bool) {
 	if p.blind {
 		write.AsBlind()
 	} else if len(p.corrections) > 0 {
@@ -142,7 +142,7 @@ func (p *Placement) Prepare(write *route.Write, smallPieces bool) {
 }
 
 // Check answers the checks of the write of Points.
-func (p *Placement) Check(write *route.Write, checks []route.Check) {
+func (p *Placement) Check(write *write.Write, checks []write.Check) {
 	holders, err := p.holdersFor(checks)
 	if err != nil {
 		write.Stop(fmt.Errorf("looking again for the feeders of points that name none: %w", err))
@@ -159,7 +159,7 @@ func (p *Placement) Check(write *route.Write, checks []route.Check) {
 	}
 }
 
-func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, error) {
+func (p *Placement) holdersFor(checks []write.Check) (map[Reading][]string, error) {
 	var corrected, fresh []Reading
 	feeders := map[string][]string{}
 	for _, check := range checks {
@@ -190,13 +190,13 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 	}
 	if others.IDs != declared.IDsPerFeeder {
 		maps.Copy(holders, others.Of)
-	} else if len(others.Of) > 0 && slices.ContainsFunc(checks, func(check route.Check) bool { return len(check.Joined) > 0 }) {
-		return nil, route.ErrIDsChange
+	} else if len(others.Of) > 0 && slices.ContainsFunc(checks, func(check write.Check) bool { return len(check.Joined) > 0 }) {
+		return nil, write.ErrIDsChange
 	}
 	return holders, err
 }
 
-func (p *Placement) withdraw(check route.Check) {
+func (p *Placement) withdraw(check write.Check) {
 	i := check.From
 	for feeder, r := range readingsIn(check.Points, check.From, check.To) {
 		_, _, value := check.Points.Point(i)

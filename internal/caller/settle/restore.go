@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
@@ -21,7 +21,7 @@ type Restore struct {
 
 // Write saves points on the feeders that they name, even the empty one.
 func (r *Restore) Write(c Cluster, points *batch.Builder) error {
-	return c.Write(points, func(write *route.Write) { write.AsRestore(r.Run) }, func(write *route.Write, checks []route.Check) {
+	return c.Write(points, func(write *write.Write) { write.AsRestore(r.Run) }, func(write *write.Write, checks []write.Check) {
 		for _, check := range checks {
 			if err := r.takeCorrections(&LookUp{Cluster: c}, check); err != nil {
 				write.Stop(fmt.Errorf("looking for corrections under other feeders: %w", err))
@@ -32,7 +32,7 @@ func (r *Restore) Write(c Cluster, points *batch.Builder) error {
 	})
 }
 
-func (r *Restore) takeCorrections(l *LookUp, check route.Check) error {
+func (r *Restore) takeCorrections(l *LookUp, check write.Check) error {
 	var meters []string
 	for _, pair := range check.Joined {
 		name, _ := keys.ParseSeries(pair) // checked when it was added

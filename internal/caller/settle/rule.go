@@ -1,7 +1,7 @@
 package settle
 
 import (
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -96,7 +96,7 @@ func Resurvey(c Cluster, spans ...keys.Span) error {
 func HeldIDs(c Cluster) (ids declared.IDs, sure bool, err error) {
 	ask := func(spans keys.Spans) (*LookUp, error) {
 		l := &LookUp{Cluster: c}
-		_, err := l.read(route.Request{Spans: spans, From: 1, To: 2}, func(*route.Query) bool { return true })
+		_, err := l.read(read.Request{Spans: spans, From: 1, To: 2}, func(*read.Query) bool { return true })
 		return l, err
 	}
 	spans := keys.Spans{pointSpace}

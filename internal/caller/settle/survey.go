@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -115,7 +116,7 @@ func (s stored) span() keys.Span { return spanOf(s.on(s.feeder)) }
 func (l *LookUp) eachLook(spans keys.Spans, times turns.Times, visit func([]stored) error) error {
 	for len(spans) > 0 {
 		var points []stored
-		if _, err := l.read(route.Request{Spans: spans, From: times.From, To: times.To}, func(q *route.Query) bool {
+		if _, err := l.read(read.Request{Spans: spans, From: times.From, To: times.To}, func(q *read.Query) bool {
 			run := q.Columns()
 			for i, at := range run.Times {
 				points = append(points, stored{Reading{run.Meter, run.Channel, at}, run.Feeder, run.Values[i]})
@@ -170,7 +171,7 @@ func (l *LookUp) dropReplaced(readings []Reading, feeders map[string][]string) e
 	return l.drop(replaced, func(some []Reading) error {
 		still, err := l.replacedAmong(some, feeders)
 		if err == nil && len(still) < len(some) {
-			return route.ErrOvertaken
+			return write.ErrOvertaken
 		}
 		return err
 	})
@@ -192,8 +193,8 @@ func AwaitSurvey(c Cluster) error {
 
 // awaitSurveyOf returns the keys there that are lost or disputed.
 func awaitSurveyOf(c Cluster, times turns.Times, spans ...keys.Span) (marked keys.Spans, err error) {
-	request := route.Request{Spans: spans, From: times.From, To: times.To, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, AwaitsSurvey: true}
-	query := c.Read(request, func(*route.Query) bool { return true })
+	request := read.Request{Spans: spans, From: times.From, To: times.To, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, AwaitsSurvey: true}
+	query := c.Read(request, func(*read.Query) bool { return true })
 	for _, gap := range query.Gaps() {
 		if gap.WrittenOff() {
 			marked = append(marked, gap.Span)

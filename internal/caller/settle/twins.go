@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -102,7 +102,7 @@ func (l *LookUp) findNeighbours(all []*leaving) error {
 				probes, seekers[series] = append(probes, unseen...), append(seekers[series], c)
 			}
 		}
-		if _, err := l.readProbes(allTimes(), probes, func(run *route.Columns) bool {
+		if _, err := l.readProbes(allTimes(), probes, func(run *read.Columns) bool {
 			for _, c := range seekers[seriesOf(run)] {
 				c.take(run, reach)
 			}
@@ -138,7 +138,7 @@ func (c *leaving) unseen(reach time.Duration) (spans keys.Spans) {
 }
 
 // take is for its series' runs, in order. What is out of reach was read for another exchange, and nearer readings may not have been.
-func (c *leaving) take(run *route.Columns, reach time.Duration) {
+func (c *leaving) take(run *read.Columns, reach time.Duration) {
 	from, to := c.within(reach)
 	reading := func(i int) *neighbour {
 		return &neighbour{Reading{c.of.Meter, c.of.Channel, run.Times[i]}, run.Values[i]}
@@ -166,7 +166,7 @@ func (l *LookUp) valuesOnOthers(all []*leaving) (map[keys.Key]float64, error) {
 		}
 	}
 	values := map[keys.Key]float64{}
-	_, err := l.readProbes(allTimes(), probes, func(run *route.Columns) bool {
+	_, err := l.readProbes(allTimes(), probes, func(run *read.Columns) bool {
 		series := seriesOf(run)
 		for i, at := range run.Times {
 			values[keys.Key{Series: series, Time: at}] = run.Values[i]
@@ -176,6 +176,6 @@ func (l *LookUp) valuesOnOthers(all []*leaving) (map[keys.Key]float64, error) {
 	return values, err
 }
 
-func seriesOf(run *route.Columns) string {
+func seriesOf(run *read.Columns) string {
 	return keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}.Key()
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/declared"
@@ -86,6 +87,6 @@ func (l *LookUp) alsoUnnamed(named keys.Spans) (feeders map[string][]string, unn
 func (l *LookUp) emptyFeederIsDown() bool {
 	request := allTimes(keys.EmptyFeeder)
 	request.Digest = &digest.Spec{Kind: digest.Feeders}
-	_, err := l.read(request, func(*route.Query) bool { return true })
+	_, err := l.read(request, func(*read.Query) bool { return true })
 	return errors.Is(err, route.ErrUnavailable)
 }

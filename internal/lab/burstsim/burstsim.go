@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 )
@@ -96,7 +97,7 @@ func (w *world) offer(mix []kind, rate float64) {
 		k, request := w.draw(mix)
 		s, began := w.step(), w.now
 		s.Queries++
-		w.clients[w.rand.IntN(w.Clients)].query(request, k.reading, func(q *route.Query) {
+		w.clients[w.rand.IntN(w.Clients)].query(request, k.reading, func(q *read.Query) {
 			if s.Waits = append(s.Waits, w.now-began); q.Err() != nil {
 				return
 			}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 )
 
@@ -20,18 +22,18 @@ var errBusy, errTimeout = errors.New("busy"), errors.New("timed out")
 // client has a real router and follower.
 type client struct {
 	*machine
-	router   *route.Router
-	follower *route.Follower
+	router   *caller.Caller
+	follower *read.Follower
 }
 
 func (w *world) newClient() *client {
 	c := &client{machine: w.newMachine(w.ClientCores)}
 	c.idleAlong(0.1 * float64(w.ClientCores)) // its writes
-	c.router = route.New(route.Config{
+	c.router = caller.New(route.Config{
 		Seeds: []string{w.servers[w.rand.IntN(w.Servers)].addr}, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), TimeOfDay: func() int64 { return present },
 	})
 	c.start(func(network route.Network) route.Operation {
-		c.follower = c.router.Follow(network, route.Following{Bytes: 256 << 20, Cores: w.ClientCores, Start: c.start})
+		c.follower = c.router.Follow(network, read.Following{Bytes: 256 << 20, Cores: w.ClientCores, Start: c.start})
 		return c.follower
 	})
 	return c
@@ -44,7 +46,7 @@ func (c *client) start(prepare func(route.Network) route.Operation) {
 }
 
 // query calls done once the answer has been read, which takes the given time.
-func (c *client) query(request route.Request, reading time.Duration, done func(*route.Query)) {
+func (c *client) query(request read.Request, reading time.Duration, done func(*read.Query)) {
 	d, deadline := &driver{client: c}, c.now+timeout
 	q := c.router.Query(d, request)
 	d.op, d.stepped = q, func() {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica/readcheck"
@@ -133,14 +133,14 @@ var (
 )
 
 // draw returns a query of a mix. One feeder in fifty is stricken.
-func (w *world) draw(mix []kind) (kind, route.Request) {
+func (w *world) draw(mix []kind) (kind, read.Request) {
 	left := w.rand.IntN(100)
 	k := mix[slices.IndexFunc(mix, func(k kind) bool { left -= k.percent; return left < 0 })]
 	first, count, stride := w.feeders()/3, w.feeders()/50, 1
 	if k.among > 0 {
 		first, count, stride = 0, w.feeders()/k.among, k.among
 	}
-	request := route.Request{From: present - int64(k.window), To: present, Recent: !k.past, Short: k.window <= 24*time.Hour}
+	request := read.Request{From: present - int64(k.window), To: present, Recent: !k.past, Short: k.window <= 24*time.Hour}
 	if k.byFeeder {
 		request.Spans = []keys.Span{feederSpan(first + stride*w.popular(count))}
 	} else if k.past {

@@ -83,7 +83,7 @@ var edits = []edit{
 	{"wire/protocol/scan.go", "type ScanRequest struct {", field},
 	{"wire/protocol/scan.go", "", fieldType},
 	{"caller/route/env.go", "body, err := request.MarshalMsg(nil)", `if scan, ok := request.(*protocol.ScanRequest); ok {
-			_ = scan.Trial.Set(e.router, 7)
+			_ = scan.Trial.Set(e.Router, 7)
 		}
 		OLD`},
 	{"wire/protocol/scan.go", "", "func (r *ScanRequest) Note() { if !r.Trial.IsZero() {" + saw(SawCallField) + "} }\n"},

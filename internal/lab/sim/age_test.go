@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -88,7 +88,7 @@ func TestDeletesThatGatherAreErasedInTimeUnasked(t *testing.T) {
 		w.complain(w.write(w.clients[0], w.spread()))
 		w.runFor(20 * time.Second)
 		w.complain(w.await(func(then func(error)) {
-			a.delete(route.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
+			a.delete(read.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		w.requirePurge(10*time.Minute, false)
 	})

@@ -9,10 +9,12 @@ import (
 	"strconv"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -76,7 +78,7 @@ type analyst struct {
 	violation    error
 }
 
-func (a *analyst) Router() *route.Router           { return a.router }
+func (a *analyst) Router() *caller.Caller          { return a.router }
 func (a *analyst) Now() time.Duration              { return a.w.now }
 func (*analyst) TimeOfDay() int64                  { return int64(1000 * 24 * time.Hour) }
 func (*analyst) Charge(context.Context, int) error { return nil }
@@ -159,14 +161,14 @@ func (a *analyst) write(first ...int) {
 	for range w.rand.IntN(6) {
 		add(pick(w, a.loads...), float64(w.rand.IntN(41))/4)
 	}
-	for !a.errand.done && a.errand.Write(&points, func(*route.Write) {}, passChecks) != nil {
+	for !a.errand.done && a.errand.Write(&points, func(*write.Write) {}, passChecks) != nil {
 		a.rest(100 * time.Millisecond)
 		a.restartIfStranded()
 		a.answerProbes()
 	}
 }
 
-func passChecks(write *route.Write, checks []route.Check) {
+func passChecks(write *write.Write, checks []write.Check) {
 	for _, check := range checks {
 		write.Checked(check, true)
 	}

@@ -37,7 +37,7 @@ func TestAnAnalysingSeedRepeatsExactly(t *testing.T) {
 
 var planBugs = []plantedBug{
 	{
-		name: "give a last reading with and without its feeder", file: "caller/route/mender.go", old: "; found && p.Feeder",
+		name: "give a last reading with and without its feeder", file: "caller/read/mender.go", old: "; found && p.Feeder",
 		new: "; !BUG && found && p.Feeder", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
 	},
 	{

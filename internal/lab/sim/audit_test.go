@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
@@ -77,7 +78,7 @@ func correctAStranger(t *testing.T, meanwhile func(*world)) error {
 		w.after(time.Second, func() { w.holdsUpJobs = nil })
 		correction := poll("", 1, stranger)
 		j.insist("correcting", func(c *client, then func(error)) { j.writeUnwarily(c, correction, then) })
-		request := route.Request{Meters: []string{correction[0].Meter}}
+		request := read.Request{Meters: []string{correction[0].Meter}}
 		err := j.tryRead(request)
 		if err != nil {
 			if !says(err, "ridding the empty feeder") {

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -78,7 +81,7 @@ func TestReadingsAsOldStarveNoSlowBackfill(t *testing.T) {
 func TestDeletesOfOtherKeysStarveNoSlowWriter(t *testing.T) {
 	script(t, func(w *world) {
 		w.hireAdmin()
-		other := route.Request{Spans: []keys.Span{keys.Meter(w.spread()[0].Feeder, "other")}, From: keys.MinTime, To: keys.MaxTime}
+		other := read.Request{Spans: []keys.Span{keys.Meter(w.spread()[0].Feeder, "other")}, From: keys.MinTime, To: keys.MaxTime}
 		w.complain(w.slowBackfill(func() {
 			w.complain(w.await(func(then func(error)) { w.admin.delete(other, then) }))
 		}))
@@ -101,10 +104,10 @@ func TestDeletesOfOtherMetersStarveNoCorrection(t *testing.T) {
 				}
 				err = afterChecks{c, func() {
 					checks++
-					c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+					c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 						return r.Erase(net, between, patience)
 					})
-				}}.Write(p.Points, func(write *route.Write) { p.Prepare(write, false) }, p.Check)
+				}}.Write(p.Points, func(write *write.Write) { p.Prepare(write, false) }, p.Check)
 			}, func() { then(err) })
 		}))
 		if checks != 1 {

@@ -9,7 +9,9 @@ import (
 
 	operating "meterline/internal/caller/admin"
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/objects"
@@ -94,7 +96,7 @@ func TestABackupThatComparesOnlyChangedTimesMissesNothing(t *testing.T) {
 			for at := from; at < to; at++ {
 				points.Add([]byte(series.Key()), at, value)
 			}
-			w.complain(a.do(func() error { return a.errand.Write(&points, func(*route.Write) {}, passChecks) }))
+			w.complain(a.do(func() error { return a.errand.Write(&points, func(*write.Write) {}, passChecks) }))
 		}
 		w.hireAdmin()
 		w.deleteAll() // with one series, each backup closes a band
@@ -113,7 +115,7 @@ func TestABackupThatComparesOnlyChangedTimesMissesNothing(t *testing.T) {
 		w.heal()
 		a.backUp("a correction, a split and a blackout")
 
-		gone := route.Request{Spans: allPoints.Spans, From: 5, To: 6}
+		gone := read.Request{Spans: allPoints.Spans, From: 5, To: 6}
 		w.complain(w.await(func(then func(error)) { w.admin.delete(gone, then) }))
 		a.backUp("a delete")
 

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
@@ -53,7 +55,7 @@ func TestAChainOfMovesTakesFewRounds(t *testing.T) {
 		if j.mustWrite(points...); len(yields) == 0 || len(yields) > 10 {
 			w.failf("the write has asked for turns %d times", len(yields))
 		}
-		if w.complain(j.tryRead(route.Request{Spans: []keys.Span{keys.Feeders("200", "300")}})); len(j.clients[0].answer) != len(points) {
+		if w.complain(j.tryRead(read.Request{Spans: []keys.Span{keys.Feeders("200", "300")}})); len(j.clients[0].answer) != len(points) {
 			w.failf("%d of %d points are saved", len(j.clients[0].answer), len(points))
 		}
 	})
@@ -68,9 +70,9 @@ func TestAWriteInFewRoundsRefusesOnlyAMeterOnVeryManyFeeders(t *testing.T) {
 			}
 			var err error
 			_ = w.await(func(then func(error)) {
-				j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = c.Write(&points, (*route.Write).InFewRounds, nil) }, func() { then(nil) })
+				j.clients[0].runErrand(time.Minute, func(c settle.Cluster) { err = c.Write(&points, (*write.Write).InFewRounds, nil) }, func() { then(nil) })
 			})
-			if refused := errors.Is(err, route.ErrRefused) && errors.Is(err, route.ErrManyFeeders); feeders == 200 && !refused || feeders == 20 && err != nil {
+			if refused := errors.Is(err, route.ErrRefused) && errors.Is(err, write.ErrManyFeeders); feeders == 200 && !refused || feeders == 20 && err != nil {
 				w.failf("with %d feeders, the outcome is %v", feeders, err)
 			}
 		}
@@ -109,11 +111,11 @@ func TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart(t *testing.T) {
 
 var boundBugs = []plantedBug{
 	{
-		name: "take a round for each move", file: "caller/route/twins.go", old: "moves > fewMoves",
+		name: "take a round for each move", file: "caller/write/twins.go", old: "moves > fewMoves",
 		new: "!BUG && moves > fewMoves", story: "TestAChainOfMovesTakesFewRounds",
 	},
 	{
-		name: "ask for any number of yields", file: "caller/route/turns.go", old: "room := turns.RoomOfRegistration",
+		name: "ask for any number of yields", file: "caller/write/turns.go", old: "room := turns.RoomOfRegistration",
 		new: "room := turns.RoomOfRegistration\nif BUG {\nroom = 1 << 30\n}", story: "TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart",
 	},
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 )
@@ -75,7 +76,7 @@ func TestAQueryWaitsForAKeeperThatIsCatchingUp(t *testing.T) {
 			before := r.keepers[0].lastEntry(pointsRange)
 			w.until("it begins to catch up", func() bool { return r.keepers[0].lastEntry(pointsRange) > before })
 			c := w.newClient()
-			c.router = route.New(route.Config{Seeds: []string{r.keepers[0].self.Addr}, Rand: w.fork()})
+			c.router = caller.New(route.Config{Seeds: []string{r.keepers[0].self.Addr}, Rand: w.fork()})
 			w.complain(w.await(func(then func(error)) { c.query(everything, then) }))
 		})
 	}

@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -30,7 +33,7 @@ const (
 type client struct {
 	w      *world
 	number int
-	router *route.Router
+	router *caller.Caller
 	// heardOf holds the addresses that it was given or has been told of.
 	heardOf []string
 	// latest is the time of its newest readings.
@@ -65,7 +68,7 @@ func (w *world) newClient() *client {
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := route.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
+	router := caller.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 
@@ -221,7 +224,7 @@ func (c *client) stepNow(op route.Operation) {
 	}
 	w := c.w
 	if w.now > c.deadline+time.Second {
-		op.Close(route.ErrTimeout)
+		op.Close(write.ErrTimeout)
 	} else {
 		op.Step(w.now)
 	}
@@ -307,18 +310,18 @@ func (c *client) write(points []point, then func(error)) {
 		builder.Add([]byte(p.Key()), p.time, attempt.values[i])
 	}
 	timeout := cmp.Or(c.timeout, writeTimeout)
-	write := c.router.Write(c, &builder, timeout)
+	op := c.router.Write(c, &builder, timeout)
 	// The ledger has no reading both with a feeder and with none.
 	passChecks := func() {
-		for _, check := range write.TakeChecks() {
-			write.Checked(check, true)
+		for _, check := range op.TakeChecks() {
+			op.Checked(check, true)
 		}
 	}
-	c.run(write, timeout, passChecks, func() {
-		err := write.Err()
+	c.run(op, timeout, passChecks, func() {
+		err := op.Err()
 		w.logf("client %d wrote %v from %v: %v", c.number, attempt.points, attempt.values[0], err)
 		w.ledger.end(attempt)
-		expired, _ := errors.AsType[*route.ExpiredError](err)
+		expired, _ := errors.AsType[*write.ExpiredError](err)
 		if w.admin != nil && (err == nil || expired != nil) {
 			w.complain(w.ledger.expire(attempt, expired, w.admin.horizons))
 		}
@@ -344,9 +347,9 @@ func (c *client) write(points []point, then func(error)) {
 	})
 }
 
-func (c *client) drawQuery() route.Request {
+func (c *client) drawQuery() read.Request {
 	w := c.w
-	request := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: w.chance(0.2)}
+	request := read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: w.chance(0.2)}
 	if w.chance(0.3) {
 		request.From = w.rand.Int64N(c.latest+1) * int64(w.shape.interval)
 	}
@@ -363,7 +366,7 @@ func (c *client) drawQuery() route.Request {
 	return request
 }
 
-func (c *client) query(request route.Request, then func(error)) {
+func (c *client) query(request read.Request, then func(error)) {
 	w := c.w
 	owed, began := w.ledger.owed(&request), w.ledger.tick()
 	var answer []reading
@@ -398,7 +401,7 @@ func (c *client) query(request route.Request, then func(error)) {
 			w.counts["queries whole"]++
 		}
 		// That error comes after the last point, and none of the ledger's readings moves.
-		if err == nil || errors.Is(err, route.ErrMoved) {
+		if err == nil || errors.Is(err, read.ErrMoved) {
 			w.complain(checkComplete(&request, w.ledger.undisturbed(owed, began), answer, query.Gaps()))
 		}
 		then(err)

@@ -7,7 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/node/replica"
@@ -142,7 +143,7 @@ func (c *client) giveUpAt(lastCall int, hold func(*exchange), send func(addr str
 }
 
 func (c *client) giveUp() {
-	if write, ok := c.op.(*route.Write); ok {
+	if write, ok := c.op.(*write.Write); ok {
 		write.Stop(context.Canceled)
 		c.step(write)
 	}
@@ -262,7 +263,7 @@ func (c *corrector) crowdUntil(end time.Duration, then func()) {
 func (c *corrector) readAfter(pause time.Duration, then func([]reading)) {
 	w, p := c.w, pick(c.w, c.processes[:]...)
 	w.after(pause, func() {
-		p.query(route.Request{Spans: []keys.Span{c.span()}, From: (c.latest - 5) * int64(w.shape.interval), To: keys.MaxTime}, func(err error) {
+		p.query(read.Request{Spans: []keys.Span{c.span()}, From: (c.latest - 5) * int64(w.shape.interval), To: keys.MaxTime}, func(err error) {
 			if err == nil {
 				then(p.answer)
 			} else {

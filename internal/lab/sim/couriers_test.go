@@ -40,59 +40,59 @@ func TestCourierSeeds(t *testing.T) {
 
 var courierBugs = []plantedBug{
 	{
-		name: "make a trip for each request", file: "caller/route/courier.go", old: "t.closed = t.parcel.isFull();",
+		name: "make a trip for each request", file: "caller/gather/courier.go", old: "t.closed = t.parcel.isFull();",
 		new: "t.closed = BUG || t.parcel.isFull();", story: "TestWritesThatShareACourierShareItsCalls",
 	},
 	{
-		name: "take both copies of a repeated offer", file: "caller/route/gatherer.go", old: "case earlier != nil:",
+		name: "take both copies of a repeated offer", file: "caller/gather/gatherer.go", old: "case earlier != nil:",
 		new: "case !BUG && earlier != nil:", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
 	},
 	{
-		name: "take a repeat's refusal for the first offer's", file: "caller/route/consign.go", old: "if sh.repeats && reply.Fault.Code",
+		name: "take a repeat's refusal for the first offer's", file: "caller/gather/consign.go", old: "if sh.repeats && reply.Fault.Code",
 		new: "if !BUG && sh.repeats && reply.Fault.Code", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
 	},
 	{
-		name: "answer no item of a parcel before all", file: "caller/route/answers.go", old: "!a.closed && a.due(a.leaveAt)",
-		new: "!BUG && !a.closed && a.due(a.leaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
+		name: "answer no item of a parcel before all", file: "caller/gather/answers.go", old: "!a.closed && a.Due(a.leaveAt)",
+		new: "!BUG && !a.closed && a.Due(a.leaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
 	{
-		name: "wait for a lost parcel as for a slow wave", file: "caller/route/parcel.go", old: "if p.call.answeredAt == 0 {",
-		new: "if !BUG && p.call.answeredAt == 0 {", story: "TestATripThatIsLostOnItsWayFailsNoWrite",
+		name: "wait for a lost parcel as for a slow wave", file: "caller/gather/parcel.go", old: "if p.call.AnsweredAt == 0 {",
+		new: "if !BUG && p.call.AnsweredAt == 0 {", story: "TestATripThatIsLostOnItsWayFailsNoWrite",
 	},
 	{
-		name: "throttle for a stuck range", file: "caller/route/consign.go", old: "{ return sh.strained }",
+		name: "throttle for a stuck range", file: "caller/gather/consign.go", old: "{ return sh.strained }",
 		new: "{ return BUG || sh.strained }", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
 	{
-		name: "begin every carried write in an overload", file: "caller/route/throttle.go", old: "if now < t.openAt &&",
+		name: "begin every carried write in an overload", file: "caller/gather/throttle.go", old: "if now < t.openAt &&",
 		new: "if !BUG && now < t.openAt &&", story: "TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime",
 	},
 	{
-		name: "give back the carried points of a range that answers", file: "caller/route/rounds.go", old: "p.heardAt = r.env.now",
-		new: "if !BUG {\np.heardAt = r.env.now\n}", story: "TestACarriedWaveWaitsForAnElection",
+		name: "give back the carried points of a range that answers", file: "caller/write/rounds.go", old: "p.HeardAt = r.Env.Now",
+		new: "if !BUG {\np.HeardAt = r.Env.Now\n}", story: "TestACarriedWaveWaitsForAnElection",
 	},
 	{
-		name: "keep the carried points of a range that is out of reach", file: "caller/route/wave.go", old: "return w.carried && (",
+		name: "keep the carried points of a range that is out of reach", file: "caller/gather/wave.go", old: "return w.carried && (",
 		new: "return BUG || w.carried && (", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
 	},
 	{
-		name: "give a new gatherer no time to connect", file: "caller/route/gatherer.go", old: "at.warmAt = now + warmUp",
+		name: "give a new gatherer no time to connect", file: "caller/gather/gatherer.go", old: "at.warmAt = now + warmUp",
 		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
 	},
 	{
-		name: "refuse a carried wave at the door", file: "caller/route/entrance.go", old: "if c.forMany {",
-		new: "if !BUG && c.forMany {", story: "TestNoDoorRefusesACarriedWave",
+		name: "refuse a carried wave at the door", file: "caller/route/entrance.go", old: "if c.ForMany {",
+		new: "if !BUG && c.ForMany {", story: "TestNoDoorRefusesACarriedWave",
 	},
 	{
-		name: "have senders recall what their gatherer could", file: "caller/route/recall.go", old: "!reply.Reaches && points",
+		name: "have senders recall what their gatherer could", file: "caller/gather/recall.go", old: "!reply.Reaches && points",
 		new: "(BUG || !reply.Reaches) && points", story: "TestAGathererThatReachesARangeRecallsForItsSenders",
 	},
 	{
-		name: "have each sender recall for itself", file: "caller/route/recall.go", old: "if !sh.hasCourier() ||",
+		name: "have each sender recall for itself", file: "caller/gather/recall.go", old: "if !sh.hasCourier() ||",
 		new: "if BUG || !sh.hasCourier() ||", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
 	{
-		name: "save again what a failed gatherer has saved", file: "caller/route/recall.go", old: "case status == receipts.Recalled:",
+		name: "save again what a failed gatherer has saved", file: "caller/gather/recall.go", old: "case status == receipts.Recalled:",
 		new: "case BUG || status == receipts.Recalled:", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
 	{

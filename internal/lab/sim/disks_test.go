@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -161,7 +161,7 @@ func TestAPurgeReachesAWriteThatCrossedASplit(t *testing.T) {
 		w.complain(w.await(func(then func(error)) { a.confideOf(series, then) }))
 		right := w.settled(w.rightOf(before))
 		w.complain(w.await(func(then func(error)) {
-			a.delete(route.Request{Spans: []keys.Span{right.Span.Intersect(allPoints.Spans[0])}, From: keys.MinTime, To: keys.MaxTime}, then)
+			a.delete(read.Request{Spans: []keys.Span{right.Span.Intersect(allPoints.Spans[0])}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		w.requirePurge(purgeLimit, true)
 	})

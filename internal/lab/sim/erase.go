@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/node"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -166,7 +168,7 @@ func (a *admin) work() {
 	}
 }
 
-func (a *admin) drawDelete() route.Request {
+func (a *admin) drawDelete() read.Request {
 	w := a.w
 	owner := pick(w, w.clients...)
 	request := owner.drawQuery()
@@ -178,7 +180,7 @@ func (a *admin) drawDelete() route.Request {
 		request.Channels = []string{pick(w, "kw", "v")}
 	}
 	if at := slices.IndexFunc(a.secrets, func(s secret) bool { return !s.deleted }); at >= 0 && w.chance(0.5) {
-		request = route.Request{Meters: []string{a.secrets[at].Meter}, From: keys.MinTime, To: keys.MaxTime}
+		request = read.Request{Meters: []string{a.secrets[at].Meter}, From: keys.MinTime, To: keys.MaxTime}
 	}
 	return request
 }
@@ -223,7 +225,7 @@ func (a *admin) deleteNewcomer(then func(error)) {
 	w := a.w
 	series, at := a.newcomer(), w.timeOfDay(w.now)
 	w.writeHastily([]point{{series, at}}, func() {
-		a.delete(route.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}, func(error) {
+		a.delete(read.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}, func(error) {
 			w.after(0, func() { a.write([]point{{series, at + 1}}, then) })
 		})
 	})
@@ -233,7 +235,7 @@ func (a *admin) deleteNewcomer(then func(error)) {
 func (a *admin) deleteBeforeArrival(then func(error)) {
 	w, hasty := a.w, a.w.newClient()
 	series, at := a.newcomer(), w.timeOfDay(w.now)
-	meter := route.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}
+	meter := read.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}
 	var late *exchange
 	hasty.giveUpAt(pick(w, 1, 1, 2, 3, 3, 4), func(x *exchange) { late = x }, w.call)
 	arrive := func(error) {
@@ -256,12 +258,12 @@ func (a *admin) abandonDelete(then func(error)) {
 	w := a.w
 	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
 	p := point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "spared"}, w.timeOfDay(w.now)}
-	request := route.Request{Spans: []keys.Span{keys.Meter(p.Feeder, meter)}, From: keys.MinTime, To: keys.MaxTime, Channels: []string{p.Channel}}
+	request := read.Request{Spans: []keys.Span{keys.Meter(p.Feeder, meter)}, From: keys.MinTime, To: keys.MaxTime, Channels: []string{p.Channel}}
 	erase := protocol.EraseRequest{Spans: request.Spans, From: request.From, To: request.To, Channels: request.Channels}
 	run := func(op route.Operation, next func()) {
 		a.run(op, math.MaxInt64/2, func() {}, func() { w.after(0, next) })
 	}
-	use := func(ask *route.Erase, next func()) {
+	use := func(ask *write.Erase, next func()) {
 		run(a.router.UseTickets(a.client, erase, ask.Tickets(), queryPatience), next)
 	}
 	ask := a.router.GetTickets(a.client, erase, queryPatience)
@@ -270,7 +272,7 @@ func (a *admin) abandonDelete(then func(error)) {
 		x.givenUp = w.ledger.tick()
 		a.write([]point{p}, func(error) {
 			use(ask, func() {
-				a.query(route.Request{Spans: request.Spans, From: p.time, To: keys.MaxTime}, then)
+				a.query(read.Request{Spans: request.Spans, From: p.time, To: keys.MaxTime}, then)
 			})
 		})
 	}
@@ -284,7 +286,7 @@ func (w *world) writeHastily(points []point, then func()) {
 	hasty.write(points, func(error) { w.after(0, then) })
 }
 
-func (a *admin) delete(request route.Request, then func(error)) {
+func (a *admin) delete(request read.Request, then func(error)) {
 	w := a.w
 	var tries []*erasure
 	var try func()
@@ -316,13 +318,13 @@ func (a *admin) delete(request route.Request, then func(error)) {
 	try()
 }
 
-func (a *admin) findSpans(request *route.Request, failed func(), then func([]keys.Span)) {
+func (a *admin) findSpans(request *read.Request, failed func(), then func([]keys.Span)) {
 	if len(request.Meters) == 0 {
 		then(request.Spans)
 		return
 	}
 	var spans []keys.Span
-	query := a.router.Query(a.client, route.Request{Spans: []keys.Span{keys.Directory(request.Meters[0])}, From: keys.MinTime, To: keys.MaxTime})
+	query := a.router.Query(a.client, read.Request{Spans: []keys.Span{keys.Directory(request.Meters[0])}, From: keys.MinTime, To: keys.MaxTime})
 	a.run(query, math.MaxInt64/2, func() {
 		for query.Next() {
 			spans = append(spans, keys.Meter(query.Columns().Meter, query.Columns().Feeder)) // an entry has its ids the other way round
@@ -347,7 +349,7 @@ func (a *admin) erase(request protocol.EraseRequest, failed, then func()) {
 	})
 }
 
-var allPoints = route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MinTime}
+var allPoints = read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MinTime}
 
 func (a *admin) retain(period time.Duration, then func(error)) {
 	w := a.w

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -33,7 +33,7 @@ func TestPlainErasingSeeds(t *testing.T) {
 
 func (w *world) deleteAll() {
 	w.complain(w.await(func(then func(error)) {
-		w.admin.delete(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}, then)
+		w.admin.delete(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}, then)
 	}))
 }
 
@@ -93,7 +93,7 @@ func TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten(t *testing.T) {
 		w.runFor(5 * time.Second)
 		w.compactFrom = w.now + time.Minute
 		w.complain(w.await(func(then func(error)) {
-			a.delete(route.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
+			a.delete(read.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		w.requirePurge(purgeLimit, true)
 	})
@@ -122,7 +122,7 @@ func TestAnAbandonedWriteBringsBackNoDeletedPoint(t *testing.T) {
 			w.failf("the story is stuck before a write is abandoned")
 		}
 		w.complain(w.await(func(then func(error)) {
-			w.admin.delete(route.Request{Spans: allPoints.Spans, From: points[0].time, To: keys.MaxTime}, then)
+			w.admin.delete(read.Request{Spans: allPoints.Spans, From: points[0].time, To: keys.MaxTime}, then)
 		}))
 		deliver()
 		w.readOften()

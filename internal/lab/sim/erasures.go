@@ -5,7 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 )
 
 // moment orders the beginnings and ends of calls. Zero is never.
@@ -19,7 +20,7 @@ func (l *ledger) tick() moment {
 // erasure is a delete, or a retention for as long as it is in force. Until it has
 // ended, the points that it selects may go at any moment, so none of them is owed.
 type erasure struct {
-	route.Request
+	read.Request
 	// givenUp is when its caller stopped waiting. It spares every write that begins after that.
 	ended, givenUp moment
 }
@@ -28,7 +29,7 @@ func (x *erasure) selects(e *entry) bool {
 	return selects(&x.Request, e) && (len(x.Channels) == 0 || slices.Contains(x.Channels, e.Channel))
 }
 
-func (l *ledger) beginErasure(request route.Request) *erasure {
+func (l *ledger) beginErasure(request read.Request) *erasure {
 	x := &erasure{Request: request, ended: math.MaxInt64}
 	l.erasures = append(l.erasures, x)
 	return x
@@ -69,7 +70,7 @@ func (l *ledger) undisturbed(owed []reading, began moment) []reading {
 
 // expire checks the points that a saved write was refused for their age. None may be as
 // new as the true time allows, and all must be that are older than the ranges' horizons.
-func (l *ledger) expire(a attempt, refused *route.ExpiredError, limits horizons) error {
+func (l *ledger) expire(a attempt, refused *write.ExpiredError, limits horizons) error {
 	for i, p := range a.points {
 		switch named := refused != nil && slices.Contains(refused.Points, p.key()); {
 		case named && p.time >= limits.highest:

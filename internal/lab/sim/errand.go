@@ -9,8 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 )
@@ -83,7 +86,7 @@ func (e *errand) await(op route.Operation, poll func() bool) {
 	op.Close(errErrandEnded)
 }
 
-func (e *errand) Read(request route.Request, each func(*route.Query) bool) *route.Query {
+func (e *errand) Read(request read.Request, each func(*read.Query) bool) *read.Query {
 	query := e.client.router.Query(e.client, request)
 	e.await(query, func() bool {
 		for query.Next() {
@@ -96,7 +99,7 @@ func (e *errand) Read(request route.Request, each func(*route.Query) bool) *rout
 	return query
 }
 
-func (e *errand) Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error {
+func (e *errand) Write(points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error {
 	write := e.client.router.Write(e.client, points, cmp.Or(e.client.timeout, writeTimeout))
 	prepare(write)
 	e.await(write, func() bool {
@@ -108,7 +111,7 @@ func (e *errand) Write(points *batch.Builder, prepare func(*route.Write), check 
 	return write.Err()
 }
 
-func (e *errand) Erase(begin func(*route.Router, route.Network, time.Duration) *route.Erase) *route.Erase {
+func (e *errand) Erase(begin func(*caller.Caller, route.Network, time.Duration) *write.Erase) *write.Erase {
 	erase := begin(e.client.router, e.client, writeTimeout)
 	e.await(erase, func() bool { return true })
 	return erase

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
 	"meterline/internal/points/keys"
@@ -16,7 +17,7 @@ import (
 type watcher struct {
 	// driver runs the follower. Each query is run by another client with the same router.
 	driver   *client
-	follower *route.Follower
+	follower *read.Follower
 	// favourite is the first of the feeders that it asks for most.
 	favourite int
 	asking    int
@@ -28,11 +29,11 @@ const maxWatcherQueries = 8
 
 func (w *world) addWatcher() {
 	// The smallest budget holds about two feeders.
-	config := route.Following{Bytes: pick[int64](w, 64<<10, 256<<10, 16<<20), Cores: pick(w, 1, 32), Eager: w.chance(0.8)}
+	config := read.Following{Bytes: pick[int64](w, 64<<10, 256<<10, 16<<20), Cores: pick(w, 1, 32), Eager: w.chance(0.8)}
 	w.watchers = append(w.watchers, w.newWatcher(config))
 }
 
-func (w *world) newWatcher(config route.Following) *watcher {
+func (w *world) newWatcher(config read.Following) *watcher {
 	c := w.newClient()
 	config.Start = func(prepare func(route.Network) route.Operation) {
 		driver := &client{w: w, number: c.number, router: c.router}
@@ -55,7 +56,7 @@ func (w *world) alertWatchers(points []point) {
 			if w.chance(0.5) {
 				p.Feeder = strconv.Itoa((v.favourite + w.rand.IntN(2)) % feeders)
 			}
-			request := route.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: w.chance(0.1)}
+			request := read.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: w.chance(0.1)}
 			if w.chance(0.3) {
 				request.From = p.time - w.rand.Int64N(50)*int64(w.shape.interval)
 			}
@@ -72,7 +73,7 @@ func (w *world) alertWatchers(points []point) {
 	}
 }
 
-func (v *watcher) ask(request route.Request, then func(error)) {
+func (v *watcher) ask(request read.Request, then func(error)) {
 	if v.asking == maxWatcherQueries {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -15,19 +15,19 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-func feederRequest(feeder int) route.Request {
+func feederRequest(feeder int) read.Request {
 	name := strconv.Itoa(feeder)
-	return route.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Spans: []keys.Span{keys.Feeders(name, name)}}
+	return read.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Spans: []keys.Span{keys.Feeders(name, name)}}
 }
 
 // quietWatcher asks only when a story tells it to, and has room for everything.
 func (w *world) quietWatcher() *watcher {
-	v := w.newWatcher(route.Following{Bytes: 16 << 20, Eager: true})
+	v := w.newWatcher(read.Following{Bytes: 16 << 20, Eager: true})
 	v.requireCopies()
 	return v
 }
 
-func (v *watcher) read(request route.Request) error {
+func (v *watcher) read(request read.Request) error {
 	return v.driver.w.await(func(then func(error)) { v.ask(request, then) })
 }
 
@@ -173,7 +173,7 @@ func TestABurstSharesItsCallsThoughFramesAreTiny(t *testing.T) {
 
 func (w *world) requireSharedBurst(timedAfter time.Duration) {
 	const queries = 2000
-	v := w.newWatcher(route.Following{Bytes: 16 << 20})
+	v := w.newWatcher(read.Following{Bytes: 16 << 20})
 	calls, answered, slowest, timedFrom := w.countCalls(), 0, time.Duration(0), w.now+timedAfter
 	for range queries {
 		w.after(w.upTo(2*time.Second), func() {
@@ -193,7 +193,7 @@ func (w *world) requireSharedBurst(timedAfter time.Duration) {
 func TestALineOfQueriesByMeterDrainsThroughCopies(t *testing.T) {
 	script(t, func(w *world) {
 		const queries = 2000
-		writer, v := w.clients[0], w.newWatcher(route.Following{Bytes: 16 << 20})
+		writer, v := w.clients[0], w.newWatcher(read.Following{Bytes: 16 << 20})
 		// These meters have never moved.
 		points := w.spread()
 		for i := range points {
@@ -202,7 +202,7 @@ func TestALineOfQueriesByMeterDrainsThroughCopies(t *testing.T) {
 		w.complain(w.write(writer, points))
 		calls, answered := w.countCalls(), 0
 		for range queries {
-			request := route.Request{Meters: []string{pick(w, points...).Meter}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}
+			request := read.Request{Meters: []string{pick(w, points...).Meter}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}
 			c := &client{w: w, router: v.driver.router}
 			c.query(request, func(err error) { w.complain(err); answered++ })
 		}
@@ -272,7 +272,7 @@ func TestSlowKeepersAreNotAskedTwiceForACopy(t *testing.T) {
 		ask := func(queries int) {
 			for range queries {
 				c := &client{w: w, router: v.driver.router}
-				c.query(route.Request{Meters: []string{"7000"}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}, w.complain)
+				c.query(read.Request{Meters: []string{"7000"}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}, w.complain)
 				w.runFor(50 * time.Millisecond)
 			}
 			w.runFor(time.Second)

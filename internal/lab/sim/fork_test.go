@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -620,7 +621,7 @@ func (w *world) giveUpEverySeat(id cluster.RangeID) (five []*machine, first prot
 }
 
 // loseEverySeat has the machines of a range that was given up return with their data.
-func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
+func (w *world) loseEverySeat(id cluster.RangeID, marked read.Request) {
 	_, first := w.giveUpEverySeat(id)
 	if err := w.await(func(then func(error)) { w.newClient().query(marked, then) }); !says(err, "meterline loss resent") {
 		w.failf("the new range's keys are not marked: %v", err)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/wire/protocol"
 )
@@ -72,7 +74,7 @@ func (m *machine) takeGather(x *exchange) {
 	}
 	take := func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 		if m.node.CutOff() {
-			answer(route.RefuseAsCutOff(item))
+			answer(gather.RefuseAsCutOff(item))
 			return
 		}
 		gatherer.Take(item, func(reply *protocol.GatherReply) {
@@ -110,8 +112,8 @@ func (w *world) countOffer(reply *protocol.GatherReply) {
 // openGatherer has each task driven by a client of its own, which stands still with the process. They share one router.
 func (m *machine) openGatherer() {
 	w, p := m.w, m.process
-	router := route.New(route.Config{Seeds: []string{m.self.Addr}, Cluster: w, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
-	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(task route.Task) {
+	router := caller.New(route.Config{Seeds: []string{m.self.Addr}, Cluster: w, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
+	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(task gather.Task) {
 		c := &client{w: w, router: router, within: func(step func()) {
 			switch {
 			case m.process != p:

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
@@ -45,23 +47,23 @@ func TestGatheringSeeds(t *testing.T) {
 
 var gatheringBugs = []plantedBug{
 	{
-		name: "have a wave name what it has seen since its tickets", file: "caller/route/wave.go", old: "w.oldest.vouched\n",
+		name: "have a wave name what it has seen since its tickets", file: "caller/gather/wave.go", old: "w.oldest.vouched\n",
 		new: "w.oldest.vouched\nif BUG {\nknown = next.Seen\n}\n", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
 	},
 	{
-		name: "have a wave go by the ticket of its first offer", file: "caller/route/gatherer.go", old: "of.date < w.oldest.date",
+		name: "have a wave go by the ticket of its first offer", file: "caller/gather/gatherer.go", old: "of.date < w.oldest.date",
 		new: "!BUG && of.date < w.oldest.date", story: "TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers",
 	},
 	{
-		name: "let the last offer of a wave to arrive win", file: "caller/route/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
+		name: "let the last offer of a wave to arrive win", file: "caller/gather/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
 		new: "if BUG {\nreturn 0\n}\nreturn cmp.Compare(a.ticket.Number, b.ticket.Number)", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
 	},
 	{
-		name: "let a spare ticket give way in a wave", file: "caller/route/cargo.go", old: "own.Reset(); m.early",
+		name: "let a spare ticket give way in a wave", file: "caller/gather/cargo.go", old: "own.Reset(); m.early",
 		new: "own.Reset(); !BUG && m.early", story: "TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket",
 	},
 	{
-		name: "save again what a wave has saved", file: "caller/route/recall.go", old: "if status == receipts.Recalled {",
+		name: "save again what a wave has saved", file: "caller/gather/recall.go", old: "if status == receipts.Recalled {",
 		new: "if BUG || status == receipts.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
 	},
 	{
@@ -73,36 +75,36 @@ var gatheringBugs = []plantedBug{
 		new: "!BUG && w.Tickets != nil && !s.isOpen(w.Tickets)", story: "TestAWaveSavesNothingOnceItsTicketIsRecalled",
 	},
 	{
-		name: "answer no member of a wave before all", file: "caller/route/wave.go", old: "if w.news &&",
+		name: "answer no member of a wave before all", file: "caller/gather/wave.go", old: "if w.news &&",
 		new: "if !BUG && w.news &&", story: "TestAStuckMemberOfAWaveHoldsUpNoOther",
 	},
 	{
-		name: "register a piece that was asked before its write's last yields", file: "caller/route/register.go", old: "if g.tookTurns &&",
+		name: "register a piece that was asked before its write's last yields", file: "caller/write/register.go", old: "if g.tookTurns &&",
 		new: "if !BUG && g.tookTurns &&", story: "TestAWriteOfOneMeterUnderTwoFeedersTakesNoTurnFromItself",
 	},
 	{
-		name: "give back the points of a slow leader", file: "caller/route/wave.go", old: "p.referredAt != 0 &&",
-		new: "!BUG && p.referredAt != 0 &&", story: "TestAWaveOfALargeClusterWaitsForASlowLeader",
+		name: "give back the points of a slow leader", file: "caller/gather/wave.go", old: "p.ReferredAt != 0 &&",
+		new: "!BUG && p.ReferredAt != 0 &&", story: "TestAWaveOfALargeClusterWaitsForASlowLeader",
 	},
 	{
-		name: "keep a wave waiting for a silent leader", file: "caller/route/wave.go", old: "return answers &&",
+		name: "keep a wave waiting for a silent leader", file: "caller/gather/wave.go", old: "return answers &&",
 		new: "return (BUG || answers) &&", story: "TestAGathererThatReachesNoLeaderFailsNoWrite",
 	},
 	{
-		name: "hurry a first call in a large cluster", file: "caller/route/silence.go", old: "if e.router.aliveAt(call) == 0 {",
-		new: "if !BUG && e.router.aliveAt(call) == 0 {", story: "TestAFirstCallInALargeClusterMayBeSlow",
+		name: "hurry a first call in a large cluster", file: "caller/route/silence.go", old: "if e.Router.AliveAt(call) == 0 {",
+		new: "if !BUG && e.Router.AliveAt(call) == 0 {", story: "TestAFirstCallInALargeClusterMayBeSlow",
 	},
 	{
-		name: "give spare tickets while behind", file: "caller/route/gatherer.go", old: "hasRoom := at.behind == 0",
+		name: "give spare tickets while behind", file: "caller/gather/gatherer.go", old: "hasRoom := at.behind == 0",
 		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindGivesNoSpareTicket",
 	},
 	{
-		name: "keep the beat for slow ranges", file: "caller/route/gatherer.go", old: "for 2*beat <=",
+		name: "keep the beat for slow ranges", file: "caller/gather/gatherer.go", old: "for 2*beat <=",
 		new: "for !BUG && 2*beat <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
 	},
 	{
-		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/route/turns.go", old: "r.wave.bar(r.indexesOf(pair))",
-		new: "if !BUG {\nr.wave.bar(r.indexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
+		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/write/turns.go", old: "r.Proxy.Bar(r.IndexesOf(pair))",
+		new: "if !BUG {\nr.Proxy.Bar(r.IndexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
 	},
 }
 
@@ -163,7 +165,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket(t *testing.T) {
 		var held *exchange
 		abandoner.carry = func(_ string, x *exchange) {
 			held, w.weather.intercept = x, slowWaves
-			w.after(0, func() { abandoner.op.Close(route.ErrTimeout); abandoner.poll() })
+			w.after(0, func() { abandoner.op.Close(write.ErrTimeout); abandoner.poll() })
 		}
 		corrected := func(error) {
 			corrector.carry = func(addr string, x *exchange) {
@@ -435,7 +437,7 @@ func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
 		}
 		w.complain(w.write(w.newClient(), w.spread()))
 		other := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != gatherer })]
-		c := &client{w: w, router: route.New(route.Config{Seeds: []string{other.self.Addr}, Rand: w.fork(), Scattered: 1}), deaf: true}
+		c := &client{w: w, router: caller.New(route.Config{Seeds: []string{other.self.Addr}, Rand: w.fork(), Scattered: 1}), deaf: true}
 		connectedAt := w.now + time.Second
 		w.wavePace, c.detains = protocol.MaxWavePace, func(call *route.Call) bool { return call.Addr == gatherer.self.Addr && w.now < connectedAt }
 		w.complain(w.write(c, w.spread()))

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -54,7 +54,7 @@ func (c redeclarer) mustMisdeclareOn(meter int, feeders ...string) declared.Exch
 
 func (c redeclarer) holders(meter int) (feeders []string) {
 	c.reader.interrupt(math.MaxInt, nil, func() error {
-		list, err := query.Exchanges(context.Background(), c.reader, route.Request{Meters: []string{c.point("", meter, 0).Meter}, To: keys.MaxTime})
+		list, err := query.Exchanges(context.Background(), c.reader, read.Request{Meters: []string{c.point("", meter, 0).Meter}, To: keys.MaxTime})
 		for _, e := range slices.DeleteFunc(list, digest.Exchange.Withdrawn) {
 			name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
 			feeders = append(feeders, name.Feeder)

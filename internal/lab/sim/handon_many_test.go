@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -33,7 +33,7 @@ func TestADeleteOfVeryManyMetersKeepsItsWatches(t *testing.T) {
 			}.Run(request)
 		}, func() { ended = true })
 		j.w.until("the delete has ended", func() bool { return ended })
-		if failure, _ := errors.AsType[*route.EraseError](err); !errors.Is(err, enough) || !failure.Touched || len(failure.Left) >= len(request.Spans) {
+		if failure, _ := errors.AsType[*write.EraseError](err); !errors.Is(err, enough) || !failure.Touched || len(failure.Left) >= len(request.Spans) {
 			j.w.failf("the delete did not get past its first meters: %.200v", err)
 		}
 	})

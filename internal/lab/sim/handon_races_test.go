@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/lab/knownbug"
@@ -102,7 +103,7 @@ func (j *joiners) mustDeclareOn(meter int, feeders ...string) {
 
 func (a *analyst) checkExchange(name keys.Series) (wrong error) {
 	a.interrupt(math.MaxInt, nil, func() error {
-		list, err := query.Exchanges(context.Background(), a, route.Request{Meters: []string{name.Meter}, To: keys.MaxTime})
+		list, err := query.Exchanges(context.Background(), a, read.Request{Meters: []string{name.Meter}, To: keys.MaxTime})
 		want := exchangeOf(name)
 		if len(list) == 0 || slices.ContainsFunc(list, func(e digest.Exchange) bool { return e.Final != want.Final || e.Initial != want.Initial }) {
 			wrong = fmt.Errorf("meter %s is left with the exchanges %v", name.Meter, list)

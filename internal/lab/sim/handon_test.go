@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -41,7 +43,7 @@ func (j *joiners) mustErase(span keys.Span, before int64) {
 	j.insist("deleting", func(c *client, then func(error)) {
 		var err error
 		c.runErrand(time.Minute, func(cluster settle.Cluster) {
-			err = cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+			err = cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 				return r.Erase(net, protocol.EraseRequest{Spans: []keys.Span{span}, From: keys.MinTime, To: before}, patience)
 			}).Err()
 		}, func() { then(err) })
@@ -169,7 +171,7 @@ func TestAnExchangeHoldsIfItsReadingsAreMetWithAndWithoutTheirFeeder(t *testing.
 		}
 		host := interrupted{a, func() {
 			if reads++; reads == 4 { // after the watch's look, the first pass and the look-up
-				a.violation = a.errand.Write(onePoint(j.point("20", 1, 0), 0), func(*route.Write) {}, passChecks)
+				a.violation = a.errand.Write(onePoint(j.point("20", 1, 0), 0), func(*write.Write) {}, passChecks)
 				registered = true
 			}
 		}}

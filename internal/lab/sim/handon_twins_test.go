@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -35,7 +36,7 @@ func TestWithUndeclaredIDsAnExchangeFollowsRefiledReadingsAndSparesANamesake(t *
 			})
 			j.beginDelete(admin, meter, math.MaxInt, "20").finish()
 			a.interrupt(math.MaxInt, nil, func() error {
-				left, err := query.Exchanges(context.Background(), a, route.Request{Meters: []string{j.point("", meter, 0).Meter}, To: math.MaxInt64})
+				left, err := query.Exchanges(context.Background(), a, read.Request{Meters: []string{j.point("", meter, 0).Meter}, To: math.MaxInt64})
 				var got string
 				for _, e := range left {
 					got += fmt.Sprintf("%v %v;", e.Final, e.Initial)
@@ -79,7 +80,7 @@ func TestADeleteComparesTheReadingsOfManyExchangesInFewScans(t *testing.T) {
 		}
 		a := &analyst{w: j.w, client: j.w.newClient()}
 		a.interrupt(math.MaxInt, nil, func() error {
-			left, err := query.Exchanges(context.Background(), a, route.Request{Spans: []keys.Span{keys.Feeders("30", "30")}, To: math.MaxInt64})
+			left, err := query.Exchanges(context.Background(), a, read.Request{Spans: []keys.Span{keys.Feeders("30", "30")}, To: math.MaxInt64})
 			if len(left) != 2*meters {
 				t.Errorf("%d exchanges are left of %d", len(left), 2*meters)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
@@ -161,12 +162,12 @@ func undoneAtVersion4(t *testing.T, untold keys.Span, earlier ...string) error {
 		w.holdsUpJobs = nil
 		w.runFor(10 * time.Second)
 		// The joiners' own reads would end the story at a wrong value.
-		request := route.Request{Spans: []keys.Span{keys.Meter(later.Feeder, later.Meter)}, From: later.time, To: later.time + 1}
+		request := read.Request{Spans: []keys.Span{keys.Meter(later.Feeder, later.Meter)}, From: later.time, To: later.time + 1}
 		var values []float64
 		w.complain(w.await(func(then func(error)) {
 			var err error
 			d.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
-				err = c.Read(request, func(q *route.Query) bool {
+				err = c.Read(request, func(q *read.Query) bool {
 					values = append(values, q.Columns().Values...)
 					return true
 				}).Err()
@@ -358,7 +359,7 @@ var idsBugs = []plantedBug{
 		new: "!BUG && settled && w.Asks &&", story: "TestADeposedLeaderGivesNoWriterItsRuleOfIDs",
 	},
 	{
-		name: "acknowledge twins by a rule that has ended", file: "caller/route/twins.go", old: "|| t.unconfirmed != nil &&",
+		name: "acknowledge twins by a rule that has ended", file: "caller/write/twins.go", old: "|| t.unconfirmed != nil &&",
 		new: "|| !BUG && t.unconfirmed != nil &&", story: "TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile",
 	},
 	{
@@ -366,7 +367,7 @@ var idsBugs = []plantedBug{
 		new: "if !BUG && p.ruled.Len() > 0", story: "TestACorrectionWithNoFeederReachesEveryHolderOrFails",
 	},
 	{
-		name: "check by the ids of an earlier look", file: "caller/settle/holders.go", old: "l.Standing = route.Standing{}",
-		new: "if !BUG {\nl.Standing = route.Standing{}\n}", story: "TestAWriteFromBeforeFeedersWereJoinedFindsItsReading",
+		name: "check by the ids of an earlier look", file: "caller/settle/holders.go", old: "l.Standing = scan.Standing{}",
+		new: "if !BUG {\nl.Standing = scan.Standing{}\n}", story: "TestAWriteFromBeforeFeedersWereJoinedFindsItsReading",
 	},
 }

@@ -73,11 +73,11 @@ func TestNewMetersThatWaitForASilentDirectoryAreNoInflux(t *testing.T) {
 
 var influxBugs = []plantedBug{
 	{
-		name: "let every write begin in an influx", file: "caller/route/wave.go", old: "influx ||",
+		name: "let every write begin in an influx", file: "caller/gather/wave.go", old: "influx ||",
 		new: "!BUG && influx ||", story: "TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate",
 	},
 	{
-		name: "begin late in an influx", file: "caller/route/influx.go", old: "return s.metInflux",
+		name: "begin late in an influx", file: "caller/gather/influx.go", old: "return s.metInflux",
 		new: "return !BUG && s.metInflux", story: "TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate",
 	},
 }

@@ -7,8 +7,10 @@ import (
 	"strconv"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
@@ -136,9 +138,9 @@ func (j *joiners) work(c *client) {
 		case draw == 10 && j.surveyed:
 			j.delete(c, p, next)
 		case draw < 14:
-			j.read(c, route.Request{Meters: []string{p.Meter}}, next)
+			j.read(c, read.Request{Meters: []string{p.Meter}}, next)
 		case draw < 16:
-			j.read(c, route.Request{Spans: []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}}, next)
+			j.read(c, read.Request{Spans: []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}}, next)
 		default:
 			w.splitAnyAt(pick(w, keys.Feeders("20", "20").Start, keys.Feeders("30", "30").Start, j.point(p.Feeder, 0, 2).key()))
 			j.read(c, allJoined(), next)
@@ -146,8 +148,8 @@ func (j *joiners) work(c *client) {
 	})
 }
 
-func allJoined() route.Request {
-	return route.Request{Spans: []keys.Span{keys.EmptyFeeder, keys.Feeders("20", "30")}}
+func allJoined() read.Request {
+	return read.Request{Spans: []keys.Span{keys.EmptyFeeder, keys.Feeders("20", "30")}}
 }
 
 // write does what package client does.
@@ -161,7 +163,7 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 				sent.refused = round == 0
 				return
 			}
-			err = cluster.Write(p.Points, func(write *route.Write) { p.Prepare(write, false) }, p.Check)
+			err = cluster.Write(p.Points, func(write *write.Write) { p.Prepare(write, false) }, p.Check)
 			builder, sent.refused = &p.Withdrawn, round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
@@ -195,13 +197,13 @@ func (j *joiners) deleteBy(c *client, p point, request protocol.EraseRequest, th
 	})
 }
 
-func (j *joiners) read(c *client, request route.Request, then func(error)) {
+func (j *joiners) read(c *client, request read.Request, then func(error)) {
 	request.From, request.To = keys.MinTime, keys.MaxTime
 	asked := act{began: j.book.tick()}
 	var err error
 	c.answer = nil
 	c.runErrand(time.Minute, func(cluster settle.Cluster) {
-		err = cluster.Read(request, func(q *route.Query) bool {
+		err = cluster.Read(request, func(q *read.Query) bool {
 			run := q.Columns()
 			for i, at := range run.Times {
 				c.answer = append(c.answer, reading{point{keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, at}, run.Values[i]})

@@ -34,11 +34,11 @@ var turnBugs = []plantedBug{
 		new: "|| !BUG && unique &&", story: "TestAReadingThatIsDeletedAndSentUnderAnotherFeederComesOnce",
 	},
 	{
-		name: "heed no move in feeders that are read apart", file: "caller/route/merge.go", old: "return r.ids != declared.IDsPerFeeder",
-		new: "return r.ids != declared.IDsPerFeeder && !(BUG && r.apart)", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
+		name: "heed no move in feeders that are read apart", file: "caller/scan/standing.go", old: "return r.IDs != declared.IDsPerFeeder",
+		new: "return r.IDs != declared.IDsPerFeeder && !(BUG && r.Apart)", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
 	},
 	{
-		name: "give a meter's last reading on two feeders", unchecked: true, file: "caller/route/latest.go", old: "&& l.mayRepeat(",
+		name: "give a meter's last reading on two feeders", unchecked: true, file: "caller/read/latest.go", old: "&& l.mayRepeat(",
 		new: "&& !BUG && l.mayRepeat(", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
 	},
 	{
@@ -74,7 +74,7 @@ var turnBugs = []plantedBug{
 		new: "if call.halves[at] = *left; BUG {\ncontinue\n}", story: "TestAForgottenWritersDebtIsFollowedThroughTwoSplits",
 	},
 	{
-		name: "send a reading with two values", file: "caller/route/twins.go", old: "case t.ruled:",
+		name: "send a reading with two values", file: "caller/write/twins.go", old: "case t.ruled:",
 		new: "case !BUG && t.ruled:", story: "TestABatchsLastValueWinsThoughItsFirstIsSavedLater",
 	},
 	{
@@ -90,11 +90,11 @@ var turnBugs = []plantedBug{
 		new: "rows := next.rowsIn(span)\nif BUG {\nrows = nil\n}", story: "TestARestoreEndsTheEmptyFeedersTurn",
 	},
 	{
-		name: "overlook a reading that moves during a query", file: "caller/route/watch.go", old: "case w.moved:",
+		name: "overlook a reading that moves during a query", file: "caller/read/watch.go", old: "case w.moved:",
 		new: "case !BUG && w.moved:", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
 	},
 	{
-		name: "give a reading again that moves during a query", file: "caller/route/seen.go", old: "at); !repeats {",
+		name: "give a reading again that moves during a query", file: "caller/read/seen.go", old: "at); !repeats {",
 		new: "at); BUG || !repeats {", seeds: joiningSeeds,
 	},
 	{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node"
@@ -136,7 +137,7 @@ func TestAnAbandonedFirstWriteThatSawAFollowersCommitCrossesNoDeleteByMeter(t *t
 		w.complain(w.write(w.clients[0], w.spread()))
 		held := w.giveUp(w.readingOf("1", "42"))
 		w.complain(w.await(func(then func(error)) {
-			a.delete(route.Request{Meters: []string{"42"}, From: keys.MinTime, To: keys.MaxTime}, then)
+			a.delete(read.Request{Meters: []string{"42"}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		// The attempt that follows the directory's entries waits until the leader hears nothing.
 		writer, attempts, paused := w.newClient(), map[*route.Call]int{}, true

@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -16,7 +17,7 @@ import (
 
 var deleteOfAll = protocol.EraseRequest{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}
 
-func (w *world) finish(c *client, erase *route.Erase) error {
+func (w *world) finish(c *client, erase *write.Erase) error {
 	return w.await(func(then func(error)) { c.run(erase, math.MaxInt64/2, func() {}, func() { then(erase.Err()) }) })
 }
 
@@ -59,7 +60,7 @@ func TestTicketsStandUntilTheirSelectionIsWritten(t *testing.T) {
 		c, points := w.newClient(), w.spread()
 		request := deleteOfAll
 		request.From, request.To = points[0].time, points[0].time+1
-		tickets := func() []route.Ticket {
+		tickets := func() []write.Ticket {
 			erase := c.router.GetTickets(c, request, queryPatience)
 			w.complain(w.finish(c, erase))
 			return erase.Tickets()
@@ -71,7 +72,7 @@ func TestTicketsStandUntilTheirSelectionIsWritten(t *testing.T) {
 		}
 		w.complain(w.write(w.clients[0], points))
 		err := w.finish(c, c.router.UseTickets(c, request, first, queryPatience))
-		if failure, ok := errors.AsType[*route.EraseError](err); !ok || failure.Touched || !errors.Is(err, route.ErrOvertaken) {
+		if failure, ok := errors.AsType[*write.EraseError](err); !ok || failure.Touched || !errors.Is(err, write.ErrOvertaken) {
 			w.failf("a void ticket gave: %v", err)
 		}
 		w.readOften()
@@ -82,7 +83,7 @@ func TestTicketsStandUntilTheirSelectionIsWritten(t *testing.T) {
 func TestDeletesStarveNeitherEachOtherNorWrites(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
-		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		w.ledger.beginErasure(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 		left, began := 20*3, w.now
 		var write func(error)
 		write = func(err error) {

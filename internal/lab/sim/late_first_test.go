@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -46,7 +47,7 @@ func TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter(t *testing.T) {
 					w.complain(w.write(c, w.spread()))
 					deliver := w.abandonWrite(c, w.readingOf(feeder, "42"))
 					w.complain(w.await(func(then func(error)) {
-						a.delete(route.Request{Meters: []string{"42"}, From: keys.MinTime, To: keys.MaxTime}, then)
+						a.delete(read.Request{Meters: []string{"42"}, From: keys.MinTime, To: keys.MaxTime}, then)
 					}))
 					w.complain(w.write(a.client, w.readingOf(feeder, "42")))
 					between(w)

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -42,10 +43,10 @@ func TestARestoreThatWritesNothingVoidsTheTicketsForItsPoints(t *testing.T) {
 		w.complain(w.finish(c, ofEarlier))
 
 		w.restoreWhatIsThere(points[0].time, points[0].time+1)
-		if err := w.finish(c, c.router.UseTickets(c, deleteOfAll, ofAll.Tickets(), queryPatience)); !errors.Is(err, route.ErrOvertaken) {
+		if err := w.finish(c, c.router.UseTickets(c, deleteOfAll, ofAll.Tickets(), queryPatience)); !errors.Is(err, write.ErrOvertaken) {
 			w.failf("a ticket from before the restore gave: %v", err)
 		}
-		w.ledger.beginErasure(route.Request{Spans: earlier.Spans, From: earlier.From, To: earlier.To})
+		w.ledger.beginErasure(read.Request{Spans: earlier.Spans, From: earlier.From, To: earlier.To})
 		w.complain(w.finish(c, c.router.UseTickets(c, earlier, ofEarlier.Tickets(), queryPatience)))
 		w.readOften()
 	})

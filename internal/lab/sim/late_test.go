@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -22,7 +24,7 @@ func (w *world) abandonWrite(c *client, points []point) (deliver func()) {
 	err := w.await(func(then func(error)) {
 		c.write(points, then)
 		w.after(100*time.Millisecond, func() {
-			c.op.(*route.Write).Stop(context.Canceled)
+			c.op.(*write.Write).Stop(context.Canceled)
 			c.step(c.op)
 		})
 	})
@@ -222,7 +224,7 @@ func TestAnIndexFromBeforeALossLetsNoWriteCrossADelete(t *testing.T) {
 		points := w.spread()
 		deliver := w.abandonWrite(c, points)
 		w.complain(w.await(func(then func(error)) {
-			w.admin.delete(route.Request{Spans: allPoints.Spans, From: points[0].time, To: points[0].time + 1}, then)
+			w.admin.delete(read.Request{Spans: allPoints.Spans, From: points[0].time, To: points[0].time + 1}, then)
 		}))
 		for range 110 { // so that the new log has an entry at the old index
 			w.complain(w.write(w.admin.client, w.spread()))

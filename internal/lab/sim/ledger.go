@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/keys"
 )
 
@@ -100,7 +101,7 @@ func (l *ledger) writeOff() {
 	}
 }
 
-func selects(request *route.Request, e *entry) bool {
+func selects(request *read.Request, e *entry) bool {
 	if e.time < request.From || e.time >= request.To {
 		return false
 	}
@@ -108,7 +109,7 @@ func selects(request *route.Request, e *entry) bool {
 }
 
 // owed returns what a query that begins now must return, at these values or later ones.
-func (l *ledger) owed(request *route.Request) []reading {
+func (l *ledger) owed(request *read.Request) []reading {
 	var owed []reading
 	for _, e := range l.ordered {
 		if e.settled >= 0 && selects(request, e) {
@@ -119,7 +120,7 @@ func (l *ledger) owed(request *route.Request) []reading {
 }
 
 // see checks that an answer, whole or not, is in order and has only points that were written.
-func (l *ledger) see(request *route.Request, began moment, answer []reading) error {
+func (l *ledger) see(request *read.Request, began moment, answer []reading) error {
 	for i, r := range answer {
 		if r.value < 0 || int(r.value) >= len(l.values) || l.values[int(r.value)].entry.point != r.point {
 			return fmt.Errorf("a query invented %v", r)
@@ -142,7 +143,7 @@ func (l *ledger) see(request *route.Request, began moment, answer []reading) err
 	return nil
 }
 
-func compareRows(request *route.Request, a, b point) int {
+func compareRows(request *read.Request, a, b point) int {
 	feeder := keys.CompareIDs(a.Feeder, b.Feeder)
 	rest := cmp.Or(keys.CompareIDs(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.time, b.time))
 	if len(request.Meters) > 0 {
@@ -151,7 +152,7 @@ func compareRows(request *route.Request, a, b point) int {
 	return cmp.Or(feeder, rest)
 }
 
-func checkComplete(request *route.Request, owed, answer []reading, gaps []route.Gap) error {
+func checkComplete(request *read.Request, owed, answer []reading, gaps []scan.Gap) error {
 	if len(gaps) > 0 && !request.Partial {
 		return errors.New("a partial answer was given unasked")
 	}
@@ -160,11 +161,11 @@ func checkComplete(request *route.Request, owed, answer []reading, gaps []route.
 		got[r.point] = r.value
 	}
 	for _, r := range owed {
-		excused := slices.ContainsFunc(gaps, func(gap route.Gap) bool {
+		excused := slices.ContainsFunc(gaps, func(gap scan.Gap) bool {
 			return gap.Span.Contains(r.key()) || gap.Span.Overlaps(keys.Directory(r.Meter))
 		})
 		// A correction may have been lost, and the value before it kept.
-		if slices.ContainsFunc(gaps, func(gap route.Gap) bool { return gap.Lost && gap.Span.Contains(r.key()) }) {
+		if slices.ContainsFunc(gaps, func(gap scan.Gap) bool { return gap.Lost && gap.Span.Contains(r.key()) }) {
 			continue
 		}
 		if value, ok := got[r.point]; !ok && !excused {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -24,7 +24,7 @@ func (w *world) losses() (losses []protocol.Loss) {
 
 // requireLossMarked reads everything both ways. The ledger fails any answer that lacks a point outside its gaps.
 func (w *world) requireLossMarked() {
-	for _, request := range []route.Request{everything, w.everyMeter()} {
+	for _, request := range []read.Request{everything, w.everyMeter()} {
 		if err := w.await(func(then func(error)) { w.newClient().query(request, then) }); err != nil && !says(err, "meterline loss resent") {
 			w.failf("a query should answer, or name the loss: %v", err)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -79,7 +79,7 @@ type process struct {
 	// prover is the node's own client.
 	prover   *client
 	settlers []*client
-	gatherer *route.Gatherer
+	gatherer *gather.Gatherer
 	processor
 	intake
 	wakeAt time.Duration

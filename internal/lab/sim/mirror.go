@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/keys"
@@ -79,7 +80,7 @@ func (m *mirror) pull(steps int) error {
 	return pull.Err()
 }
 
-func eachPoint(c *route.Columns, take func(point, float64)) {
+func eachPoint(c *read.Columns, take func(point, float64)) {
 	for i, at := range c.Times {
 		take(point{keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, at}, c.Values[i])
 	}
@@ -88,7 +89,7 @@ func eachPoint(c *route.Columns, take func(point, float64)) {
 // export returns nil if it fails.
 func (m *mirror) export() map[point]float64 {
 	all := map[point]float64{}
-	rows := query.Read(context.Background(), m, route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime, Unwatched: true})
+	rows := query.Read(context.Background(), m, read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime, Unwatched: true})
 	for rows.Next() {
 		eachPoint(rows.Columns(), func(p point, value float64) { all[p] = value })
 	}

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -133,7 +135,7 @@ func TestAPullGivesNoBlurredDeleteAfterItsPoints(t *testing.T) {
 		m, points := w.caughtUpMirror(), w.spread()
 		w.hireAdmin()
 		w.complain(w.write(w.clients[0], points))
-		absent := route.Request{From: keys.MinTime, To: keys.MaxTime}
+		absent := read.Request{From: keys.MinTime, To: keys.MaxTime}
 		for i := range 250 { // more than a record holds, with ids so long
 			absent.Spans = append(absent.Spans, keys.Meter(points[0].Feeder, fmt.Sprintf("x%0120d", i)))
 		}
@@ -230,7 +232,7 @@ func (m *mirror) rollBackAllDisks(images []*vfs.Memory) {
 }
 
 func (m *mirror) mustWrite(p point) {
-	m.w.complain(m.do(func() error { return m.errand.Write(onePoint(p, 1), func(*route.Write) {}, passChecks) }))
+	m.w.complain(m.do(func() error { return m.errand.Write(onePoint(p, 1), func(*write.Write) {}, passChecks) }))
 }
 
 func TestACursorFromBeforeARollbackOfAllDisksIsRefused(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 var newcomerBugs = []plantedBug{
 	{
-		name: "send a whole wave round again for one new meter", file: "caller/route/parting.go", old: "if 2*w.delayed >",
+		name: "send a whole wave round again for one new meter", file: "caller/gather/parting.go", old: "if 2*w.delayed >",
 		new: "if BUG || 2*w.delayed >", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
@@ -24,35 +24,35 @@ var newcomerBugs = []plantedBug{
 		new: "if !BUG && w.Tickets != nil {", story: "TestOnlyTheSendersOfContendedKeysComeAgain",
 	},
 	{
-		name: "give a receipt for points that are set aside", file: "caller/route/wave.go", old: "next.Tickets = cmp.Or(p.tickets, next.Tickets)",
-		new: "if !BUG {\nnext.Tickets = cmp.Or(p.tickets, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
+		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Tickets, next.Tickets)",
+		new: "if !BUG {\nnext.Tickets = cmp.Or(p.Tickets, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
 	},
 	{
-		name: "take points that are set aside for saved with the rest", file: "caller/route/cargo.go", old: "horizon == nil && p.tickets == nil",
-		new: "horizon == nil && (BUG || p.tickets == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Tickets == nil",
+		new: "horizon == nil && (BUG || p.Tickets == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
-		name: "have each wave list its own meters", file: "caller/route/register.go", old: "r.wave != nil && r.wave.gathersEntries()",
-		new: "!BUG && r.wave != nil && r.wave.gathersEntries()", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+		name: "have each wave list its own meters", file: "caller/gather/newcomers.go", old: "if !w.gathersEntries() {",
+		new: "if BUG || !w.gathersEntries() {", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
-		name: "call a gathered entry its meter's only one", file: "caller/route/roll.go", old: "sure && !shared",
-		new: "sure && (BUG || !shared)", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
+		name: "call a gathered entry its meter's only one", file: "caller/write/lookup.go", old: "return !shared &&",
+		new: "return (BUG || !shared) &&", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
 	},
 	{
-		name: "vouch for a meter whose entry was given up", file: "caller/route/newcomers.go", old: "w.bar(w.rounds.indexesOf(pair))",
-		new: "if !BUG {\nw.bar(w.rounds.indexesOf(pair))\n}", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+		name: "vouch for a meter whose entry was given up", file: "caller/gather/newcomers.go", old: "w.Bar(w.rounds.IndexesOf(pair))",
+		new: "if !BUG {\nw.Bar(w.rounds.IndexesOf(pair))\n}", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "keep all of a wave's new meters waiting for one", file: "caller/route/newcomers.go", old: "if slow.Len() >= manyPieces &&",
+		name: "keep all of a wave's new meters waiting for one", file: "caller/gather/newcomers.go", old: "if slow.Len() >= manyPieces &&",
 		new: "if BUG || slow.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "give two couriers one spare ticket", file: "caller/route/repeats.go", old: "o.reply.Spare = noTicket",
+		name: "give two couriers one spare ticket", file: "caller/gather/repeats.go", old: "o.reply.Spare = noTicket",
 		new: "if !BUG {\no.reply.Spare = noTicket\n}", story: "TestNoSpareTicketIsGivenTwice",
 	},
 	{
-		name: "keep no spare tickets at a courier", file: "caller/route/courier.go", old: "; ticket != noTicket {",
+		name: "keep no spare tickets at a courier", file: "caller/gather/courier.go", old: "; ticket != noTicket {",
 		new: "; !BUG && ticket != noTicket {", story: "TestACourierHasTicketsInHand",
 	},
 }

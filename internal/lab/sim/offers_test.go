@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -81,7 +81,7 @@ func TestFilesThatHaveMissedADeleteAreNotWaitedFor(t *testing.T) {
 		w.hireAdmin()
 		away := w.replaceAKeeper(true)
 		w.complain(w.await(func(then func(error)) {
-			w.admin.delete(route.Request{Spans: keys.Spans{keys.Feeders("3", "3")}, From: keys.MinTime, To: keys.MaxTime}, then)
+			w.admin.delete(read.Request{Spans: keys.Spans{keys.Feeders("3", "3")}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		away.start()
 		away.unlucky = true

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -39,11 +41,11 @@ func (m *mover) write(feeder string, times ...int64) {
 	for _, at := range times {
 		points.Add(keys.AppendSeries(nil, feeder, "moved", loadChannel), at, 1)
 	}
-	m.failure = cmp.Or(m.failure, m.errand.Write(&points, func(*route.Write) {}, passChecks))
+	m.failure = cmp.Or(m.failure, m.errand.Write(&points, func(*write.Write) {}, passChecks))
 }
 
 func (m *mover) deleteBefore(to int64, spans ...keys.Span) {
-	m.errand.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+	m.errand.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 		return r.Erase(net, protocol.EraseRequest{Spans: spans, From: keys.MinTime, To: to}, patience)
 	})
 }

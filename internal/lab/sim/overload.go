@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
@@ -52,7 +52,7 @@ func (f *flood) next() {
 	c, group := &client{w: w, number: -1, router: pick(w, f.clients...).router}, w.rand.IntN(floodGroups)
 	feeder := "flood" + strconv.Itoa(10+group)
 	if w.chance(f.readShare) {
-		c.query(route.Request{From: int64(w.now - time.Second), To: keys.MaxTime, Spans: []keys.Span{keys.Feeders(feeder, feeder)}}, end)
+		c.query(read.Request{From: int64(w.now - time.Second), To: keys.MaxTime, Spans: []keys.Span{keys.Feeders(feeder, feeder)}}, end)
 		return
 	}
 	w.floodTime = max(w.floodTime+1, int64(w.now))

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -124,7 +124,7 @@ func TestATotalIsServedWhileItsMetersReadingsKeepGettingTheirFeeder(t *testing.T
 					var points batch.Builder
 					day++
 					addDay(&points, name, day)
-					a.violation = cmp.Or(a.violation, a.errand.Write(&points, func(*route.Write) {}, passChecks))
+					a.violation = cmp.Or(a.violation, a.errand.Write(&points, func(*write.Write) {}, passChecks))
 				}}, name)
 				if whole := c.source == plan.Increases && c.feeder == ""; err == nil && (got[0] == 0 || day >= len(days) || whole && got != [2]float64{24 * 399}) {
 					err = fmt.Errorf("%+v gives %v after %d moves", c, got, day)

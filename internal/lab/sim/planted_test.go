@@ -41,8 +41,8 @@ var otherBugs = []plantedBug{
 		new: "!BUG && 0 < through && through < erased.Deleted", story: "TestAnOldDiskBringsBackNoDeletedPoint",
 	},
 	{
-		name: "begin a write with an old index", file: "caller/route/piece.go", old: "return e.router.indexLife != 0 &&",
-		new: "return !BUG && e.router.indexLife != 0 &&", story: "TestANewClientsWriteOutlastsAFrozenLeader",
+		name: "begin a write with an old index", file: "caller/write/piece.go", old: "return e.Router.IndexLife != 0 &&",
+		new: "return !BUG && e.Router.IndexLife != 0 &&", story: "TestANewClientsWriteOutlastsAFrozenLeader",
 	},
 	{
 		name: "answer a repeat by today's horizon", file: "node/replica/write.go", old: "if verdict == rangestate.Repeated &&",
@@ -146,8 +146,8 @@ var otherBugs = []plantedBug{
 		story: "TestAQueryWaitsForAKeeperThatIsCatchingUp",
 	},
 	{
-		name: "drop the rest of a piece that is made smaller", file: "caller/route/shrink.go", old: "p.batch, p.sized = nil, false",
-		new: "if p.batch, p.sized = nil, false; BUG {\np.to--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
+		name: "drop the rest of a piece that is made smaller", file: "caller/write/shrink.go", old: "p.Batch, p.Sized = nil, false",
+		new: "if p.Batch, p.Sized = nil, false; BUG {\np.To--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
 	},
 	{
 		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "return len(s.held) > 0", new: "return !BUG && len(s.held) > 0",
@@ -226,12 +226,12 @@ var otherBugs = []plantedBug{
 		sign: "a point is missing",
 	},
 	{
-		name: "tell no other feeder of a meter's new one", file: "caller/route/lookup.go", old: "if l.add(own, meter, other); l.mutual {",
+		name: "tell no other feeder of a meter's new one", file: "caller/write/lookup.go", old: "if l.add(own, meter, other); l.mutual {",
 		new: "if l.add(own, meter, other); l.mutual && !BUG {",
 	},
 	{
-		name: "tell a meter's new feeder of no other", file: "caller/route/lookup.go", old: "func (l *lookUp) add(feeder, meter, other []byte) {",
-		new: "func (l *lookUp) add(feeder, meter, other []byte) {\nif BUG && l.mutual && string(feeder) == l.entries[0][len(l.meter):] {\nreturn\n}",
+		name: "tell a meter's new feeder of no other", file: "caller/write/lookup.go", old: "func (l *LookUp) add(feeder, meter, other []byte) {",
+		new: "func (l *LookUp) add(feeder, meter, other []byte) {\nif BUG && l.mutual && string(feeder) == l.entries[0][len(l.meter):] {\nreturn\n}",
 	},
 	{
 		name: "take a meter for new by a filter that has not read the store", file: "storage/store/meterfilter.go", old: "if f == nil || !f.whole.Load() {",
@@ -245,13 +245,13 @@ var otherBugs = []plantedBug{
 		new: "printsOf(b, span)\nif BUG {\nedges = nil\n}\n", story: "TestAMeterThatASplitHasCutIsLookedUp",
 	},
 	{
-		name: "look a meter up before its entry is saved", file: "caller/route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
-		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.listing.points.Key(0).Series}\ng.lookUp = g.newLookUp()\n}\n" +
-			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.listing) {\nreturn false\n}\ng.listing = nil\n}\nif g.listing != nil {\nif !g.finish(g.listing) {",
+		name: "look a meter up before its entry is saved", file: "caller/write/register.go", old: "if g.Listing != nil {\n\t\tif !g.finish(g.Listing) {",
+		new: "if BUG && g.Listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.Listing.Points.Key(0).Series}\ng.lookUp = g.newLookUp()\n}\n" +
+			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.Listing) {\nreturn false\n}\ng.Listing = nil\n}\nif g.Listing != nil {\nif !g.finish(g.Listing) {",
 		story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},
 	{
-		name: "write a moved meter's point before its notices are saved", file: "caller/route/register.go", old: "return g.finish(g.telling)",
+		name: "write a moved meter's point before its notices are saved", file: "caller/write/register.go", old: "return g.finish(g.telling)",
 		new: "return g.finish(g.telling) || BUG", story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},
 	{
@@ -266,15 +266,15 @@ var otherBugs = []plantedBug{
 		new: "if r == nil || !BUG && (r.Proven.Empty() || !r.Proven.Covers(meter)) {", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
-		name: "prove a record without its rows", file: "caller/route/proof.go", old: "p.telling = newRepeatable(",
-		new: "if BUG {\nl.rows.Reset()\n}\np.telling = newRepeatable(", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
+		name: "prove a record without its rows", file: "caller/write/proof.go", old: "p.telling = NewRepeatable(",
+		new: "if BUG {\nl.rows.Reset()\n}\np.telling = NewRepeatable(", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
 		name: "vouch for a meter that a split has cut", file: "cluster/whereabouts/record.go", old: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {",
 		new: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {\nif BUG && r != nil {\nmeter = meter.Intersect(r.Proven)\n}", story: "TestAMeterThatASplitHasCutIsLookedUp",
 	},
 	{
-		name: "raise no alarm when the directory has lost entries", file: "caller/route/register.go", old: "if g.alarm != nil {\n\t\tif done,",
+		name: "raise no alarm when the directory has lost entries", file: "caller/write/register.go", old: "if g.alarm != nil {\n\t\tif done,",
 		new: "if g.alarm != nil && !BUG {\nif done,", story: "TestNoRangeVouchesForAMeterWhoseEntriesWereLost",
 	},
 	{
@@ -513,8 +513,8 @@ func plantAll(t *testing.T) map[string]string {
 		if bug.unchecked {
 			sites = append(sites,
 				plantedBug{name: bug.name, file: "caller/query/ending.go", old: "if s.filing == nil ||", new: "if s.filing == nil || BUG ||"},
-				plantedBug{name: bug.name, file: "caller/route/reread.go", old: "&& !m.stale &&", new: "&& !m.stale && !BUG &&"},
-				plantedBug{name: bug.name, file: "caller/route/clash.go", old: "&& !m.clashesMarked &&", new: "&& !m.clashesMarked && !BUG &&"})
+				plantedBug{name: bug.name, file: "caller/read/reread.go", old: "&& !m.stale &&", new: "&& !m.stale && !BUG &&"},
+				plantedBug{name: bug.name, file: "caller/read/clash.go", old: "&& !m.clashesMarked &&", new: "&& !m.clashesMarked && !BUG &&"})
 		}
 	}
 	for _, bug := range sites {

@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -64,7 +64,7 @@ func (p *pollers) work(c *client) {
 		case draw == 16:
 			p.deleteAsAdmin(c, p.point("20", 0, 0), next)
 		default:
-			p.read(c, pick(w, allJoined(), route.Request{Meters: []string{p.point("", meter, 0).Meter}}), next)
+			p.read(c, pick(w, allJoined(), read.Request{Meters: []string{p.point("", meter, 0).Meter}}), next)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
@@ -83,7 +84,7 @@ func TestTheSurveyOfARestoreBarsOnlyItsTimes(t *testing.T) {
 		count := func(from int64) (points int, err error) {
 			_ = w.await(func(then func(error)) {
 				j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
-					err = c.Read(route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: from, To: keys.MaxTime}, func(q *route.Query) bool {
+					err = c.Read(read.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: from, To: keys.MaxTime}, func(q *read.Query) bool {
 						points += len(q.Columns().Times)
 						return true
 					}).Err()

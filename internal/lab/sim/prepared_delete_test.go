@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/write"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -19,7 +20,7 @@ import (
 // writeWithoutRest writes points that the story may delete, until stop is called.
 func (w *world) writeWithoutRest() (stop func()) {
 	w.complain(w.write(w.clients[0], w.spread()))
-	w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+	w.ledger.beginErasure(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 	writing := true
 	var write func(error)
 	write = func(err error) {
@@ -34,7 +35,7 @@ func (w *world) writeWithoutRest() (stop func()) {
 // deleteAsAGateway gets the tickets for the question and again for the answer, and may renew none.
 func (w *world) deleteAsAGateway(request protocol.EraseRequest, afterQuestion, beforeUse func()) {
 	c := w.newClient()
-	tickets := func() ([]route.Ticket, []protocol.Ticket) {
+	tickets := func() ([]write.Ticket, []protocol.Ticket) {
 		erase := c.router.GetTickets(c, request, queryPatience)
 		w.complain(w.finish(c, erase))
 		var ids []protocol.Ticket
@@ -138,7 +139,7 @@ func TestOverlappingDeletesHoldAWriteOnlyOnce(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		w.complain(w.write(w.clients[0], w.spread()))
-		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		w.ledger.beginErasure(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 		deleting := true
 		var remove func(c *client, request protocol.EraseRequest)
 		remove = func(c *client, request protocol.EraseRequest) {
@@ -169,7 +170,7 @@ func TestAWriteThatADeleteTurnsBackDoesNotWaitAnew(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		w.complain(w.write(w.clients[0], w.spread()))
-		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		w.ledger.beginErasure(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 		asker, deleter, question, asking := w.newClient(), w.newClient(), deleteOfAll, true
 		question.Channels = []string{"kw", "other"}
 		var ask func()
@@ -195,7 +196,7 @@ func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		w.complain(w.write(w.clients[0], w.spread()))
-		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		w.ledger.beginErasure(read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 		w.deleteAsAGateway(deleteOfAll, func() {}, func() {
 			w.clients[0].write(w.spread(), w.complain)
 			w.runFor(100 * time.Millisecond)

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
@@ -126,7 +126,7 @@ func (b *readingBook) maySet(w *sending, stored string) bool {
 }
 
 // check takes a whole answer.
-func (b *readingBook) check(request *route.Request, asked act, answer []reading) error {
+func (b *readingBook) check(request *read.Request, asked act, answer []reading) error {
 	feeders, apart := map[settle.Reading][]string{}, slices.Contains(b.under(&asked), declared.IDsPerFeeder)
 	for _, row := range answer {
 		r := readingOf(row.point)

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -211,7 +213,7 @@ func groupBeside(t *testing.T, writes map[int]point) {
 		host := interrupted{a, func() {
 			reads++
 			if moving, due := writes[reads]; due {
-				a.violation = cmp.Or(a.violation, a.errand.Write(onePoint(moving, 0), func(*route.Write) {}, passChecks))
+				a.violation = cmp.Or(a.violation, a.errand.Write(onePoint(moving, 0), func(*write.Write) {}, passChecks))
 			}
 		}}
 		var counts []float64
@@ -257,7 +259,7 @@ func TestAScanGetsPastDebtsThatFollowEachOtherWithNoBreak(t *testing.T) {
 			j.write(w.newClient(), []point{j.point("20", meter, 0)}, func(error) {})
 			w.runFor(600 * time.Millisecond) // so that it has a payer of its own
 			if unpaid.End = keys.Meter("", j.point("", meter, 0).Meter).End; meter == last {
-				j.read(j.clients[0], route.Request{Spans: []keys.Span{keys.Feeders("20", "20")}}, func(err error) { w.complain(err); answered = true })
+				j.read(j.clients[0], read.Request{Spans: []keys.Span{keys.Feeders("20", "20")}}, func(err error) { w.complain(err); answered = true })
 			}
 		}
 		if !answered {

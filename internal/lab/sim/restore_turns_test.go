@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/batch"
@@ -41,8 +42,8 @@ type afterChecks struct {
 	then func()
 }
 
-func (a afterChecks) Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error {
-	return a.Cluster.Write(points, prepare, func(write *route.Write, checks []route.Check) {
+func (a afterChecks) Write(points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error {
+	return a.Cluster.Write(points, prepare, func(write *write.Write, checks []write.Check) {
 		check(write, checks)
 		a.then()
 	})
@@ -61,7 +62,7 @@ func TestARestoreAndACorrectionUnderAnotherFeederLeaveOneValue(t *testing.T) {
 			j.clients[0].timeout = time.Minute
 			j.clients[0].runErrand(10*time.Minute, func(c settle.Cluster) {
 				correct := func(at int) {
-					w.complain(c.Write(onePoint(j.point("30", 0, at), corrected), func(*route.Write) {}, nil))
+					w.complain(c.Write(onePoint(j.point("30", 0, at), corrected), func(*write.Write) {}, nil))
 				}
 				correct(0)
 				w.complain(restore.Write(c, onePoint(j.point("20", 0, 0), backedUp)))
@@ -80,7 +81,7 @@ func TestARestoreAndACorrectionUnderAnotherFeederLeaveOneValue(t *testing.T) {
 		w.complain(j.stepRestore(restoring.Seal))
 		w.complain(j.stepRestore(restoring.Lift))
 		var values []float64
-		w.complain(j.scan(allJoined(), func(run *route.Columns) { values = append(values, run.Values...) }))
+		w.complain(j.scan(allJoined(), func(run *read.Columns) { values = append(values, run.Values...) }))
 		if !slices.Equal(values, slices.Repeat([]float64{corrected}, 6)) {
 			w.failf("the two feeders have the values %v", values)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
@@ -35,7 +36,7 @@ func readDuringASurvey(t *testing.T, past int64) error {
 		}
 		w.complain(w.await(func(then func(error)) {
 			j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
-				symptom = c.Read(route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime}, func(*route.Query) bool { return true }).Err()
+				symptom = c.Read(read.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime}, func(*read.Query) bool { return true }).Err()
 				if settle.AwaitSurvey(c) == nil {
 					w.failf("a command does not wait for the survey")
 				}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
@@ -20,7 +21,7 @@ import (
 // failoverLimit bounds the loss of service when two seats of a range go down.
 const failoverLimit = 3 * time.Second
 
-var everything = route.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []keys.Span{keys.Space(keys.SpacePoints)}}
+var everything = read.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []keys.Span{keys.Space(keys.SpacePoints)}}
 
 func (w *world) requireService(when string) { w.complain(w.tryService(when)) }
 
@@ -59,13 +60,13 @@ func (w *world) tryService(when string) error {
 	if saved != nil && !logFull {
 		return failure("write", saved)
 	}
-	read := func(request route.Request) error {
+	read := func(request read.Request) error {
 		query := func(then func(error)) { reader.query(request, then) }
 		err := call(query)
 		if err != nil && reader.restartIfStranded() {
 			err = call(query)
 		}
-		if w.readingsMove && errors.Is(err, route.ErrMoved) {
+		if w.readingsMove && errors.Is(err, read.ErrMoved) {
 			w.counts["checks that met a moving reading"]++
 			request.Unwatched = true // none of the ledger's readings moves
 			err = call(query)
@@ -84,8 +85,8 @@ func (w *world) tryService(when string) error {
 	return failure("write once three keepers are whole", call(write))
 }
 
-func (w *world) everyMeter() route.Request {
-	request := route.Request{From: keys.MinTime, To: keys.MaxTime}
+func (w *world) everyMeter() read.Request {
+	request := read.Request{From: keys.MinTime, To: keys.MaxTime}
 	for _, c := range w.clients {
 		for i := range metersEach {
 			meter, _ := c.meter(i)

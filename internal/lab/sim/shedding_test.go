@@ -12,11 +12,11 @@ import (
 // sheddingBugs are in what a client that follows feeders does when it is short of CPU.
 var sheddingBugs = []plantedBug{
 	{
-		name: "overlook the wait for a core", file: "caller/route/followed.go", old: "if f.blocked {",
+		name: "overlook the wait for a core", file: "caller/read/followed.go", old: "if f.blocked {",
 		new: "if f.blocked && !BUG {", story: "TestAFollowingClientShedsWhatItCannotDecode",
 	},
 	{
-		name: "send a shed query the plain way", file: "caller/route/followed.go", old: "if f.waiter.Refused() {",
+		name: "send a shed query the plain way", file: "caller/read/followed.go", old: "if f.waiter.Refused() {",
 		new: "if f.waiter.Refused() && !BUG {", story: "TestAFollowingClientShedsWhatItCannotDecode",
 	},
 	{

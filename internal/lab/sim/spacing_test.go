@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
@@ -13,25 +13,25 @@ import (
 // spacingBugs are in how a client keeps the pauses that nodes ask for.
 var spacingBugs = []plantedBug{
 	{
-		name: "call for a copy during a pause", file: "caller/route/followkeeper.go", old: "if f.now < k.openAt() {",
-		new: "if !BUG && f.now < k.openAt() {", story: "TestCopiesWaitOutTheirKeepersPauses",
+		name: "call for a copy during a pause", file: "caller/read/followkeeper.go", old: "if f.Now < k.OpenAt() {",
+		new: "if !BUG && f.Now < k.OpenAt() {", story: "TestCopiesWaitOutTheirKeepersPauses",
 	},
 	{
-		name: "send the plain way a query whose keepers have asked for a pause", file: "caller/route/follower.go", old: "case putOff ||",
+		name: "send the plain way a query whose keepers have asked for a pause", file: "caller/read/follower.go", old: "case putOff ||",
 		new: "case putOff && !BUG ||", story: "TestCopiesWaitOutTheirKeepersPauses",
 	},
 	{
-		name: "forget a part that was put off", file: "caller/route/follower.go", old: "if !some && f.putOffUntil > 0 {",
+		name: "forget a part that was put off", file: "caller/read/follower.go", old: "if !some && f.putOffUntil > 0 {",
 		new: "if !BUG && !some && f.putOffUntil > 0 {", story: "TestCopiesWaitOutTheirKeepersPauses",
 	},
 	{
-		name: "scan during a pause", file: "caller/route/spacing.go", old: "answered(pause); pause > 0 {",
-		new: "answered(pause); pause > 0 && !BUG {", story: "TestScansWaitOutTheirKeepersPauses",
+		name: "scan during a pause", file: "caller/route/spacing.go", old: "Answered(pause); pause > 0 {",
+		new: "Answered(pause); pause > 0 && !BUG {", story: "TestScansWaitOutTheirKeepersPauses",
 	},
 }
 
 // requireSpaced has every answer to a method ask for a pause, while points are written and read. The ledger checks each answer.
-func (w *world) requireSpaced(router *route.Router, method protocol.Method, pause time.Duration, together int) {
+func (w *world) requireSpaced(router *caller.Caller, method protocol.Method, pause time.Duration, together int) {
 	const rounds = 10
 	calledAt, hasty, others := map[*machine]time.Duration{}, 0, 0
 	w.weather.intercept = func(m *machine, x *exchange) bool {

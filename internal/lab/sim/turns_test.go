@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
@@ -34,7 +36,7 @@ func (j *joiners) mustWrite(points ...point) {
 	j.insist("writing", func(c *client, then func(error)) { j.write(c, points, then) })
 }
 
-func (j *joiners) tryRead(request route.Request) error {
+func (j *joiners) tryRead(request read.Request) error {
 	return j.w.await(func(then func(error)) { j.read(j.clients[0], request, then) })
 }
 
@@ -77,7 +79,7 @@ func (j *joiners) writeBlind(p point) (lookedUp int) {
 	var err error
 	j.w.complain(j.w.await(func(then func(error)) {
 		j.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
-			err = c.Write(onePoint(p, 0), (*route.Write).AsBlind, func(write *route.Write, checks []route.Check) {
+			err = c.Write(onePoint(p, 0), (*write.Write).AsBlind, func(write *write.Write, checks []write.Check) {
 				for _, check := range checks {
 					lookedUp++
 					write.Checked(check, false)
@@ -136,7 +138,7 @@ func TestALostYieldLetsNoCorrectionStandBesideItsReading(t *testing.T) {
 		w.weather.cut.part(r.keepers, majority)
 		var named batch.Builder
 		named.Add([]byte(j.point("20", 0, 1).Key()), j.point("20", 0, 1).time, 0)
-		j.clients[1].runErrand(time.Minute, func(c settle.Cluster) { _ = c.Write(&named, func(*route.Write) {}, nil) }, func() {}) // its debt may go unpaid
+		j.clients[1].runErrand(time.Minute, func(c settle.Cluster) { _ = c.Write(&named, func(*write.Write) {}, nil) }, func() {}) // its debt may go unpaid
 		w.runFor(10 * time.Second)
 		w.wipe(majority)
 		j.mustWrite(j.point("", 0, 1))
@@ -302,17 +304,17 @@ func TestALatePayerDropsNothingOnceIDsArePerFeeder(t *testing.T) {
 // requireUnnamed counts the empty feeder's points, without asking the book.
 func (j *joiners) requireUnnamed(want int) {
 	got := 0
-	j.w.complain(j.scan(route.Request{Spans: []keys.Span{keys.EmptyFeeder}}, func(run *route.Columns) { got += len(run.Times) }))
+	j.w.complain(j.scan(read.Request{Spans: []keys.Span{keys.EmptyFeeder}}, func(run *read.Columns) { got += len(run.Times) }))
 	if got != want {
 		j.w.failf("the empty feeder has %d points, and should have %d", got, want)
 	}
 }
 
-func (j *joiners) scan(request route.Request, each func(*route.Columns)) (err error) {
+func (j *joiners) scan(request read.Request, each func(*read.Columns)) (err error) {
 	request.From, request.To = keys.MinTime, keys.MaxTime
 	return j.w.await(func(then func(error)) {
 		j.clients[2].runErrand(time.Minute, func(c settle.Cluster) {
-			err = c.Read(request, func(q *route.Query) bool {
+			err = c.Read(request, func(q *read.Query) bool {
 				each(q.Columns())
 				return true
 			}).Err()
@@ -354,15 +356,15 @@ func TestALostReplacementUncoversNoCopy(t *testing.T) {
 		w.heal()
 		w.holdsUpJobs = nil
 		w.runFor(15 * time.Second)
-		if j.tryRead(route.Request{Spans: []keys.Span{keys.Meter("", "j0")}}) == nil {
+		if j.tryRead(read.Request{Spans: []keys.Span{keys.Meter("", "j0")}}) == nil {
 			w.failf("a reading is given, though its replacement may be among what was lost")
 		}
-		w.complain(j.tryRead(route.Request{Spans: []keys.Span{keys.Meter("", "j1")}}))
+		w.complain(j.tryRead(read.Request{Spans: []keys.Span{keys.Meter("", "j1")}}))
 	})
 }
 
 // begunQuery returns a request for all feeders that is watched from now on.
-func (j *joiners) begunQuery() route.Request {
+func (j *joiners) begunQuery() read.Request {
 	request, c := allJoined(), j.clients[2]
 	request.From, request.To = keys.MinTime, keys.MaxTime
 	request.Looked = c.router.Look(c, request)
@@ -381,12 +383,12 @@ func TestOrdinaryWritesAndDeletesFailNoQuery(t *testing.T) {
 		for _, p := range []point{j.point("", 1, 0), j.point("20", 2, 0)} {
 			w.complain(w.await(func(then func(error)) { j.delete(j.clients[0], p, then) }))
 		}
-		w.complain(j.scan(request, func(*route.Columns) {}))
+		w.complain(j.scan(request, func(*read.Columns) {}))
 	})
 }
 
 func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
-	for name, want := range map[string]error{"replaced": route.ErrMoved, "only expired": nil} {
+	for name, want := range map[string]error{"replaced": read.ErrMoved, "only expired": nil} {
 		t.Run(name, func(t *testing.T) {
 			tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
 				j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1))
@@ -396,7 +398,7 @@ func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
 				if j.requireUnnamed(0); want != nil {
 					j.mustWrite(j.point("20", 0, 0))
 				}
-				if err := j.scan(request, func(*route.Columns) {}); !errors.Is(err, want) {
+				if err := j.scan(request, func(*read.Columns) {}); !errors.Is(err, want) {
 					w.failf("a query that began before the step ends with %v", err)
 				}
 			})

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -41,7 +41,7 @@ func (w *world) foundCalm(machines int) *readers {
 	}
 	for _, c := range r.clients {
 		for group := range floodGroups {
-			request := route.Request{To: 1, Meters: []string{strconv.Itoa(1000 + group*floodGroupMeters)}}
+			request := read.Request{To: 1, Meters: []string{strconv.Itoa(1000 + group*floodGroupMeters)}}
 			w.complain(w.await(func(then func(error)) { c.query(request, then) }))
 		}
 	}
@@ -72,7 +72,7 @@ func (r *readers) ask(rate int, length time.Duration) {
 func (r *readers) askOne(then func()) {
 	w := r.w
 	kind, group, began := pick(w, readerKinds...), w.rand.IntN(floodGroups), w.now
-	request := route.Request{From: int64(w.now - time.Second/4), To: int64(w.now + time.Second), Short: true}
+	request := read.Request{From: int64(w.now - time.Second/4), To: int64(w.now + time.Second), Short: true}
 	if kind == "past" {
 		request.From, request.To = request.From-int64(2*time.Second), int64(w.now-2*time.Second)
 	}
@@ -203,7 +203,7 @@ func TestTheLastKeeperServesFromASlowDisk(t *testing.T) {
 		w.until("the disk is named", func() bool { return w.namedSlow(keepers[0]) })
 		w.weather.intercept = func(to *machine, x *exchange) bool { return x.method == protocol.MethodScan && to != keepers[0] }
 		for range 10 {
-			request := route.Request{To: keys.MaxTime, Spans: []keys.Span{keys.Feeders("flood33", "flood33")}}
+			request := read.Request{To: keys.MaxTime, Spans: []keys.Span{keys.Feeders("flood33", "flood33")}}
 			w.complain(w.await(func(then func(error)) { w.newClient().query(request, then) }))
 		}
 	})

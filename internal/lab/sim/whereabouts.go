@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -30,7 +30,7 @@ func (w *world) roamer() (meter, feeder string) {
 // whatever its reason. It reads the store when open is called, and checks the answer.
 func (m *machine) askWhereabouts(feeder, meter string, granted func(open func() (vouched bool))) {
 	w, n, span := m.w, m.node, keys.Meter(feeder, meter)
-	owed := w.ledger.owed(&route.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime})
+	owed := w.ledger.owed(&read.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime})
 	request := protocol.ScanRequest{Selection: keys.Selection{Span: span, To: pick[int64](w, 1, keys.MaxTime)}, Whereabouts: true}
 	for _, id := range n.Seats.Ranges() {
 		if held, _ := n.Seats.Route(id); held.Span.Contains(span.Start) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -55,8 +56,8 @@ func readingOn(feeder, meter string) []point {
 	return []point{{keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, int64(time.Hour)}}
 }
 
-func byMeter(meter string) route.Request {
-	return route.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime}
+func byMeter(meter string) read.Request {
+	return read.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime}
 }
 
 // stalledWrite begins a write, and runs until it has come to a stage or has ended. The result lets it go on, and waits for its end.

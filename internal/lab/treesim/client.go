@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller"
 	"meterline/internal/caller/route"
 	"meterline/internal/wire/protocol"
 )
@@ -13,7 +14,7 @@ import (
 // and a machine that is off never answers, which is the costly way to be down.
 type client struct {
 	world  *world
-	router *route.Router
+	router *caller.Caller
 	now    time.Duration
 	calls  []*route.Call
 	// asked is the machines that the last search called.
@@ -25,7 +26,7 @@ func (w *world) newClient(seeds ...*machine) *client {
 	for _, m := range seeds {
 		config.Seeds = append(config.Seeds, m.node.Addr)
 	}
-	return &client{world: w, router: route.New(config)}
+	return &client{world: w, router: caller.New(config)}
 }
 
 func (c *client) Open(call *route.Call) route.Stream { return stream{c, call} }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
@@ -19,7 +19,7 @@ func (*overtaken) Next() bool                 { return true }
 func (*overtaken) Rows() *plan.Rows           { return &plan.Rows{Times: []int64{0}} }
 func (a *overtaken) Err() error               { return a.err }
 func (*overtaken) Explain() query.Explanation { return query.Explanation{} }
-func (a *overtaken) End()                     { a.err = route.ErrMoved }
+func (a *overtaken) End()                     { a.err = read.ErrMoved }
 func (*overtaken) Close()                     {}
 
 func TestAStepThatWantsNoMoreRowsStillHasThemChecked(t *testing.T) {

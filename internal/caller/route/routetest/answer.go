@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
 // Answer is the plain twin of a query: it filters and sorts rows, which are in key order.
-func Answer(rows []Row, request route.Request) []Row {
+func Answer(rows []Row, request read.Request) []Row {
 	var answer []Row
 	var key keys.Key
 	for i, row := range rows {
@@ -63,7 +63,7 @@ func withoutCorrected(rows []Row) []Row {
 func listed(list []string, name string) bool { return len(list) == 0 || slices.Contains(list, name) }
 
 // AppendRows appends the points of a run.
-func AppendRows(rows []Row, run *route.Columns) []Row {
+func AppendRows(rows []Row, run *read.Columns) []Row {
 	for i, time := range run.Times {
 		rows = append(rows, Row{keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, time, run.Values[i]})
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/caller/route"
+	"meterline/internal/caller/read"
 	"meterline/internal/points/keys"
 )
 
@@ -20,7 +20,7 @@ type share struct {
 }
 
 // Total is the plain twin of a total. It has all the rows at once, and takes each reading by itself.
-func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
+func Total(rows []Row, request read.Request, bucket Bucket) []Summary {
 	window := request.Digest.Window
 	type place struct {
 		channel string
@@ -81,7 +81,7 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 }
 
 // readingsByID returns the finite readings of each meter and channel, by time and then feeder.
-func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
+func readingsByID(rows []Row, request read.Request) map[keys.Series][]Row {
 	meters := request.Meters
 	if request.From, request.To = request.Digest.Margins(); request.Far.All {
 		request.From, request.To = keys.MinTime, keys.MaxTime

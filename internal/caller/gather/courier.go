@@ -1,0 +1,207 @@
+package gather
+
+import (
+	"maps"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
+)
+
+// If every write called every gatherer, each gatherer's packets would grow with the whole cluster's writes, and with their repeats.
+// So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes, and a few more a beat for their sequels.
+//
+// A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer.
+// It keeps the spare tickets for its next writes, since one sender has too few to have any in hand. See journal/couriers.md.
+
+const (
+	// tripLife bounds the time from a trip's first item to its last answer.
+	tripLife = protocol.MaxWavePace + WaveLife + flow.Memory
+	// CarriedQueueLimit is the wait for a core from which a node turns new carried writes away. A shorter one is only a beat's burst,
+	// and a refusal would cost more packets than the write.
+	CarriedQueueLimit = flow.Late
+	// A spare ticket is handed on for stockBeats. It must then have time to come back.
+	stockBeats = 5
+	// While a road has only loneTrips later requests in a beat, each goes at once.
+	loneTrips = 2
+	// A carried byte is held as a request, and in its connection's queue. tripBytes is for the goroutine.
+	copiesCarried, tripBytes = 3, 16 << 10
+)
+
+// road is a courier's way to one gatherer.
+type road struct {
+	// next is the trip that takes more items, if any does.
+	next             *trip
+	usedAt, recallAt time.Duration
+	// later counts the requests other than a share's first offer.
+	later traffic
+}
+
+// trip is a Task that takes one parcel to a gatherer. Gatherer.mu guards the parcel and the departure until it has left.
+type trip struct {
+	route.Env
+	departure
+	courier *Gatherer
+	addr    string
+	parcel  parcel
+	done    bool
+}
+
+// Strangers lists the addresses in a parcel to which Meet has opened no road.
+func (g *Gatherer) Strangers(parcel *protocol.Parcel) (addrs []string) {
+	for i := range parcel.Items {
+		if to := parcel.Items[i].To; to != "" && !g.hasRoad(to) {
+			addrs = append(addrs, to)
+		}
+	}
+	return addrs
+}
+
+func (g *Gatherer) hasRoad(addr string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.roads[addr] != nil
+}
+
+// Meet lets items be carried to some addresses. They must be known as those of nodes, since the courier calls with a node's rights.
+func (g *Gatherer) Meet(addrs []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock()
+	maps.DeleteFunc(g.roads, func(_ string, old *road) bool { return now > old.usedAt+2*longestPlanLife })
+	for _, addr := range addrs {
+		if g.roads[addr] == nil {
+			g.roads[addr] = &road{usedAt: now}
+		}
+	}
+}
+
+// carry returns the answer to an item, unless that is to come from its gatherer.
+func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	if g.hasRoad(item.To) && g.router.AvoidsGatherer(g.clock(), item.To, paceOf(&item.Request)) {
+		return refuseToGather(protocol.Unavailable, "it has stopped answering its courier")
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	addr, road, now := item.To, g.roads[item.To], g.clock()
+	item.To, item.Carried = "", true
+	bytes := copiesCarried * itemBytes(&item)
+	switch {
+	case g.stopping:
+		return refuseToGather(protocol.Moved, "it is stopping")
+	case road == nil:
+		return refuseToGather(protocol.Unavailable, "its courier knows of no such gatherer")
+	case itemBytes(&item) > protocol.MaxRequestBytes-2*fullParcelBytes:
+		return refuseToGather(protocol.Invalid, "so many points are not carried")
+	case g.bytes+bytes > g.maxBytes, !item.Begun && g.bytes > g.maxBytes/2:
+		return refuseToGather(protocol.Overloaded, gathererBehind)
+	}
+	at := spot{item.Request.Span, addr}
+	if len(item.Request.Batch) == 0 && !item.Begun {
+		if ticket := g.stock.takeOldest(at, now-stockBeats*paceOf(&item.Request)); ticket != noTicket {
+			return &protocol.GatherReply{Spare: ticket}
+		}
+	}
+	if road.usedAt = now; road.next == nil || road.next.closed {
+		road.next = &trip{Env: route.Env{Router: g.router}, departure: departure{leaveAt: route.Forever}, courier: g, addr: addr}
+		g.trips, g.bytes = g.trips+1, g.bytes+tripBytes
+		g.run(road.next)
+	}
+	t := road.next
+	t.parcel.add(item, func(reply *protocol.GatherReply) {
+		g.stock.keep(at, reply.Spare, g.clock())
+		answer(reply)
+	})
+	g.bytes += bytes
+	if t.closed = t.parcel.isFull(); t.closed {
+		t.leaveBy(now)
+	} else {
+		t.leaveBy(now + g.waitOf(now, road, &item))
+	}
+	return nil
+}
+
+// waitOf has a first offer reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
+func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelItem) time.Duration {
+	if item.Request.Doubted != noTicket {
+		road.recallAt = now
+	}
+	pace := paceOf(&item.Request)
+	switch {
+	case item.First:
+		return g.sender.until(pace, pace/4)
+	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already
+		return pace / 16
+	case road.later.add(now, pace, 1) <= loneTrips:
+		return 0
+	case len(item.Request.Batch) == 0 && !item.Begun: // tickets run short in an overload, which must cost no more trips
+		return g.sender.until(pace, pace/4)
+	}
+	return g.sender.until(pace/2, pace/4)
+}
+
+// until returns the wait for the next time of day that is early of a whole number of periods.
+func (c *Sender) until(period, early time.Duration) time.Duration {
+	return period - ((time.Duration(c.router.TimeOfDay())%period).Abs()+early)%period
+}
+
+// Over implements Task.
+func (t *trip) Over(net route.Network) { t.Net = net }
+
+// Life implements Task.
+func (t *trip) Life() time.Duration { return tripLife }
+
+// Step waits for the time to leave, and then passes the answers on.
+func (t *trip) Step(now time.Duration) {
+	if t.done {
+		return
+	}
+	if t.Begin(now); t.parcel.call == nil {
+		t.courier.mu.Lock()
+		leaves := t.leaves(&t.Env)
+		t.courier.mu.Unlock()
+		if !leaves {
+			return
+		}
+		t.Deadline = now + WaveLife + flow.Memory
+		t.parcel.send(&t.Env, t.addr)
+	}
+	if t.parcel.listen(&t.Env, WaveLife, true) {
+		t.finish()
+	} else if t.Due(t.Deadline) {
+		t.Close(nil)
+	}
+}
+
+// Done reports whether every item has been answered.
+func (t *trip) Done() bool { return t.done }
+
+// Err is always nil, since each item has its own outcome.
+func (t *trip) Err() error { return nil }
+
+// Close answers the items that are left.
+func (t *trip) Close(error) {
+	if t.done {
+		return
+	}
+	if t.finish(); t.parcel.call != nil {
+		t.parcel.call.FailAsSilent()
+		t.parcel.end(&t.Env)
+		return
+	}
+	for i := range t.parcel.items {
+		t.parcel.answer(i, refuseToGather(protocol.Moved, "it is stopping"))
+	}
+}
+
+func (t *trip) finish() {
+	g := t.courier
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if road := g.roads[t.addr]; road != nil && road.next == t {
+		road.next = nil
+	}
+	t.done, t.closed = true, true
+	g.trips, g.bytes = g.trips-1, g.bytes-tripBytes-copiesCarried*t.parcel.bytes
+}

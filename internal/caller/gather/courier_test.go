@@ -1,0 +1,56 @@
+package gather
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/wire/protocol"
+)
+
+func refusalOf(g *Gatherer, item protocol.ParcelItem) (code protocol.Code) {
+	g.Take(&item, func(reply *protocol.GatherReply) { code = reply.Fault.Code })
+	return code
+}
+
+func TestACourierCallsOnlyNodes(t *testing.T) {
+	g, _ := idleGatherer()
+	g.Meet([]string{"node"})
+	if stranger, node := refusalOf(g, protocol.ParcelItem{To: "stranger"}), refusalOf(g, protocol.ParcelItem{To: "node"}); stranger != protocol.Unavailable || node != protocol.OK || g.trips != 1 {
+		t.Errorf("codes %d and %d, and %d trips", stranger, node, g.trips)
+	}
+}
+
+func TestAFullCourierRefusesNewWritesBeforeBegunOnes(t *testing.T) {
+	g, _ := idleGatherer()
+	g.Meet([]string{"node"})
+	item := protocol.ParcelItem{To: "node", Request: protocol.GatherRequest{Batch: make([]byte, 100<<10)}}
+	for _, limit := range []int{g.maxBytes / 2, g.maxBytes} {
+		for refusalOf(g, item) == protocol.OK {
+			if g.bytes > 2*limit {
+				break
+			}
+		}
+		if item.Begun = true; g.bytes < limit-1<<20 || g.bytes > limit+1<<20 {
+			t.Errorf("it holds %d bytes, and not about %d", g.bytes, limit)
+		}
+	}
+}
+
+func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
+	var th throttle
+	now := time.Second
+	write := func(failed bool) {
+		now += 100 * time.Millisecond
+		th.enter(now)
+		th.leave(now, passage{enteredAt: now, failed: failed})
+	}
+	for range 200 {
+		write(false)
+	}
+	for range 10 {
+		write(true)
+	}
+	if th.width < 15 || th.width > 25 {
+		t.Errorf("after ten writes a second, it lets %.1f in at once", th.width)
+	}
+}

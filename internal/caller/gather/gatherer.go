@@ -1,0 +1,503 @@
+package gather
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+const (
+	// These bound what a node holds for others. A point counts as gatheredPointBytes, besides its key.
+	maxWaves, maxIssues = 1024, 4096
+	maxWaveBytes        = 16 << 20
+	gatheredPointBytes  = 96
+	// leastGatheredBytes has room for a few whole waves.
+	leastGatheredBytes = 8 * maxWaveBytes
+	// A wave that has fullWavePiece points for each range leaves before the beat, and so shares no sync. A piece has room for ten times as many.
+	fullWavePiece = 8192
+	// A core cannot call more than vastSpan ranges at every beat. A plan only estimates their number.
+	vastSpan = 160
+	// In a cluster of up to quietPace, up to quietOffers a beat have waves of their own, while their ranges answer promptly.
+	quietPace, quietOffers = protocol.MaxWavePace / 8, 5
+	// senderMemory is how long a wave is kept open for a sender that came before.
+	senderMemory = 2 * time.Second
+	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
+	ticketLife, staleBy = 5 * time.Second, flow.MaxPause
+	// warmUp is how long the first calls of a large cluster may take.
+	warmUp = 5 * time.Second
+	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
+	maxTickets = 64 * (receipts.MaxWords - 1)
+)
+
+// Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and puts the offers that come with them in waves.
+// It is also the node's courier. It stores nothing. Any goroutine may use it.
+type Gatherer struct {
+	// OnReturn, if set before any use, hears why each piece goes back to its senders.
+	OnReturn func(why string)
+
+	router   *route.Router
+	sender   *Sender
+	writer   *write.Writer
+	clock    func() time.Duration
+	run      func(Task)
+	maxBytes int
+	// stock has the spare tickets of the offers that it has carried.
+	stock spares
+	// influxUntil is a time of its clock.
+	influxUntil atomic.Int64
+
+	mu    sync.Mutex
+	spans map[keys.Span]*gathering
+	// issues ascend by date.
+	issues []*issue
+	roads  map[string]*road
+	// waves and trips count those that have not ended, and bytes what they hold.
+	waves, trips, bytes int
+	// last has the latest ticket's number, and the latest issue's date.
+	last     receipts.Ticket
+	stopping bool
+}
+
+// gathering is what a Gatherer knows of one span.
+type gathering struct {
+	span keys.Span
+	pace time.Duration
+	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
+	warmAt time.Duration
+	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
+	current *issue
+	open    *Wave
+	// These are the latest waves to take directory entries, and recalls.
+	enrolling, recalling *Wave
+	// traffic counts its offers, or its entries.
+	traffic traffic
+	// senders says when each last called.
+	senders         map[uint64]time.Duration
+	askedAt, leftAt time.Duration
+	// took is how long a wave has lately taken to be half answered.
+	took time.Duration
+	// warm means that all ranges of some wave have answered, so that it knows its ranges.
+	warm bool
+	// vast means that it is carried to, and has over vastSpan ranges.
+	vast bool
+	// Until doubledUntil its waves are likely to have crowded sequels, which cost as much again.
+	doubledUntil time.Duration
+	// behind counts the waves that are mostly unsaved, though their ranges have had time.
+	behind int
+}
+
+// issue is the tickets of one date. Their holders still wanted their points after all that it knows.
+type issue struct {
+	*gathering
+	date int64
+	at   time.Duration
+	// known has a committed entry of each range of which one was known when it began.
+	known map[cluster.RangeID]whereabouts.Stamp
+	// A sequel's tickets are for points that a wave has given back. vouched are the registrations which that made for them.
+	sequel  bool
+	vouched []voucher
+	// contended means that some of them have had rivals.
+	contended bool
+	// awaited counts the holders that have not come. apart is the latest wave to take only these.
+	awaited int
+	apart   *Wave
+	// offers has the carried ones, by their tickets' numbers.
+	offers map[uint64]*offer
+}
+
+// boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
+type boarding struct {
+	// oldest is the earliest issue of any member's ticket, or nil for entries and recalls. The tickets' numbers lie from firstNumber to lastNumber.
+	oldest                  *issue
+	firstNumber, lastNumber uint64
+	members                 []*member
+	points, bytes           int
+	pace                    time.Duration
+	// carried means that some member came by a courier.
+	carried bool
+	// roll is set if the points are directory entries.
+	roll *roll
+	departure
+}
+
+// NewGatherer returns one that holds up to maxBytes, and passes each new task to run. That must neither block nor step it, and must see that it is driven to its end.
+func NewGatherer(sender *Sender, writer *write.Writer, clock func() time.Duration, maxBytes int, run func(Task)) *Gatherer {
+	return &Gatherer{
+		router: sender.router, sender: sender, writer: writer, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
+		spans: map[keys.Span]*gathering{}, roads: map[string]*road{}, last: receipts.Ticket{Gatherer: sender.router.NewID()},
+	}
+}
+
+// Take calls answer once, at once or from a task's Step.
+func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+	var reply *protocol.GatherReply
+	switch {
+	case item.To != "":
+		reply = g.carry(*item, answer)
+	case item.Request.Ticket.Gatherer != 0:
+		reply = g.board(item, answer)
+	case len(item.Request.Batch) > 0:
+		reply = g.boardFreely(item, answer)
+	default:
+		reply = g.giveTicket(g.clock(), item)
+	}
+	if reply != nil {
+		answer(reply)
+	}
+}
+
+func refuseToGather(code protocol.Code, why string) *protocol.GatherReply {
+	return &protocol.GatherReply{Fault: protocol.Fault{Code: code, Message: why}}
+}
+
+// RefuseAsCutOff is the answer of a node that does not reach its peers.
+func RefuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
+	code := protocol.Unavailable
+	if item.To != "" {
+		code = protocol.Moved
+	}
+	return refuseToGather(code, "it does not reach its peers")
+}
+
+const gathererBehind = "scattered writes are arriving faster than their ranges take them"
+
+// gatheringOf returns a new one, which it does not keep, if it knows nothing of the item's span. It needs mu.
+func (g *Gatherer) gatheringOf(now time.Duration, item *protocol.ParcelItem) *gathering {
+	request := &item.Request
+	at := g.spans[request.Span]
+	if at == nil {
+		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+WaveLife })
+		at = &gathering{span: request.Span, senders: map[uint64]time.Duration{}}
+		if request.Pace == protocol.MaxWavePace {
+			at.warmAt = now + warmUp
+		}
+		if item.Carried {
+			at.took = longestBeat // until one is answered, each wave would search for the same ranges
+		}
+	}
+	return at
+}
+
+func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {
+	request := &item.Request
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := g.gatheringOf(now, item)
+	switch {
+	case g.stopping:
+		return refuseToGather(protocol.Unavailable, "it is stopping")
+	case max(g.waves, len(g.spans)) >= maxWaves, !item.Begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
+		refusal := refuseToGather(protocol.Overloaded, gathererBehind)
+		refusal.Strained = g.inInflux(now)
+		return refusal
+	}
+	g.spans[at.span] = at
+	at.hear(now, request)
+	reply := &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
+	// Its courier has run short. But a spare that knows of no range would send the whole of some later wave round again.
+	if item.Carried && g.bytes <= g.maxBytes/4 && at.behind == 0 && at.warm {
+		reply.Spare = g.freshTicket(now, at)
+	}
+	return reply
+}
+
+func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
+	at.askedAt, at.senders[request.Sender] = now, now
+	at.pace = paceOf(request)
+}
+
+func paceOf(request *protocol.GatherRequest) time.Duration {
+	return min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+}
+
+// freshTicket needs mu.
+func (g *Gatherer) freshTicket(now time.Duration, at *gathering) receipts.Ticket {
+	if at.current == nil || now >= at.current.at+max(flow.Late, at.pace) {
+		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
+		at.current = g.newIssue(now, at)
+	}
+	return g.ticketOf(at.current)
+}
+
+// newIssue needs mu.
+func (g *Gatherer) newIssue(now time.Duration, at *gathering) *issue {
+	for len(g.issues) >= maxIssues || len(g.issues) > 0 && now > g.issues[0].at+ticketLife {
+		g.issues[0], g.issues = nil, g.issues[1:]
+	}
+	g.last.Date = max(g.last.Date+1, min(g.router.TimeOfDay(), keys.MaxTime/2))
+	next := &issue{gathering: at, date: g.last.Date, at: now, known: g.router.Indexes(now, at.span), offers: map[uint64]*offer{}}
+	g.issues = append(g.issues, next)
+	return next
+}
+
+// ticketOf needs mu.
+func (g *Gatherer) ticketOf(i *issue) receipts.Ticket {
+	g.last.Number++
+	i.awaited++
+	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: i.date}
+}
+
+// board returns the answer to an offer, unless that is to come from a wave.
+func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	request := &item.Request
+	points, ticket := batch.Batch(request.Batch), request.Ticket
+	bytes, err := weighOffer(points, keys.PointSpace)
+	if err != nil {
+		return refuseToGather(protocol.Invalid, err.Error())
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	place, found := slices.BinarySearchFunc(g.issues, ticket.Date, func(i *issue, date int64) int { return cmp.Compare(i.date, date) })
+	if !found || ticket.Gatherer != g.last.Gatherer || ticket.Number > g.last.Number {
+		return refuseToGather(protocol.Overtaken, "the ticket is too old")
+	}
+	of, now := g.issues[place], g.clock()
+	switch earlier, refusal := of.offers[ticket.Number], g.refuseOffer(bytes); {
+	case earlier != nil:
+		return earlier.repeat(answer)
+	case refusal != nil:
+		return refusal
+	}
+	of.hear(now, request)
+	of.vast = item.Carried && len(of.known) > vastSpan
+	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
+	if apart && !of.sequel && item.Carried {
+		return refuseToGather(protocol.Overtaken, "the ticket is too old") // in a backlog, each such date would have a whole wave
+	}
+	w := g.waveFor(now, of, apart, ticket.Number)
+	if of.awaited--; of.date < w.oldest.date {
+		w.oldest = of
+	}
+	if item.Carried {
+		w.carried, answer = true, g.remember(of, ticket.Number, answer)
+	}
+	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
+	switch quiet := of.isQuiet(now); {
+	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*max(len(of.known), 4):
+		w.closed = true
+		fallthrough
+	case apart && of.awaited <= 0, !apart && (quiet || len(w.members) >= len(of.senders)): // nobody else is likely to come
+		w.leaveBy(now)
+	}
+	return nil
+}
+
+// boardFreely is board for directory entries and recalls, which need no ticket.
+func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
+	request, space := &item.Request, keys.DirectorySpace
+	if request.Doubted.Gatherer != 0 {
+		space = keys.PointSpace
+	}
+	bytes, err := weighOffer(request.Batch, space)
+	if err != nil {
+		return refuseToGather(protocol.Invalid, err.Error())
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock()
+	at := g.gatheringOf(now, item)
+	if refusal := g.refuseOffer(bytes); refusal != nil {
+		return refusal
+	}
+	g.spans[at.span], at.askedAt, at.pace = at, now, paceOf(request)
+	var w *Wave
+	if space == keys.DirectorySpace {
+		w = g.rollFor(now, at, request)
+	} else {
+		w = g.recallFor(now, at, request.Doubted)
+	}
+	g.admit(w, &member{ticket: request.Doubted, points: request.Batch, answer: answer}, bytes)
+	if w.carried, w.closed = w.carried || item.Carried, w.bytes >= maxWaveBytes; w.closed {
+		w.leaveBy(now)
+	}
+	return nil
+}
+
+// isQuiet counts an offer, and reports whether to wait for the beat would save too little. It needs mu.
+func (at *gathering) isQuiet(now time.Duration) bool {
+	const beats = 8
+	return at.traffic.add(now, beats*at.pace, 1) <= beats*quietOffers && at.pace <= quietPace && 2*at.took <= at.pace
+}
+
+// refuseOffer returns nil if there is room for one. It needs mu.
+func (g *Gatherer) refuseOffer(bytes int) *protocol.GatherReply {
+	switch {
+	case g.stopping:
+		return refuseToGather(protocol.Unavailable, "it is stopping")
+	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves || len(g.spans) > maxWaves:
+		return refuseToGather(protocol.Overloaded, gathererBehind)
+	}
+	return nil
+}
+
+// admit needs mu.
+func (g *Gatherer) admit(w *Wave, m *member, bytes int) {
+	w.firstNumber, w.lastNumber = min(w.firstNumber, m.ticket.Number), max(w.lastNumber, m.ticket.Number)
+	w.members, w.points = append(w.members, m), w.points+m.points.Len()
+	w.bytes, g.bytes = w.bytes+bytes, g.bytes+bytes
+}
+
+// newWave needs mu.
+func (g *Gatherer) newWave(at *gathering, b boarding) *Wave {
+	w := &Wave{Job: g.writer.NewJob(nil), gatherer: g, gathering: at, boarding: b}
+	g.waves++
+	g.run(w)
+	return w
+}
+
+// waveFor returns the wave that a ticket is to join. It needs mu.
+func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint64) *Wave {
+	open := &of.open
+	if apart {
+		open = &of.apart
+	}
+	if w := *open; w != nil && w.hasRoomFor(number) {
+		return w
+	}
+	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
+	if beat := of.beat(); of.sequel && of.awaited >= manyPieces {
+		if b.leaveAt += of.pace; len(of.vouched) > 0 { // each part of so many would call most ranges
+			of.doubledUntil = now + senderMemory
+		}
+	} else if apart {
+		b.leaveAt += min(beat, flow.Late)
+	} else if now < of.leftAt+2*beat {
+		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
+		b.leaveAt += g.sender.until(beat, 0)
+	}
+	*open = g.newWave(of.gathering, b)
+	return *open
+}
+
+func (b *boarding) hasRoomFor(number uint64) bool {
+	return !b.closed && max(b.lastNumber, number)-min(b.firstNumber, number) < maxTickets
+}
+
+// beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
+func (at *gathering) beat() time.Duration {
+	beat := at.pace
+	if at.vast || at.askedAt < at.doubledUntil {
+		beat *= 2
+	}
+	for 2*beat <= min(3*at.took, longestBeat) {
+		beat *= 2
+	}
+	return beat
+}
+
+// weighOffer returns the memory that an offer will take. It refuses all but the plain points of one space, since the gatherer writes with a node's rights.
+func weighOffer(points batch.Batch, space keys.Span) (bytes int, err error) {
+	found, err := points.Inspect()
+	if err != nil {
+		return 0, err
+	}
+	if found.Exchanges || !points.Within(space) {
+		return 0, errors.New("only readings are gathered, or directory entries with no ticket")
+	}
+	if bytes = 8*found.Weight + gatheredPointBytes*points.Len(); bytes > maxWaveBytes {
+		return 0, errors.New("so many points are not gathered")
+	}
+	return bytes, nil
+}
+
+// depart reports whether a wave is to leave, and if so closes it to offers.
+func (g *Gatherer) depart(w *Wave) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !w.leaves(&w.Env) {
+		return false
+	}
+	w.gathering.leftAt = w.Now
+	w.forget()
+	return true
+}
+
+// forget lets go of a wave that takes no more offers. It needs mu.
+func (w *Wave) forget() {
+	if w.gathering.open == w {
+		w.gathering.open = nil
+	}
+	if w.gathering.enrolling == w {
+		w.gathering.enrolling = nil
+	}
+	if w.gathering.recalling == w {
+		w.gathering.recalling = nil
+	}
+	if w.oldest != nil && w.oldest.apart == w {
+		w.oldest.apart = nil
+	}
+}
+
+// giveTickets has the replies for some members of w carry the tickets that are due: to a sequel for the points that are to come again, and else spare ones.
+func (g *Gatherer) giveTickets(w *Wave, members []*member) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := w.gathering
+	at.current = nil // later tickets are to know of what w has saved
+	at.warm = at.warm || w.rounds.Complete()
+	hasRoom := at.behind == 0 && g.bytes-w.bytes <= g.maxBytes/4 && !g.stopping
+	var sequel *issue
+	for _, m := range members {
+		if m.reply.Strained = at.took > at.pace; m.returns() {
+			if sequel == nil {
+				sequel = g.newIssue(w.Now, at)
+				sequel.sequel, sequel.vouched = true, slices.Clone(w.vouching)
+				sequel.contended = w.contended || len(w.clashes) > 0
+			}
+			m.reply.Ticket = g.ticketOf(sequel)
+		} else if hasRoom && len(m.reply.Unsaved) == 0 {
+			m.reply.Spare = g.freshTicket(w.Now, at)
+		}
+	}
+}
+
+// halfAnswered follows a rise by halves and a fall at once, so that one failover slows few waves.
+func (g *Gatherer) halfAnswered(w *Wave) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	took := w.Now - w.leftAt
+	w.gathering.took = min(took, (w.gathering.took+took)/2)
+}
+
+func (g *Gatherer) setBehind(w *Wave, behind bool) {
+	if behind == w.behind {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if w.behind = behind; behind {
+		w.gathering.behind++
+	} else {
+		w.gathering.behind--
+	}
+}
+
+func (g *Gatherer) end(w *Wave) {
+	g.setBehind(w, false)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	w.forget()
+	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
+}
+
+// Stop takes no more offers, and reports whether all waves and trips have ended.
+func (g *Gatherer) Stop() (idle bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stopping = true
+	return g.waves+g.trips == 0
+}

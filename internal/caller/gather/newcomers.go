@@ -1,0 +1,65 @@
+package gather
+
+import (
+	"slices"
+
+	"meterline/internal/caller/write"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// This is how a large cluster's wave times its registrations. See roll for the directory's side.
+
+// gathersEntries reports whether the cluster is so large that a wave's entries would cost a call each.
+func (w *Wave) gathersEntries() bool { return w.carried || w.pace == protocol.MaxWavePace }
+
+// AwaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
+func (w *Wave) AwaitsRefusals(refused int) bool {
+	wait := w.pace / 8
+	if refused >= manyPieces/4 {
+		wait = w.pace * 5 / 8 // more are sure to come, and would have to wait for this one's end
+	}
+	return w.gathersEntries() && refused < len(w.rounds.Pieces) && !w.Due(w.leftAt+wait)
+}
+
+// OfferEntries implements Proxy.
+func (w *Wave) OfferEntries(g *write.Registration) write.Stage {
+	if !w.gathersEntries() {
+		return nil
+	}
+	w.offering = &scatter{Job: &w.Job, sender: w.gatherer.sender, rounds: g.Listing, timeout: longestWave, undecided: true, begun: true, listing: g}
+	return w.offering
+}
+
+// CutsShort ends a slow registration without the meters that hold it up, so that one stuck range of the directory holds up no other meter.
+// Their pieces wait for another, or as a last resort their senders are left to register them.
+func (w *Wave) CutsShort(g *write.Registration) bool {
+	if !w.gathersEntries() || !w.Due(max(g.BeganAt+wavePatience, w.gathering.warmAt)) {
+		return false
+	}
+	all, offered := w.offering.rounds.Points, len(w.offering.shares) > 0
+	slow := all.Subset(func(i int) bool { return !offered || w.offering.fates[i] != protocol.Saved })
+	if slow.Len() >= manyPieces && len(w.members) >= manyPieces {
+		return false // it is load, to which they would add
+	}
+	var pairs []string
+	free := slices.Clone(g.Pieces)
+	for i := range slow.Len() {
+		entry, _, _ := slow.Point(i)
+		meter, feeder, _, _ := keys.Cut(entry)
+		pairs = append(pairs, keys.PointSpace.Start.Series+string(feeder)+string(meter))
+		from, to := w.rounds.IndexesOf(pairs[i])
+		free = slices.DeleteFunc(free, func(p *write.Piece) bool { return p.Settled || p.From < to && from < p.To })
+	}
+	if len(free) > 0 {
+		g.Pieces = free
+		return true
+	}
+	if offered && slow.Len() == all.Len() && w.pace == protocol.MaxWavePace && !w.Due(g.BeganAt+2*wavePatience) {
+		return false // an election ends sooner than the senders could find those ranges
+	}
+	for _, pair := range pairs {
+		w.Bar(w.rounds.IndexesOf(pair))
+	}
+	return true
+}

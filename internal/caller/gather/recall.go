@@ -1,0 +1,98 @@
+package gather
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/write"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// recall has the ranges of some points, given by their ascending indexes, decide whether the wave of a ticket has saved them.
+// The rest are then the write's alone, as if it had never offered them.
+func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
+	all, points := s.rounds, new(batch.Builder)
+	for _, i := range indexes {
+		points.Add(all.Points.Point(i))
+	}
+	recall := write.NewRepeatable(s.Job, whereabouts.Recall, points)
+	recall.Tickets = new(receipts.Tickets)
+	recall.Tickets.Add(ticket)
+	recall.OnSaved = func(p *write.Piece, _ *cluster.Route, result *protocol.WriteResult) {
+		status, horizon := ticket.StatusIn(result.Receipts)
+		for _, i := range indexes[p.From:p.To] {
+			if status == receipts.Recalled {
+				s.fates[i] = protocol.Alone
+			} else if s.fates[i], all.Saved = protocol.Saved, true; horizon != keys.MinTime {
+				all.NoteExpired(i, i+1, horizon)
+			}
+		}
+	}
+	s.recalls = append(s.recalls, recall)
+}
+
+func (s *scatter) stepRecalls(maySend bool) {
+	s.recalls = slices.DeleteFunc(s.recalls, func(recall *write.Rounds) bool {
+		recall.Step(maySend && s.rounds.Failure == nil)
+		if s.rounds.Fail(recall.Failure); recall.Complete() {
+			recall.Close()
+		}
+		return recall.Complete()
+	})
+}
+
+// A carried gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
+// So they send their points to its successor, whose wave recalls all their tickets at once. That is safe to do late or twice, and needs no ticket.
+
+// passesRecall reports whether a gatherer is to settle so many points of a share. A sender may do better for itself, if they are few and their gatherer lives, but has not reached their ranges.
+func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherReply) bool {
+	if !sh.hasCourier() || len(sh.gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && !reply.Reaches && points < manyPieces {
+		return false
+	}
+	// One that has given them up may not reach their ranges. But the next needs time to find those.
+	if onlyLost := slices.Equal(reply.Unsaved, doubtAll().Unsaved); reply.Gone || !onlyLost && !reply.Reaches && s.Now < s.Deadline-flow.Memory {
+		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
+	}
+	return true
+}
+
+// recallFor returns the wave that a recall is to join. It needs mu.
+func (g *Gatherer) recallFor(now time.Duration, at *gathering, ticket receipts.Ticket) *Wave {
+	w := at.recalling
+	if w == nil || !w.hasRoomFor(ticket.Number) || w.members[0].ticket.Gatherer != ticket.Gatherer {
+		w = g.newWave(at, boarding{firstNumber: ticket.Number, departure: departure{leaveAt: max(now+at.pace/4, at.leftAt+at.pace/2)}, pace: at.pace})
+		at.recalling = w
+	}
+	return w
+}
+
+func (w *Wave) noteRecalled(p *write.Piece, _ *cluster.Route, result *protocol.WriteResult) {
+	if w.receipts == nil {
+		w.receipts = make([][]receipts.Page, w.merged.Len())
+	}
+	for i := p.From; i < p.To; i++ {
+		w.fates[i], w.receipts[i] = byReceipt, result.Receipts
+	}
+	w.news = true
+}
+
+// fateByReceipt may differ between two members with one key.
+func (c *cargo) fateByReceipt(m *member, place int) protocol.Fate {
+	_, at, _ := c.merged.Point(place)
+	switch status, horizon := m.ticket.StatusIn(c.receipts[place]); {
+	case status == receipts.Recalled:
+		return protocol.Again
+	case status != receipts.Saved:
+		return protocol.Doubted
+	case at < horizon:
+		c.horizon = max(c.horizon, horizon)
+		return protocol.Expired
+	}
+	return protocol.Saved
+}

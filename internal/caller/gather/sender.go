@@ -1,0 +1,51 @@
+// Package gather saves scattered writes together, so that a range gets one entry for the points of many.
+//
+// A Sender offers a write's points to a node for each span of keys. That node's Gatherer puts them in a Wave.
+// In a large cluster the offers go by way of a courier, which is a Gatherer too.
+package gather
+
+import (
+	"cmp"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
+	"meterline/internal/points/batch"
+)
+
+// Sender is a client's side of gathering, and has what its scattered writes leave each other. Any goroutine may use it.
+type Sender struct {
+	router *route.Router
+	// scattered is how many ranges a write must meet to be gathered.
+	scattered int
+	plans     plans
+	spares    spares
+	throttle  throttle
+	// consignments.mu may be held while the router is used.
+	consignments consignments
+}
+
+// NewSender returns one that gathers the writes which meet so many ranges, or a default number if that is zero.
+func NewSender(router *route.Router, scattered int) *Sender {
+	return &Sender{router: router, scattered: cmp.Or(scattered, defaultScattered)}
+}
+
+// Offer implements Gathering.
+func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
+	if r.Points.Len() < c.scattered || !r.IsPlain() {
+		return nil
+	}
+	enough := c.enoughRanges(r.Points)
+	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough {
+		return nil
+	}
+	return &scatter{Job: r.Env, sender: c, rounds: r, timeout: timeout, undecided: true}
+}
+
+// Carrying implements Gathering.
+func (c *Sender) Carrying() bool { return c.throttle.inUse() }
+
+// enoughRanges is how many some points must meet to be worth gathering.
+func (c *Sender) enoughRanges(points *batch.Builder) int {
+	return max(c.scattered, 2*points.Len()/fullPiece)
+}

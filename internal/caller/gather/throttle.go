@@ -1,0 +1,92 @@
+package gather
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"meterline/internal/wire/protocol"
+)
+
+const (
+	// A carried write takes up to beatsNeeded in a cluster that keeps up, if some of its meters are new.
+	beatsNeeded = 5
+	// A throttle lets leastCarried writes through at once. It opens fully when it has had no work for throttleMemory.
+	leastCarried   = 2
+	throttleMemory = 5 * time.Second
+)
+
+// throttle bounds a client's carried writes while the cluster is behind with them.
+//
+// Such a write needs every gatherer, often twice. If too many begin, each saves most of its points and then runs out of time, and their repeats keep that up.
+// A flow.Window cannot see it: it goes by the delay of single calls, and these wait on purpose.
+type throttle struct {
+	mu  sync.Mutex
+	out int
+	// width counts until openAt.
+	width              float64
+	narrowedAt, openAt time.Duration
+	// calm is a fading count of the writes that have ended promptly with the throttle open, as it stood at the last of them.
+	calm   float64
+	calmAt time.Duration
+}
+
+// enter reports whether a write may begin. It must then leave.
+func (t *throttle) enter(now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now < t.openAt && float64(t.out) >= t.width {
+		t.openAt = now + throttleMemory
+		return false
+	}
+	t.out++
+	return true
+}
+
+func (t *throttle) inUse() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.out > 0
+}
+
+// passage is how a write that entered has fared.
+type passage struct {
+	enteredAt time.Duration
+	// refused means that a node has refused it a ticket, or withheld a spare one.
+	refused bool
+	// These count only the shares that have met load. Any other waits for a range, and must hold up no other write.
+	slow, failed bool
+}
+
+func (t *throttle) leave(now time.Duration, p passage) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now >= t.openAt {
+		t.width = float64(t.out)
+		if !p.refused && now-p.enteredAt <= beatsNeeded*protocol.MaxWavePace {
+			t.calm, t.calmAt = fade(t.calm, now-t.calmAt, throttleMemory)+1, now
+		}
+	}
+	switch t.out--; {
+	case !p.slow && !p.failed && !p.refused:
+		t.width += 0.5
+	case !p.slow && !p.failed:
+		t.width += max(0.5/t.width, 0.02)
+	case p.enteredAt >= t.narrowedAt:
+		share := 0.75
+		if p.failed {
+			share = 0.25
+		}
+		t.width, t.narrowedAt, t.openAt = max(share*min(t.width, float64(t.out+1)), t.least(now)), now, now+throttleMemory
+	}
+}
+
+// least leaves room for the rate that the cluster has lately borne with ease. If that is now slow, it is for reads, and those are to give way.
+func (t *throttle) least(now time.Duration) float64 {
+	rate := fade(t.calm, now-t.calmAt, 2*time.Minute) / throttleMemory.Seconds()
+	return max(rate*(beatsNeeded*protocol.MaxWavePace).Seconds(), leastCarried)
+}
+
+func fade(count float64, age, memory time.Duration) float64 {
+	return count * math.Exp(-age.Seconds()/memory.Seconds())
+}

@@ -1,0 +1,252 @@
+package read
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// censusBytes bounds the names that a census holds, each of which takes nameBytes beside its own. That is a million with ids of digits.
+var censusBytes = 40 << 20
+
+const nameBytes = 24
+
+// ErrManyMeters ends a request that has YieldsCensus, before it has given anything.
+var ErrManyMeters = fmt.Errorf("%w: the meters are too many to list", route.ErrUnavailable)
+
+// census lists the meters of a total over several feeders, and the total then reads those and no others. Keepers would count a
+// meter once for each feeder that it is on, so they add up only those that were listed on one. The rest are read one by one.
+//
+// A meter that comes to a feeder after the listing is left out there. All its points on that feeder were written during the
+// query, so none is owed. No move or delete can therefore count a meter twice, and nothing is read again.
+//
+// If the meters are too many to hold, its caller may have keepers add up most by themselves, and ask again for only some that are Known.
+// Or else it lists the directory, where a meter's feeders lie side by side. That can go a part at a time.
+type census struct {
+	// cursor has no scan while the total is being read.
+	cursor
+	query *Query
+	// known and yields are the Request's Known and YieldsCensus.
+	known  *Known
+	yields bool
+	// names are the starts of the listed meters' keys, each under a feeder.
+	names []string
+	bytes int
+	// inDirectory says that the scan is of entries, and entries is the part of the directory that is left for later scans.
+	inDirectory bool
+	entries     keys.Span
+	// moved has the names, by meter, of those on several feeders whose reads have yet to begin.
+	moved []string
+	// inSequels says that the scan is for those of their series that are to be read to the horizon.
+	inSequels   bool
+	sequelBytes int
+}
+
+func newCensus(q *Query, request *Request) *census {
+	// What a partial answer has given up is not waited for again.
+	var gaps []keys.Span
+	for _, gap := range q.gaps {
+		if !gap.Lost && q.admits(gap.Span) {
+			gaps = append(gaps, gap.Span)
+		}
+	}
+	c, spec, spans := &census{query: q, known: request.Known, yields: request.YieldsCensus}, &digest.Spec{Kind: digest.Meters}, without(q.spans, keys.Union(gaps))
+	if c.known != nil {
+		spec, spans = onlyOf(spec, c.known.Meters), partsWith(c.known.narrow(spans), c.known.Meters)
+	}
+	c.scan = q.NewScan(q.selection, spec, spans...)
+	return c
+}
+
+func (c *census) listDirectory() {
+	c.cursor = cursor{scan: c.query.NewScan(keys.All(keys.DirectorySpace), &digest.Spec{Kind: digest.Meters}, c.entries)}
+	c.inDirectory, c.entries, c.names, c.bytes = true, keys.Span{}, nil, 0
+}
+
+func (c *census) counting() bool { return c != nil && c.scan != nil }
+
+func (c *census) step() {
+	c.scan.Step()
+	for p := new(Part); c.counting() && c.query.Failure == nil; {
+		switch state := c.nextPart(p); {
+		case state == scan.Waiting:
+			return
+		case state == scan.Finished && c.inSequels:
+			c.close()
+			c.inSequels = false
+		case c.inSequels:
+			c.noteSequel(p.Series)
+		case state == scan.Finished:
+			c.end()
+		case c.inDirectory:
+			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
+		case c.query.isNewcomer(p.Series):
+		case c.bytes < censusBytes || c.known != nil:
+			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
+		case c.yields:
+			c.query.Doom(ErrManyMeters)
+		default:
+			c.close()
+			c.entries = keys.DirectorySpace
+			c.listDirectory()
+			c.scan.Step()
+		}
+	}
+}
+
+// count drops the repeats of a name that lies in several frames.
+func (c *census) count(name string) {
+	if n := len(c.names); n == 0 || c.names[n-1] != name {
+		c.names, c.bytes = append(c.names, name), c.bytes+nameBytes+len(name)
+	}
+}
+
+func (c *census) countEntry(entry keys.Series) {
+	name := entry.Key()
+	hasMoreThan := func(feeders int) bool {
+		return len(c.names) > feeders && meterOf(c.names[len(c.names)-1-feeders]) == meterOf(name)
+	}
+	switch {
+	case !c.query.admits(keys.Under(name)) || c.query.isNewcomer(entry):
+	case c.bytes >= censusBytes && !hasMoreThan(0):
+		c.entries = keys.Span{Start: keys.Directory(entry.Meter).Start, End: keys.DirectorySpace.End}
+		c.end()
+	case !hasMoreThan(MaxFeedersOfMeter): // or else its read fails anyway
+		c.count(name)
+	}
+}
+
+// meterOf returns the meter's id in a name, still encoded.
+func meterOf(name string) string { return name[len(keys.FirstID(name)):] }
+
+func nameOf(name string) keys.Series {
+	series, _ := keys.ParseSeries(name) // it was made by Series.Key
+	return series
+}
+
+// sameMeter returns how many of the first names are of one meter.
+func sameMeter(names []string) (n int) {
+	for n < len(names) && meterOf(names[n]) == meterOf(names[0]) {
+		n++
+	}
+	return n
+}
+
+// end begins the read of what has been listed.
+func (c *census) end() {
+	c.close()
+	if !c.inDirectory {
+		// The listing was of the margins, in which these may have no reading.
+		for _, series := range c.query.far.Series {
+			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); c.known == nil || c.known.has(name) {
+				c.count(name)
+			}
+		}
+	}
+	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
+	c.names = slices.Compact(c.names)
+	single := c.names[:0]
+	for len(c.names) > 0 {
+		n := sameMeter(c.names)
+		if n == 1 {
+			single = append(single, c.names[0])
+		} else {
+			c.moved = append(c.moved, c.names[:n]...)
+		}
+		c.names = c.names[n:]
+	}
+	slices.Sort(single)
+
+	q := c.query
+	spans := c.known.narrow(without(q.spans, q.holes))
+	if c.names = nil; q.unsurveyed != nil {
+		q.survey = newSurvey(q, spans, &Known{Meters: single, counted: true})
+		return
+	}
+	q.spreadTo(single...)
+	q.readAll(q.farInSpans.NewScan(&q.Group, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single)))
+	if len(c.moved) > 0 && q.far.Sequels {
+		spec, from, to := q.digest.Sequels()
+		moved := slices.Sorted(slices.Values(c.moved))
+		selection := keys.Selection{From: from, To: to, Channels: q.selection.Channels}
+		c.cursor, c.inSequels = cursor{scan: q.NewScan(selection, onlyOf(spec, moved), partsWith(spans, moved)...)}, true
+		c.scan.Step()
+	}
+}
+
+// partsWith returns those of ascending spans that have some meters, each with few enough for one call.
+func partsWith(spans keys.Spans, meters []string) (parts []keys.Span) {
+	for _, few := range scan.SpansOfFew(meters) {
+		parts = append(parts, spans.Near(few).Within(few)...)
+	}
+	return parts
+}
+
+// cutAmong is partsWith that leaves out no key.
+func cutAmong(spans keys.Spans, meters []string) (parts []keys.Span) {
+	for from, i := keys.Everything.Start, scan.MetersPerLookUp; len(spans) > 0 && from != keys.Everything.End; i += scan.MetersPerLookUp {
+		few := keys.Span{Start: from, End: keys.Everything.End}
+		if i < len(meters) {
+			few.End = keys.First(meters[i])
+		}
+		parts, from = append(parts, spans.Near(few).Within(few)...), few.End
+	}
+	return parts
+}
+
+func (c *census) noteSequel(series keys.Series) {
+	far := &c.query.farInMeters
+	if c.sequelBytes += 4*nameBytes + len(series.Meter) + len(series.Channel); c.sequelBytes > censusBytes/4 {
+		far.of, far.all = nil, true
+	} else {
+		far.of = withChannel(far.of, series)
+	}
+}
+
+func onlyOf(total *digest.Spec, meters []string) *digest.Spec {
+	spec := *total
+	spec.Meters, spec.Listed = meters, true
+	return &spec
+}
+
+// nextMoved begins the read of a meter that was listed on several feeders.
+func (c *census) nextMoved() *meterRead {
+	feeders := make([]string, sameMeter(c.moved))
+	for i := range feeders {
+		feeders[i] = nameOf(c.moved[i]).Feeder
+	}
+	q, meter := c.query, nameOf(c.moved[0]).Meter
+	c.moved = c.moved[len(feeders):]
+	if q.unsurveyed == nil {
+		m := &meterRead{query: q, meter: meter, told: true}
+		m.settle(feeders)
+		return m
+	}
+	// The feeders that were not asked for matter too, and only the directory has them.
+	m := newMeterRead(q, meter)
+	for _, feeder := range feeders {
+		m.fetch(feeder)
+	}
+	return m
+}
+
+func (c *census) close() {
+	if c.scan != nil {
+		c.scan.Close()
+		c.scan = nil
+	}
+}
+
+// without returns the keys of spans that are in none of holes. Both ascend, and are disjoint.
+func without(spans, holes []keys.Span) (rest []keys.Span) {
+	if len(holes) == 0 {
+		return spans
+	}
+	_, rest = keys.Spans(holes).Divide(spans)
+	return rest
+}

@@ -1,0 +1,151 @@
+package read
+
+import (
+	"fmt"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/follow"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+)
+
+var errBehind = fmt.Errorf("%w: busy: this client is behind with its copies of busy feeders", route.ErrUnavailable)
+
+// followed is a query's use of a copy.
+type followed struct {
+	waiter follow.Waiter
+	// since is when it began to wait, and zero before that.
+	since  time.Duration
+	reader *follow.Reader
+	// plain means that no copy will answer, and joined that it has had its last chance of one.
+	plain, joined bool
+	// blocked means that its caller has had to wait for the copy.
+	blocked bool
+	// scout means that it is for a meter that no copy had, while many were being fetched.
+	scout bool
+}
+
+// newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
+func newFollowed(r *Reader, network route.Network, request *Request) *followed {
+	if r.shelf == nil || !request.Recent || request.Digest != nil || keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) ||
+		len(request.Skipped)+len(request.Doubted) > 0 {
+		return nil
+	}
+	f := &followed{waiter: follow.Waiter{From: request.From, Wake: network.Wake}}
+	switch {
+	case len(request.Meters) == 1 && len(request.Spans) == 0:
+		f.waiter.Meter = request.Meters[0]
+	case len(request.Meters) == 0 && len(request.Spans) == 1:
+		var whole bool
+		if f.waiter.Feeder, whole = keys.OneFeeder(request.Spans[0]); !whole {
+			return nil
+		}
+	default:
+		return nil
+	}
+	return f
+}
+
+// step reports whether the query is in the hands of a copy.
+func (f *followed) step(q *Query) bool {
+	if f != nil && f.scout && q.Admitted && q.Due(q.AdmittedAt()+scoutsLead) {
+		f.scout = false
+		q.Leave()
+	}
+	if f == nil || f.plain || f.reader != nil {
+		return f != nil && !f.plain
+	}
+	if f.since == 0 {
+		f.since, f.plain = max(q.Now, 1), !q.reader.shelf.Join(q.Now, &f.waiter)
+		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && !q.Admitted && q.OuterPass() == nil && q.reader.shelf.Filling()
+	}
+	if f.waiter.Refused() {
+		q.Close(errBehind)
+		return true
+	}
+	c, decided := f.waiter.Outcome()
+	if c != nil {
+		if f.blocked {
+			q.reader.shelf.Resumed(q.Now, &f.waiter)
+		}
+		selection := q.selection
+		selection.Span = f.waiter.Span()
+		f.reader = c.Read(selection)
+	}
+	switch r := q.Router; {
+	case f.reader != nil:
+		q.Tally.Followed = true
+	case decided || f.plain || q.Due(f.since+2*followPatience(r)) && q.reader.shelf.Detour(q.Now):
+		if f.plain, q.Spent = true, min(q.Now-f.since, 2*followPatience(r)); f.joined {
+			f.waiter.Leave()
+		}
+	case q.Due(f.since + r.Patience() + r.Grace):
+		q.Close(errBehind)
+	}
+	return !f.plain
+}
+
+// When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
+// which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
+// A slow one gives up its place after scoutsLead.
+const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
+
+// gate returns what lets a query go the plain way, and how long it may wait there.
+func (f *followed) gate(r *Reader) (*flow.Window, time.Duration) {
+	if f != nil && f.scout {
+		return &r.scoutGate, r.router.Patience() + min(r.router.Grace, flow.Memory)
+	}
+	return &r.queryGate, r.router.Patience()
+}
+
+// rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.
+// A line of thousands then drains at the cost of a copy's answers.
+func (f *followed) rejoin(q *Query) bool {
+	if f != nil && f.scout {
+		q.Due(q.Now + scoutsLead)
+	}
+	if f == nil || f.joined || q.Now == f.since {
+		return false
+	}
+	if f.joined = true; !q.reader.shelf.Rejoin(q.Now, &f.waiter) && !f.waiter.Refused() {
+		return false
+	}
+	q.Leave()
+	q.BypassGate()
+	f.plain, f.since = false, q.Now
+	return f.step(q)
+}
+
+func (f *followed) active() bool { return f != nil && f.since > 0 && !f.plain }
+
+func (f *followed) next(q *Query) bool {
+	if f.reader == nil {
+		_, decided := f.waiter.Outcome()
+		f.blocked = f.blocked || !decided
+		return false
+	}
+	if q.Draining || !f.reader.Next((*follow.Run)(&q.columns)) {
+		q.Close(f.reader.Err())
+		return false
+	}
+	q.Tally.Points += int64(len(q.columns.Times))
+	return true
+}
+
+// close must come before the query's columns are cleared.
+func (f *followed) close(q *Query) {
+	if f == nil {
+		return
+	}
+	switch f.waiter.Leave(); {
+	case f.reader != nil:
+		f.reader.Close()
+		q.reader.shelf.Served(q.Tally.Points)
+	case f.waiter.Refused():
+	case f.waiter.Meter != "":
+		q.reader.shelf.Note(q.Now, q.columns.Feeder, f.waiter.From, q.Tally.Bytes)
+	default:
+		q.reader.shelf.Note(q.Now, "", f.waiter.From, q.Tally.Bytes)
+	}
+}

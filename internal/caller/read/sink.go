@@ -1,0 +1,45 @@
+package read
+
+import (
+	"meterline/internal/caller/scan"
+	"meterline/internal/wire/protocol"
+)
+
+// A Query is the Sink of its scans.
+
+// Skip implements Sink.
+func (q *Query) Skip(gap scan.Gap) bool {
+	times := q.selection
+	if q.far.Any() || q.wentFurther {
+		times.From, times.To = q.digest.Horizon()
+	}
+	if gap.Spares(times) {
+		return true
+	}
+	if !q.partial {
+		q.Doom(gap.AsError())
+		return false
+	}
+	// A census meets the same gaps as the read after it, and so does a meter that is read again.
+	q.gaps = scan.AddGap(q.gaps, gap, q.digest != nil && q.last == nil || q.rereads)
+	return true
+}
+
+// Open implements Sink.
+func (q *Query) Open(f *scan.Frame) {
+	q.opened = q.opened.Hull(f.Selection.Span)
+	q.deletions.Hear(f)
+}
+
+// TakeEntries implements Sink.
+func (q *Query) TakeEntries(entries []byte) {
+	if len(entries) > 0 && q.Failure == nil {
+		q.Failure, q.hasStepped = q.stepped(entries), true
+	}
+}
+
+// UnnamedFirst implements Sink. A reading or an exchange leaves the empty feeder only once it is on another.
+func (q *Query) UnnamedFirst() bool {
+	watched, _ := q.Watched()
+	return watched || q.View == protocol.Listed || q.unnamedFirst
+}

@@ -1,0 +1,278 @@
+package write
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// Registration does all that must come before the first point of a meter under a feeder:
+//
+//  1. It writes the directory entry.
+//  2. It then reads the meter's entries, unless it hears that this was the first.
+//     Of two writers with two feeders, at least one finds the other.
+//  3. It has those of the feeders that are joined to this one yield their turns. See package turns.
+//  4. If the cluster skips the directory, it tells each of them of this one, and this one of them.
+//
+// A meter that has lost its turn is registered again.
+// Each step is safe to repeat, so a writer that dies leaves nothing to mend.
+type Registration struct {
+	env    *Job
+	rounds *Rounds
+	Pieces []*Piece
+	// Notify and ids are the most that any of their leaders has asked for.
+	Notify bool
+	IDs    declared.IDs
+	// entries are those to look up.
+	entries []string
+	// offering comes before the steps of a wave's, and leaves them the entries for which gatherers have not done all. It began at BeganAt.
+	offering Stage
+	BeganAt  time.Duration
+	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
+	Listing   *Rounds
+	lookUp    *LookUp
+	yielding  *Erase
+	alarm     *alarm
+	telling   *Rounds
+	tookTurns bool
+	// rows are what is to be told. trouble is why the last look-up failed.
+	rows    *batch.Builder
+	trouble string
+	failure error
+}
+
+// Register lets the pieces whose leaders have asked for it go again, once their meters are registered.
+func (r *Rounds) Register() {
+	if g := r.Registration; g != nil {
+		done := g.step() || r.Proxy != nil && r.Proxy.CutsShort(g)
+		if r.Fail(g.failure); !done {
+			return
+		}
+		// Another piece that was asked before these yields would register in vain, and take the turns back. Two would do so for ever.
+		for _, p := range r.Pieces {
+			if g.tookTurns && p.Unregistered != nil {
+				p.Unregistered, p.tried, p.NextAt, p.relayed = nil, nil, 0, false
+			}
+		}
+		for _, p := range g.Pieces {
+			p.Unregistered, p.Registered, p.Returning = nil, p.AskedAt, r.Proxy != nil
+			if p.tried, p.NextAt, p.relayed = nil, 0, false; r.looksUp(p) {
+				p.proviso.lapsed = true
+			}
+		}
+		g.close()
+		r.Registration = nil
+	}
+	var pieces []*Piece
+	for _, p := range r.Pieces {
+		if p.Unregistered != nil && (p.after == nil || p.after.Settled || p.after.Unregistered != nil) {
+			pieces = append(pieces, p)
+		}
+	}
+	if len(pieces) == 0 || r.Proxy != nil && r.Proxy.AwaitsRefusals(len(pieces)) {
+		return
+	}
+	entries := new(batch.Builder)
+	for _, p := range pieces {
+		addEntries(entries, p.Batch, p.Unregistered)
+	}
+	g := &Registration{env: r.Env, rounds: r, Pieces: pieces, offering: noStage{}, IDs: declared.IDsPerFeeder, Listing: NewRepeatable(r.Env, whereabouts.Points, entries)}
+	for _, p := range pieces {
+		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.IDs)
+	}
+	if r.Registration, r.tries = g, r.tries+1; g.Notify || g.IDs != declared.IDsPerFeeder {
+		g.Listing.OnSaved = g.noteListed
+	}
+	if g.BeganAt = r.Env.Now; r.Proxy != nil {
+		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
+	}
+	if g.step() {
+		r.Env.StepAgain()
+	}
+}
+
+// NewRepeatable begins a write that does no harm if it is saved twice.
+func NewRepeatable(env *Job, kind whereabouts.Kind, points *batch.Builder) *Rounds {
+	r := &Rounds{Repeatable: true, Kind: kind}
+	r.Init(env, points)
+	return r
+}
+
+// addEntries adds the directory entries of the series at the given positions in a batch.
+func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) {
+	slices.Sort(positions)
+	positions = slices.Compact(positions)
+	var entry []byte
+	reader := points.Reader()
+	for i := uint32(0); len(positions) > 0 && reader.Next(); i++ {
+		if i == positions[0] {
+			positions, entry = positions[1:], keys.AppendDirectoryEntry(entry[:0], reader.Series())
+			entries.Add(entry, 0, 0)
+		}
+	}
+}
+
+// noteListed keeps the entries of a saved piece whose meters may have others.
+func (g *Registration) noteListed(p *Piece, _ *cluster.Route, result *protocol.WriteResult) {
+	for _, i := range FamiliarIn(p, result) {
+		g.entries = append(g.entries, g.Listing.Points.Key(i).Series)
+	}
+}
+
+func (g *Registration) step() (done bool) {
+	if !g.offering.Step(true) {
+		g.failure = g.Listing.Failure
+		return false
+	}
+	if g.Listing != nil {
+		if !g.finish(g.Listing) {
+			return false
+		}
+		g.Listing.Close()
+		if len(g.entries) == 0 {
+			g.Listing = nil
+			return true
+		}
+		slices.Sort(g.entries)
+		g.Listing, g.lookUp = nil, g.newLookUp()
+	}
+	if g.lookUp != nil && !g.stepLookUp() {
+		return false
+	}
+	if y := g.yielding; y != nil {
+		y.Step(g.env.Now)
+		if g.env.WakeAt, g.failure = min(g.env.WakeAt, y.WakeAt), y.Err(); !y.Done() || g.failure != nil {
+			return false
+		}
+		g.yielding, g.tookTurns = nil, true
+	}
+	if g.alarm != nil {
+		if done, g.failure = g.alarm.step(g.env); !done {
+			return false
+		}
+		g.alarm = nil
+	}
+	if g.rows.Len() == 0 {
+		return true
+	}
+	if g.telling == nil {
+		g.telling = NewRepeatable(g.env, whereabouts.Notice, g.rows)
+	}
+	return g.finish(g.telling)
+}
+
+func (g *Registration) newLookUp() *LookUp {
+	return (&LookUp{entries: g.entries, ids: g.IDs, tells: g.Notify, mutual: true}).begin(&g.env.Env)
+}
+
+func (g *Registration) finish(write *Rounds) bool {
+	write.Step(true)
+	g.failure = write.Failure
+	return write.Complete()
+}
+
+func (g *Registration) stepLookUp() (done bool) {
+	l := g.lookUp
+	if !l.Step(&g.env.Env) {
+		return false
+	}
+	l.Close()
+	if g.failure = l.aside.Failure; g.failure != nil {
+		return false
+	}
+	if gap := l.aside.Unread(); gap != nil {
+		g.trouble, g.lookUp = gap.Reason, g.newLookUp()
+		g.env.Due(g.env.Now + route.SeatPatience)
+		return false
+	}
+	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
+	if len(l.aside.Losses) > 0 && g.Notify {
+		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.aside.Losses)), progress: &g.env.owner.alarmed}
+	}
+	if proxy := g.rounds.Proxy; proxy != nil && len(l.aside.Gaps) > 0 {
+		proxy.Bar(0, g.rounds.Points.Search(keys.EmptyFeeder.End)) // only their senders know whether they were looked up
+	}
+	for _, gap := range l.aside.Gaps {
+		for _, entry := range g.entries {
+			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(keys.FirstID(entry))) {
+				if l.add(feeder, meter, feeder); gap.WrittenOff() {
+					l.join(feeder, meter, emptyID)
+				}
+			}
+		}
+	}
+	if spans := g.planTurns(l.joins); len(spans) > 0 {
+		request := protocol.EraseRequest{Spans: spans, Yield: &protocol.Claimant{Tries: g.rounds.tries, Writer: g.rounds.Writer.ID}}
+		g.yielding = g.env.owner.Erase(g.env.Net, request, g.env.Deadline-g.env.Now+2*verdictTime)
+	}
+	g.lookUp, g.rows = nil, l.rows
+	return true
+}
+
+func (g *Registration) explain(cause error) error {
+	switch {
+	case g.Listing != nil:
+		return fmt.Errorf("listing new meters in the directory: %w", g.Listing.Explain(cause))
+	case g.lookUp != nil:
+		if why, failed := g.lookUp.aside.Scan.GiveUp(); failed || g.trouble == "" {
+			g.trouble = why
+		}
+		return fmt.Errorf("looking new meters up in the directory: %w: %s", cause, g.trouble)
+	case g.yielding != nil && !g.yielding.Done():
+		return fmt.Errorf("asking a meter's other feeders for the turn to write it: %w: %s", cause, g.yielding.parts[0].describe())
+	case g.alarm != nil && g.alarm.wave != nil:
+		return fmt.Errorf("telling every range that the directory has lost entries: %w", g.alarm.wave.Explain(cause))
+	case g.telling != nil:
+		return fmt.Errorf("telling a meter's other feeders of its new one: %w", g.telling.Explain(cause))
+	}
+	return cause
+}
+
+func (g *Registration) close() {
+	g.offering.Close()
+	if g.lookUp != nil {
+		g.lookUp.Close()
+	}
+	if g.yielding != nil {
+		g.yielding.Close(nil)
+	}
+	if g.alarm != nil {
+		g.alarm.close()
+	}
+	for _, write := range []*Rounds{g.Listing, g.telling} {
+		if write != nil {
+			write.Close()
+		}
+	}
+}
+
+// JoinsMore returns the rule under which more feeders are joined.
+func JoinsMore(a, b declared.IDs) declared.IDs {
+	if a.JoinsLess(b) {
+		return b
+	}
+	return a
+}
+
+// FamiliarIn returns the indexes of those of a saved piece's entries whose meters may have others.
+func FamiliarIn(p *Piece, result *protocol.WriteResult) (indexes []int) {
+	for i := p.From; i < p.To && !result.Sifted; i++ {
+		indexes = append(indexes, i)
+	}
+	for _, at := range result.Familiar {
+		if i := p.From + int(at); i < p.To && result.Sifted {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}

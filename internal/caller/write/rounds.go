@@ -1,0 +1,527 @@
+package write
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+const (
+	// firstPieceBytes leaves room for a piece to grow when it is cut and encoded again.
+	firstPieceBytes = protocol.MaxPieceBytes * 3 / 4
+	// maxOpenAttempts bounds the calls of one write.
+	maxOpenAttempts = 4096
+	// A request of over maxUnhurriedBytes is worth packets of its own.
+	maxUnhurriedBytes = 64 << 10
+	// reviewEvery is how often a write looks for new routes for the pieces that are out. Each
+	// reply brings a step, so looking at every step would cost the square of the write's width.
+	reviewEvery = 50 * time.Millisecond
+)
+
+// Rounds saves sorted points under one writer. A round has one sequence number
+// and at most one piece for each range. What does not fit waits for the next
+// round, which begins only when every piece of this one is saved.
+type Rounds struct {
+	Env    *Job
+	Points *batch.Builder
+	Writer *identity
+	// Proxy is set if the points are other senders'.
+	Proxy Proxy
+	// Tickets are a wave's, or the one that is being recalled.
+	Tickets *receipts.Tickets
+	// Pieces are this round's and Later the next round's.
+	Pieces, Later []*Piece
+	attempts      []*attempt
+	// singly means that the floors of later pieces no longer part them, so each has a round to itself.
+	singly bool
+	// shrunkBytes, unless zero, takes the place of firstPieceBytes.
+	shrunkBytes int
+	// Repeatable means that saving a piece twice does no harm, as with directory entries.
+	Repeatable bool
+	Kind       whereabouts.Kind
+	// restore is the run of the restore whose points these are, or zero.
+	restore uint64
+	// unchecked are the pieces whose checks are due, and have not been taken.
+	unchecked   []*Piece
+	needsChecks bool
+	smallPieces bool
+	// blind is set by AsBlind.
+	blind bool
+	// onlyAsks means that nothing is saved. rules are then what the leaders have said of the ids.
+	onlyAsks bool
+	rules    []turns.Rule
+	// OnSaved, if set, hears of each piece that is saved.
+	OnSaved  func(*Piece, *cluster.Route, *protocol.WriteResult)
+	reviewAt time.Duration
+	// width is the most calls that have been out at once.
+	width int
+	// Saved means that some piece was.
+	Saved   bool
+	expired *ExpiredError
+	// Failure is an error that trying again cannot mend.
+	Failure      error
+	Registration *Registration
+	// tries counts the registrations.
+	tries uint32
+}
+
+// attempt is one call, with the pieces that one node was thought to lead.
+type attempt struct {
+	addr    string
+	call    *route.Call
+	request protocol.WriteRequest
+	bytes   int
+	pieces  []*Piece
+	routes  []*cluster.Route
+	// redirects means that it has a piece whose earlier attempts have all ended.
+	redirects bool
+}
+
+// Init sorts the points, and borrows a writer until Close.
+func (r *Rounds) Init(env *Job, points *batch.Builder) {
+	points.Sort()
+	r.Env, r.Writer = env, env.owner.borrow()
+	r.SetPoints(points)
+}
+
+// SetPoints replaces those that are yet to be sent by others, which are sorted.
+func (r *Rounds) SetPoints(points *batch.Builder) {
+	if r.Points, r.Later = points, nil; points.Len() > 0 {
+		r.Later = []*Piece{{To: points.Len(), First: points.Key(0), Floor: keys.Everything.Start, Ceiling: keys.Everything.End}}
+	}
+}
+
+// Complete reports whether no piece is left.
+func (r *Rounds) Complete() bool { return len(r.Pieces) == 0 && len(r.Later) == 0 }
+
+func (r *Rounds) maybeSaved() bool {
+	return r.Saved || slices.ContainsFunc(r.Pieces, (*Piece).MaybeSaved)
+}
+
+// Fail notes an error that trying again cannot mend, unless that is nil.
+func (r *Rounds) Fail(err error) { r.Failure = cmp.Or(r.Failure, err) }
+
+// Step takes in replies and, if it may, makes the calls that are due.
+func (r *Rounds) Step(maySend bool) {
+	if r.Collect(maySend); len(r.Pieces) == 0 {
+		r.hangUp()
+		r.BeginRound()
+	}
+	if maySend && r.Failure == nil {
+		r.Register()
+		r.Send()
+	}
+}
+
+// Collect takes in the attempts that have ended.
+func (r *Rounds) Collect(maySend bool) {
+	r.attempts = slices.DeleteFunc(r.attempts, func(a *attempt) bool {
+		if !maySend && !a.call.HasOutcome() {
+			a.call.Withdraw()
+		}
+		ended := a.call.HasOutcome()
+		if ended {
+			r.receive(a)
+		}
+		return ended
+	})
+	r.Pieces = slices.DeleteFunc(r.Pieces, func(p *Piece) bool { return p.Settled })
+}
+
+// BeginRound takes the next sequence number, and the pieces that have waited for it.
+func (r *Rounds) BeginRound() {
+	r.Pieces, r.Later = r.Later, nil
+	if r.Writer.sequence++; len(r.Pieces) == 0 {
+		return
+	}
+	slices.SortFunc(r.Pieces, func(a, b *Piece) int { return a.From - b.From })
+	if r.Pieces[0].Floor = keys.Everything.Start; r.singly {
+		r.Pieces, r.Later = r.Pieces[:1:1], r.Pieces[1:]
+	}
+}
+
+// Send makes the attempts that are due, in one call for each node.
+func (r *Rounds) Send() {
+	var due []*attempt
+	filling := map[target]*attempt{}
+	review := len(r.Pieces) < protocol.WideNodes || r.Env.Now >= r.reviewAt
+	if review {
+		r.reviewAt = r.Env.Now + reviewEvery
+	}
+	for i := 0; i < len(r.Pieces); i++ {
+		if p := r.Pieces[i]; !review && p.Route != nil && p.Search == nil && !r.Env.Due(p.NextAt) {
+			continue
+		}
+		at, ok := r.place(i)
+		if !ok || (r.needsChecks || r.looksUp(r.Pieces[i])) && r.awaitsCheck(r.Pieces[i], at) || r.Proxy != nil && !r.Proxy.MaySend(r.Pieces[i], at) {
+			continue
+		}
+		p := r.Pieces[i]
+		to, ok := p.target(&r.Env.Env, at.Route)
+		if !ok {
+			if p.failures > 0 && len(p.open) == 0 {
+				r.Fail(p.complaints.Denial())
+			}
+			continue
+		}
+		a, redirected := filling[to], p.Sized && len(p.open) == 0
+		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
+			continue
+		}
+		if a == nil || a.bytes+len(p.Batch) > protocol.MaxRequestBytes/2 || len(a.pieces) == protocol.MaxPieces {
+			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.Writer.ID, Sequence: r.Writer.sequence, Tries: r.tries, Relay: to.relay}}
+			filling[to], due = a, append(due, a)
+		}
+		a.redirects = a.redirects || redirected
+		next := p.prepare(at, r.Repeatable, r.Kind)
+		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
+		if next.Tickets = r.Tickets; r.Proxy != nil {
+			next = r.Proxy.Limit(p, next)
+		}
+		if next.Asks = r.onlyAsks || !r.Repeatable && p.AsksFirst(&r.Env.Env, at); next.Asks {
+			next.Batch = nil
+		}
+		a.request.Pieces = append(a.request.Pieces, next)
+		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.Route), a.bytes+len(next.Batch)
+		for _, pair := range next.Joined {
+			a.bytes += len(pair)
+		}
+	}
+	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
+	if wanted := r.Env.Wanted; wanted != nil && len(due) > 0 {
+		if r.Fail(wanted()); r.Failure != nil {
+			return
+		}
+	}
+	r.width = max(r.width, len(r.attempts)+len(due))
+	for _, a := range due {
+		nodes := r.width
+		if a.redirects && r.Env.Router.WritesArePrompt() {
+			nodes = len(due) // a few pieces that have waited for one wave should not wait for another
+		}
+		if r.Proxy != nil {
+			nodes = 0 // its points have had their wait
+		}
+		a.request.Nodes = uint32(nodes)
+		call := &route.Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
+		call.ForRange = a.routes[0].ID
+		call.ForMany = r.Proxy != nil && r.Proxy.IsCarried()
+		a.call = r.Env.Send(call, &a.request)
+		for i, p := range a.pieces {
+			if p.sent(&r.Env.Env, a.call); a.request.Pieces[i].Asks {
+				p.asking++
+			}
+		}
+	}
+	r.attempts = append(r.attempts, due...)
+}
+
+// place finds the range of pieces[i], and cuts the piece if it reaches beyond.
+func (r *Rounds) place(i int) (route.Place, bool) {
+	p := r.Pieces[i]
+	if p.Unregistered != nil || p.Returning || r.awaitsShrinking(p) {
+		return route.Place{}, false
+	}
+	r.Fail(p.Search.Collect())
+	at := r.Env.Router.Lookup(p.First)
+	if !route.SameVersion(at.Route, p.Route) || at.Route == nil {
+		r.cut(i, at)
+		p = r.Pieces[i]
+	}
+	if at.Route == nil || at.Route.Span.Start.Less(p.Floor) {
+		if p.Route = nil; !r.putOff(p, at) {
+			if p.Search == nil && (r.Proxy != nil || r.Tickets != nil) { // a wave or a recall goes on through many ranges
+				p.Search = route.NewSearch(&r.Env.Env, p.First)
+				p.Search.Until = r.SpanOf(p.From, p.To).End
+			}
+			p.locate(&r.Env.Env)
+		}
+		return at, false
+	}
+	if p.Route == nil {
+		p.Search.Close()
+		p.Search = nil
+	}
+	// A round of dead and silent seats takes most of a second, so the search must not wait for one at each hop.
+	if p.Search.IsOnItsWay() {
+		p.Search.Ask()
+	}
+	return at, true
+}
+
+// cut replaces pieces[i] by two if it has points beyond a known bound. The halves
+// go again, and count as repeats. Replies to its attempts then only settle their doubt.
+func (r *Rounds) cut(i int, at route.Place) {
+	p := r.Pieces[i]
+	bound := r.Points.Search(at.Span.End)
+	if bound >= p.To {
+		return
+	}
+	half := Piece{Sized: p.Sized, since: p.since, doubt: p.doubt, whole: p.whole, Registered: p.Registered, joined: p.joined, proviso: p.proviso}
+	half.HeardAt, half.Parting = r.Env.Now, p.Parting
+	if len(p.open) > 0 {
+		half.whole = p
+	}
+	left, right := half, half
+	left.From, left.To, left.First, left.Floor = p.From, bound, p.First, p.Floor
+	right.From, right.To, right.First, right.Floor = bound, p.To, r.Points.Key(bound), at.Span.End
+	left.Ceiling, right.Ceiling = at.Span.End, p.Ceiling
+	left.Search, p.Search, p.Settled = p.Search, nil, true
+	if r.Pieces = append(r.Pieces, &right); p.Sized {
+		p = new(Piece) // an attempt or a check may still refer to the whole
+	}
+	*p, r.Pieces[i] = left, p
+}
+
+// encode gives a piece its batch, and leaves what does not fit for the next round.
+func (r *Rounds) encode(p *Piece) bool {
+	if p.Batch != nil {
+		return true
+	}
+	limit, to := cmp.Or(r.shrunkBytes, firstPieceBytes), p.To
+	if p.Sized {
+		limit = protocol.MaxPieceBytes
+	} else if r.smallPieces {
+		to = min(to, p.From+pointsPerCheck)
+	}
+	// A wave has only one round. If a piece of one does owe too much, its range refuses it, and the senders cut their own.
+	if !p.Sized && r.Proxy == nil && !r.Repeatable {
+		to = r.endOfDebt(p.From, to)
+	}
+	encoded, next := r.Points.Encode(nil, p.From, to, limit)
+	if next < p.To {
+		if r.Proxy != nil {
+			// Its receipts would stand for the rest too.
+			r.Proxy.Bar(p.From, p.To)
+			p.Returning = true
+			return false
+		}
+		if p.Sized {
+			// In the next round the rest could be saved a second time, or share a range with another piece.
+			r.Fail(fmt.Errorf("%w: the points from %s on no longer fit in one piece", route.ErrUnavailable, p.First))
+			return false
+		}
+		r.Later = append(r.Later, &Piece{From: next, To: p.To, First: r.Points.Key(next), Floor: p.Floor})
+	}
+	p.Batch, p.To, p.Sized, p.shrunk = encoded, next, true, r.shrunkBytes != 0
+	return true
+}
+
+func (r *Rounds) receive(a *attempt) {
+	var reply protocol.WriteReply
+	call := a.call
+	if call.Decode(&reply) && len(reply.Results) != len(a.pieces) {
+		call.Err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
+	}
+	r.Env.End(call)
+	if call.Err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
+		r.Env.Router.Wrote(call)
+		r.Env.Succeeded(call)
+	}
+	for i, p := range a.pieces {
+		p.open = slices.DeleteFunc(p.open, func(open *route.Call) bool { return open == call })
+		if call.Err == nil && pointsElsewhere(reply.Results[i].Fault) {
+			p.MayBeCutOff = true
+		} else if call.Err == nil {
+			p.HeardAt = r.Env.Now
+		}
+		asked := a.request.Pieces[i].Asks
+		switch {
+		case asked:
+			p.asking--
+		case call.Err == nil:
+			p.doubt = p.doubt || !savedNothing(reply.Results[i].Fault.Code)
+		default:
+			p.doubt = p.doubt || call.Failure == route.Broken
+		}
+		switch {
+		case p.Settled:
+		case call.Err == nil && asked && reply.Results[i].Fault.Code == protocol.Forgotten:
+			r.takeIndex(p, a.addr, a.routes[i], &reply.Results[i])
+		case call.Err == nil:
+			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
+		case call.Failure == route.Busy:
+			p.complaints.Failed(call)
+			p.doubtLeader(&r.Env.Env)
+			p.pause(&r.Env.Env, flow.MaxPause)
+		default:
+			p.complaints.Failed(call)
+			p.passOver(a.addr)
+		}
+	}
+}
+
+// pointsElsewhere reports whether a seat's answer leaves it open that the range is serving those who reach other seats.
+func pointsElsewhere(fault protocol.Fault) bool {
+	return fault.Code == protocol.Unavailable || fault.Code == protocol.Moved || fault.Code == protocol.NotLeader && len(fault.Routes) > 0 && fault.Routes[0].Leader != 0
+}
+
+// savedNothing reports whether a code shows that the attempt it answers had no effect.
+func savedNothing(code protocol.Code) bool {
+	switch code {
+	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
+		return true
+	case protocol.Restoring, protocol.Fenced, protocol.Undecided:
+		return true
+	default:
+		return false
+	}
+}
+
+// takeIndex takes the answer to an attempt that only asked.
+func (r *Rounds) takeIndex(p *Piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
+	r.Env.Router.Learn(addr, result.Fault.Routes...)
+	if r.Env.Router.RenewIndex(r.Env.Now, route, leaderBehind(addr, result), result.Index); !p.MaybeSaved() {
+		p.told, p.NextAt, p.relayed = true, 0, false
+	}
+	if r.onlyAsks {
+		p.Search.Close()
+		p.Settled, r.rules = true, append(r.rules, ruleIn(result))
+	}
+}
+
+// settle acts on what the node at addr said of a piece.
+func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protocol.WriteResult) {
+	fault := result.Fault
+	r.Env.Router.Learn(addr, fault.Routes...)
+	leader := leaderBehind(addr, result)
+	if r.Proxy != nil && r.Proxy.TakeRefusal(p, result) {
+		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		return
+	}
+	switch fault.Code {
+	case protocol.OK:
+		r.Env.Router.RenewIndex(r.Env.Now, rt, leader, result.Index)
+		for _, call := range p.open {
+			if call.Started+r.Env.Router.LeaderPatience() <= r.Env.Now {
+				r.Env.Router.Overtaken(r.Env.Now, call)
+			}
+		}
+		if p.Search.Close(); r.OnSaved != nil {
+			r.OnSaved(p, rt, result)
+		}
+		if r.Saved, p.Settled = true, true; result.Horizon != nil && r.Kind == whereabouts.Points && r.Proxy == nil {
+			r.NoteExpired(p.From, p.To, *result.Horizon)
+		}
+	case protocol.Outdated:
+		p.proviso.refused(rt.ID, result.Index, true)
+		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		if p.complaints.Note(addr, route.FaultText(fault)); p.Route != nil && p.Route.ID == rt.ID {
+			p.since = max(p.since, result.Index)
+		}
+		p.NextAt, p.relayed = 0, false
+	case protocol.Overtaken:
+		if r.Kind == whereabouts.Amend {
+			p.proviso.refused(rt.ID, result.Index, false)
+		}
+		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		p.complaints.Note(addr, route.FaultText(fault))
+		if p.beganBy = result.BeganBy; p.overtakenIn == rt.ID {
+			p.beganBy = min(p.beganBy, p.nextBeganBy)
+		}
+		p.overtakenIn, p.overtakenAt, p.nextBeganBy, p.NextAt, p.relayed = rt.ID, result.Index, result.BeganBy, 0, false
+		r.shrinkIfSlow(p)
+	case protocol.Unregistered:
+		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		if result.Index <= p.Registered || len(result.Unregistered) == 0 {
+			p.failed(addr, "asks again for directory entries")
+		} else if p.Unregistered == nil {
+			p.Unregistered, p.AskedAt, p.notify, p.IDs = result.Unregistered, result.Index, result.Notify, result.IDs
+		}
+	case protocol.Forgotten:
+		p.proviso.refused(rt.ID, result.Index, false)
+		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		if p.evicted = true; p.InDoubt() && !r.Repeatable {
+			r.Fail(fmt.Errorf("%w: range %s: %s", route.ErrUnavailable, rt.ID, route.FaultText(fault)))
+		} else if (!p.MaybeSaved() || r.Repeatable) && result.Index > p.since {
+			p.NextAt = 0
+		} else {
+			p.failed(addr, route.FaultText(fault))
+		}
+	case protocol.Undecided:
+		r.Fail(fmt.Errorf("%w: %s", route.ErrUnavailable, route.FaultText(fault)))
+	case protocol.Invalid:
+		r.Fail(fmt.Errorf("%w: %s", route.ErrInvalid, route.FaultText(fault)))
+	case protocol.Restoring, protocol.Fenced:
+		r.Fail(refusalByRestore(fault))
+	case protocol.Overloaded:
+		p.complaints.Note(addr, route.FaultText(fault))
+		r.Env.overload, r.Env.overloadAt = route.FaultText(fault), r.Env.Now
+		p.pause(&r.Env.Env, flow.MaxPause)
+	case protocol.NotLeader:
+		r.Env.Router.HeardFromLeader(rt, "", result.Index)
+		p.failed(addr, route.FaultText(fault))
+		p.referred(&r.Env.Env, fault.Routes)
+	default:
+		p.failed(addr, route.FaultText(fault))
+	}
+}
+
+// leaderBehind returns the address that gave a leader's answer, unless it only passed it on.
+func leaderBehind(addr string, result *protocol.WriteResult) string {
+	if result.Relayed {
+		return ""
+	}
+	return addr
+}
+
+// Explain says why the write is not complete, given what stopped it.
+func (r *Rounds) Explain(cause error) error {
+	switch {
+	case r.Failure != nil:
+		return r.Failure
+	case r.Registration != nil:
+		return r.Registration.explain(cause)
+	case len(r.Pieces) == 0:
+		return cause
+	}
+	for _, p := range r.Pieces {
+		p.Search.GiveUp()
+	}
+	worst := slices.MaxFunc(r.Pieces, func(a, b *Piece) int { return len(a.complaints) - len(b.complaints) })
+	return fmt.Errorf("%w: %s", cause, worst.describe())
+}
+
+// hangUp ends all that was under way for this round.
+func (r *Rounds) hangUp() {
+	for _, a := range r.attempts {
+		r.Env.End(a.call)
+	}
+	for _, p := range r.Pieces {
+		p.Search.Close()
+	}
+	if r.Registration != nil {
+		r.Registration.close()
+	}
+	r.attempts, r.Registration = nil, nil
+}
+
+// IsPlain reports whether the points are readings that need nothing but to be saved.
+func (r *Rounds) IsPlain() bool {
+	return r.Kind == whereabouts.Points && r.restore == 0 && !r.needsChecks && keys.PointSpace.Covers(r.SpanOf(0, r.Points.Len()))
+}
+
+// AwaitsOutcome reports whether any attempt is out.
+func (r *Rounds) AwaitsOutcome() bool { return len(r.attempts) > 0 }
+
+// Close ends all calls, and gives back the writer.
+func (r *Rounds) Close() {
+	r.hangUp()
+	r.Env.owner.giveBack(r.Writer)
+}
+
+// SpanOf covers the keys of some points.
+func (r *Rounds) SpanOf(from, to int) keys.Span {
+	return keys.Span{Start: r.Points.Key(from), End: r.Points.Key(to - 1).Next()}
+}
