@@ -76,6 +76,9 @@ type Summary struct {
 	Held float64
 	// Estimated is how many of the summary's meters have a figure that rests on a guess.
 	Estimated int64
+	// Covered, in a total or an increase, is the share of the bucket that readings span, from 0 to 1. For several
+	// meters it is the mean over those that have any of it. It is NaN until the cluster has reached version 6.
+	Covered float64
 }
 
 // Mean returns Sum over Count, or in a total over Held.
@@ -113,13 +116,13 @@ func (s *Summaries) Next() bool {
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
-		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), plainNaN(r.Min), plainNaN(r.Max), plainNaN(r.Sum), r.First, r.Last, 0, 0})
+		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), plainNaN(r.Min), plainNaN(r.Max), plainNaN(r.Sum), r.First, r.Last, 0, 0, 0})
 		if r.Estimated {
 			s.run.Summaries[i].Estimated = 1
 		}
 	}
 	for _, l := range d.Loads {
-		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, int64(l.Estimated)})
+		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, int64(l.Estimated), l.Covered()})
 	}
 	return true
 }

@@ -140,7 +140,7 @@ func TestQuestionsOfAnOutageWhileNodesFail(t *testing.T) {
 	check(t, os.WriteFile(file, []byte("\uFEFFmeter\r\n"+list), 0o600))
 	const firstHour = "from=2026-01-01T00:00&to=2026-01-01T01:00&every=1h&channel=wh&increase=true&total=true"
 	// Every register rolls over in that hour, so all are estimated until their top is declared.
-	total := ",400,360,360,144000,360,,,400\n"
+	total := ",400,360,360,144000,360,,,400,1\n"
 	progress := func() {
 		t.Helper()
 		for i := range answered {
@@ -168,7 +168,7 @@ func TestQuestionsOfAnOutageWhileNodesFail(t *testing.T) {
 	}
 	progress()
 	check(t, c.command("declare", "channel", "wh", "register", "--top", "100000").is(0))
-	total = ",400,360,360,144000,360,,,0\n"
+	total = ",400,360,360,144000,360,,,0,1\n"
 	progress()
 	f.finish()
 }

@@ -58,7 +58,7 @@ func TestTotalsAndIncreasesAreThoseOfQuery(t *testing.T) {
 	} {
 		var want []string
 		for line := range strings.Lines(run(t, "", binary, strings.Fields("query --every 3h --from 2025-10-25 --to 2025-11-03 --tz Europe/Berlin --format csv --addr "+node+" "+flags)...)) {
-			last := strings.LastIndex(line, ",")
+			last := strings.LastIndex(line[:strings.LastIndex(line, ",")], ",")
 			want = append(want, strings.TrimSuffix(strings.TrimSuffix(line[:last], ",,"), ",first,last")+line[last:])
 		}
 		got := post(t, http.StatusOK, "csv", "set time zone 'Europe/Berlin'; select * from "+from)
@@ -74,9 +74,9 @@ func TestPushingDownChangesNoTotalOrIncrease(t *testing.T) {
 	us := connect(t, ours)
 	for _, source := range []string{"totals('3h', '2025-10-25', '2025-11-03')", "increases('3h', '2025-10-25', '2025-11-03')", "increases('1 day', '2025-10-26', per => 'feeder')", "totals('1 mon', per => 'all')"} {
 		for _, text := range []string{
-			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where feeder in ('10', '') order by 1, 2, 3, 4",
+			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated, round(covered::numeric, 9) from # where feeder in ('10', '') order by 1, 2, 3, 4",
 			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where meter in ('moved', '7', '') and channel = 'kw' order by 1, 2, 3, 4",
-			"select feeder, count(*), sum(estimated), max(count), avg(count), round(sum(sum)::numeric, 6), round(max(mean)::numeric, 6) from # where time >= '2025-10-01' group by 1 order by 1",
+			"select feeder, count(*), sum(estimated), round(min(covered)::numeric, 9), max(count), avg(count), round(sum(sum)::numeric, 6), round(max(mean)::numeric, 6) from # where time >= '2025-10-01' group by 1 order by 1",
 			"select meter, time::date, sum(estimated), max(count), avg(count), round(sum(sum)::numeric, 6) from # group by 1, 2 having sum(count) >= 1 or sum(estimated) > 2 order by sum(estimated) desc, 1, 2 limit 7",
 		} {
 			got, want := ask(t, us, strings.Replace(text, "#", source, 1), false), ask(t, us, strings.Replace(text, "#", "(select * from "+source+" offset 0) s", 1), false)

@@ -74,7 +74,7 @@ func TestRecipesRunAsWritten(t *testing.T) {
 			printed += u.shell(dir, command)
 		}
 	}
-	for _, part := range []string{"energy.kwh", "8820", summaryHeader + ",,power.kw,"} {
+	for _, part := range []string{"energy.kwh", "8820", totalHeader + ",,power.kw,"} {
 		u.contains(printed, part)
 	}
 	if latest, _ := os.ReadFile(filepath.Join(dir, "latest.csv")); strings.Count(string(latest), "\n") <= 100 {

@@ -20,6 +20,8 @@ import (
 
 const summaryHeader = "feeder,meter,channel,time,count,min,max,sum,mean,first,last,estimated\n"
 
+const totalHeader = "feeder,meter,channel,time,count,min,max,sum,mean,first,last,estimated,covered\n"
+
 // Meter 1 moves from feeder 9 to 10, and its reading at 20 s is stored under both.
 const movingMeter = `p,feeder=9,meter=1 w=1 10
 p,feeder=9,meter=1 w=2 20
@@ -71,12 +73,12 @@ func TestSummariesGoByWhatIsDeclaredOfIDs(t *testing.T) {
 	u.request(204, "POST", "/write?precision=s", "p,feeder=1,meter=7 kwh=101 0\np,feeder=2,meter=7 kwh=102 20\np,feeder=1,meter=7 kwh=104 40\np,feeder=2,meter=7 kwh=107 60\n")
 	const at = ",7,p.kwh,1970-01-01T00:00:00Z,"
 	for _, c := range []struct{ ids, summary, increase string }{
-		{"unique", "2" + at + "4,101,107,414,103.5,101,107,0\n", "1" + at + "1,2,2,2,2,,,0\n2" + at + "1,4,4,4,4,,,0\n"},
-		{"per-feeder", "1" + at + "2,101,104,205,102.5,101,104,0\n2" + at + "2,102,107,209,104.5,102,107,0\n", "1" + at + "1,3,3,3,3,,,0\n2" + at + "1,5,5,5,5,,,0\n"},
+		{"unique", "2" + at + "4,101,107,414,103.5,101,107,0\n", "1" + at + "1,2,2,2,2,,,0,0.005555555555555556\n2" + at + "1,4,4,4,4,,,0,0.011111111111111112\n"},
+		{"per-feeder", "1" + at + "2,101,104,205,102.5,101,104,0\n2" + at + "2,102,107,209,104.5,102,107,0\n", "1" + at + "1,3,3,3,3,,,0,0.011111111111111112\n2" + at + "1,5,5,5,5,,,0,0.011111111111111112\n"},
 	} {
 		u.run(0, "", "declare", "ids", c.ids)
 		u.equal(u.request(200, "GET", "/v1/summary?meter=7&every=1h", ""), summaryHeader+c.summary)
-		u.equal(u.request(200, "GET", "/v1/summary?feeder=1..2&every=1h&increase=true", ""), summaryHeader+c.increase)
+		u.equal(u.request(200, "GET", "/v1/summary?feeder=1..2&every=1h&increase=true", ""), totalHeader+c.increase)
 	}
 }
 
@@ -91,16 +93,22 @@ func TestSummaries(t *testing.T) {
 	u.equal(stdout, byMeter)
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2,0\n")
 	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s, which its uneven gaps make a guess. A lone reading holds for a minute.
-	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), summaryHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,2\n")
+	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), totalHeader+
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1,0.6\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,2,0.6499999999999999\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
-{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null,"estimated":1}
+{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null,"estimated":1,"covered":0.016666666666666666}
 ],"partial":false}
 `)
 	u.equal(u.request(200, "GET", "/v1/summary?meter=3&every=1h", ""), summaryHeader)
 	stdout, _ = u.run(0, "", "query", "--feeder", "10", "--every", "1d", "--tz", "Europe/Berlin", "--total")
-	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST ESTIMATED "+
-		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 2")
+	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST ESTIMATED COVERED "+
+		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 0.000694 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 2 0.000694")
+	const held = "feeder= meter= channel=p.v time=0 count=1 min=230 max=230 sum=138 mean=230 first=NaN last=NaN estimated=1 covered=0.6"
+	u.equal(arrowRows(t, u.request(200, "GET", "/v1/summary?meter=2&channel=p.v&every=100s&total=true&format=arrow", "")), held)
+	stdout, _ = u.run(0, "", "query", "--meter", "2", "--channel", "p.v", "--every", "100s", "--total", "--format", "parquet")
+	u.equal(parquetRows(t, stdout), held)
+	stdout, _ = u.run(0, "", "sql", "--format", "csv", "select estimated, covered from totals('100 s') where channel = 'p.v' and covered < 1")
+	u.equal(stdout, "estimated,covered\n1,0.6\n")
 
 	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5 estimated=0"
 	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6 estimated=0"

@@ -98,6 +98,8 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 			s.search = r.findFar
 			err = r.setPresent(request)
 		}
+		// The calls above have told the client the cluster's version. Before 6, the figure stays unknown.
+		_ = request.Digest.Coverage.Set(r.host.Router(), true)
 	}
 	return err
 }

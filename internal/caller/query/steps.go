@@ -33,6 +33,9 @@ func (s *steps) begin(request *read.Request) (err error) {
 	if request.Digest != nil {
 		spec = *request.Digest
 	}
+	if spec.Kind == digest.Totals {
+		s.merger.ExpectLoadsOf(&spec)
+	}
 	spec.Steps, request.Digest, request.Stepped = s.merger.ForKeepers(), &spec, s.merger.AddEntries
 	if s.source.relied != nil && s.plan.Source == plan.Readings && !request.Partial {
 		s.retake, err = newRetake(s, request)
@@ -53,6 +56,8 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 	case request.Mended && (p.Source == plan.Latest || p.Source == plan.Readings && s.source.reads > 2):
 		return all, false // keepers cannot know which readings have been given with no feeder
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
+		return all, false
+	case p.Source == plan.Increases && !s.steps.FitLoadsOf(request.Digest):
 		return all, false
 	case len(request.Unseen) > 0 && s.source.fleet == nil:
 		return all, false // their rows are marked here, before any step

@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"io"
+	"slices"
 
 	"meterline/internal/points/keys"
 )
@@ -46,6 +47,7 @@ var (
 	summaryLayout = layout{numbers: []numberColumn{
 		{"time", timeKind}, {"count", integerKind}, {"min", floatKind}, {"max", floatKind}, {"sum", floatKind}, {"mean", floatKind}, {"first", floatKind}, {"last", floatKind}, {"estimated", integerKind},
 	}}
+	totalLayout = layout{numbers: append(slices.Clip(summaryLayout.numbers), numberColumn{"covered", floatKind})}
 )
 
 // A columnWriter writes a binary format.
@@ -76,10 +78,10 @@ func (w *pointColumns) Write(series keys.Series, times []int64, values []float64
 	return w.writeColumns(series, w.columns[:])
 }
 
-func copySummaryColumns(w columnWriter, answer Summaries) (rows int64, err error) {
-	columns := make([]numbers, len(summaryLayout.numbers))
+func copySummaryColumns(w columnWriter, l layout, answer Summaries) (rows int64, err error) {
+	columns := make([]numbers, len(l.numbers))
 	var integers, floats []*numbers
-	for i, column := range summaryLayout.numbers {
+	for i, column := range l.numbers {
 		if column.kind == floatKind {
 			floats = append(floats, &columns[i])
 		} else {
@@ -92,7 +94,8 @@ func copySummaryColumns(w columnWriter, answer Summaries) (rows int64, err error
 			for i, integer := range [...]int64{s.Time, s.Count, s.Estimated} {
 				integers[i].integers = append(integers[i].integers[:row], integer)
 			}
-			for i, float := range [...]float64{s.Min, s.Max, s.Sum, s.Mean(), s.First, s.Last} {
+			figures := [...]float64{s.Min, s.Max, s.Sum, s.Mean(), s.First, s.Last, s.Covered}
+			for i, float := range figures[:len(floats)] {
 				floats[i].floats = append(floats[i].floats[:row], float)
 			}
 		}

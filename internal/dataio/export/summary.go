@@ -12,7 +12,7 @@ import (
 	"meterline/internal/base/decimal"
 )
 
-// summaryColumns follow the names.
+// summaryColumns follow the names. A total or an increase has one more.
 var summaryColumns = []column{{"time", 20}, {"count", 6}, {"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9}, {"estimated", 9}}
 
 // The positions of a summary's columns.
@@ -26,15 +26,20 @@ const (
 	firstColumn
 	lastColumn
 	estimatedColumn
+	coveredColumn
 )
 
 // CopySummaries is Copy for the answer to q.
 func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer Summaries) (rows int64, err error) {
 	defer answer.Close()
-	if format.Binary() {
-		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
+	total, binary, text := q.Total || q.ByFeeder || q.Increase, summaryLayout, withNames(summaryColumns...)
+	if total {
+		binary, text = totalLayout, append(text, column{"covered", 7})
 	}
-	w := summaryWriter{sheet: newSheet(out, format, "summaries", withNames(summaryColumns...)), total: q.Total || q.ByFeeder || q.Increase, zone: cmp.Or(q.Zone, time.UTC)}
+	if format.Binary() {
+		return copySummaryColumns(newColumnWriter(out, format, binary, q.Partial), binary, answer)
+	}
+	w := summaryWriter{sheet: newSheet(out, format, "summaries", text), total: total, zone: cmp.Or(q.Zone, time.UTC)}
 	if w.tellsHeld = format == JSON && w.total && !q.Increase; w.zone != time.UTC {
 		w.columns[timeColumn].width = len(time.RFC3339)
 	}
@@ -82,10 +87,23 @@ func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
 	} else {
 		row = w.appendNumber(w.appendNumber(row, firstColumn, s.First), lastColumn, s.Last)
 	}
-	if row = w.appendInteger(row, estimatedColumn, s.Estimated); w.tellsHeld && s.Held > 0 && !(math.Abs(sum/mean) <= math.MaxFloat64) {
+	if row = w.appendInteger(row, estimatedColumn, s.Estimated); w.total {
+		row = w.appendCovered(row, s.Covered)
+	}
+	if w.tellsHeld && s.Held > 0 && !(math.Abs(sum/mean) <= math.MaxFloat64) {
 		row = decimal.Append(append(row, `,"held":`...), s.Held)
 	}
 	return row
+}
+
+func (w *summaryWriter) appendCovered(row []byte, covered float64) []byte {
+	switch {
+	case math.IsNaN(covered):
+		return w.appendNothing(row, coveredColumn)
+	case w.format == Table && covered < 1:
+		covered = min(rounded(covered, 3), 0.999) // a short bucket must not round to a whole one
+	}
+	return w.appendNumber(row, coveredColumn, covered)
 }
 
 func (w *summaryWriter) appendInteger(row []byte, column int, n int64) []byte {

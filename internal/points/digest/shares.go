@@ -23,10 +23,12 @@ type Share struct {
 	vast float64
 	// Length is the nanoseconds of the bucket that lie in the window, and have passed.
 	Length float64
+	// whole is all its nanoseconds. It is not sent.
+	whole float64
 	// guessed is the nanoseconds of Covered whose growth is only a share of a long step's.
 	guessed float64
-	// unread is the nanoseconds between a counter's last readings and their resets.
-	unread float64
+	// unread is the nanoseconds between a counter's last readings and their resets, and lost those of them that are in the bucket.
+	unread, lost float64
 	// Reported says that the series has a reading in the bucket, or one that holds to its end.
 	Reported bool
 	// Doubtful says that a step of the register in the bucket could mean another growth, or that a load could be of several meters.
@@ -113,7 +115,7 @@ func (s *Spreader) of(b *Bucket) *Share {
 func (s *Spreader) begun(b *Bucket) *Share {
 	s.List = append(s.List, Share{})
 	share := &s.List[len(s.List)-1]
-	share.Start, share.Length = b.Start, float64(b.to-b.from)
+	share.Start, share.Length, share.whole = b.Start, float64(b.to-b.from), b.length()
 	return share
 }
 
@@ -157,7 +159,7 @@ func (s *Spreader) spread(time, next int64, v estimator.Verdict, silent bool) {
 			share.guessed += inside
 		}
 		if v.Unread {
-			share.unread += length
+			share.unread, share.lost = share.unread+length, share.lost+inside
 			share.Estimated = share.Estimated || share.unread*unreadShare > timeline.Between(b.from, b.to)
 		}
 		t = b.End
@@ -182,7 +184,9 @@ func (b *Bucket) guesses(inside, length float64, silent bool) bool {
 	return inside < length*7/8 && (b.isShortBeside(length) || silent && length > timeline.Between(b.from, b.to)/2)
 }
 
-func (b *Bucket) isShortBeside(step float64) bool { return step > 1.5*timeline.Between(b.Start, b.End) }
+func (b *Bucket) isShortBeside(step float64) bool { return step > 1.5*b.length() }
+
+func (b *Bucket) length() float64 { return timeline.Between(b.Start, b.End) }
 
 // join appends the shares of a later part of the series.
 func (s *Spreader) join(later []Share) {
@@ -194,7 +198,10 @@ func (s *Spreader) join(later []Share) {
 		last.silences.only /= 2 // both parts are of one meter
 		later = later[1:]
 	}
-	s.List = append(s.List, later...)
+	for _, share := range later {
+		share.whole = s.BucketOf(share.Start).length()
+		s.List = append(s.List, share)
+	}
 }
 
 // unreadShare says how much of a bucket may lie between a counter's last readings and their resets, before that makes the figure an estimate.

@@ -110,6 +110,8 @@ type Spec struct {
 	Probes []keys.Span
 	// Extras says that the asker understands what version 5 has added to frames: silences, vast areas, and word of an overflow in Steps.
 	Extras format.Field[format.V5, Understood]
+	// Coverage asks for Load.Covered. It is set once for a whole query, or some loads would have it and others not.
+	Coverage format.Field[format.V6, Understood]
 }
 
 // Understood is the value of a format.Field that need only be set.

@@ -1351,21 +1351,24 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Spec
 	z.Extras = unset.Extras
+	z.Coverage = unset.Coverage
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Spec) Msgsize() int { return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras)) }
+func (z *Spec) Msgsize() int {
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
+}

@@ -17,6 +17,7 @@ type Load struct {
 	// Sum is the mean of the series' sum, and Held is the mean number of series that held.
 	Sum, Held float64
 	silences  silences
+	coverage  coverage
 }
 
 // Total holds a Load for each channel and bucket. The zero value is ready.
@@ -59,6 +60,9 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		if spec.Unsure || s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
 			l.Estimated++
 		}
+		if !spec.Coverage.IsZero() {
+			l.coverage.add(s.coverage())
+		}
 		l.silences.add(s.silences)
 		l.add(figure, figure, sum, held)
 	}
@@ -73,6 +77,7 @@ func (t *Total) AddLoads(channel []byte, loads []Load) {
 		l := &c.loads[at]
 		l.Count, l.Estimated = l.Count+other.Count, l.Estimated+other.Estimated
 		l.silences.add(other.silences)
+		l.coverage.add(other.coverage)
 		l.add(other.Min, other.Max, other.Sum, other.Held)
 	}
 }

@@ -2,7 +2,6 @@ package digest
 
 import (
 	"bytes"
-	"slices"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -41,7 +40,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 	feeder, meter, channel, _ := keys.Cut(series)
 	none := keys.AppendID(make([]byte, 0, 1), "")
 	ids := [...][2][]byte{AllTogether: {none, none}, EachFeeder: {feeder, none}, EachMeter: {feeder, meter}}[g.Spec.Group]
-	if t.nextGroup = append(append(append(t.nextGroup[:0], totalTag, keys.SpacePoints), ids[0]...), ids[1]...); !bytes.Equal(t.nextGroup, t.group) {
+	if t.nextGroup = append(append(append(t.nextGroup[:0], keys.SpacePoints), ids[0]...), ids[1]...); !bytes.Equal(t.nextGroup, t.group) {
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
@@ -58,14 +57,13 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 
 func (t *totaler) sendLoads(body []byte) []byte {
 	for _, total := range t.total.Take() {
-		if t.key = append(append(t.key[:0], t.group...), total.Channel...); t.stepper != nil {
-			t.stepper.AddLoads(t.key[1:], total.Loads)
+		if t.stepper != nil {
+			t.key = append(append(t.key[:0], t.group...), total.Channel...)
+			t.stepper.AddLoads(t.key, total.Loads)
 			continue
 		}
-		silent := slices.ContainsFunc(total.Loads, func(l Load) bool { return l.silences != silences{} })
-		if t.payload = appendLoads(t.payload[:0], total.Loads, silent); silent {
-			t.key = slices.Insert(t.key, 1, silencesTag)
-		}
+		layout := layoutOf(total.Loads)
+		t.key, t.payload = append(append(layout.appendTags(t.key[:0]), t.group...), total.Channel...), appendLoads(t.payload[:0], total.Loads, layout)
 		body = appendPayloadRecord(body, t.key, t.payload)
 	}
 	return body

@@ -25,6 +25,8 @@ const (
 	totalTag = 0xff
 	// silencesTag comes between those two if each load is followed by its silences, which are among Spec.Extras.
 	silencesTag = 0xfe
+	// coverageTag comes next if each load ends with its coverage. Since version 6.
+	coverageTag = 0xfd
 )
 
 // overflowKey is the key of the only record in a frame whose total would be more than MaxRows.
@@ -45,7 +47,28 @@ type words []byte
 func (w words) integer(i int) int64 { return int64(binary.LittleEndian.Uint64(w[8*i:])) }
 func (w words) float(i int) float64 { return math.Float64frombits(uint64(w.integer(i))) }
 
-func appendLoads(dst []byte, loads []Load, withSilences bool) []byte {
+// loadLayout says which of a load's optional parts a record has.
+type loadLayout struct{ silences, coverage bool }
+
+func layoutOf(loads []Load) (layout loadLayout) {
+	for i := range loads {
+		layout.silences, layout.coverage = layout.silences || loads[i].silences != silences{}, layout.coverage || loads[i].coverage.measured
+	}
+	return layout
+}
+
+// appendTags appends the start of such a record's key.
+func (layout loadLayout) appendTags(key []byte) []byte {
+	if key = append(key, totalTag); layout.silences {
+		key = append(key, silencesTag)
+	}
+	if layout.coverage {
+		key = append(key, coverageTag)
+	}
+	return key
+}
+
+func appendLoads(dst []byte, loads []Load, layout loadLayout) []byte {
 	var last, step int64
 	for _, l := range loads {
 		sum := math.Float64bits(l.Sum)
@@ -59,9 +82,15 @@ func appendLoads(dst []byte, loads []Load, withSilences bool) []byte {
 		if !allHeld {
 			dst = appendWords(dst, nil, l.Held)
 		}
-		if withSilences {
+		if layout.silences {
 			for _, n := range [...]uint32{l.silences.begun, l.silences.ended, l.silences.only} {
 				dst = binary.AppendUvarint(dst, uint64(n))
+			}
+		}
+		if c := l.coverage; layout.coverage {
+			short := c.parts != float64(c.meters)
+			if dst = binary.AppendUvarint(dst, uint64(c.meters)<<1|uint64(oneIf(short))); short {
+				dst = appendWords(dst, nil, c.parts)
 			}
 		}
 	}
@@ -69,7 +98,7 @@ func appendLoads(dst []byte, loads []Load, withSilences bool) []byte {
 }
 
 // eachLoad reports whether a payload is sound.
-func eachLoad(rest []byte, withSilences bool, take func(Load)) (sound bool) {
+func eachLoad(rest []byte, layout loadLayout, take func(Load)) (sound bool) {
 	sound = true
 	number := func() uint64 {
 		n, width := binary.Uvarint(rest)
@@ -93,8 +122,14 @@ func eachLoad(rest []byte, withSilences bool, take func(Load)) (sound bool) {
 		if flags&allHeldBit == 0 {
 			l.Held = figure()
 		}
-		if withSilences {
+		if layout.silences {
 			l.silences = silences{uint32(number()), uint32(number()), uint32(number())}
+		}
+		if layout.coverage {
+			n := number()
+			if l.coverage = (coverage{float64(n >> 1), int32(n >> 1), true}); n&1 != 0 {
+				l.coverage.parts = figure()
+			}
 		}
 		take(l)
 	}
@@ -103,7 +138,8 @@ func eachLoad(rest []byte, withSilences bool, take func(Load)) (sound bool) {
 
 // AppendLoads appends those of the current record, which must be a channel's totals.
 func (r *Reader) AppendLoads(dst []Load) []Load {
-	eachLoad(r.payload, r.hasSilences(), func(l Load) { dst = append(dst, l) })
+	_, layout, _ := r.totalKey()
+	eachLoad(r.payload, layout, func(l Load) { dst = append(dst, l) })
 	return dst
 }
 
@@ -184,16 +220,16 @@ func ascends[T any](list []T, time func(T) int64) bool {
 	return true
 }
 
-func (r *Reader) hasSilences() bool { return bytes.HasPrefix(r.key, []byte{totalTag, silencesTag}) }
-
-func (r *Reader) totalKey() (series []byte, ok bool) {
+func (r *Reader) totalKey() (series []byte, layout loadLayout, ok bool) {
 	series, ok = bytes.CutPrefix(r.key, []byte{totalTag})
-	return series[oneIf(r.hasSilences()):], ok
+	series, layout.silences = bytes.CutPrefix(series, []byte{silencesTag})
+	series, layout.coverage = bytes.CutPrefix(series, []byte{coverageTag})
+	return series, layout, ok
 }
 
 // Total returns the names of a total, if the current record holds its loads and not a series.
 func (r *Reader) Total() (name keys.Series, ok bool) {
-	key, ok := r.totalKey()
+	key, _, ok := r.totalKey()
 	if ok {
 		name, _ = keys.ParseSeries(key) // checked with its frame
 	}
@@ -205,8 +241,8 @@ func (r *Reader) Overflowed() bool { return slices.Equal(r.key, overflowKey) }
 
 // soundInTotal checks the current record of a total.
 func (r *Reader) soundInTotal(covered keys.Span) bool {
-	if key, total := r.totalKey(); total {
-		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && eachLoad(r.payload, r.hasSilences(), func(Load) {})
+	if key, layout, total := r.totalKey(); total {
+		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && eachLoad(r.payload, layout, func(Load) {})
 	}
 	return len(r.rows) == 0 && r.within(covered) && r.ReadPart(new(Part))
 }

@@ -27,10 +27,12 @@ func (t *Total) MarkUnseen(spec *Spec, all []Unseen) {
 			if l := &c.loads[p.at]; l.Held == 0 {
 				l.add(0, 0, 0, 1) // as for any other step whose growth is not known
 			}
+			c.loads[p.at].coverage.measured = !spec.Coverage.IsZero()
 			switch {
 			case i > 0 && p == last && all[i-1].Series == u.Series:
 			case u.From <= b.from && b.to <= u.To:
 				whole[p]++
+				c.loads[p.at].coverage.meters++ // its figure has none of the bucket
 			default:
 				least[p]++
 			}

@@ -175,15 +175,20 @@ func TestLoadsComeBackBitForBit(t *testing.T) {
 	}
 	silent := slices.Clone(loads)
 	silent[1].silences = silences{1, 300, math.MaxUint32}
-	r := Reader{key: []byte{totalTag, silencesTag}, payload: appendLoads(nil, silent, true)}
+	r := Reader{key: []byte{totalTag, silencesTag}, payload: appendLoads(nil, silent, loadLayout{silences: true})}
 	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(silent) {
 		t.Errorf("with silences, got %v", got)
 	}
-	r = Reader{payload: appendLoads(nil, loads, false)}
+	silent[0].coverage, silent[1].coverage, silent[2].coverage = coverage{1, 1, true}, coverage{299.5, 300, true}, coverage{measured: true}
+	r = Reader{key: layoutOf(silent).appendTags(nil), payload: appendLoads(nil, silent, layoutOf(silent))}
+	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(silent) {
+		t.Errorf("with coverage too, got %v", got)
+	}
+	r = Reader{payload: appendLoads(nil, loads, loadLayout{})}
 	if got := r.AppendLoads(nil); fmt.Sprint(got) != fmt.Sprint(loads) {
 		t.Errorf("got %v", got)
 	}
-	if eachLoad(r.payload[:len(r.payload)-1], false, func(Load) {}) {
+	if eachLoad(r.payload[:len(r.payload)-1], loadLayout{}, func(Load) {}) {
 		t.Error("a cut load was accepted")
 	}
 }

@@ -45,7 +45,7 @@ func NewBuilder(spec *digest.Spec, selection keys.Selection) (*digest.Builder, e
 	}
 	steps, figures := new(Steps), 1
 	if spec.Kind == digest.Totals {
-		figures = bucketFigures
+		figures = widthOfLoads(spec)
 	}
 	if _, err := steps.UnmarshalMsg(spec.Steps.Plan); err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (k *keeper) AddReading(series []byte, time int64, value float64) {
 // AddLoads implements digest.Stepper.
 func (k *keeper) AddLoads(series []byte, loads []digest.Load) {
 	k.enter(series, seriesDepth)
-	k.times, k.figures = appendBuckets(k.times[:0], k.figures[:0], nil, loads)
+	k.times, k.figures = appendBuckets(k.times[:0], k.figures[:0], nil, loads, widthOfLoads(k.spec))
 	k.addRows(0, series, k.times, k.figures, false)
 }
 

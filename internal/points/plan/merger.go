@@ -34,8 +34,9 @@ type Merger struct {
 	inOrder  bool
 	maxBytes int
 	strict   bool
-	// width is how many figures the answer's rows have.
-	width int
+	// width is how many figures the answer's rows have. narrow says that those of keepers lack the last, which is FigureCovered.
+	width  int
+	narrow bool
 	// floor, if set, is a bar by which rows were left out before it began.
 	floor *Rank
 	err   error
@@ -63,6 +64,11 @@ func NewMerger(p *Plan, steps Steps, shared digest.SeriesSet, inOrder bool) *Mer
 // ForKeepers returns what a scan's digest needs to have keepers take the steps. The Merger keeps it up to date.
 func (m *Merger) ForKeepers() *digest.Steps { return &m.sent }
 
+// ExpectLoadsOf names the total whose keepers take the steps.
+func (m *Merger) ExpectLoadsOf(spec *digest.Spec) {
+	m.narrow = len(m.stages) == 0 && widthOfLoads(spec) < m.width
+}
+
 // KeepTop changes how many rows a Top has, if there is one. It may be raised only before the first row.
 func (m *Merger) KeepTop(rows int) {
 	if m.Top.K > 0 {
@@ -75,7 +81,7 @@ func (m *Merger) KeepTop(rows int) {
 // Anew returns an empty Merger, which may be given some of what keepers sent to this one. Its Top may then fall short.
 func (m *Merger) Anew() *Merger {
 	m.top.trim()
-	next := &Merger{sent: m.sent, inOrder: m.inOrder, strict: m.strict, maxBytes: m.maxBytes, width: m.width, floor: m.top.bar}
+	next := &Merger{sent: m.sent, inOrder: m.inOrder, strict: m.strict, maxBytes: m.maxBytes, width: m.width, narrow: m.narrow, floor: m.top.bar}
 	steps := *m.Steps
 	steps.Bar = nil
 	next.init(&steps, next)
@@ -107,7 +113,7 @@ func (m *Merger) AddReadings(series keys.Series, times []int64, values []float64
 // AddBuckets is AddReadings for summaries or loads.
 func (m *Merger) AddBuckets(series keys.Series, summaries []digest.Row, loads []digest.Load) error {
 	m.enterSeries(series)
-	m.times, m.figures = appendBuckets(m.times[:0], m.figures[:0], summaries, loads)
+	m.times, m.figures = appendBuckets(m.times[:0], m.figures[:0], summaries, loads, bucketFigures)
 	m.addRows(0, m.key, m.times, m.figures, false)
 	return m.checkSize()
 }
@@ -133,7 +139,7 @@ func (m *Merger) AddEntries(payload []byte) error {
 				m.out = append(m.out, whole[:len(whole)-len(e.rest)]...)
 			}
 		default:
-			if m.readRows(e); !e.bad {
+			if m.readKeepersRows(e); !e.bad {
 				m.addRows(len(m.stages), series, m.times, m.figures, false)
 			}
 		}
@@ -153,6 +159,17 @@ func (m *Merger) AddEntries(payload []byte) error {
 func (m *Merger) readRows(e *entries) {
 	m.times = e.appendTimes(m.times[:0])
 	m.figures = e.appendFigures(m.figures[:0], len(m.times)*m.width)
+}
+
+func (m *Merger) readKeepersRows(e *entries) {
+	if !m.narrow {
+		m.readRows(e)
+		return
+	}
+	m.times, m.figures = e.appendTimes(m.times[:0]), m.figures[:0]
+	for range m.times {
+		m.figures = append(e.appendFigures(m.figures, m.width-1), Null())
+	}
 }
 
 func (m *Merger) addGroups(e *entries, i int, key []byte) {

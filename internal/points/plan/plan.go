@@ -66,6 +66,8 @@ const (
 	FigureLast
 	FigureHeld
 	FigureEstimated
+	// FigureCovered is Null where digest.Load.Covered is not known. Since version 6.
+	FigureCovered
 	bucketFigures
 )
 

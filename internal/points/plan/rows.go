@@ -24,7 +24,7 @@ func (r *Rows) SetReadings(series keys.Series, times []int64, values []float64) 
 
 // SetBuckets makes the rows those of some summaries or loads, in the memory that it last used for that.
 func (r *Rows) SetBuckets(series keys.Series, summaries []digest.Row, loads []digest.Load) {
-	r.Times, r.flat = appendBuckets(r.Times[:0], r.flat[:0], summaries, loads)
+	r.Times, r.flat = appendBuckets(r.Times[:0], r.flat[:0], summaries, loads, bucketFigures)
 	r.set(series, r.Times, r.flat, bucketFigures)
 }
 
@@ -43,20 +43,35 @@ func (r *Rows) set(series keys.Series, times []int64, figures []float64, width i
 	}
 }
 
-// appendBuckets appends the times of some summaries or loads, and their figures one row after another.
-func appendBuckets(times []int64, figures []float64, summaries []digest.Row, loads []digest.Load) ([]int64, []float64) {
+// widthOfLoads returns how many figures the rows of a spec's keepers have.
+func widthOfLoads(spec *digest.Spec) int {
+	if spec.Coverage.IsZero() {
+		return FigureCovered
+	}
+	return bucketFigures
+}
+
+// appendBuckets appends the times of some summaries or loads, and their first so many figures one row after another.
+func appendBuckets(times []int64, figures []float64, summaries []digest.Row, loads []digest.Load, width int) ([]int64, []float64) {
+	add := func(start int64, row [bucketFigures]float64) {
+		for i, figure := range row[:FigureCovered] {
+			row[i] = NotNull(figure)
+		}
+		if math.IsNaN(row[FigureCovered]) {
+			row[FigureCovered] = Null()
+		}
+		times, figures = append(times, start), append(figures, row[:width]...)
+	}
 	for _, s := range summaries {
 		estimated := 0.0
 		if s.Estimated {
 			estimated = 1
 		}
-		times, figures = append(times, s.Start), append(figures, float64(s.Count), s.Min, s.Max, s.Sum, s.First, s.Last, 0, estimated)
+		add(s.Start, [...]float64{float64(s.Count), s.Min, s.Max, s.Sum, s.First, s.Last, 0, estimated, 0})
 	}
-	for _, l := range loads {
-		times, figures = append(times, l.Start), append(figures, float64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, float64(l.Estimated))
-	}
-	for i, figure := range figures {
-		figures[i] = NotNull(figure)
+	for i := range loads {
+		l := &loads[i]
+		add(l.Start, [...]float64{float64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, float64(l.Estimated), l.Covered()})
 	}
 	return times, figures
 }

@@ -83,6 +83,9 @@ func (b Bucket) Cut(from, to int64) (digest.Buckets, error) {
 	return digest.NewBuckets(b.Every, b.Months, cmp.Or(b.Zone, time.UTC), from, to)
 }
 
+// FitLoadsOf reports whether the keepers of a total have all the figures that the steps use.
+func (s *Steps) FitLoadsOf(spec *digest.Spec) bool { return s.check(widthOfLoads(spec)) == nil }
+
 // JudgesMeters reports whether some group is of a meter on all its feeders, and is then filtered, grouped or ranked.
 // A keeper can do that only for the meters that it knows to be on one.
 func (s *Steps) JudgesMeters() bool {

@@ -51,5 +51,5 @@ func (s Scan) Columns() (columns []*Expr) {
 	}
 	return append(columns, named("count", count.Cast(value.Int8, 0)), Figure(plan.FigureMin, "min"), Figure(plan.FigureMax, "max"), sum,
 		named("mean", New(Case, value.Float8, append(means, NewConstant(value.Float8, value.Null))...)),
-		named("estimated", Figure(plan.FigureEstimated, "estimated").Cast(value.Int8, 0)))
+		named("estimated", Figure(plan.FigureEstimated, "estimated").Cast(value.Int8, 0)), Figure(plan.FigureCovered, "covered"))
 }

@@ -27,14 +27,14 @@ func (r *Run) remote(p *plan.Plan) rows {
 			answer.Close()
 		}()
 		var out row
-		for grouped := len(p.Groups) > 0; answer.Next(); {
+		for nullable := len(p.Groups) > 0 || p.Source.Figures() > 1; answer.Next(); {
 			batch := answer.Rows()
 			out = append(out[:0], value.OfText(batch.Feeder), value.OfText(batch.Meter), value.OfText(batch.Channel))
 			out = append(out, make(row, 1+len(batch.Figures))...)
 			for i, nanoseconds := range batch.Times {
 				out[algebra.TimeColumn].Int = value.FloorDiv(nanoseconds, 1000)
 				for f, column := range batch.Figures {
-					if out[algebra.FirstFigure+f] = value.OfFloat(column[i]); grouped && plan.IsNull(column[i]) {
+					if out[algebra.FirstFigure+f] = value.OfFloat(column[i]); nullable && plan.IsNull(column[i]) {
 						out[algebra.FirstFigure+f] = value.Null
 					}
 				}

@@ -12,7 +12,7 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 // DrawSteps gives a plan random steps, for readings that are quarters from 0 to 10. It adds up only figures
 // whose sum is exact in any order, so that an answer must equal its twin's to the bit.
 func DrawSteps(r *rand.Rand, p *plan.Plan) {
-	figures, exact := p.Source.Figures(), p.Source <= plan.Summaries
+	figures, exact := min(p.Source.Figures(), plan.FigureCovered), p.Source <= plan.Summaries
 	if figures == 1 && r.IntN(3) == 0 {
 		p.Filter = drawValues(r)
 	}

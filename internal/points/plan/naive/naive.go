@@ -35,7 +35,7 @@ func Append(list []Row, rows *plan.Rows) []Row {
 func Run(p *plan.Plan, source []Row) (rows []Row) {
 	for _, row := range source {
 		if row.Figures = slices.Clone(row.Figures); p.Filter.Has(row.Figures[0]) {
-			for i, figure := range row.Figures {
+			for i, figure := range row.Figures[:min(len(row.Figures), plan.FigureCovered)] {
 				row.Figures[i] = plan.NotNull(figure)
 			}
 			rows = append(rows, row)
