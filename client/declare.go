@@ -19,6 +19,8 @@ type (
 	Kind = declared.Kind
 	// Reset says when a counter returns to zero.
 	Reset = declared.Reset
+	// ValueRange is the values that a channel's readings can have.
+	ValueRange = declared.ValueRange
 	// Exchange says that a meter was replaced by another with the same id, and what each read then on one channel.
 	Exchange = declared.Exchange
 )

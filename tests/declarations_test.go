@@ -58,7 +58,7 @@ func (c *cluster) wantExchanges(rows string) {
 func TestBackupsCarryDeclarationsAndExchanges(t *testing.T) {
 	c := startCluster(t, setup{})
 	check(t, c.nodes[0].post(solarAndExchanged).is(http.StatusNoContent))
-	check(t, c.say("declare channel e.kwh net --meter 1").is(0))
+	check(t, c.say("declare channel e.kwh net --meter 1 --valid -0.5..").is(0))
 	c.wantIncrease(8, 0)
 	check(t, c.say("declare exchange --meter 2 --channel e.kwh --time 2026-01-01T13:30 --tz Europe/Berlin --final 5012.5 --initial 5020.5").is(0))
 	check(t, c.say("declare ids unique").is(0))
@@ -70,7 +70,7 @@ func TestBackupsCarryDeclarationsAndExchanges(t *testing.T) {
 	restored := newCluster(t, setup{}).found()
 	check(t, restored.say("declare channel p.kw load --interval 15m").is(0))
 	check(t, restored.command("restore", dest).is(0))
-	check(t, restored.say("declare").is(0, "ids are unique", "net", "15m"))
+	check(t, restored.say("declare").is(0, "ids are unique", "net", "15m", "-0.5.."))
 	restored.wantExchanges(theExchange)
 	restored.wantIncrease(0, 0)
 }

@@ -68,7 +68,7 @@ func declareChannelCommand() *cobra.Command {
   register  It only counts up, and at its --top goes on from zero.
   counter   It counts up from zero after each --reset.
   net       A register that may run backwards. Its increase has a sign.`,
-		Example: `  meterline declare channel power.kw load --interval 10s
+		Example: `  meterline declare channel power.kw load --interval 10s --valid -50..50
   meterline declare channel energy.kwh register --top 1000000 --max-rate 25
   meterline declare channel energy.kwh net --meter 700000..799999
   meterline declare channel energy.today counter --reset 1d --tz Europe/Berlin`,
@@ -83,6 +83,7 @@ func declareChannelCommand() *cobra.Command {
 	flags.StringVar(&text.Zone, "tz", "", "the `zone` whose clock the resets follow (default UTC)")
 	flags.StringVar(&text.Interval, "interval", "", "the usual `time` between readings, at most 1d")
 	flags.StringVar(&text.MaxRate, "max-rate", "", "the greatest `change` in an hour")
+	flags.StringVar(&text.Valid, "valid", "", "the `range` of true values, such as 0..100; any other counts as a missed reading")
 	strict(flags)
 	withdraw := flags.Bool("withdraw", false, "end the declaration that has this name and --meter")
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
@@ -133,9 +134,9 @@ func printDeclarations(w io.Writer, d params.Declarations) {
 		sayf(w, "no channel is declared")
 		return
 	}
-	printCells(w, "CHANNEL", "METERS", "KIND", "TOP", "RESET", "OFFSET", "ZONE", "INTERVAL", "MAX RATE")
+	printCells(w, "CHANNEL", "METERS", "KIND", "TOP", "RESET", "OFFSET", "ZONE", "INTERVAL", "MAX RATE", "VALID")
 	for _, c := range d.Channels {
-		printCells(w, c.Name, cmp.Or(c.Meters, "all"), c.Kind, c.Top, c.Reset, c.ResetOffset, c.Zone, c.Interval, c.MaxRate)
+		printCells(w, c.Name, cmp.Or(c.Meters, "all"), c.Kind, c.Top, c.Reset, c.ResetOffset, c.Zone, c.Interval, c.MaxRate, c.Valid)
 	}
 }
 

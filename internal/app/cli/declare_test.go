@@ -33,10 +33,10 @@ func TestIDsAndChannelsAreDeclaredListedAndWithdrawn(t *testing.T) {
 	u.say(0, "declare channel e.kwh net --meter 700..799 --max-rate 25")
 	u.request(http.StatusNoContent, "PUT", u.consent("PUT", "/v1/declarations/channel?channel=e.day&kind=counter&reset=1mo&reset_offset=6h&tz=Europe/Berlin"), "")
 	u.equal(u.say(0, "declare"), `ids are unique
-CHANNEL  METERS    KIND      TOP      RESET  OFFSET  ZONE           INTERVAL  MAX RATE
-e.day    all       counter   -        1mo    6h      Europe/Berlin  -         -
-e.kwh    all       register  1000000  -      -       -              15m       -
-e.kwh    700..799  net       -        -      -       -              -         25
+CHANNEL  METERS    KIND      TOP      RESET  OFFSET  ZONE           INTERVAL  MAX RATE  VALID
+e.day    all       counter   -        1mo    6h      Europe/Berlin  -         -         -
+e.kwh    all       register  1000000  -      -       -              15m       -         -
+e.kwh    700..799  net       -        -      -       -              -         25        -
 `)
 
 	for line, complaint := range map[string]string{

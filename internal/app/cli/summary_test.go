@@ -242,3 +242,16 @@ func TestTheManualsExamplesOfSummaries(t *testing.T) {
 		u.equal(stdout, pair[1])
 	}
 }
+
+func TestValidValuesAreDeclaredAndListed(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	u.request(204, "POST", "/write?precision=s", "p,feeder=1,meter=7 kw=2 0\np,feeder=1,meter=7 kw=429496729.5 20\np,feeder=1,meter=7 kw=2 40\n")
+	u.request(204, "PUT", u.consent("PUT", "/v1/declarations/channel?channel=p.kw&kind=load&interval=20s&valid=..100"), "")
+	u.contains(u.request(200, "GET", "/v1/declarations", ""), `"valid":"..100"`)
+	u.equal(u.request(200, "GET", "/v1/summary?feeder=1&every=1m&to=1970-01-01T00:01&total=true", ""), totalHeader+",,p.kw,1970-01-01T00:00:00Z,1,2,2,2,2,,,0,1\n")
+	for _, valid := range []string{"5", "..", "0..0", "9..1", "a..b", "0..inf", "nan..1", "1..2..3"} {
+		u.contains(u.request(400, "PUT", "/v1/declarations/channel?channel=p.kw&kind=load&valid="+valid, ""), "valid")
+		u.run(exitUsage, "", "declare", "channel", "p.kw", "load", "--valid", valid)
+	}
+}

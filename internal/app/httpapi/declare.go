@@ -16,7 +16,7 @@ func (a *API) routeDeclarations() {
 	a.route(path, "GET", auth.Read, a.getDeclarations)
 	a.route(path+"/ids", "PUT", auth.Admin, a.declare(idsChange, "ids"))
 	a.route(path+"/channel", "PUT, DELETE", auth.Admin,
-		a.declare(channelChange, "channel", "meter", "kind", "top", "reset", "reset_offset", "tz", "interval", "max_rate"))
+		a.declare(channelChange, "channel", "meter", "kind", "top", "reset", "reset_offset", "tz", "interval", "max_rate", "valid"))
 	a.route("DELETE "+path+"/channel", "DELETE", auth.Admin, a.declare(channelWithdrawal, "channel", "meter"))
 	a.routeQuery(path+"/exchanges", "GET, POST", a.read(a.exchanges))
 	a.route("POST "+path+"/exchanges", "POST", auth.Admin, a.whileSenderWaits(a.postExchanges))
@@ -65,7 +65,7 @@ func idsChange(f form) (declared.Change, error) {
 func (f form) channel() params.Channel {
 	return params.Channel{
 		Name: f.Get("channel"), Meters: f.Get("meter"), Kind: f.Get("kind"), Top: f.Get("top"), MaxRate: f.Get("max_rate"),
-		Reset: f.Get("reset"), ResetOffset: f.Get("reset_offset"), Zone: f.Get("tz"), Interval: f.Get("interval"),
+		Reset: f.Get("reset"), ResetOffset: f.Get("reset_offset"), Zone: f.Get("tz"), Interval: f.Get("interval"), Valid: f.Get("valid"),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -65,7 +66,7 @@ func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change)
 	if err != nil {
 		return Prepared{}, err
 	}
-	value, err := entryAfter(read, change)
+	value, err := c.entryAfter(read, change)
 	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), Settled: change.IDs != nil && !read.Changing, do: func(ctx context.Context) error {
 		return c.declareAfter(ctx, read, change, replaceOnce)
 	}}, err
@@ -73,7 +74,7 @@ func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change)
 
 // declareAfter makes every admin's change, unless another has begun since a state was read.
 func (c *Client) declareAfter(ctx context.Context, read setting.State, change declared.Change, replace func(context.Context, setting.Log, setting.State, string) error) error {
-	value, err := entryAfter(read, change)
+	value, err := c.entryAfter(read, change)
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 }
 
 // entryAfter encodes a change, if it goes with those before it.
-func entryAfter(read setting.State, change declared.Change) (string, error) {
+func (c *Client) entryAfter(read setting.State, change declared.Change) (string, error) {
 	facts, err := declared.Fold(read.History)
 	if err != nil {
 		return "", err
@@ -111,13 +112,18 @@ func entryAfter(read setting.State, change declared.Change) (string, error) {
 	if err := facts.Admit(change); err != nil {
 		return "", route.Invalid(err)
 	}
+	if change.Channel != nil && change.Channel.Valid != (declared.ValueRange{}) {
+		if err := format.Require(c.remote.Router(), 6); err != nil {
+			return "", route.Invalid(fmt.Errorf("cannot declare the valid values of %s: %w", change.Channel.Subject(), err))
+		}
+	}
 	value, err := json.Marshal(change)
 	return string(value), err
 }
 
 // doubtDeclarations records that an accepted loss may have taken some.
 func (c *Client) doubtDeclarations(ctx context.Context) error {
-	value, err := entryAfter(setting.State{}, declared.Change{Unsure: new(true)})
+	value, err := c.entryAfter(setting.State{}, declared.Change{Unsure: new(true)})
 	if err != nil {
 		return err
 	}
@@ -164,7 +170,7 @@ func (r *restore) giveDeclarations(ctx context.Context, saved declared.Facts) (e
 			if more = len(lacking) > 0; err != nil || !more {
 				return "", err
 			}
-			return entryAfter(read, lacking[0])
+			return r.client.entryAfter(read, lacking[0])
 		})
 	}
 	if err != nil {

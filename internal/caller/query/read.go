@@ -7,6 +7,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
+	"meterline/internal/points/digest"
 )
 
 // run is what the reads of one answer share. Each is made through it, and so is counted.
@@ -20,6 +21,8 @@ type run struct {
 	passes    *passes
 	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
 	soughtCharged int
+	// total, if set, is the answer's digest. All its reads go by the bounds of that.
+	total *digest.Spec
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
@@ -69,6 +72,7 @@ func (r *run) read(request read.Request) *Reader {
 
 func (r *run) complete(request read.Request, d Driver) read.Request {
 	request.Vast, request.Interrupted, request.Outages, request.Deletions = d.Vast(), r.ctx.Err, r.outages, r.deletions
+	request.Digest = request.Digest.WithBoundsOf(r.total)
 	request.UnnamedFirst = request.UnnamedFirst || r.passes != nil
 	return request
 }

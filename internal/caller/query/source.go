@@ -98,8 +98,9 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 			s.search = r.findFar
 			err = r.setPresent(request)
 		}
-		// The calls above have told the client the cluster's version. Before 6, the figure stays unknown.
+		// The calls above have told the client the cluster's version. Before 6, coverage stays unknown.
 		_ = request.Digest.Coverage.Set(r.host.Router(), true)
+		r.total = request.Digest
 	}
 	return err
 }

@@ -25,6 +25,8 @@ type totals struct {
 	series     keys.Series
 	integrator *digest.Integrator
 	lanes      *lanes.Lanes
+	mask       digest.Mask
+	key        []byte
 	// ofLanes has their loads until it is known that enough was read. That is sure if toHorizon is set, and short has the meter's channels for which it was not.
 	ofLanes   digest.Total
 	toHorizon bool
@@ -180,14 +182,21 @@ func (t *totals) add(p *read.Part) {
 		if p.Billed {
 			t.lanes.NoteBilled(p.Points.Feeder)
 		}
-		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, p.Points.Values)
+		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, t.readable(p))
 	default:
 		if t.toHorizon = p.ToHorizon; t.request.Far.Fitted[idOf(p.Series)] {
 			t.lanes.NoteFitted()
 		}
-		t.lanes.Add(p.Series, p.Points.Times, p.Points.Values)
+		t.lanes.Add(p.Series, p.Points.Times, t.readable(p))
 	}
 	t.check()
+}
+
+// readable returns the values of some points, with NaN for those that are declared to be no readings.
+func (t *totals) readable(p *read.Part) []float64 {
+	t.key = keys.AppendSeries(t.key[:0], p.Feeder, p.Meter, p.Channel)
+	t.mask.Begin(t.spec, t.key)
+	return t.mask.Values(p.Points.Values)
 }
 
 func (t *totals) endMeter() (short []string) {

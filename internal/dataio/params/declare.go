@@ -1,6 +1,7 @@
 package params
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/points/declared"
 )
 
 // Channel is a channel's declaration as users type and read it.
@@ -21,6 +23,7 @@ type Channel struct {
 	Zone        string `json:"tz,omitzero"`
 	Interval    string `json:"interval,omitzero"`
 	MaxRate     string `json:"max_rate,omitzero"`
+	Valid       string `json:"valid,omitzero"`
 }
 
 // Subject reads only the name and the meters, which is all that a withdrawal has.
@@ -54,7 +57,7 @@ func (c Channel) Declaration() (client.Channel, error) {
 		d.Reset.Every, d.Reset.Months, err = period("reset", c.Reset)
 	}
 	err = errors.Join(err,
-		optional(&d.Top, "top", c.Top, positive), optional(&d.MaxRate, "greatest rate", c.MaxRate, positive),
+		optional(&d.Top, "top", c.Top, positive), optional(&d.MaxRate, "greatest rate", c.MaxRate, positive), optional(&d.Valid, "valid", c.Valid, valueRange),
 		optional(&d.Interval, "interval", c.Interval, Duration), optional(&d.Reset.Offset, "offset of the reset", c.ResetOffset, Duration))
 	if err != nil {
 		return d, err
@@ -79,6 +82,33 @@ func positive(text string) (float64, error) {
 	return 0, fmt.Errorf("%.64q is not a positive number", text)
 }
 
+// valueRange reads LOW..HIGH, of which either may be left out.
+func valueRange(text string) (client.ValueRange, error) {
+	r := declared.Finite()
+	low, high, found := strings.Cut(text, "..")
+	number := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
+	if !found || low+high == "" || cmp.Or(optional(&r.Low, "", low, number), optional(&r.High, "", high, number)) != nil {
+		return r, fmt.Errorf("%.64q is not a range such as 0.., ..100 or -5.5..5.5", text)
+	}
+	if r.Low == r.High { // 0..0 would pass for none
+		return r, declared.ErrRange
+	}
+	return r, nil
+}
+
+func rangeText(r client.ValueRange) string {
+	if r == (client.ValueRange{}) {
+		return ""
+	}
+	end := func(value, open float64) string {
+		if value == open {
+			return ""
+		}
+		return strconv.FormatFloat(value, 'f', -1, 64)
+	}
+	return end(r.Low, declared.Finite().Low) + ".." + end(r.High, declared.Finite().High)
+}
+
 // Declarations is a cluster's, as users read them.
 type Declarations struct {
 	IDs      client.IDs `json:"ids"`
@@ -98,7 +128,7 @@ func DeclarationsText(d client.Declarations) Declarations {
 
 func channelText(c client.Channel) Channel {
 	text := Channel{
-		Name: c.Name, Meters: c.FirstMeter, Kind: string(c.Kind), Top: numberText(c.Top), MaxRate: numberText(c.MaxRate),
+		Name: c.Name, Meters: c.FirstMeter, Kind: string(c.Kind), Top: numberText(c.Top), MaxRate: numberText(c.MaxRate), Valid: rangeText(c.Valid),
 		Reset: durationText(c.Reset.Every), ResetOffset: durationText(c.Reset.Offset), Zone: c.Reset.Zone, Interval: durationText(c.Interval),
 	}
 	if c.LastMeter != c.FirstMeter {

@@ -178,6 +178,9 @@ func (l *listing) addNamed(t *types.Named, inJSON bool) {
 			continue
 		}
 		held, since := ungated(field.Type())
+		if version, tagged := tag.Lookup("since"); tagged && inJSON {
+			since = number(version)
+		}
 		if since != 0 && inJSON && !strings.Contains(tag.Get("json"), "omitzero") {
 			l.misuse = errors.Join(l.misuse, fmt.Errorf("%s.%s needs the tag omitzero", name, field.Name()))
 		}

@@ -52,7 +52,24 @@ type Channel struct {
 	Interval time.Duration `json:"interval,omitzero"`
 	// MaxRate, if set, is the most that any but a Load can move in an hour.
 	MaxRate float64 `json:"rate,omitzero"`
+	// Valid, if set, has the values that are readings. Totals and increases take any other as a missed one. It needs version 6 of the cluster.
+	Valid ValueRange `json:"valid,omitzero" since:"6"`
 }
+
+// ValueRange is the values from Low through High, which are finite. The zero value is not set.
+type ValueRange struct {
+	Low  float64 `json:"low"`
+	High float64 `json:"high"`
+}
+
+// ErrRange refuses a ValueRange.
+var ErrRange = errors.New("the valid values run from one finite number to a greater one")
+
+// Has is false for NaN.
+func (r ValueRange) Has(value float64) bool { return r.Low <= value && value <= r.High }
+
+// Finite returns the ValueRange of all finite values.
+func Finite() ValueRange { return ValueRange{-math.MaxFloat64, math.MaxFloat64} }
 
 // Reset says when a counter returns to zero: Offset after the start of each period, by the clock of Zone.
 // The periods are those of a summary's buckets, so one of Every and Months is set.
@@ -100,6 +117,8 @@ func (c Channel) Check() error {
 		return fmt.Errorf("a %s has no top", c.Kind)
 	case c.MaxRate != 0 && c.Kind == Load:
 		return errors.New("a load has no greatest rate")
+	case c.Valid != ValueRange{} && !(c.Valid.Low < c.Valid.High && Finite().Has(c.Valid.Low) && Finite().Has(c.Valid.High)):
+		return ErrRange
 	case c.Interval < 0 || c.Interval > MaxInterval:
 		return errors.New("an interval is at most a day")
 	case c.Kind == Counter:

@@ -45,6 +45,7 @@ type Builder struct {
 	edger    edger
 	ender    ender
 	sharer   sharer
+	mask     Mask
 	// stepper is set if the spec has Steps.
 	stepper Stepper
 	key     []byte
@@ -130,10 +131,13 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		}
 		b.series = append(b.series[:0], r.Series...)
 		b.from, b.to = b.selection.Window(r.Series)
-		if b.kind == Totals {
+		if b.mask.Begin(b.spec, r.Series); b.kind == Totals {
 			b.totaler.series.begin(b.beganEarlier())
 			b.totaler.series.NoteSeries(string(b.series))
 		}
+	}
+	if r, err = b.mask.run(r); err != nil {
+		return nil, err
 	}
 	if b.kind == Stepped {
 		return nil, b.stepper.AddRun(r, b.from, b.to)

@@ -20,16 +20,14 @@ const longestResetOffset = 366 * day
 func (s *Spec) Declare(facts declared.Facts, channels []string) {
 	s.IDs, s.Unsure, s.Rules, s.Resets = facts.IDs, facts.Unsure, nil, nil
 	s.Absences = s.Absences && s.JoinsFeeders()
+	s.declareBounds(facts.Channels, channels)
 	resets := map[declared.Reset]int{}
 	for _, c := range facts.Channels {
 		if len(channels) > 0 && !slices.Contains(channels, c.Name) {
 			continue
 		}
 		rule := Rule{Channel: c.Name, Kind: declared.Load, Interval: uint64(c.Interval)}
-		if c.FirstMeter != "" {
-			rule.First, rule.Last = string(keys.AppendID(nil, c.FirstMeter)), string(keys.AppendID(nil, c.LastMeter))
-		}
-		if s.Increase {
+		if rule.First, rule.Last = metersOf(c); s.Increase {
 			rule.Kind, rule.Top, rule.MaxRate = c.Kind, c.Top, c.MaxRate
 		}
 		if rule.Kind == declared.Counter {
@@ -40,6 +38,13 @@ func (s *Spec) Declare(facts declared.Facts, channels []string) {
 		}
 		s.Rules = append(s.Rules, rule)
 	}
+}
+
+func metersOf(c declared.Channel) (first, last string) {
+	if c.FirstMeter == "" {
+		return "", ""
+	}
+	return string(keys.AppendID(nil, c.FirstMeter)), string(keys.AppendID(nil, c.LastMeter))
 }
 
 // periodsOf returns the buckets that begin at a counter's resets. If this machine does not know their zone, they are a guess.
@@ -79,26 +84,38 @@ func (s *Spec) DeclarationOf(series string) (d estimator.Declaration) {
 	if d.Exchanges = exchangesOf(s.Exchanges.List, series); len(s.Rules) == 0 {
 		return d
 	}
-	_, meter, channel, _ := keys.Cut(series)
-	// last finds the channel's last rule that begins no later than an id.
-	last := func(id string) (Rule, bool) {
-		n := sort.Search(len(s.Rules), func(i int) bool {
-			return cmp.Or(cmp.Compare(s.Rules[i].Channel, channel), cmp.Compare(s.Rules[i].First, id)) > 0
-		})
-		if n == 0 || s.Rules[n-1].Channel != channel {
-			return Rule{}, false
-		}
-		return s.Rules[n-1], true
-	}
-	rule, found := last(meter)
-	if found && rule.Last < meter {
-		rule, _ = last("")
-	}
+	rule, _ := inForce(s.Rules, series)
 	d.Kind, d.Top, d.MaxRate, d.Interval = rule.Kind, rule.Top, rule.MaxRate, cadence.Interval(rule.Interval)
 	if d.Kind == declared.Counter {
 		d.Resets = &s.Resets[rule.Reset]
 	}
 	return d
+}
+
+// scoped is something that is declared of a channel, for all its meters or for a span of them.
+type scoped interface {
+	scope() (channel, first, last string)
+}
+
+func (r Rule) scope() (channel, first, last string)  { return r.Channel, r.First, r.Last }
+func (b Bound) scope() (channel, first, last string) { return b.Channel, b.First, b.Last }
+
+// inForce returns the one that a series goes by.
+func inForce[T scoped](all []T, series string) (own T, found bool) {
+	_, meter, channel, _ := keys.Cut(series)
+	for _, id := range [...]string{meter, ""} {
+		n := sort.Search(len(all), func(i int) bool {
+			name, first, _ := all[i].scope()
+			return cmp.Or(cmp.Compare(name, channel), cmp.Compare(first, id)) > 0
+		})
+		if n == 0 {
+			break
+		}
+		if name, _, last := all[n-1].scope(); name == channel && id <= last {
+			return all[n-1], true
+		}
+	}
+	return own, false
 }
 
 // MayFall reports whether a series is declared to, so that no values can tell its meter from another.

@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -112,6 +112,8 @@ type Spec struct {
 	Extras format.Field[format.V5, Understood]
 	// Coverage asks for Load.Covered. It is set once for a whole query, or some loads would have it and others not.
 	Coverage format.Field[format.V6, Understood]
+	// Valid makes NaN of any value that is declared to be no reading. It goes with each kind that judges readings.
+	Valid format.Field[format.V6, Bounds]
 }
 
 // Understood is the value of a format.Field that need only be set.
@@ -143,6 +145,15 @@ type Rule struct {
 	Interval             uint64
 	// Reset is a counter's place in Resets.
 	Reset int
+}
+
+// Bounds ascend as Rules do. They have every declaration of each channel that has any bound.
+type Bounds []Bound
+
+// Bound is the declared.Channel.Valid of the series that a Rule would name.
+type Bound struct {
+	Channel, First, Last string
+	Low, High            float64
 }
 
 // Exchanges are those within the margins of an increase.

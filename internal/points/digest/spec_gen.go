@@ -17,6 +17,117 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Bound) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendString(o, z.First)
+	o = msgp.AppendString(o, z.Last)
+	o = msgp.AppendFloat64(o, z.Low)
+	o = msgp.AppendFloat64(o, z.High)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bound) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Channel, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Channel")
+		return
+	}
+	z.First, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Last, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	z.Low, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Low")
+		return
+	}
+	z.High, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "High")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Bound) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Channel) + msgp.StringPrefixSize + len(z.First) + msgp.StringPrefixSize + len(z.Last) + msgp.Float64Size + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Bounds) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bounds) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Bounds, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bounds) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Buckets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1351,10 +1462,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1362,13 +1473,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Spec
 	z.Extras = unset.Extras
 	z.Coverage = unset.Coverage
+	z.Valid = unset.Valid
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid))
 }

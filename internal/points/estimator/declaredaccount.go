@@ -52,16 +52,35 @@ func (d *Declaration) Account(p run.Points, settled int, inOneBucket func(from, 
 // SaysNothing reports whether a register's steps are all left to the estimator.
 func (d *Declaration) SaysNothing() bool { return d.Kind == "" && len(d.Exchanges) == 0 }
 
-// readable counts as missed a lone value that a register cannot show, if it moves on as usual across it.
+// longestOpenRun bounds the impossible values that are missed while their end has yet to come, so that booking can go on.
+const longestOpenRun = 1 << 16
+
+// readable counts as missed each run of values that a register cannot show, if they are one placeholder, or if it moves on as usual across them.
+// Any other may be true, and the top wrong.
 func (d *Declaration) readable(p run.Points, settled int) run.Points {
 	if !slices.ContainsFunc(p.Values[settled:], func(value float64) bool { return !d.canRead(value) }) {
 		return p
 	}
 	var kept run.Points
-	for i, value := range p.Values {
-		if d.canRead(value) || i <= settled || i+1 == len(p.Values) || d.subtract(p.At(i-1), p.At(i+1)).Growth == 0 {
-			kept.Times, kept.Values = append(kept.Times, p.Times[i]), append(kept.Values, value)
+	keep := func(from, to int) {
+		kept.Times, kept.Values = append(kept.Times, p.Times[from:to]...), append(kept.Values, p.Values[from:to]...)
+	}
+	// A step that has been booked ends at reading settled.
+	first, n := settled+oneIf(settled > 0), len(p.Times)
+	for keep(0, first); first < n; {
+		end, oneValue := first, true
+		for ; end < n && !d.canRead(p.Values[end]); end++ {
+			oneValue = oneValue && p.Values[end] == p.Values[first]
 		}
+		end = max(end, first+1)
+		movesOn := func() bool { return 0 < first && end < n && d.subtract(p.At(first-1), p.At(end)).Growth != 0 }
+		if d.canRead(p.Values[first]) || end == n && end-first > longestOpenRun || !oneValue && !movesOn() {
+			keep(first, end)
+		}
+		first = end
+	}
+	if len(kept.Times) == 0 {
+		return p.Cut(0, 1)
 	}
 	return kept
 }

@@ -252,3 +252,30 @@ func oneIf(holds bool) int {
 	}
 	return 0
 }
+
+func TestARunOfImpossibleValuesCountsAsMissed(t *testing.T) {
+	rule := estimator.Declaration{Kind: declared.Register, Top: 1e5, MaxRate: 10}
+	for name, c := range map[string]struct {
+		// The run is from one hour of each day until another, through midnight if that is earlier.
+		from, to int
+		value    func(hour int) float64
+	}{
+		"a placeholder each night": {19, 6, func(int) float64 { return 429496729.5 }},
+		"a negative one":           {19, 6, func(int) float64 { return -1 }},
+		"the wrong unit":           {9, 14, func(hour int) float64 { return 5e6 + 1000*float64(hour) }},
+	} {
+		values, used := metered(rule, time.Hour, 5000, func(hour float64) float64 { return float64(oneIf(math.Mod(hour+18, 24) < 12)) })
+		for hour := range values {
+			if (hour+24-c.from)%24 < (c.to+24-c.from)%24 {
+				values[hour] = c.value(hour)
+			}
+		}
+		days := daysBy(rule, time.Hour, values)
+		for d, got := range days {
+			// Nothing here has ruled out an outage before the first reading, or after the last.
+			if len(days) != meteredDays || got.Sum != used[d] || got.Estimated != 0 && 0 < d && d < meteredDays-1 {
+				t.Errorf("%s: day %d of %d used %v, and is %+v", name, d, len(days), used[d], got)
+			}
+		}
+	}
+}
