@@ -135,6 +135,7 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.Doubtful = v.Doubtful || v.Kind == estimator.Restart && silent || r.Outage.around
 			v.Estimated = v.Estimated || i == guessed || unchecked
+			v.Uneven = a.IsUneven(i)
 			if silent && !s.InOneBucket(times[i], times[i+1]) {
 				h := r.Declared.Hold(times, i)
 				v.Paused = h.Followed && !h.Estimated
@@ -175,7 +176,7 @@ func (r *Register) spread(s *Spreader, from, to run.Reading, v estimator.Verdict
 		return
 	}
 	r.Declared.Legs(from, to, func(l estimator.Leg) {
-		l.Doubtful, l.Estimated = l.Doubtful || v.Doubtful, l.Estimated || v.Estimated
+		l.Doubtful, l.Estimated, l.Uneven = l.Doubtful || v.Doubtful, l.Estimated || v.Estimated, v.Uneven
 		s.spread(l.From, l.To, l.Verdict, silent)
 	})
 }

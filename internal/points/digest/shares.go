@@ -154,7 +154,7 @@ func (s *Spreader) spread(time, next int64, v estimator.Verdict, silent bool) {
 		inside := float64(min(end, b.End) - t)
 		share.Area, share.Covered = share.Area+v.Growth*(inside/length), share.Covered+inside
 		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.Doubtful
-		share.Estimated = share.Estimated || v.Estimated || v.Growth != 0 && inside < length && (silent && !v.Paused || b.isShortBeside(length))
+		share.Estimated = share.Estimated || v.Estimated || v.Growth != 0 && inside < length && (silent && !v.Paused || b.isShortBeside(length) || v.Uneven && b.isStraddled(inside, length))
 		if v.Growth != 0 && b.guesses(inside, length, silent) {
 			share.guessed += inside
 		}
@@ -185,6 +185,11 @@ func (b *Bucket) guesses(inside, length float64, silent bool) bool {
 }
 
 func (b *Bucket) isShortBeside(step float64) bool { return step > 1.5*b.length() }
+
+// isStraddled reports whether a step has over an eighth of the bucket's length both inside it and outside.
+func (b *Bucket) isStraddled(inside, step float64) bool {
+	return min(inside, step-inside) > b.length()/8
+}
 
 func (b *Bucket) length() float64 { return timeline.Between(b.Start, b.End) }
 

@@ -58,6 +58,8 @@ type Verdict struct {
 	Doubtful bool
 	// Estimated says that the growth rests on a guess, however likely.
 	Estimated bool
+	// Uneven says that the step is long, and that nothing shows its growth to be spread evenly.
+	Uneven bool
 	// Paused says that the step is no outage, though it is a silence.
 	Paused bool
 	// Unordered says that the register may have had any value meanwhile.
