@@ -11,7 +11,7 @@ import (
 )
 
 // A declared register's steps are plain arithmetic. A step that the declaration does not explain, such as a
-// fall that is no rollover, is left to accountOf and marked. So is the step on each side, as either reading may be false.
+// fall that is no rollover, is left to accountOf and marked. So may the step on each side be, as either reading may be false.
 
 // Account judges the steps after reading settled, by what is declared and otherwise by accountOf.
 // inOneBucket says whether it would matter how growth is spread between two times.
@@ -25,7 +25,9 @@ func (d *Declaration) Account(p run.Points, settled int, inOneBucket func(from, 
 		return a
 	}
 	own := Account{Points: d.readable(p, settled)}
-	own.Verdicts = d.steps(own.Points)
+	if own.Verdicts = d.steps(own.Points); d.MaxRate > 0 {
+		d.doubtSteep(&own)
+	}
 	var sizes *Levels
 	if d.MaxRate == 0 || d.IsNet() {
 		sizes = own.sizes()
@@ -42,11 +44,12 @@ func (d *Declaration) Account(p run.Points, settled int, inOneBucket func(from, 
 	if own.estimateExcursions(&own); d.Resets != nil {
 		d.estimateAroundFalls(&own)
 	}
-	if own.estimateBesideDoubts(); d.IsNet() {
+	guess := accountOf(own.Points, settled, inOneBucket)
+	if own.estimateBesideDoubts(&guess); d.IsNet() {
 		own.guessSigned(sizes)
 		return own
 	}
-	return d.mended(&own, accountOf(own.Points, settled, inOneBucket))
+	return d.mended(&own, guess)
 }
 
 // SaysNothing reports whether a register's steps are all left to the estimator.
@@ -208,15 +211,24 @@ func (a *Account) meaningAt(sizes *Levels, i int, growth float64) Meaning {
 }
 
 // estimateBesideDoubts marks the change on each side of a doubtful step, and the standstill between them.
-func (a *Account) estimateBesideDoubts() {
+// Where the guess shares the doubt, it marks only what the guess does, or a true declaration would cost a measured figure.
+func (a *Account) estimateBesideDoubts(guess *Account) {
 	n := len(a.Verdicts)
 	for _, way := range [...]struct{ first, by int }{{0, 1}, {n - 1, -1}} {
-		for i, beside := way.first, false; 0 <= i && i < n; i += way.by {
+		for i, beside, shared := way.first, false, false; 0 <= i && i < n; i += way.by {
 			v := &a.Verdicts[i]
-			v.Estimated = v.Estimated || beside
-			beside = v.Doubtful || beside && a.Values[i] == a.Values[i+1]
+			v.Estimated = v.Estimated || beside && (!shared || !guess.vouchesFor(a.Times[i], a.Times[i+1]))
+			if beside = v.Doubtful || beside && a.Values[i] == a.Values[i+1]; v.Doubtful {
+				shared = !guess.vouchesFor(a.Times[i], a.Times[i+1])
+			}
 		}
 	}
+}
+
+// vouchesFor reports whether it has a step between two times that is surely use.
+func (a *Account) vouchesFor(from, to int64) bool {
+	i, found := slices.BinarySearch(a.Times, from)
+	return found && i+1 < len(a.Times) && a.Times[i+1] == to && a.SurelyUse(i)
 }
 
 // guessSigned gives each doubtful step of a net register what a rise of its size would get, since a fall says nothing there.

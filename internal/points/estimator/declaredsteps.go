@@ -53,14 +53,14 @@ func (d *Declaration) legsOfOneMeter(from, to run.Reading, fitted bool, take fun
 	}
 }
 
-// subtract goes the shorter way round a top.
+// subtract goes the shorter way round a top. It leaves room for any tick, so doubtSteep must follow.
 func (d *Declaration) subtract(from, to run.Reading) Verdict {
 	growth := to.Value - from.Value
 	if d.Top > 0 && math.Abs(growth) > d.Top/2 {
 		growth -= math.Copysign(d.Top, growth)
 	}
 	switch {
-	case !run.Finite(growth), growth < 0 && !d.IsNet(), d.MaxRate > 0 && math.Abs(growth) > d.mostBetween(from, to):
+	case !run.Finite(growth), growth < 0 && !d.IsNet(), d.MaxRate > 0 && math.Abs(growth) > d.mostBetween(from, to)+d.greatestTick():
 		return UnknownGrowth
 	case d.Top > 0 && (math.Abs(growth) == d.Top/2 || !d.canRead(from.Value) || !d.canRead(to.Value)):
 		return UnknownGrowth
