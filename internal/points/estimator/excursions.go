@@ -75,7 +75,8 @@ func (a *Account) returnsToCourse(earlier movement, away []movement, later movem
 
 // discountExcursions has their wild changes show no pace, and no habit.
 func (a *Account) discountExcursions(l *Levels) {
-	for _, e := range a.excursions() {
+	whole := a.excursions()
+	for _, e := range append(whole, a.openEnds(whole)...) {
 		for k, end := l.Of(e.out), l.Of(e.back+1); k < end; k++ {
 			if l.rises[k].size > HeavyPace*e.calm {
 				l.rises[k] = rise{}
@@ -88,6 +89,7 @@ func (a *Account) discountExcursions(l *Levels) {
 // Its leaps may have passed for use by those of other days. A counter's use and reset only look like one.
 func (a *Account) estimateExcursions(whole *Account) {
 	var marked timeline.Period
+	var doubted []excursion
 	for _, e := range whole.excursions() {
 		from, to := whole.Times[e.out], whole.Times[e.back+1]
 		last, _ := slices.BinarySearch(a.Times, to)
@@ -97,8 +99,40 @@ func (a *Account) estimateExcursions(whole *Account) {
 				a.estimateEnds(whole.Times, marked, timeline.Period{From: from, To: to})
 			}
 			marked = timeline.Period{From: from, To: to}
+			doubted = append(doubted, e)
 		}
 	}
+	for _, e := range whole.openEnds(doubted) {
+		a.estimate(whole.Times[e.out], whole.Times[e.back+1])
+	}
+}
+
+// openEnds returns the excursions that may have begun before the first reading, or have yet to end, given those between.
+// Each reaches from a leap like theirs to that end of the readings, which is within a day of it, or has only a standstill between.
+func (a *Account) openEnds(whole []excursion) []excursion {
+	if len(whole) == 0 {
+		return nil
+	}
+	leap, first, last := math.Inf(1), whole[0], whole[len(whole)-1]
+	for _, e := range whole {
+		leap = min(leap, max(min(math.Abs(a.move(e.out)), math.Abs(a.move(e.back)))/HeavyPace, HeavyPace*e.calm))
+	}
+	end := len(a.Verdicts)
+	near := func(earlier, later int) bool {
+		return uint64(a.Times[later]-a.Times[earlier]) <= cadence.LongestInterval
+	}
+	opening, closing := excursion{0, -1, first.calm}, excursion{end, end - 1, last.calm}
+	for i := 0; i < first.out && (near(0, i+1) || a.Values[i] == a.Values[0]); i++ {
+		if math.Abs(a.move(i)) > leap {
+			opening.back = i
+		}
+	}
+	for i := end - 1; i > last.back && (near(i, end) || a.Values[i+1] == a.Values[end]); i-- {
+		if math.Abs(a.move(i)) > leap {
+			closing.out = i
+		}
+	}
+	return slices.DeleteFunc([]excursion{opening, closing}, func(e excursion) bool { return e.back < e.out })
 }
 
 // estimateEnds takes two excursions that share a leap, so either may be the true course.

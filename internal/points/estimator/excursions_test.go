@@ -102,17 +102,28 @@ func TestAnotherMetersReadingsAreNoBatterysCycle(t *testing.T) {
 	}
 }
 
+func TestFalseReadingsThatHaveYetToEndAreMarked(t *testing.T) {
+	for name, falsehood := range falsehoods {
+		for _, rule := range []estimator.Declaration{{}, {Kind: declared.Register}, {Kind: declared.Net}} {
+			for _, hours := range []int{1, 3, 6, 12} {
+				for phase := range 24 {
+					r := rand.New(rand.NewPCG(uint64(phase), 0))
+					if err := wrongHour(rule, func(hour int, truth float64) float64 {
+						if n := (hour + phase) % 24; n < hours {
+							return falsehood(r, n, truth)
+						}
+						return truth
+					}); err != nil {
+						t.Errorf("%s for %d hours, %q, phase %d: %v", name, hours, rule.Kind, phase, err)
+					}
+				}
+			}
+		}
+	}
+}
+
 // These are also the readings of a meter that is 18 too high for 15 hours of each day.
 func TestKnownBugABatteryThatCyclesInSingleStepsIsEstimated(t *testing.T) {
 	battery := func(hour float64) float64 { return map[float64]float64{2: 18, 17: -18}[math.Mod(hour, 24)] }
 	knownbug.Shows(t, unmeasured(declared.Net, time.Hour, battery))
-}
-
-func TestKnownBugFalseReadingsThatHaveYetToEndPassForUse(t *testing.T) {
-	knownbug.Shows(t, wrongHour(estimator.Declaration{}, func(hour int, truth float64) float64 {
-		if (hour+23)%24 >= 12 {
-			return 65535
-		}
-		return truth
-	}))
 }
