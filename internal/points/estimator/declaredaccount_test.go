@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/estimator"
@@ -187,25 +186,43 @@ func eveningCar(days ...int) func(hour float64) float64 {
 	}
 }
 
-func TestKnownBugARareLoadThatEndsAtAResetIsEstimated(t *testing.T) {
-	knownbug.Shows(t, unmeasured(declared.Counter, time.Hour, eveningCar(1)))
+// wantRightButEstimated takes a sound meter that reads like a faulty one, until its greatest rate is declared.
+func wantRightButEstimated(t *testing.T, kind declared.Kind, kw func(hour float64) float64) {
+	t.Helper()
+	for _, rule := range []estimator.Declaration{{Kind: kind}, {Kind: kind, MaxRate: 25}} {
+		r, marks := rand.New(rand.NewPCG(1, 0)), 0
+		values, used := metered(rule, time.Hour, 5000, func(hour float64) float64 { return 0.1 + 0.2*r.Float64() + kw(hour) })
+		for d, got := range daysBy(rule, time.Hour, values) {
+			if marks += got.Estimated; math.Abs(got.Sum-used[d]) > 1e-6 {
+				t.Errorf("%+v: day %d used %v, and is %+v", rule, d, used[d], got)
+			}
+		}
+		if (marks > 0) != (rule.MaxRate == 0) {
+			t.Errorf("%+v: %d days are estimated", rule, marks)
+		}
+	}
 }
 
-func TestKnownBugFalseReadingsThatLastUntilEachResetPassForUse(t *testing.T) {
+func TestARareLoadThatEndsAtAResetIsRightButEstimated(t *testing.T) {
+	wantRightButEstimated(t, declared.Counter, eveningCar(1))
+}
+
+// A plausible rise is use.
+func TestFalseReadingsThatLastUntilEachResetPassForUse(t *testing.T) {
 	rule, car := estimator.Declaration{Kind: declared.Counter}, eveningCar(0, 1, 2, 3, 4)
 	sound, _ := metered(rule, time.Hour, 0, func(hour float64) float64 { return 0.25 + car(hour) })
-	faulty, used := metered(rule, time.Hour, 0, func(float64) float64 { return 0.25 })
+	faulty, _ := metered(rule, time.Hour, 0, func(float64) float64 { return 0.25 })
 	for i := range faulty[1:] {
 		faulty[i+1] += 7 * float64(max(i%24-17, 0))
 	}
 	if !slices.Equal(faulty, sound) {
 		t.Fatal("the readings tell this meter from a sound one")
 	}
-	var symptom error
-	if got := daysBy(rule, time.Hour, faulty)[2]; got.Estimated == 0 && got.Sum != used[2] {
-		symptom = fmt.Errorf("%v were used, and the day is %+v", used[2], got)
+	for d, got := range daysBy(rule, time.Hour, faulty) {
+		if got.Estimated != 0 || got.Sum != 24*0.25+6*7 {
+			t.Errorf("day %d is %+v, and not the sound meter's", d, got)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestFalseReadingsThatComeBackAreMarkedHoweverManyDaysHaveThem(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/estimator"
 )
@@ -123,7 +122,6 @@ func TestFalseReadingsThatHaveYetToEndAreMarked(t *testing.T) {
 }
 
 // These are also the readings of a meter that is 18 too high for 15 hours of each day.
-func TestKnownBugABatteryThatCyclesInSingleStepsIsEstimated(t *testing.T) {
-	battery := func(hour float64) float64 { return map[float64]float64{2: 18, 17: -18}[math.Mod(hour, 24)] }
-	knownbug.Shows(t, unmeasured(declared.Net, time.Hour, battery))
+func TestABatteryThatCyclesInSingleStepsIsRightButEstimated(t *testing.T) {
+	wantRightButEstimated(t, declared.Net, func(hour float64) float64 { return map[float64]float64{2: 18, 17: -18}[math.Mod(hour, 24)] })
 }
