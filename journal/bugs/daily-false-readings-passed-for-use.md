@@ -33,8 +33,8 @@ But a model testing it put another meter's readings there, and got 1.68 kWh for 
 Registers with a fall or a declaration take another pass, which was not timed.
 
 **Still open.** A counter's false readings need not come back, if they last until its reset. One that uses 0.25 kW and gains a false 7 kWh in each hour from 18:00 has the very readings of a sound one that charges a car each evening.
-Any rule gives both one answer, so it marks a steady meter every day or misses the fault. `TestKnownBugFalseReadingsThatLastUntilEachResetPassForUse` builds both.
-Also missed are some other runs that a series begins or ends in, since they leave no course to return to, and read like a swapped meter (`TestKnownBugFalseReadingsThatHaveYetToEndPassForUse`).
+Any rule gives both one answer, so it marks a steady meter every day or misses the fault. `TestFalseReadingsThatLastUntilEachResetPassForUse` builds both.
+Also missed are some other runs that a series begins or ends in, since they leave no course to return to, and read like a swapped meter. Those were [mended later](../short-figures.md#false-readings-that-have-yet-to-end).
 So was one hour in the middle of 20 undeclared series with random values for half of each day. A true `--max-rate` catches those that pass it.
 
 **Test.** `TestFalseReadingsThatComeBackAreMarkedHoweverManyDaysHaveThem`, which fails without the fix.
