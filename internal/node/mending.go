@@ -21,7 +21,7 @@ type Mending struct {
 // StartMending begins an attempt, which must be closed.
 func StartMending(repair *replica.Repair) *Mending {
 	m := &Mending{repair: repair, filler: repair.Store.Fill(repair.Need.Hole)}
-	m.filler.LeavesOpen = repair.Scraped != nil
+	m.filler.LeavesOpen, m.filler.OneWindow = repair.Scraped != nil, repair.Need.Salvage
 	return m
 }
 
@@ -47,7 +47,9 @@ func (m *Mending) Take(data []byte) (last bool, err error) {
 	}
 	part := store.Hole(*frame.Part)
 	part.Span.Start = frame.Covered.Start
-	if err := m.filler.Expect(part); err != nil {
+	m.partDone = false
+	shape, _ := frame.Shape.Get()
+	if err := m.filler.Expect(part, store.Shape(shape)); err != nil {
 		return true, err
 	}
 	if err := m.filler.Add(chunk, frame.Covered); err != nil {
@@ -57,7 +59,7 @@ func (m *Mending) Take(data []byte) (last bool, err error) {
 	return frame.Last, nil
 }
 
-// Filled reports whether the attempt has reached the hole's last key.
+// Filled reports whether the attempt has reached the hole's end.
 func (m *Mending) Filled() bool { return m.filler.Need().Span.Empty() }
 
 // Progressed reports whether any of the hole has been filled.

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -230,7 +231,9 @@ func (m *machine) serve(x *exchange) {
 		var request protocol.CopyRequest
 		m.decode(x, &request)
 		frames := n.NewFrames()
-		frames.OpenCopy(&request)
+		if frames.OpenCopy(&request); request.Hole.From == keys.MinTime && request.Hole.To != keys.MaxTime {
+			w.counts["copies of earlier windows"]++
+		}
 		m.stream(x, frames, w.shape.slowFlush/4)
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
 		m.takeErase(x)

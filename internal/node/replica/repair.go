@@ -70,7 +70,7 @@ func (s *seat) repair(hole store.Hole) Repair {
 	nodes := h.whereHeard(d.Former)
 	seats := slices.Clone(d.Seats)
 	h.Rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	// A copy goes series by series, so the keeper by time is the slowest source, and is tried after the others.
+	// The keeper by time has the smallest blocks, so it is the slowest source, and is tried after the others.
 	if at := slices.IndexFunc(seats, func(other cluster.Seat) bool { return other.Order == cluster.ByTime }); at > 0 {
 		seats[0], seats[at] = seats[at], seats[0]
 	}

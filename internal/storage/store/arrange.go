@@ -67,10 +67,17 @@ func (o *Options) slicePoints(order cluster.Order) int {
 func (s *Store) layout(c clock) layout {
 	o := &s.engine.options
 	l := layout{tiers: o.Tiers, now: c.now, slicePoints: o.slicePoints(s.order()), minSeries: o.TiledSeries}
-	for l.slicePoints > 0 && len(l.tiers) > 1 && l.tiers[len(l.tiers)-1].Width > maxTiledWindow {
-		l.tiers = l.tiers[:len(l.tiers)-1]
+	if l.slicePoints > 0 {
+		l.tiers = tiledTiers(l.tiers)
 	}
 	return l
+}
+
+func tiledTiers(tiers []Tier) []Tier {
+	for len(tiers) > 1 && tiers[len(tiers)-1].Width > maxTiledWindow {
+		tiers = tiers[:len(tiers)-1]
+	}
+	return tiers
 }
 
 // contents is roughly what a merge will write.
@@ -100,18 +107,26 @@ func (l layout) sliceWidth(c contents, w window) int64 {
 		return 0
 	}
 	for _, width := range sliceWidths {
-		if slices := length / float64(width); c.pace*float64(width) >= float64(l.slicePoints) && slices >= 1.5 && slices <= float64(maxSlices) {
+		if c.pace*float64(width) >= float64(l.slicePoints) && worthSlicing(length, int64(width)) {
 			return int64(width)
 		}
 	}
 	return 0
 }
 
+func worthSlicing(length float64, width int64) bool {
+	slices := length / float64(width)
+	return slices >= 1.5 && slices <= float64(maxSlices)
+}
+
 // tiling returns the shape of the file for the part of c in w.
 func (l layout) tiling(c contents, w window, pageBytes int) segment.Tiling {
-	files := max(int64(c.times.length()/w.length()), 1)
+	files, width := max(int64(c.times.length()/w.length()), 1), l.sliceWidth(c, w)
+	if l.keptWidth > 0 && worthSlicing(w.length(), l.keptWidth) {
+		width = l.keptWidth
+	}
 	return segment.Tiling{
-		SliceWidth: l.sliceWidth(c, w), CellBytes: cellPages * int64(pageBytes), BandBytes: c.bytes / files / minBands,
+		SliceWidth: width, CellBytes: cellPages * int64(pageBytes), BandBytes: c.bytes / files / minBands,
 		GroupBytes: groupBytes * maxGroups / max(files, maxGroups),
 	}
 }

@@ -57,6 +57,8 @@ func (h Hole) meets(sel *keys.Selection) bool {
 	return from < to
 }
 
+func (h Hole) selection() keys.Selection { return keys.Selection{Span: h.Span, From: h.From, To: h.To} }
+
 // around returns the parts of the key space before and after span.
 func around(span keys.Span) [2]keys.Span {
 	return [2]keys.Span{{Start: keys.Everything.Start, End: span.Start}, {Start: span.End, End: keys.Everything.End}}
@@ -64,6 +66,12 @@ func around(span keys.Span) [2]keys.Span {
 
 // within returns the part of h inside span.
 func (h Hole) within(span keys.Span) Hole { return h.over(h.Span.Intersect(span)) }
+
+// between returns the part of h at the times from <= t < to.
+func (h Hole) between(from, to int64) Hole {
+	h.From, h.To = max(h.From, from), min(h.To, to)
+	return h
+}
 
 // over returns the same writes and times in other keys.
 func (h Hole) over(span keys.Span) Hole {
@@ -97,8 +105,32 @@ func joinHole(holes []Hole, h Hole) []Hole {
 	return append(holes, h)
 }
 
+// closeHoles cuts by time first, and joins by time, so that a copy in windows leaves one hole before its window and one inside.
 func (v *view) closeHoles(filled Hole) {
-	v.cutHoles(func(h Hole) []Hole { return h.without(filled) })
+	v.cutHoles(func(h Hole) []Hole {
+		if !h.overlaps(filled) {
+			return []Hole{h}
+		}
+		rest := append(h.between(filled.From, filled.To).without(filled), h.between(keys.MinTime, filled.From), h.between(filled.To, keys.MaxTime))
+		return slices.DeleteFunc(rest, Hole.empty)
+	})
+	var joined []Hole
+	for _, h := range v.missing {
+		joined = joinInTime(joined, h)
+	}
+	v.missing = joined
+}
+
+// joinInTime adds h, joined with the holes of the same keys and writes that it touches.
+func joinInTime(holes []Hole, h Hole) []Hole {
+	holes = slices.DeleteFunc(holes, func(other Hole) bool {
+		if other.Span != h.Span || other.Since != h.Since || other.Through != h.Through || other.To < h.From || h.To < other.From {
+			return false
+		}
+		h.From, h.To = min(h.From, other.From), max(h.To, other.To)
+		return true
+	})
+	return append(holes, h)
 }
 
 // cutHoles leaves of each hole only some parts.

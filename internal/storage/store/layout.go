@@ -52,6 +52,8 @@ type layout struct {
 	now   int64
 	// slicePoints, unless 0, has merges write tiled files of at least minSeries.
 	slicePoints, minSeries int
+	// keptWidth, unless 0, is that of the slices in which a copy's blocks come.
+	keptWidth int64
 }
 
 func (l layout) window(t int64) window {

@@ -190,16 +190,22 @@ func copyHole(s *Store, h Hole, from *Engine, maxPieces int) error {
 }
 
 func copyNeed(f *Filler, need Need, from *Engine, maxPieces int) error {
+	f.OneWindow = need.Salvage
 	sc, err := from.ScanForCopy(need)
 	if err != nil {
 		return err
 	}
-	defer sc.Close()
-	err = f.Expect(*sc.Part())
-	for last := false; !last && maxPieces > 0 && err == nil; maxPieces-- {
-		var piece Piece
-		if piece, err = sc.Next(); err == nil {
-			last, err = piece.Last, f.Add(bytes.Join(piece.Parts, nil), piece.Covered)
+	for sc != nil {
+		err = f.Expect(*sc.Part(), sc.Shape())
+		for last := false; !last && maxPieces > 0 && err == nil; maxPieces-- {
+			var piece Piece
+			if piece, err = sc.Next(); err == nil {
+				last, err = piece.Last, f.Add(bytes.Join(piece.Parts, nil), piece.Covered)
+			}
+		}
+		sc.Close()
+		if sc, need.Hole = nil, f.Need().Hole; maxPieces > 0 && err == nil && !need.Span.Empty() {
+			sc, _ = from.ScanForCopy(need) // it may have only the first part
 		}
 	}
 	return errors.Join(err, f.Close())

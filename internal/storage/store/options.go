@@ -24,7 +24,7 @@ type Options struct {
 	// ReachBytes is how much it looks through before it ends one anyway, perhaps empty.
 	// Only between pieces can a scan yield its core, answer, or be cancelled.
 	ReachBytes int
-	// FillBytes is how much a Filler holds in memory before it makes it durable.
+	// FillBytes is how much a Filler takes before it makes it durable. It also sizes the windows in which a copy is sent.
 	FillBytes int64
 	// StepPoints bounds the work of one call to Compact or Scrub.
 	StepPoints int
@@ -80,7 +80,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.GatherAges = cmp.Or(o.GatherAges, int(gatherFor/AgeEvery))
 	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
 	o.ReachBytes = cmp.Or(o.ReachBytes, 8<<20)
-	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
+	o.FillBytes = cmp.Or(o.FillBytes, groupBytes)
 	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
 	o.ShareAfter = cmp.Or(o.ShareAfter, 4)

@@ -49,11 +49,11 @@ func (s *Store) plan(v *view) []*layer {
 			best = inputs
 		}
 	}
-	// A copy comes in pieces by key, each with a file for every window, and a large range has
-	// hundreds. Nothing can come between layers of one index, so those need not wait for its end.
+	// A source's wide window comes in pieces by key, each with a sliver for every window here, and a large range has
+	// hundreds. Nothing can come between layers of one index, so those need not wait for the copy's end.
 	for _, h := range v.missing {
 		for _, g := range v.groupsOf(l, func(piece *layer) bool { return piece.through == h.Through }) {
-			if rows := g.rows(fileBytes); len(rows) > maxRows && g.window == l.window(g.first) {
+			if rows := g.rows(fileBytes); len(rows) > maxRows && g.window == l.window(g.first) && g.ofSlivers(fileBytes) {
 				if inputs := g.outweighing(rows, true); len(inputs) > len(best) {
 					best = inputs
 				}

@@ -335,6 +335,7 @@ func (w *world) fillWhileChanging(k *keeper, s *Store, crashOneIn int) {
 	}
 	must(w.t, err)
 	defer sc.Close()
+	err = f.Expect(*sc.Part(), sc.Shape())
 	for last := false; !last && err == nil; {
 		piece, scanErr := sc.Next()
 		must(w.t, scanErr)

@@ -30,6 +30,15 @@ func (g group) rows(fileBytes int64) (rows []row) {
 	return rows
 }
 
+// ofSlivers reports whether the mean file is one.
+func (g group) ofSlivers(fileBytes int64) bool {
+	var bytes int64
+	for _, l := range g.layers {
+		bytes += l.bytes
+	}
+	return sliverShare*bytes/int64(len(g.layers)) < fileBytes
+}
+
 // putOff has a scan end its piece before a file, where it would otherwise open a whole row to read the start
 // of it. ahead is the selected bytes in the row so far. The next piece then begins there.
 func (r *reader) putOff(l *layer, ahead float64) bool {

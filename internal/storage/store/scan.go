@@ -44,6 +44,7 @@ type Scan struct {
 	// calling is set while the scan makes a roll call.
 	calling *calling
 	part    *Hole
+	shape   Shape
 	err     error
 	*scanMemory
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/points/keys"
 )
 
 // Need is a hole, and what else a keeper must know to say whether it can fill it. A copy carries no
@@ -17,7 +16,7 @@ type Need struct {
 	// A store that they write off, or that ends before it, is a source only for a Salvage.
 	Forks  cluster.Forks
 	Passed uint64
-	// Partly asks for any part of the hole. Otherwise a part has its first key, and all of its writes and times.
+	// Partly asks for any part of the hole. Otherwise the source must have its first key, with all of its writes and times.
 	Partly bool
 	// Salvage asks for any part that may have points, since the rest is about to be given up.
 	Salvage bool
@@ -159,7 +158,7 @@ func firstOutside(h Hole, holes []Hole, useful func(Hole) bool) (Hole, bool) {
 	return Hole{}, false
 }
 
-// ScanForCopy starts a read for the part of a hole that Supply finds, and that the scan's Part returns.
+// ScanForCopy starts a read for the newest window of what Supply finds, which the scan's Part returns.
 // It has every key that was written there, with its value then or a later one.
 func (e *Engine) ScanForCopy(need Need) (*Scan, error) {
 	for {
@@ -170,12 +169,23 @@ func (e *Engine) ScanForCopy(need Need) (*Scan, error) {
 		if need.Scraps == 0 && supply.Reach.Term == 0 {
 			return nil, ErrHole
 		}
-		part := supply.Part
-		if sc := supply.store.startScan(supply.view, keys.Selection{Span: part.Span, From: part.From, To: part.To}, need.layersFor(&supply)); sc != nil {
-			sc.store, sc.part = nil, &part // a copy is not the kind of load that a split relieves
+		part, wanted := supply.Part, need.layersFor(&supply)
+		files := supply.view.filesIn(part, wanted)
+		// Scraps leave their hole open, so nothing would note which of their windows have been taken.
+		if need.Scraps == 0 {
+			part = e.options.newestWindow(part, files)
+		}
+		if sc := supply.store.startScan(supply.view, part.selection(), wanted); sc != nil {
+			sc.store, sc.part, sc.shape = nil, &part, shapeOf(part, files) // a copy is not the kind of load that a split relieves
 			return sc, nil
 		}
 	}
+}
+
+// filesIn returns the wanted file layers that meet the keys and times of part.
+func (v *view) filesIn(part Hole, wanted func(since, through uint64) bool) []*layer {
+	sel := part.selection()
+	return slices.DeleteFunc(slices.Clone(v.layers), func(l *layer) bool { return l.file == nil || !l.meets(&sel) || !wanted(l.since, l.through) })
 }
 
 // layersFor leaves later layers out. Their values would lie too low in the asker's store, where another part could cover them.
@@ -191,3 +201,6 @@ func (n *Need) layersFor(supply *Supply) func(since, through uint64) bool {
 
 // Part returns what a scan for a copy answers for, and nil for any other.
 func (sc *Scan) Part() *Hole { return sc.part }
+
+// Shape returns that of Part.
+func (sc *Scan) Shape() Shape { return sc.shape }

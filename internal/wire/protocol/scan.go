@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ScanRequest CopyRequest Hole ScanFrame Expiry
+//msgp:tuple ScanRequest CopyRequest Hole Shape ScanFrame Expiry
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -94,6 +94,9 @@ type Hole struct {
 	From, To       int64
 }
 
+// Shape is store.Shape.
+type Shape struct{ SliceWidth, Bytes int64 }
+
 // ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest
 // of the frame. Blocks are sent as stored, so they may hold points outside
 // Covered or the selection, which the reader must drop.
@@ -132,6 +135,8 @@ type ScanFrame struct {
 	Disputed format.Field[format.V5, keys.Span]
 	// Expiry is set for the digests that find exchanges, if the range has ever had a retention.
 	Expiry format.Field[format.V5, Expiry]
+	// Shape is that of Part.
+	Shape format.Field[format.V6, Shape]
 }
 
 // Expiry is how far a range has come with a version of the retention. Oldest is the earliest time that it keeps.

@@ -211,6 +211,48 @@ func (z *Hole) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Shape) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.SliceWidth)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shape) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.SliceWidth, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SliceWidth")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Shape) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -669,10 +711,10 @@ type plainScanFrame ScanFrame
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Disputed.IsZero() && z.Expiry.IsZero() {
+	if z.Disputed.IsZero() && z.Expiry.IsZero() && z.Shape.IsZero() {
 		return (*plainScanFrame)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
+	return format.AppendExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry), format.SlotOf(&z.Shape))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -680,15 +722,16 @@ func (z *ScanFrame) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset ScanFrame
 	z.Disputed = unset.Disputed
 	z.Expiry = unset.Expiry
+	z.Shape = unset.Shape
 	if !format.IsExtended(b) {
 		return (*plainScanFrame)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
+	return format.ReadExtended(b, (*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry), format.SlotOf(&z.Shape))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFrame) Msgsize() int {
-	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry))
+	return format.SizeExtended((*plainScanFrame)(z), format.SlotOf(&z.Disputed), format.SlotOf(&z.Expiry), format.SlotOf(&z.Shape))
 }
 
 type plainScanRequest ScanRequest
