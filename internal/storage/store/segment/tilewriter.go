@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
@@ -52,6 +53,9 @@ type row struct {
 	cells  []int
 }
 
+// rowPool has empty rows. Growing hundreds of them anew for each file took half of a copy's time.
+var rowPool = sync.Pool{New: func() any { return new(row) }}
+
 // NewTileWriter returns a TileWriter.
 func NewTileWriter(out io.WriterAt, t Tiling) *TileWriter {
 	return &TileWriter{out: out, Tiling: t, rows: map[int64]*row{}}
@@ -79,7 +83,7 @@ func (w *TileWriter) Add(series []byte, b block.Block) error {
 	w.band.minTime, w.band.maxTime = min(w.band.minTime, first), max(w.band.maxTime, last)
 	r := w.rows[slice]
 	if r == nil {
-		r = new(row)
+		r = rowPool.Get().(*row)
 		w.rows[slice] = r
 	}
 	before := len(r.data)
@@ -118,10 +122,6 @@ func (w *TileWriter) closeBand() {
 func (w *TileWriter) writeGroup() error {
 	for _, slice := range slices.Sorted(maps.Keys(w.rows)) {
 		r := w.rows[slice]
-		if len(r.data) == 0 {
-			delete(w.rows, slice)
-			continue
-		}
 		if _, err := w.out.WriteAt(r.data, w.written); err != nil {
 			return err
 		}
@@ -130,6 +130,8 @@ func (w *TileWriter) writeGroup() error {
 		}
 		w.written += int64(len(r.data))
 		*r = row{data: r.data[:0], cells: r.cells[:0]}
+		delete(w.rows, slice)
+		rowPool.Put(r)
 	}
 	w.groupBytes = 0
 	return nil
