@@ -1,54 +1,33 @@
 package client_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"meterline/client"
 	"meterline/internal/base/format"
-	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
-	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
-// At version 4, a scan may come from the earlier program, or go to it.
-func TestNoExtrasAreAskedForOrSentAtVersion4(t *testing.T) {
-	if rows, err := silenceAndOverflowAtVersion4(t); len(rows) != 2 || rows[0].Estimated != 0 || err != nil {
-		t.Errorf("a keeper has told of a silence or an overflow: %+v, %v", rows, err)
-	}
-}
-
-func TestKnownBugAtVersion4KeepersTellOfNoSilenceOrOverflow(t *testing.T) {
-	var symptom error
-	if rows, err := silenceAndOverflowAtVersion4(t); rows[0].Estimated == 0 && err == nil {
-		symptom = fmt.Errorf("the overflow is no error, and the silence begins in %+v", rows[0])
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// silenceAndOverflowAtVersion4 returns the total of a meter that pauses for hours, and the error of the sum of its squares.
-func silenceAndOverflowAtVersion4(t *testing.T) ([]routetest.Summary, error) {
+// A client knows no version before its first call.
+func TestKeepersTellOfASilenceAndAnOverflowAtTheEarliestVersion(t *testing.T) {
 	f := newFake(t, 5, transport.Security{Member: memberAt(format.Earliest)})
-	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-		if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; spec != nil && !spec.Extras.IsZero() {
-			t.Error("a scan asks for them")
-		}
-		return f.honest(c)
-	})
 	f.BlockPoints, f.FrameBytes = 100, 1<<16
 	for _, hour := range []int64{0, 5} {
 		f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay+hour*int64(time.Hour), time.Minute, 30, func(int) float64 { return 1e200 })
 	}
 	c := f.client(t, client.Config{})
 	rows := totalRows(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, Every: time.Hour, Total: true})
+	if rows[0].Estimated == 0 {
+		t.Errorf("the silence begins in %+v", rows[0])
+	}
 	squares := plan.Measure{Op: plan.Sum, Of: plan.Figure(0).Times(plan.Figure(0))}
-	_, _, err := runPlan(t, c, &plan.Plan{Select: everything(), Strict: true, Groups: []plan.Group{{Measures: []plan.Measure{squares}}}})
-	return rows, err
+	if _, _, err := runPlan(t, c, &plan.Plan{Select: everything(), Strict: true, Groups: []plan.Group{{Measures: []plan.Measure{squares}}}}); err == nil {
+		t.Error("the overflow is no error")
+	}
 }
 
 func TestATotalTakesLoadsOfEverySize(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,6 +17,26 @@ import (
 // Meters 100007 and 100107 have 7@0=1 7@60=2 @120=3, and the correction @60=9, which that release acknowledged and hid. Feeder 9 has the meters 1 and 999999, so its restore has all surveyed.
 const hiddenCorrections = "testdata/hidden-corrections-a8378ce3.zip"
 
+// openHiddenCorrections returns once the upgrade has compared the copies, and all else is well.
+func openHiddenCorrections(t *testing.T) *cluster {
+	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	for _, n := range c.nodes {
+		eventually(t, "the end of the upgrade's survey", func() error {
+			s, err := c.status(n)
+			other := func(problem string) bool { return !strings.Contains(problem, `meter "100107"`) }
+			return errors.Join(err, expect(s.RangesUnderReplicated == 0 && len(s.Problems) > 0 && !slices.ContainsFunc(s.Problems, other), "%s reports %+v", n, s))
+		})
+	}
+	return c
+}
+
+// mendHiddenCorrections leaves each reading one value.
+func (c *cluster) mendHiddenCorrections() {
+	c.send("100007", "7@60=9")
+	c.send("100107", "7@60=9")
+	c.awaitHealthy()
+}
+
 func (c *cluster) wantHiddenCorrections() {
 	c.t.Helper()
 	for _, meter := range []string{"100007", "100107"} {
@@ -26,9 +47,8 @@ func (c *cluster) wantHiddenCorrections() {
 }
 
 func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
-	upgraded := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
+	upgraded := openHiddenCorrections(t)
 	backups := filepath.Join(upgraded.dir, "backups")
-	upgraded.awaitHealthy()
 	check(t, upgraded.command("upgrade", "finish").is(0))
 	restored := newCluster(t, setup{}).found()
 	report, err := restored.db.Restore(t.Context(), client.Storage{Path: backups}, client.RestoreOptions{})
@@ -59,8 +79,7 @@ func TestHiddenCorrectionsAreKeptAndMarkedUntilOneValueIsLeft(t *testing.T) {
 }
 
 func TestASurveyBeforeTheUpgradeIsFinishedSparesHiddenCorrections(t *testing.T) {
-	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
-	c.awaitHealthy()
+	c := openHiddenCorrections(t)
 	check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--feeder", "9", "--overwrite").is(0))
 	c.wantHiddenCorrections()
 }
@@ -97,8 +116,7 @@ func TestASurveyJoinsAMeterThatHasOnlyAnExchangeWithNoFeeder(t *testing.T) {
 }
 
 func TestIDsPerFeederWaitUntilEachReadingHasOneValue(t *testing.T) {
-	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
-	c.awaitHealthy()
+	c := openHiddenCorrections(t)
 	check(t, c.command("declare", "ids", "per-feeder").is(1, `meter "100007"`))
 	check(t, c.command("upgrade", "finish").is(0))
 	c.awaitProblem(`meter "100107"`)
@@ -123,8 +141,7 @@ func TestIDsDoNotChangeDuringARestore(t *testing.T) {
 
 // These meters came to the empty feeder as 100007 did, but have had no correction.
 func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T) {
-	c := newCluster(t, setup{prepare: unzip(hiddenCorrections)})
-	c.awaitHealthy()
+	c := openHiddenCorrections(t)
 	var poll strings.Builder // only a sample of a large batch is looked up
 	for other := 101000; other < 102000; other++ {
 		poll.WriteString(copyLines(strconv.Itoa(other), "@180=4"))
@@ -140,10 +157,10 @@ func TestALeaderHidesNoCorrectionBeforeOrAfterTheUpgradeIsFinished(t *testing.T)
 	}
 }
 
-func TestABackupOfVersion4DisputesNoMovingCorrection(t *testing.T) {
+func TestABackupDisputesNoMovingCorrection(t *testing.T) {
 	const meters = 1000
-	old, dest := newCluster(t, setup{prepare: unzip(hiddenCorrections)}), t.TempDir()
-	old.awaitHealthy()
+	old, dest := openHiddenCorrections(t), t.TempDir()
+	old.mendHiddenCorrections()
 	var ids []string
 	var lines strings.Builder
 	for meter := range meters {

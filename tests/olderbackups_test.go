@@ -1,18 +1,31 @@
 package tests
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"meterline/client"
 	"meterline/internal/lab/knownbug"
 )
 
+// editManifest replaces a pattern in the last backup's, and seals it again.
+func editManifest(t *testing.T, dest, pattern, replacement string) {
+	backups, old := folder{t, dest}, regexp.MustCompile(pattern)
+	backups.edit(backups.last("backups/*.finished"), func(b []byte) []byte {
+		check(t, expect(old.Match(b), "the manifest is %s", b))
+		b = old.ReplaceAllLiteral(b[:len(b)-2*sha256.Size-1], []byte(replacement))
+		return fmt.Appendf(b, "%x\n", sha256.Sum256(b))
+	})
+}
+
 func TestABackupOnTopOfAnEarlierOnePassesOverNoDispute(t *testing.T) {
-	c, dest := newCluster(t, setup{prepare: unzip(hiddenCorrections)}), t.TempDir()
-	c.awaitHealthy()
-	c.backUp(dest)
-	check(t, c.command("upgrade", "finish").is(0))
+	c := openHiddenCorrections(t)
+	dest := filepath.Join(c.dir, "backups")
+	editManifest(t, dest, `"nodes":\[.*?\]`, `"nodes":["`+strings.Join(addrs(c.nodes), `","`)+`"]`) // or the cluster would pass for a copy
 	check(t, c.command("backup", dest, "--keep", "1").is(1, "two values"))
 	check(t, c.command("backup", dest, "--partial").is(3))
 	c = newCluster(t, setup{}).found()
@@ -38,11 +51,10 @@ func correctDuringRestore(t *testing.T, backups string) error {
 }
 
 func TestASoundBackupOfVersion4DisputesNoLaterCorrection(t *testing.T) {
-	c, dest := newCluster(t, setup{prepare: unzip(hiddenCorrections)}), t.TempDir()
-	c.awaitHealthy()
-	c.send("100007", "7@60=9")
-	c.send("100107", "7@60=9")
+	c, dest := openHiddenCorrections(t), t.TempDir()
+	c.mendHiddenCorrections()
 	c.backUp(dest)
+	editManifest(t, dest, `,"compared":true`, "") // which version 4 lacked
 	check(t, correctDuringRestore(t, dest))
 }
 

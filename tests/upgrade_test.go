@@ -41,7 +41,7 @@ func (n *node) awaitLogged(phrases ...string) {
 
 func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.1.0", "5a2adf5"} {
+	for _, release := range []string{"0.1.0", "5a2adf5", "a8378ce3"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			c := &cluster{setup: setup{prepare: unzip(filepath.Join("testdata", "releases", release+".zip"))}, t: t, dir: t.TempDir()}
@@ -77,7 +77,7 @@ func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 			c.verifyArchivedPoints()
 			identity, err := os.ReadFile(filepath.Join(last.dir, "identity.json"))
 			check(t, err)
-			check(t, outcome{0, string(identity)}.is(0, `"format": 4`))
+			check(t, outcome{0, string(identity)}.is(0, fmt.Sprintf(`"format": %d`, format.Earliest)))
 		})
 	}
 }

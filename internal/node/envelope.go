@@ -106,7 +106,8 @@ func DecodeEnvelope(data []byte, spoken format.Span) (*Envelope, error) {
 		return nil, errors.New("empty peer message")
 	}
 	e := &Envelope{Version: format.Version(data[0])}
-	if err := spoken.Check("a peer's message", e.Version); err != nil {
+	// A node that has yet to hear its cluster's version gives the earliest that it speaks.
+	if err := format.CheckUpTo("a peer's message", e.Version, spoken.Latest); err != nil {
 		return nil, err
 	}
 	if _, err := e.UnmarshalMsg(data[1:]); err != nil {

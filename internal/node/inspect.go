@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/tree"
@@ -56,7 +57,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 		reply.Disk = protocol.DiskState{
 			Odometer: n.Seats.Odometer(), Old: n.Seats.IsOld(), Partners: len(reply.Heard) + len(n.peers.Missing()), Seen: n.listSightings(),
 		}
-		_ = reply.Disk.Logs.Set(n, n.Seats.RecoveringLogs()) // before version 5, the command trusts every disk as it used to
+		format.Put(&reply.Disk.Logs, n.Seats.RecoveringLogs())
 	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil

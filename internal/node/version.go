@@ -85,6 +85,11 @@ func (n *Node) canDealWith(e *Envelope) bool {
 		n.takeDismissal(e)
 		return false
 	}
+	if e.Version < v.spoken.Earliest && e.Cluster != "" && n.settings.ID == "" {
+		// Its envelopes would raise that cluster's version, and so end the way back.
+		n.warnRarely("this node cannot join: "+v.spoken.TooEarly(e.Version).Error(), "cluster", e.Cluster, "address", from.Addr)
+		return false
+	}
 	if len(v.older) == 0 && e.Latest >= v.spoken.Latest || e.Cluster != "" && e.Cluster != n.settings.ID {
 		return true
 	}

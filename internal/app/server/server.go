@@ -310,7 +310,7 @@ func (s *server) receive(message []byte) {
 	}
 	if r := s.current.Load(); r != nil {
 		r.postAs(node.ClassOf(envelope), len(message), func(now time.Duration) { r.node.Receive(now, envelope) })
-	} else if u := s.upgrade.Load(); u != nil && envelope.Cluster == u.own.Cluster {
+	} else if u := s.upgrade.Load(); u != nil && envelope.Cluster == u.own.Cluster && envelope.Version >= format.Earliest {
 		u.called.Store(true)
 	}
 }

@@ -32,7 +32,7 @@ func (m jobMemory) take(ctx context.Context, job *turns.Job) (release func(), er
 	if bytes <= smallJob {
 		return func() {}, nil
 	}
-	if len(job.Debts) == 0 && job.Audit == nil {
+	if len(job.Debts) == 0 {
 		pool = m.surveys
 	}
 	if err := pool.Acquire(ctx, bytes); err != nil {

@@ -97,7 +97,7 @@ func (u *upgrade) awaitPeers(ctx context.Context, logger *slog.Logger) bool {
 		case ctx.Err() != nil:
 		case len(other) > 0:
 			oldWarning.Do(func() {
-				logger.Error("waiting to upgrade until no peer runs another release, so stop those"+unchanged, "addresses", other)
+				logger.Error("waiting to upgrade until no peer runs another release, so stop those, and start them with this one"+unchanged, "addresses", other)
 			})
 		case same >= u.enough || u.called.Load():
 			logger.Info("converting the folder; the earlier release will refuse it")

@@ -31,6 +31,9 @@ func (f *Field[V, T]) Set(s Speaker, value T) error {
 	return err
 }
 
+// Put sets a field that every version which this program speaks has.
+func Put[T any](f *Field[V5, T], value T) { f.value, f.isSet = value, true }
+
 // Get returns the value, if the sender set one.
 func (f Field[V, T]) Get() (value T, isSet bool) { return f.value, f.isSet }
 

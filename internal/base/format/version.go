@@ -9,8 +9,8 @@ type Version uint8
 const (
 	// First is the earliest version that could run beside another.
 	First Version = 4
-	// Earliest is the first that this program can run at.
-	Earliest Version = 4
+	// Earliest is the first that this program can run at. A range of an earlier one logs this before it serves.
+	Earliest Version = 5
 	// Latest is the last.
 	Latest Version = 6
 )
@@ -26,12 +26,10 @@ func (s Span) Overlaps(other Span) bool {
 	return max(s.Earliest, other.Earliest) <= min(s.Latest, other.Latest)
 }
 
-// Check refuses a version outside the span.
-func (s Span) Check(what string, found Version) error {
-	if found < s.Earliest {
-		return fmt.Errorf("%s has format %d, and this program needs %d at least; upgrade the program that made it", what, found, s.Earliest)
-	}
-	return CheckUpTo(what, found, s.Latest)
+// TooEarly says what to do about a cluster that runs at a version before the span.
+func (s Span) TooEarly(reached Version) error {
+	return fmt.Errorf("the cluster is at version %d, and this program needs %d at least; "+
+		"finish its upgrade with the earlier program, or stop every node and start them all with this one", reached, s.Earliest)
 }
 
 // Speaker knows a version that its cluster has reached. Nodes, ranges and clients are speakers.
@@ -52,7 +50,7 @@ func Require(s Speaker, needed Version) error {
 	return nil
 }
 
-// V5 stands for version 5, in a Field's type and as a Speaker.
+// V5 stands for version 5, in a Field's type.
 type V5 struct{}
 
 // Version implements Speaker.

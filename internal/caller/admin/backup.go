@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -260,7 +261,7 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 		return nil, err
 	}
 	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag}
-	_ = m.Compared.Set(c.remote.Router(), true) // without it, a restore compares the readings
+	format.Put(&m.Compared, true)
 	if m.Settings, err = c.settings(ctx); err != nil {
 		return nil, err
 	}

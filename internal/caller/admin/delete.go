@@ -52,7 +52,7 @@ func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseReque
 	if err := remote.KeepLooking(waiting, func() error {
 		brief, cancel := context.WithTimeout(ctx, flow.Silence)
 		defer cancel()
-		return settle.MayDelete(c.remote.Operations(ctx), c.remote.Operations(brief), c.remote.Router(), request)
+		return settle.MayDelete(c.remote.Operations(ctx), c.remote.Operations(brief), request)
 	}); err != nil {
 		return fmt.Errorf("looking for replaced copies with no feeder: %w", err)
 	}

@@ -36,7 +36,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 		return fmt.Errorf("%w: the feeder and meter tags are both %q", route.ErrInvalid, request.MeterTag)
 	}
 	if options.SharedCredentials {
-		_ = request.IDSuffix.Set(format.V5{}, cluster.SharedSuffix) // a founder with an earlier program refuses the request
+		format.Put(&request.IDSuffix, cluster.SharedSuffix)
 	}
 	// One node gets every request, so that two never set about founding at once.
 	var founder string

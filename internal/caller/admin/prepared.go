@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
@@ -51,7 +52,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		return Prepared{}, err
 	}
 	if fresh {
-		_ = request.Fresh.Set(c.remote.Router(), true) // version 4 goes without
+		format.Put(&request.Fresh, true)
 	}
 	tickets, err := c.tickets(ctx, request)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -417,7 +418,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 // noteIfCompared lets the survey drop the copies. If a whole backup has no reading with two values, any other value is a later one.
 func (r *restore) noteIfCompared(copies backup.Copies) {
 	if !r.manifest.MayHideCorrections() || copies.Differing == 0 && len(r.order.Lacking) == 0 {
-		_ = r.order.Compared.Set(r.client.remote.Router(), true) // before that version, every survey spares them
+		format.Put(&r.order.Compared, true)
 	}
 }
 

@@ -184,11 +184,10 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 		old = after
 		old.Unread = true
 	}
-	cluster := p.run.host.Router()
 	if !doubted { // or else it stays in doubt until the deletion has been given
-		old = old.Seeing(cluster, report.Sight())
+		old = old.Seeing(report.Sight())
 	}
-	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(cluster, sight)})
+	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(sight)})
 	return nil
 }
 
@@ -198,7 +197,7 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 	if _, err := report.After(p.cursor.Cluster, mark); err != nil {
 		return err
 	}
-	p.cursor.CloseSight(p.run.host.Router(), mark.Span, report)
+	p.cursor.CloseSight(mark.Span, report)
 	// It would take points that have been given, and none may come twice.
 	if slices.ContainsFunc(report.Record.Removed, func(r changes.Removal) bool { return r.Blurred }) {
 		return fmt.Errorf("%w: %s had too many deletes while it was being read; pull again", route.ErrUnavailable, mark.Span)

@@ -35,9 +35,6 @@ type Cluster interface {
 
 // Do does a job, and returns the change that ends it, if it needs one.
 func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
-	if job.Audit != nil {
-		return nil, audit(c, job.Audit)
-	}
 	if change = new(turns.Change); len(job.Debts) > 0 {
 		change.Paid, err = pay(c, job)
 	} else if change.Surveyed, err = survey(c, job); change.Surveyed == nil {
@@ -51,10 +48,7 @@ const bytesPerReading, bytesPerSeries, copiesOfName = 512, 1024, 8
 
 // Memory estimates the most that Do takes for a job.
 func Memory(job *turns.Job) (bytes int64) {
-	switch {
-	case job.Audit != nil:
-		return int64(cmp.Or(len(job.Audit.Pairs), metersPerSurvey)) * bytesPerSeries
-	case len(job.Debts) == 0 && (!job.Upgraded || !job.Unsurveyed.Empty()):
+	if len(job.Debts) == 0 && (!job.Upgraded || !job.Unsurveyed.Empty()) {
 		return pointsPerLook * bytesPerReading
 	}
 	readings := 0

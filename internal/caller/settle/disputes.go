@@ -11,11 +11,9 @@ import (
 )
 
 // Dispute adds ascending spans to their ranges' turns.Disputes.
-func Dispute(c Cluster, at format.Speaker, spans ...keys.Span) error {
+func Dispute(c Cluster, spans ...keys.Span) error {
 	request := protocol.EraseRequest{Note: "readings may have two values", Spans: spans, Resurvey: true}
-	if err := request.Dispute.Set(at, true); err != nil {
-		return err
-	}
+	format.Put(&request.Dispute, true)
 	return tell(c, request)
 }
 
@@ -57,7 +55,7 @@ func review(c Cluster, job *turns.Job) (*turns.Survey, error) {
 }
 
 func setReview(done *turns.Survey, span keys.Span, still turns.Disputes) {
-	_ = done.Review.Set(format.V5{}, turns.Review{Span: span, Still: still}) // no earlier version has disputes
+	format.Put(&done.Review, turns.Review{Span: span, Still: still})
 }
 
 // eachClash visits the points whose readings have another value on one of their meters' given feeders, where just one of the two is named.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
@@ -37,7 +36,7 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 	}
 	done.Until = part.until
 	meters, feeders := part.meters, part.feeders
-	if err = l.endDoubtfulTurns(job, &part); err != nil {
+	if err = yield(c, part.pairs()); err != nil {
 		return nil, err
 	}
 	var spared turns.Disputes
@@ -46,9 +45,7 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 		spared = spared.With(disputed)
 		return err
 	})
-	if job.Wary {
-		done.Doubted = keys.Spans(spared.Spans).Hull()
-	} else if len(job.Disputed) > 0 && job.Times == turns.AllTimes {
+	if len(job.Disputed) > 0 && job.Times == turns.AllTimes {
 		setReview(done, keys.Span{Start: job.Unsurveyed.Start, End: part.until}, spared)
 	}
 	for _, meter := range meters {
@@ -72,6 +69,17 @@ type emptyPart struct {
 	// feeders are their named ones, and shared has the keys of those that have any.
 	feeders map[string][]string
 	shared  keys.Spans
+}
+
+// pairs returns the keys of the shared meters on all their feeders.
+func (p *emptyPart) pairs() keys.Spans {
+	pairs := slices.Clone(p.shared)
+	for _, meter := range p.meters {
+		for _, feeder := range p.feeders[meter] {
+			pairs = append(pairs, keys.Meter(feeder, meter))
+		}
+	}
+	return pairs
 }
 
 func (l *LookUp) firstPart(span keys.Span) (part emptyPart, err error) {
@@ -135,7 +143,7 @@ func (l *LookUp) eachLook(spans keys.Spans, times turns.Times, visit func([]stor
 
 // dropUndisputed takes points of the empty feeder, and returns the keys of the copies that it spares.
 func (l *LookUp) dropUndisputed(job *turns.Job, points []stored, feeders map[string][]string) (spared keys.Spans, err error) {
-	doubtful := slices.DeleteFunc(slices.Clone(points), func(p stored) bool { return !job.Wary && len(job.Disputed.Near(p.span())) == 0 })
+	doubtful := slices.DeleteFunc(slices.Clone(points), func(p stored) bool { return len(job.Disputed.Near(p.span())) == 0 })
 	var clashing []stored
 	if err = l.eachClash(doubtful, feeders, func(_, rival stored) { clashing = append(clashing, rival) }); err != nil {
 		return nil, err
@@ -146,8 +154,8 @@ func (l *LookUp) dropUndisputed(job *turns.Job, points []stored, feeders map[str
 	for _, rival := range clashing {
 		spared, rivals = append(spared, spanOf(rival.on(""))), append(rivals, rival.span())
 	}
-	if err == nil && len(rivals) > 0 && !job.Wary {
-		err = Dispute(l.Cluster, format.V5{}, turns.Disputes{}.With(rivals).Spans...)
+	if err == nil && len(rivals) > 0 {
+		err = Dispute(l.Cluster, turns.Disputes{}.With(rivals).Spans...)
 	}
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ import (
 // A survey that is ordered later finds no older copy, unless the marks of a restore refuse the delete.
 //
 // The first look is made through brief, which may soon give up. A dead empty feeder would otherwise outlast every consent.
-func MayDelete(c, brief Cluster, at format.Speaker, request *protocol.EraseRequest) error {
+func MayDelete(c, brief Cluster, request *protocol.EraseRequest) error {
 	deleted, times := keys.Spans(slices.Clone(request.Spans)).Disjoint(), turns.Times{From: request.From, To: request.To}
 	named := deleted.Within(keys.NamedFeeders)
 	if len(named) == 0 {
@@ -36,9 +36,8 @@ func MayDelete(c, brief Cluster, at format.Speaker, request *protocol.EraseReque
 	// Two dead ranges must not stop the deletes of all others, so the request may leave it to those to judge.
 	if errors.Is(err, route.ErrUnavailable) && unreadable != nil {
 		if l.emptyFeederIsDown() {
-			if request.Blind.Set(at, true) == nil {
-				err = nil
-			}
+			format.Put(&request.Blind, true)
+			err = nil
 		} else if marked, unreadable = awaitSurveyOf(c, times, keys.EmptyFeeder); unreadable == nil && len(marked) == 0 {
 			return nil
 		}

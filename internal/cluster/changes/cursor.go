@@ -48,10 +48,10 @@ type Sight struct {
 	Open bool
 }
 
-// Seeing returns the mark with another Sight. Before version 5 it has none, since an earlier program may be given the cursor.
-func (m Mark) Seeing(cluster format.Speaker, sight Sight) Mark {
+// Seeing returns the mark with another Sight.
+func (m Mark) Seeing(sight Sight) Mark {
 	if m.Saw = (Mark{}).Saw; sight != m.sight() {
-		_ = m.Saw.Set(cluster, sight)
+		format.Put(&m.Saw, sight)
 	}
 	return m
 }
@@ -62,13 +62,13 @@ func (r *Report) Sight() Sight {
 }
 
 // CloseSight takes a report of some of a mark's keys, from after they were read. A range that has recovered meanwhile cannot vouch for those reads.
-func (c *Cursor) CloseSight(cluster format.Speaker, span keys.Span, r *Report) {
+func (c *Cursor) CloseSight(span keys.Span, r *Report) {
 	at := sort.Search(len(c.Marks), func(i int) bool { return span.Start.Less(c.Marks[i].Span.End) })
 	whole := c.Marks[at]
 	if saw, _ := whole.Saw.Get(); !saw.Open || saw.Branch != r.Sight().Branch {
 		return
 	}
-	before, closed, after := whole, whole.Seeing(cluster, r.Sight()), whole
+	before, closed, after := whole, whole.Seeing(r.Sight()), whole
 	before.Span.End, closed.Span, after.Span.Start = span.Start, span, span.End
 	c.Marks = slices.Replace(c.Marks, at, at+1, slices.DeleteFunc([]Mark{before, closed, after}, func(m Mark) bool { return m.Span.Empty() })...)
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
 )
@@ -13,9 +12,9 @@ import (
 // The pull was given entry 10, and then read the points of entries up to 15. Meanwhile the range split.
 func TestACursorOutlivesNoRollbackIntoItsPull(t *testing.T) {
 	mark := Mark{Span: allPoints.Span, Index: 10}
-	cursor := &Cursor{Marks: []Mark{mark.Seeing(format.V5{}, Sight{Index: 10, Open: true})}}
+	cursor := &Cursor{Marks: []Mark{mark.Seeing(Sight{Index: 10, Open: true})}}
 	for _, half := range []keys.Span{{Start: mark.Span.Start, End: keys.NamedFeeders.Start}, keys.NamedFeeders} {
-		cursor.CloseSight(format.V5{}, half, &Report{Index: 15})
+		cursor.CloseSight(half, &Report{Index: 15})
 	}
 	cursor, err := ParseCursor(cursor.Text())
 	if err != nil || !cursor.Tiles([]keys.Span{mark.Span}) {

@@ -137,12 +137,6 @@ type Job struct {
 	// Upgraded and Disputed are the record's.
 	Upgraded bool
 	Disputed keys.Spans
-	// Wary means that any reading may be disputed, and that the range's version cannot record which.
-	Wary bool
-	// Audited is the record, if the survey is only that of the upgrade to version 5.
-	Audited *Record
-	// Audit, if set, is the whole job.
-	Audit *Audit
 }
 
 // Owed returns the part of some debts that lies in a span.

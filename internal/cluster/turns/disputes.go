@@ -39,7 +39,7 @@ func (r *Record) setDisputed(spans keys.Spans) {
 
 func (r *Record) setDisputes(disputes Disputes) {
 	if r.Disputes = (format.Field[format.V5, Disputes]{}); len(disputes.Spans) > 0 {
-		_ = r.Disputes.Set(format.V5{}, disputes) // only that version's entries bring any
+		format.Put(&r.Disputes, disputes)
 	}
 }
 

@@ -1,14 +1,12 @@
 package turns
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -41,7 +39,13 @@ func (f *fleet) next() whereabouts.Stamp {
 	return f.at
 }
 
-func (f *fleet) raise() { f.Record = f.AtVersion5(f.next(), keys.Everything, true) }
+// raise logs what a leader does to end version 4.
+func (f *fleet) raise() {
+	if f.MayHaveFalseTurns() {
+		f.Record = f.After(f.next(), keys.Everything, &Change{Resurvey: true})
+	}
+	f.Record = f.AtVersion5(f.next(), keys.Everything, true)
+}
 
 // take saves a registered poll and pays for it, where the pairs' other feeders have no reading from ended on.
 func (f *fleet) take(ended int64, pairs ...string) {
@@ -50,12 +54,6 @@ func (f *fleet) take(ended int64, pairs ...string) {
 	for _, owed := range f.Owed(payment.Debts, keys.Everything) {
 		payment.Outcomes = append(payment.Outcomes, Outcome{Pair: PairOf(owed.Series), From: ended})
 	}
-	f.Record = f.paying(f.next(), payment)
-}
-
-// audit logs what a leader does before it may raise the version.
-func (f *fleet) audit(ends ...Outcome) {
-	payment := &Payment{Began: f.at, Outcomes: f.Understated(ends)}
 	f.Record = f.paying(f.next(), payment)
 }
 
@@ -107,17 +105,16 @@ func TestAMergedRowHidesNoDelete(t *testing.T) {
 }
 
 func TestAWritesOwnYieldsDoNotTurnItBack(t *testing.T) {
-	if err := moveCrowds(t, true); err != nil {
-		t.Error(err)
+	for _, raised := range []bool{true, false} {
+		f := crowd(t, "7", raised)
+		f.raise()
+		if err := moveCrowds(t, f); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
-func TestKnownBugAtVersion4AWritesOwnYieldsTurnItBack(t *testing.T) {
-	knownbug.Shows(t, moveCrowds(t, false))
-}
-
-func moveCrowds(t *testing.T, raised bool) error {
-	f := crowd(t, "7", raised)
+func moveCrowds(t *testing.T, f *fleet) error {
 	for round := range 8 {
 		var yields keys.Spans
 		var pairs []string
@@ -148,40 +145,22 @@ func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {
 		if needs := f.Needs(pollOf(crowdEnded, pair)); needs.Registered != 0 {
 			t.Errorf("feeder %q: an old entry's verdict has changed: %+v", feeder, needs)
 		}
-		if feeder == "" {
-			f.audit(Outcome{Pair: pair, From: 2 * crowdEnded})
-		}
 		f.raise()
-		// The empty feeder's turn was truly taken, at the first entry. Only its time was false.
-		want, correction := map[string]whereabouts.Stamp{"": 1, "7": f.at}[feeder], pollOf(2*crowdEnded-1, pair)
-		for _, poll := range []batch.Batch{pollOf(crowdEnded, pair), correction} {
-			if needs := f.Needs(poll); needs.Registered != want {
+		for _, poll := range []batch.Batch{pollOf(crowdEnded, pair), pollOf(2*crowdEnded-1, pair)} {
+			if needs := f.Needs(poll); needs.Registered != f.at {
 				t.Errorf("feeder %q keeps a turn that it never took: %+v", feeder, needs)
 			}
 		}
 	}
 }
 
-// The stranger's named feeder has the reading, and outranks the empty one. Only a look-up or a debt would bring the correction there.
-func correctStranger(t *testing.T, raised, audits bool) error {
-	f, pair := crowd(t, "", raised), pairOf("", stranger)
-	if f.take(2*crowdEnded, pair); audits && f.Inherits(pair) && f.Unaudited().Covers(keys.Under(pair)) {
-		f.audit(Outcome{Pair: pair, From: 2 * crowdEnded})
+// The stranger's named feeder has the reading, and outranks the empty one. Only a look-up would bring the correction there.
+func TestAMergedRowHidesNoCorrection(t *testing.T) {
+	for _, raised := range []bool{true, false} {
+		f, pair := crowd(t, "", raised), pairOf("", stranger)
+		f.take(2*crowdEnded, pair)
+		if f.raise(); f.Needs(pollOf(2*crowdEnded-1, pair)).Registered == 0 {
+			t.Errorf("a correction of a reading that a named feeder holds is saved with no look-up; raised beforehand: %t", raised)
+		}
 	}
-	correction := pollOf(2*crowdEnded-1, pair)
-	if f.Needs(correction).Registered == 0 && !f.MayLackRows(correction) && len(f.Saving(f.next(), correction, nil, keys.MinTime).Debts) == 0 {
-		return errors.New("a correction of a reading that a named feeder holds is saved with no look-up and no debt")
-	}
-	return nil
-}
-
-func TestNoCorrectionIsHiddenAtVersion5OrAfterAnAudit(t *testing.T) {
-	if err := errors.Join(correctStranger(t, true, false), correctStranger(t, false, true)); err != nil {
-		t.Error(err)
-	}
-}
-
-// Release a8378ce3 makes no audit.
-func TestKnownBugAnEarlierLeaderHidesACorrectionUnderAMergedRow(t *testing.T) {
-	knownbug.Shows(t, correctStranger(t, false, false))
 }

@@ -19,18 +19,19 @@ func firstPoll(t *testing.T, feeder string, ids declared.IDs, restored bool) err
 	if needs := settled.Needs(points); needs.Registered != 0 {
 		t.Fatalf("a live reading needs %+v before the upgrade", needs)
 	}
-	if raised := settled.AtVersion5(9, keys.Everything, restored); raised.Needs(points).Registered != 0 || raised.MayLackRows(points) {
+	if settled.MayHaveFalseTurns() || settled.AtVersion5(9, keys.Everything, restored).Needs(points).Registered != 0 {
 		return errors.New("the first poll must take its turns anew")
 	}
 	return nil
 }
 
-func TestVersion5LeavesPollsTheirTurns(t *testing.T) {
-	if err := errors.Join(firstPoll(t, "", declared.IDsUndeclared, false), firstPoll(t, "", declared.IDsUnique, true), firstPoll(t, "7", declared.IDsUnique, false)); err != nil {
+func TestVersion5LeavesANamedFeedersPollsTheirTurns(t *testing.T) {
+	if err := errors.Join(firstPoll(t, "7", declared.IDsUndeclared, true), firstPoll(t, "7", declared.IDsUnique, false)); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestKnownBugVersion5TakesARestoredFeedersMergedTurnsAtOnce(t *testing.T) {
+func TestKnownBugVersion5TakesMergedTurnsAtOnce(t *testing.T) {
 	knownbug.Shows(t, firstPoll(t, "7", declared.IDsUnique, true))
+	knownbug.Shows(t, firstPoll(t, "", declared.IDsUndeclared, false))
 }

@@ -35,7 +35,7 @@ func (r *Record) room() Room {
 func (r *Record) WithRoomFor(bytes int) *Record {
 	next, room := r.edit(), roomOfVersion5
 	room.Rows = bytes
-	_ = next.Room.Set(format.V5{}, room) // which that version allows
+	format.Put(&next.Room, room)
 	return next
 }
 

@@ -44,6 +44,6 @@ func (r *Record) addUnsurveyed(span keys.Span, times Times) {
 	}
 	r.Unsurveyed, r.UnsurveyedTimes = r.Unsurveyed.Hull(span), format.Field[format.V5, Times]{}
 	if times != AllTimes && !r.ofVersion4() {
-		_ = r.UnsurveyedTimes.Set(format.V5{}, times) // which that version allows
+		format.Put(&r.UnsurveyedTimes, times)
 	}
 }

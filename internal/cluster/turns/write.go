@@ -38,7 +38,7 @@ func (row *Row) needsYields(reader *batch.Reader) bool {
 
 // MayLackRows reports whether a batch has points with no feeder, of which the record cannot tell that their meters have had none.
 func (r *Record) MayLackRows(points batch.Batch) bool {
-	if r.OnlyCompares() || !r.Forgetful && r.Unsurveyed.Empty() {
+	if !r.Forgetful && r.Unsurveyed.Empty() {
 		return false
 	}
 	first, _ := points.Bounds()

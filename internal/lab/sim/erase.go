@@ -122,6 +122,7 @@ func (m *machine) takeErase(x *exchange) {
 	m.post(node.Control, 0, func() {
 		m.node.Erase(m.clock(), x.method, request, func(result protocol.WriteResult) {
 			w.logf("%s answers erase of %v in %s since %d: code %d at %d %s", m, request.Spans, request.Range, request.Since, result.Fault.Code, result.Index, result.Fault.Message)
+			m.checkServes(request.Range, result.Fault)
 			x.answer(&result)
 		})
 	})

@@ -84,7 +84,3 @@ func TestKnownBugARetentionThatEndsBetweenStepsLeavesReadingsWithoutTheirExchang
 		return e.checkIncreases(2, 4.25)
 	}))
 }
-
-func TestKnownBugAtVersion4AnExchangeExpiresBeforeItsReadings(t *testing.T) {
-	knownbug.Shows(t, playExpiring(t, calmAtVersion4, func(e expiring) error { return e.checkIncreases(2, 4.25) }))
-}

@@ -12,7 +12,6 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
@@ -152,13 +151,4 @@ func (j *joiners) declareDuringDeletes() (wrong error) {
 
 func TestAnExchangeThatIsDeclaredDuringADeleteIsKept(t *testing.T) {
 	tellRefiling(t, uniqueIDs, func(j *joiners, _ refiling) { j.w.complain(j.declareDuringDeletes()) })
-}
-
-func TestKnownBugAtVersion4ADeleteTakesAnExchangeThatComesMeanwhile(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calmAtVersion4, func(w *world) error {
-		j := w.newJoiners(declared.IDsUnique)
-		j.declare(1, declared.IDsUnique)
-		w.unique = true
-		return j.declareDuringDeletes()
-	}))
 }

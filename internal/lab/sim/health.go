@@ -61,7 +61,8 @@ func (w *world) rangeTrouble(route *cluster.Route) string {
 		if !ok || held.Recovering {
 			return fmt.Sprint(m, " has no running seat: ", held.Stats.Problem)
 		}
-		led = led || held.Leading
+		version, _ := m.node.Seats.VersionOf(route.ID)
+		led = led || held.Leading && version >= m.spoken().Earliest
 		if seat.Keeper && seat.Standing != cluster.Outgoing && m.keepsWhole(route) {
 			whole++
 		}

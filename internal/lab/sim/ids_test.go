@@ -6,15 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -141,45 +138,6 @@ func (d *declarer) oweAcrossUniqueIDs(untold keys.Span, earlier ...string) point
 func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
 	tellDeclared(t, func(_ *world, d *declarer, _ cluster.RangeID) {
 		d.requireLast(d.oweAcrossUniqueIDs(keys.NamedFeeders, "", "30"))
-	})
-}
-
-func TestAtVersion4ADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
-	if err := undoneAtVersion4(t, keys.NamedFeeders, "", "30"); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestKnownBugAtVersion4ADebtFromWhileUniqueIDsSpreadUndoesALaterWrite(t *testing.T) {
-	knownbug.Shows(t, undoneAtVersion4(t, keys.Feeders("30", "30"), "25"))
-}
-
-func undoneAtVersion4(t *testing.T, untold keys.Span, earlier ...string) error {
-	return symptomOf(t, calmAtVersion4, func(w *world) error {
-		d := w.newJoiners(declared.IDsUndeclared).newDeclarer()
-		w.splitAt(w.splitAt(pointsRange, keys.EmptyFeeder.End), keys.Feeders("30", "30").Start)
-		later := d.oweAcrossUniqueIDs(untold, earlier...)
-		w.holdsUpJobs = nil
-		w.runFor(10 * time.Second)
-		// The joiners' own reads would end the story at a wrong value.
-		request := read.Request{Spans: []keys.Span{keys.Meter(later.Feeder, later.Meter)}, From: later.time, To: later.time + 1}
-		var values []float64
-		w.complain(w.await(func(then func(error)) {
-			var err error
-			d.clients[0].runErrand(time.Minute, func(c settle.Cluster) {
-				err = c.Read(request, func(q *read.Query) bool {
-					values = append(values, q.Columns().Values...)
-					return true
-				}).Err()
-			}, func() { then(err) })
-		}))
-		if len(values) != 1 {
-			w.failf("the reading has the values %v", values)
-		}
-		if want := d.book.values - 1; values[0] != want {
-			return fmt.Errorf("the reading has %v, though %v was acknowledged last", values[0], want)
-		}
-		return nil
 	})
 }
 
@@ -343,8 +301,8 @@ var idsBugs = []plantedBug{
 		new: "if BUG || w.Kind != whereabouts.Amend", story: "TestAnAmendmentLapsesWithItsTargetsRule", beside: true,
 	},
 	{
-		name: "amend before every range takes turns", file: "node/replica/rangestate/ids.go", old: "(s.Turns.Rule.Everywhere ||",
-		new: "(BUG || s.Turns.Rule.Everywhere ||", story: "TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite",
+		name: "amend before every range takes turns", file: "node/replica/rangestate/ids.go", old: "declared.IDsUnique && s.Turns.Rule.Everywhere",
+		new: "declared.IDsUnique && (BUG || s.Turns.Rule.Everywhere)", story: "TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite",
 	},
 	{
 		name: "stop amending when the same ids are declared", file: "node/replica/rangestate/ids.go", old: "&& held.Everywhere &&",

@@ -183,6 +183,7 @@ func (m *machine) takeWrite(x *exchange) {
 		call := m.node.PrepareWrite(&request, m.clock()+x.deadline-w.now)
 		settle := func(reply *protocol.WriteReply) {
 			for i, result := range reply.Results {
+				m.checkServes(request.Pieces[i].Range, result.Fault)
 				w.logf("%s answers write %x/%d to %s since %d: code %d at %d %s", m, request.Writer, request.Sequence,
 					request.Pieces[i].Range, request.Pieces[i].Since, result.Fault.Code, result.Index, result.Fault.Message)
 			}
@@ -214,6 +215,7 @@ func (m *machine) serve(x *exchange) {
 		m.decode(x, &request)
 		frames := n.NewFrames()
 		granted := func(grant replica.ReadGrant) {
+			m.checkServes(request.Range, grant.Fault)
 			m.after(w.upTo(time.Millisecond), func() {
 				frames.Open(&request, &grant)
 				if x.congested = m.queue.Load(m.clock(), x.class).Congested; x.class == flow.Small {

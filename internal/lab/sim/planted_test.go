@@ -33,7 +33,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{

@@ -105,7 +105,7 @@ func (findsLoners) Holders([]settle.Reading, bool) (settle.Holders, error) {
 func (j *joiners) deleteAsAdmin(c *client, p point, then func(error)) {
 	request := deleteOfMeter(p)
 	var err error
-	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, cluster, c.router, &request) }, func() {
+	c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.MayDelete(cluster, cluster, &request) }, func() {
 		if err != nil {
 			then(err)
 		} else {

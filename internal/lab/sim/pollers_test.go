@@ -140,7 +140,7 @@ func TestABlindDeleteUncoversNoCopy(t *testing.T) {
 		}
 		return errors.New("the delete has come before the survey")
 	}
-	if err := errors.Join(symptomOf(t, calm, story), symptomOf(t, calmAtVersion4, story)); err != nil {
+	if err := symptomOf(t, calm, story); err != nil {
 		t.Error(err)
 	}
 }

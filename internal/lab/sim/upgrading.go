@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
+	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
 )
@@ -54,6 +55,13 @@ func (m *machine) spoken() format.Span {
 		return m.w.earlierProgram()
 	}
 	return format.Spoken()
+}
+
+// checkServes takes a seat's answer to a call.
+func (m *machine) checkServes(id cluster.RangeID, fault protocol.Fault) {
+	if v, known := m.node.Seats.VersionOf(id); fault.Code == protocol.OK && known && v < m.spoken().Earliest {
+		m.w.failf("%s serves a call in range %s, which has only logged version %d", m, id, v)
+	}
 }
 
 // mayBeOutdated reports whether the machine's program may rightly be refused.

@@ -21,7 +21,7 @@ var upgradeBugs = []plantedBug{
 	},
 	{
 		name: "log the program's version before the cluster has it", file: "node/replica/leader.go", old: "s.logVersion(s.host.version)",
-		new: "if s.logVersion(s.host.version); BUG {\ns.logVersion(s.host.Latest)\n}", seeds: upgradingSeeds,
+		new: "if s.logVersion(s.host.version); BUG {\ns.logVersion(s.host.Spoken.Latest)\n}", seeds: upgradingSeeds,
 	},
 	{
 		name: "let no envelope spread the version", file: "node/node.go", old: "n.Seats.RaiseVersion(e.Version)",
@@ -99,11 +99,6 @@ func TestAnEarlierProgramThatReturnsInAStormIsRefused(t *testing.T) {
 func calmBeforeUpgrade(w *world) {
 	calm(w)
 	w.foundedAt = earlierVersion
-}
-
-func calmAtVersion4(w *world) {
-	calm(w)
-	w.foundedAt = 4
 }
 
 func (w *world) restartAs(m *machine, upgraded bool) {

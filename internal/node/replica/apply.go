@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/keys"
@@ -42,7 +43,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.host.RaiseVersion(state.Version())
-	s.state, s.checkpoints, s.bases = state, nil, nil
+	s.state, s.checkpoints, s.bases, s.convertedAt = state, nil, nil, 0
 	s.legacy.Blur(state.Applied.Index)
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
@@ -91,10 +92,10 @@ func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
 	s.host.mustSpeak(command.Raises())
-	deleted, ids := s.state.Erased.Deleted, s.state.Turns.Rule.IDs
+	deleted, was := s.state.Erased.Deleted, s.state.Version()
 	effect := s.state.Apply(at, &command)
-	if s.state.Turns.Rule.IDs != ids && !s.state.HearsEnds() {
-		s.ruledAt = at.Index
+	if was == format.First && s.state.Version() > was {
+		s.convertedAt = at.Index
 	}
 	s.host.RaiseVersion(s.state.Version())
 	s.showToScans()
@@ -169,7 +170,6 @@ func (s *seat) applySplit(right *rangestate.State) {
 		half.raiseFence()
 	}
 	half.recoveriesEndBy = s.recoveriesEndBy
-	half.ruledAt = s.ruledAt
 	half.touch()
 	s.usage.shareWith(&half.usage)
 	if fresh {

@@ -8,10 +8,13 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// disputeProblem names the first of the readings that a survey has found with two values.
+// disputeProblem names the first of the readings that a survey has found with two values, once it has ended.
 func disputeProblem(record *turns.Record) string {
 	const shown = 3
-	spans := record.Disputed().Without(record.Unsurveyed)
+	if record.SurveysOldCopies() {
+		return "the readings with no feeder that an earlier release stored are being compared, and cannot be read until then; nothing need be done"
+	}
+	spans := record.Disputed()
 	if len(spans) == 0 {
 		return ""
 	}

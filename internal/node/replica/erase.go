@@ -34,6 +34,8 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 		refuse(protocol.Unavailable, s.majorityProblem())
 	case s.leader == nil:
 		refuse(protocol.NotLeader, "this seat does not lead")
+	case !s.serves():
+		refuse(protocol.Unavailable, s.conversionProblem())
 	default:
 		if result, settled := s.judgeErase(request); settled {
 			done(result)

@@ -28,7 +28,7 @@ func (s *seat) raiseFloor() {
 	}
 	slices.Sort(flushed)
 	floor := flushed[len(flushed)-cluster.Copies]
-	if floor > s.state.Floor && s.siblingIsSafe() {
+	if floor > s.state.Floor && s.siblingIsSafe() && !s.hasOldDebts() {
 		s.proposeChange(&rangestate.Change{Action: rangestate.RaiseFloor, Number: floor})
 	}
 }

@@ -86,6 +86,8 @@ func (s *seat) stats() cluster.RangeStats {
 		if s.hindrance == "" && len(silent) > 0 {
 			problem += "; no answer from " + nodeNames(silent)
 		}
+	case s.leader != nil && !s.serves():
+		stats.Unavailable, problem = true, cmp.Or(s.addReports(&stats, silent), s.conversionProblem())
 	case s.leader != nil:
 		problem = cmp.Or(s.addReports(&stats, silent), disputeProblem(s.state.Turns))
 	}

@@ -33,8 +33,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Copy is zero unless the folder is a copy, and then tells it from any other. See copied.go.
 	Copy uint64
-	// Latest is the latest version that the program speaks.
-	Latest format.Version
+	// Spoken is the program's versions.
+	Spoken format.Span
 	// WallClock is the time of day in nanoseconds. Only retention reads it, and a blank disk's odometer.
 	WallClock func() int64
 }

@@ -48,15 +48,14 @@ func (h *Host) TakeJobs() (due []turns.Job) {
 func (h *Host) HasJobs() bool { return len(h.jobs) > 0 }
 
 func (s *seat) startJobs() {
-	s.advanceAudit()
+	if !s.serves() {
+		return
+	}
 	j, record, now := &s.leader.turning.jobs, s.state.Turns, s.host.now
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
-		job.Times, job.Upgraded, job.Disputed, job.Wary = record.TimesToSurvey(), record.Upgraded, s.state.Spared(), record.Wary()
-		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends() && !slices.ContainsFunc(debts, s.precedesRule)
-		if record.OnlyCompares() {
-			job.Audited = record
-		}
+		job.Times, job.Upgraded, job.Disputed = record.TimesToSurvey(), record.Upgraded, s.state.Spared()
+		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends() && !slices.ContainsFunc(debts, s.isOldDebt)
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
@@ -79,7 +78,7 @@ func (s *seat) startJobs() {
 	var fresh []uint64
 	for _, index := range unpaid {
 		// One that has failed goes alone, so that a feeder which is down holds up no other's.
-		if p, tried := j.payments[index]; !tried && !s.precedesRule(index) {
+		if p, tried := j.payments[index]; !tried && !s.isOldDebt(index) {
 			fresh = append(fresh, index)
 		} else if now >= p.nextAt && (running < maxRetries || now >= p.nextAt+owingPatience) {
 			running++
@@ -92,8 +91,6 @@ func (s *seat) startJobs() {
 	}
 }
 
-func (s *seat) precedesRule(debt uint64) bool { return debt < s.ruledAt }
-
 const never = time.Duration(1<<63 - 1)
 
 // EndJob takes a job's outcome.
@@ -101,10 +98,6 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 	h.now = now
 	s := h.seats[job.Range]
 	if s == nil || s.leader == nil {
-		return
-	}
-	if job.Audit != nil {
-		s.endAudit(job.Audit, err)
 		return
 	}
 	j, pause := &s.leader.turning.jobs, surveyPause
@@ -129,13 +122,8 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 // Version 4 did not tell the first range of points, and an accepted loss may have taken any range back.
 func (h *Host) RulesToCheck() (held []turns.Rule) {
 	for _, s := range h.ordered {
-		if s.leader == nil {
-			continue
-		}
-		if last := s.state.HearsLast(); last || s.state.Descriptor.Span.Contains(firstPoint) || !s.state.Lost.Empty() {
-			rule := s.state.Turns.Rule
-			rule.Everywhere = rule.Everywhere || !last && !s.state.HearsEnds()
-			held = append(held, rule)
+		if s.leader != nil && s.serves() && (s.state.HearsLast() || s.state.Descriptor.Span.Contains(firstPoint) || !s.state.Lost.Empty()) {
+			held = append(held, s.state.Turns.Rule)
 		}
 	}
 	return held

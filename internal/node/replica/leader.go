@@ -345,7 +345,6 @@ func (s *seat) proposeCommand(command *rangestate.Command) bool {
 func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
 	switch {
 	case command.Change == nil:
-		s.noteNewcomers(command.Writes)
 		s.writesApplied(command.Proposal, effect.Verdicts)
 	case command.Change.Turns != nil:
 		s.turnsApplied(command)

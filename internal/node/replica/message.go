@@ -29,7 +29,7 @@ const (
 	KindReport
 	// KindNoSeat says that the sender has no such seat, and asks for KindNews.
 	KindNoSeat
-	// KindNews gives the sender's Route for the range. From version 5, Position may have the last term that its Leader stands for.
+	// KindNews gives the sender's Route for the range. Position may have the last term that its Leader stands for.
 	KindNews
 	// KindRejoin asks the leader to commit an entry that names Nonce, and says in Data what holds up the sender's survey.
 	// KindAdmitted gives that entry's Position.

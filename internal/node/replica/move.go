@@ -151,7 +151,7 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}
-	if s.leader.deleting.putsOff(s.host.now) {
+	if s.leader.deleting.putsOff(s.host.now) || s.hasOldDebts() {
 		return false
 	}
 	right := s.host.newRangeID()

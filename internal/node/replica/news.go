@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/whereabouts"
@@ -186,7 +185,7 @@ func (s *seat) noteVersion(at cluster.Position) {
 func (s *seat) sendNews(to cluster.Seat) {
 	route := s.route()
 	news := Message{Kind: KindNews, Route: &route}
-	if s.raft != nil && format.Require(s.host, format.V5{}.Version()) == nil {
+	if s.raft != nil {
 		status := s.raft.BasicStatus()
 		if news.Position.Term = status.GetTerm(); status.RaftState == raft.StateCandidate || status.RaftState == raft.StateLeader && s.leader == nil {
 			news.Position.Term-- // it may yet lead in this one

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
 )
@@ -56,8 +57,10 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 func (s *seat) purge() protocol.Custody {
 	deleted := s.state.Erased.Deleted
 	custody := protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)}
-	if first := s.state.Changes.FirstNamed(); first != 0 && custody.Named.Set(s.state, protocol.Index(first)) == nil && s.leader != nil {
-		s.proposeChange(&rangestate.Change{Action: rangestate.Unname})
+	if first := s.state.Changes.FirstNamed(); first != 0 {
+		if format.Put(&custody.Named, protocol.Index(first)); s.leader != nil {
+			s.proposeChange(&rangestate.Change{Action: rangestate.Unname})
+		}
 	}
 	return custody
 }

@@ -60,7 +60,7 @@ func (h *Host) ReadFor(now time.Duration, request *protocol.ScanRequest, done fu
 	switch s := h.seats[request.Range]; {
 	case request.ChangesSince != 0: // it waits for every entry, so that no keeper is behind a cursor
 		done = h.reportingChanges(request, done)
-	case request.Unchecked && keys.Space(keys.SpaceDirectory).Covers(span) && s != nil && s.isKeeper() && !s.behindOnFeed():
+	case request.Unchecked && keys.Space(keys.SpaceDirectory).Covers(span) && s != nil && s.isKeeper() && s.serves() && !s.behindOnFeed():
 		h.now = now
 		done(s.grant(span.Start))
 		return
@@ -209,7 +209,7 @@ func (c checkedSeat) Ask(other cluster.Seat, nonce uint64) {
 }
 
 func (c checkedSeat) Readable() (cluster.Position, bool) {
-	return c.seat.state.Applied, !c.seat.behindOnFeed() && !c.seat.awaitsExpiry()
+	return c.seat.state.Applied, c.seat.serves() && !c.seat.behindOnFeed() && !c.seat.awaitsExpiry()
 }
 
 func (c checkedSeat) Points(index uint64) (batches []batch.Batch, plain bool) {

@@ -31,8 +31,8 @@ type seat struct {
 
 	// state is nil until an empty seat has fetched a snapshot.
 	state *rangestate.State
-	// ruledAt is the last entry of version 4 that this process has seen change the ids. No earlier debt may set other feeders' values.
-	ruledAt uint64
+	// convertedAt is the entry that ended version 4, if that is in the log.
+	convertedAt uint64
 	// checkpoints are all those above the log's base, and bases some of them.
 	checkpoints []checkpoint
 	bases       []base

@@ -22,7 +22,7 @@ type Tuning struct {
 	RetryWriters int
 	// ChangeBytes, unless zero, bounds a founding range's record of changes in place of changes.DefaultLimit.
 	ChangeBytes int
-	// RowBytes, unless zero, is a founding range's room for rows of turns. Its cluster must begin at version 5 or later.
+	// RowBytes, unless zero, is a founding range's room for rows of turns.
 	RowBytes int
 	// RecentSeries is how many of the series last written a machine's leaders remember.
 	RecentSeries int

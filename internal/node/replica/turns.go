@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
@@ -12,16 +13,15 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// turning is a leader's part in package turns. Only the waits for debts and audits bear on safety.
+// turning is a leader's part in package turns. Only the waits for debts bear on safety.
 type turning struct {
 	// claims are the writes that have been sent to take their turns.
 	claims []claim
 	// asked wait for those, and proposed for their entries.
 	asked, proposed []turnCall
 	// owing have taken effect, and wait for debts to be paid.
-	owing    []owingCall
-	jobs     jobs
-	auditing auditing
+	owing []owingCall
+	jobs  jobs
 }
 
 // claim keeps a write's turns from being asked for by a lesser one until it is back. Two would otherwise take them from each other for ever.
@@ -98,10 +98,7 @@ func (s *seat) advanceTurns() {
 		if request.Yield != nil {
 			change.Yield = request.Spans
 		} else if !request.Dispute.IsZero() {
-			if err := change.Dispute.Set(s.state, turns.Disputes{Spans: request.Spans}); err != nil {
-				call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, err.Error())})
-				return true
-			}
+			format.Put(&change.Dispute, turns.Disputes{Spans: request.Spans})
 		}
 		// The range that hears last is also told among all the others, who may not have heard yet.
 		if rule := request.Rule; rule != nil && s.state.HearsLast() && !slices.Equal(request.Spans, []keys.Span{turns.LastToHear}) {
@@ -150,7 +147,7 @@ func (s *seat) turnsApplied(command *rangestate.Command) {
 	}
 	result := protocol.WriteResult{Index: s.state.Stamp()}
 	if rule := call.request.Rule; rule != nil {
-		_ = result.Rule.Set(s.host, s.state.Turns.Rule) // without it, the caller trusts that versions follow the clocks
+		format.Put(&result.Rule, s.state.Turns.Rule)
 		if rule.Everywhere {
 			debts = s.state.Turns.Unpaid()
 		}

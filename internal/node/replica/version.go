@@ -3,6 +3,7 @@ package replica
 import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/node/replica/rangestate"
 )
 
@@ -21,6 +22,14 @@ func (h *Host) ProposeVersion(next format.Version) {
 	}
 }
 
+// VersionOf returns the one that this machine's seat in a range has applied, if it has any state.
+func (h *Host) VersionOf(id cluster.RangeID) (v format.Version, known bool) {
+	if s := h.seats[id]; s != nil && s.state != nil {
+		return s.state.Version(), true
+	}
+	return 0, false
+}
+
 // RangesBehind counts the ranges that are led here, and have yet to log the cluster's version.
 func (h *Host) RangesBehind() (behind int) {
 	for _, s := range h.ordered {
@@ -32,7 +41,11 @@ func (h *Host) RangesBehind() (behind int) {
 }
 
 func (s *seat) logVersion(v format.Version) {
-	if s.state.Version() < v && s.audited() {
+	switch {
+	case s.state.Version() >= v:
+	case s.state.Turns.MayHaveFalseTurns():
+		s.proposeChange(&rangestate.Change{Action: rangestate.Turn, Turns: &turns.Change{Resurvey: true}})
+	default:
 		s.proposeChange(&rangestate.Change{Action: rangestate.SetVersion, Number: uint64(v)})
 	}
 }
@@ -42,7 +55,7 @@ func (h *Host) checkSpoken(v format.Version) error {
 	if v == 0 {
 		return nil
 	}
-	return format.CheckUpTo("a range", v, h.Latest)
+	return format.CheckUpTo("a range", v, h.Spoken.Latest)
 }
 
 // mustSpeak stops the node before a seat goes on under rules that it does not know.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
@@ -113,7 +114,7 @@ func (s *seat) tellIDs(result protocol.WriteResult, done func(protocol.WriteResu
 	s.reads.Add(readcheck.Read{Arrived: s.host.now, Selection: new(keys.Selection), Done: func(fault protocol.Fault) {
 		if fault.Code == protocol.OK {
 			result.IDs = s.state.Turns.Rule.IDs
-			_ = result.Rule.Set(s.host, s.state.RuleForWriters()) // version 4 has only the ids
+			format.Put(&result.Rule, s.state.RuleForWriters())
 		} else {
 			result = protocol.WriteResult{Fault: fault}
 		}
@@ -130,6 +131,9 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	if s.recovery != nil {
 		return refuse(protocol.Unavailable, s.recoveryProblem())
+	}
+	if !s.serves() {
+		return refuse(protocol.Unavailable, s.conversionProblem())
 	}
 	// Ranges only shrink, so this still holds when the write is applied.
 	if w.End.Less(s.state.Descriptor.Span.End) {
@@ -177,8 +181,6 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return s.unregistered(PointSeries(w.Batch)), true // which has its sender look the readings up
 	case len(w.Unregistered) > 0:
 		return s.unregistered(w.Unregistered), true
-	case s.awaitsAudit(w):
-		return refuse(protocol.Overloaded, "it has yet to find when some meters last had a feeder"+s.leader.turning.jobs.trouble)
 	}
 	return protocol.WriteResult{}, false
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/transport"
 )
@@ -36,7 +35,7 @@ func (g *Guard) checkMeant(r *http.Request, held *grant) error {
 }
 
 func (g *Guard) sharesCredentials() bool {
-	return strings.HasSuffix(g.Member.Cluster(), cluster.SharedSuffix) || g.Separated.Load() && g.Member.Version() >= (format.V5{}).Version()
+	return strings.HasSuffix(g.Member.Cluster(), cluster.SharedSuffix) || g.Separated.Load()
 }
 
 // Named returns a token that only the given cluster takes.

@@ -25,7 +25,7 @@ const (
 	MaxRequestBytes = 8 << 20
 )
 
-// MaxPieces bounds those of one write call. Senders of version 4 do not know it, but no node can lead so many ranges.
+// MaxPieces bounds those of one write call.
 const MaxPieces = 8192
 
 // WideNodes is how many nodes a write must be waiting on to count as wide.

@@ -49,6 +49,13 @@ func (m *Member) Version() format.Version {
 	return max(format.Version(m.reached.Load()), m.spoken.Earliest)
 }
 
+func (m *Member) span() format.Span {
+	if m == nil {
+		return format.Spoken()
+	}
+	return m.spoken
+}
+
 // RaiseVersion takes the news that the cluster has reached a version. Sessions of clients that do not speak it go stale.
 func (m *Member) RaiseVersion(reached format.Version) {
 	m.mu.Lock()
@@ -61,6 +68,8 @@ func (m *Member) offer(path string) format.Span {
 	switch {
 	case m == nil:
 		return format.Spoken()
+	case path == messagesPath && m.Cluster() != "":
+		return format.Span{Earliest: format.First, Latest: m.spoken.Latest}
 	case path == messagesPath:
 		return m.spoken
 	}
@@ -69,8 +78,8 @@ func (m *Member) offer(path string) format.Span {
 
 // follow takes the version that a node has given. One with no lineage may not know its cluster's yet.
 func (m *Member) follow(node identity, reached format.Version) error {
-	if needed := m.offer(messagesPath).Earliest; reached < needed {
-		return fmt.Errorf("%w: the cluster is at version %d, and this program needs %d at least; finish its upgrade, or use the earlier program", ErrOtherRelease, reached, needed)
+	if reached < m.span().Earliest {
+		return fmt.Errorf("%w: %w", ErrOtherRelease, m.span().TooEarly(reached))
 	}
 	if m != nil && m.isClient() && node.lineage != "" {
 		m.RaiseVersion(reached)

@@ -227,7 +227,7 @@ func (s *State) raise(to format.Version) {
 	if to >= 5 {
 		s.Turns = s.Turns.AtVersion5(s.Stamp(), s.Descriptor.Span, s.LastMarked() != 0)
 	}
-	if to >= 5 && !s.HearsEnds() {
+	if to >= 5 && !s.hearsEnds() {
 		s.endEarlierRule()
 	}
 	s.Raised = max(s.Raised, to)

@@ -7,15 +7,15 @@ import (
 	"meterline/internal/points/declared"
 )
 
-// HearsEnds reports whether the range is told when a rule of ids is everywhere. In version 4, only the one that hears last was.
-func (s *State) HearsEnds() bool { return s.Version() >= format.V5{}.Version() }
+// hearsEnds reports whether the range is told when a rule of ids is everywhere. In version 4, only the one that hears last was.
+func (s *State) hearsEnds() bool { return s.Version() >= format.V5{}.Version() }
 
 // HearsLast reports whether the range is told that after all others.
 func (s *State) HearsLast() bool { return s.Descriptor.Span.Covers(turns.LastToHear) }
 
 // Amends is turns.Job.Amends.
 func (s *State) Amends() bool {
-	return s.Turns.Rule.IDs == declared.IDsUnique && (s.Turns.Rule.Everywhere || !s.HearsEnds())
+	return s.Turns.Rule.IDs == declared.IDsUnique && s.Turns.Rule.Everywhere
 }
 
 // RuleForWriters has a version that rises only when the ids change, since a write may fail for that. It is everywhere once payers amend.
@@ -34,7 +34,7 @@ func (s *State) endEarlierRule() {
 
 // keepingEnd returns a change that leaves the ids everywhere if they are, and only their version rises. Payers would otherwise stop amending.
 func (s *State) keepingEnd(c *turns.Change) *turns.Change {
-	if held := s.Turns.Rule; c.Rule != nil && s.HearsEnds() && held.Everywhere && c.Rule.IDs == held.IDs {
+	if held := s.Turns.Rule; c.Rule != nil && s.hearsEnds() && held.Everywhere && c.Rule.IDs == held.IDs {
 		held.Version = c.Rule.Version
 		return &turns.Change{Rule: &held}
 	}
@@ -43,7 +43,7 @@ func (s *State) keepingEnd(c *turns.Change) *turns.Change {
 
 // ruledSince returns the entry that a payer must have known of before its check, since that saw the rule of ids. It is zero for any other write.
 func (s *State) ruledSince(w *Write) uint64 {
-	if w.Kind != whereabouts.Amend || !s.HearsEnds() {
+	if w.Kind != whereabouts.Amend || !s.hearsEnds() {
 		return 0
 	}
 	return s.Doubted.Index()

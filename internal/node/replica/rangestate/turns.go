@@ -42,9 +42,9 @@ func (s *State) leavesDebt(w *Write, needs turns.Needs) bool {
 	return needs.Debt || len(w.Joined) > 0 && s.boundsDebts()
 }
 
-// OwesTooMuch reports whether a write is to be refused for the size of its own debt. The writers of version 4 knew no such limit.
+// OwesTooMuch reports whether a write is to be refused for the size of its own debt.
 func (s *State) OwesTooMuch(w *Write) bool {
-	return w.takesTurns() && s.boundsDebts() && s.leavesDebt(w, s.Turns.Needs(w.Batch)) && turns.MayOweTooMuch(w.Batch)
+	return w.takesTurns() && s.leavesDebt(w, s.Turns.Needs(w.Batch)) && turns.MayOweTooMuch(w.Batch)
 }
 
 // LeastSince returns the entry that the sender of an Outdated write must know of.
@@ -66,7 +66,7 @@ func (s *State) changeTurns(c *turns.Change) {
 	ids := s.Turns.Rule.IDs
 	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, s.keepingEnd(c)); s.Turns.Rule.IDs != ids {
 		s.Doubted = s.Stamp()                      // a registration that is under way has gone by the old rule
-		_ = s.Turns.ChangedBy.Set(s, s.Turns.Rule) // version 4 tells writers only the ids
+		_ = s.Turns.ChangedBy.Set(s, s.Turns.Rule) // version 4 did not keep it
 	}
 	if c.Surveyed != nil && !c.Surveyed.Doubted.Empty() {
 		s.Unrestored, s.RestoreMarked = append(slices.Clip(s.Unrestored), c.Surveyed.Doubted), s.Applied.Index
@@ -87,7 +87,7 @@ func (s *State) setRestores(marks restoring.Marks) {
 	s.Restores = marks
 }
 
-// uncompared returns the keys where some restores may have written hidden corrections. At version 4 every survey spares those.
+// uncompared returns the keys where some restores may have written hidden corrections. Version 4 kept no disputes.
 func (s *State) uncompared(marks ...restoring.Mark) keys.Spans {
 	if s.Version() < (format.V5{}).Version() || !slices.ContainsFunc(marks, restoring.Mark.MayHideCorrections) {
 		return nil
