@@ -41,12 +41,16 @@ var (
 	historyDir    = flag.String("history", "", "the `folder` in which BenchmarkRepair keeps its sources for the next run")
 	historyYears  = flag.Int("years", 5, "the age of BenchmarkRepair's range")
 	historyMeters = flag.Int("meters", 100, "its meters, which take 3 MB a year each")
+	arrangeCopy   = flag.Bool("arrange", false, "also measure the merges that then put a copy in its keeper's order")
 	copyFor       = flag.Duration("copy-for", time.Hour, "stop a copy after this long, and report its rate unchecked")
 )
 
 var orderNames = []string{cluster.BySeries: "series", cluster.ByTime: "time", cluster.InTiles: "tiles"}
 
 var allOrders = []cluster.Order{cluster.BySeries, cluster.InTiles, cluster.ByTime}
+
+// profileVariable may name a file for the source's CPU profile.
+const profileVariable = "METERLINE_SOURCE_PROFILE"
 
 // sourceVariable names the folder that a process is to serve, in place of running the benchmark.
 const sourceVariable = "METERLINE_REPAIR_SOURCE"
@@ -102,6 +106,14 @@ func untilIdle(step func() (bool, error)) error {
 	}
 }
 
+func arrange(stores *store.Engine) error {
+	err := untilIdle(stores.Flush)
+	for range 20 { // until the store takes the load to have ended
+		stores.Age()
+	}
+	return errors.Join(err, untilIdle(stores.Compact), untilIdle(stores.Flush))
+}
+
 // buildHistory writes one feeder's readings as time goes by, and leaves its files as a keeper of that order would have them.
 func buildHistory(dir string, order cluster.Order) error {
 	if _, err := os.Stat(dir); err == nil {
@@ -143,10 +155,7 @@ func buildHistory(dir string, order cluster.Order) error {
 		err = untilIdle(stores.Flush)
 	}
 	s.Checkpoint(s.Through() + 1)
-	for range 20 { // until the store takes the load to have ended
-		stores.Age()
-	}
-	if err = errors.Join(err, untilIdle(stores.Flush), untilIdle(stores.Compact), untilIdle(stores.Flush), closeAll()); err != nil {
+	if err = errors.Join(err, arrange(stores), closeAll()); err != nil {
 		return err
 	}
 	return os.Rename(unfinished, dir)
@@ -193,7 +202,7 @@ func usedCPU(tb testing.TB) time.Duration {
 func measureRepair(b *testing.B, sourceDir string, into cluster.Order) {
 	b.StopTimer()
 	defer b.StartTimer()
-	source := exec.CommandContext(b.Context(), os.Args[0], "-test.run=none", "-test.bench=^BenchmarkRepair$", "-test.cpuprofile="+os.Getenv("SOURCE_PROFILE"))
+	source := exec.CommandContext(b.Context(), os.Args[0], "-test.run=none", "-test.bench=^BenchmarkRepair$", "-test.cpuprofile="+os.Getenv(profileVariable))
 	source.Env, source.Stderr = append(os.Environ(), sourceVariable+"="+sourceDir), os.Stderr
 	input, inputErr := source.StdinPipe()
 	output, outputErr := source.StdoutPipe()
@@ -240,6 +249,10 @@ func measureRepair(b *testing.B, sourceDir string, into cluster.Order) {
 	succeed(b, errors.Join(err, source.Wait()))
 
 	bytes, checked := float64(status.Bytes), 0
+	if before = usedCPU(b); status.Whole && *arrangeCopy {
+		succeed(b, arrange(stores))
+		b.ReportMetric(float64(usedCPU(b)-before)/float64(sourceBytes), "arranging-ns/B")
+	}
 	if status.Whole {
 		original, closeOriginal, err := openStores(sourceDir)
 		succeed(b, err)
