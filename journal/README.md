@@ -35,7 +35,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The head](head.md) | Recent points in memory |
 | | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
 | | [Five years of history](age.md) | Ranges that grow, or sealed eras? |
-| **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? |
+| **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? How are years of history copied quickly? |
 | | [Zones, drains and health](zones.md), [pausing](pausing.md) | What does a fleet wait for, and how is it held still? |
 | | [Rolling upgrades](rolling-upgrades.md) | How do two programs share a cluster, and how is a new field held back? |
 | | [The end of version 4](end-of-version-4.md) | How does an old folder reach version 5 if no range serves before that? |

@@ -50,7 +50,7 @@ Minutes to copy a lost machine's 600 GB among 30 in five zones, by `go test ./in
 |---|---|---|
 | 34, 36, 40 | 31, 34, 41 | 18, 21, 29 |
 
-**Not mended:** one range takes as long to copy as it is large, which is 6 to 17 minutes at five years. A range that is down to one copy stays so for that long. A burst on an old feeder gets no fourth keeper
+**Not mended:** one range takes as long to copy as it is large, which is 6 to 17 minutes at five years. (That assumed the throttle to be the limit, which held only [later](repair.md#copying-years).) A range that is down to one copy stays so for that long. A burst on an old feeder gets no fourth keeper
 in time, where its 13 pieces had spread the load by themselves. Sealing would mend both, since a live range would move in seconds. It was not built, as three keepers proved enough.
 
 ## A burst after five years

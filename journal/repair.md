@@ -46,6 +46,93 @@ Not measured. Four million points a second for a year, at about 0.9 bytes a poin
 A node copying at the full rate would spend up to 2 cores between it and its sources, so a one-core machine will be slower than this, as will a disk or a link under 64 MiB a second.
 The ten minutes of `--repair-after` are most of the time that a range has two copies. A range with one copy waits 5 s, and then about 30 s for 2 GiB.
 
+## Copying years
+
+**Decision:** a copy goes a window of time after another, newest first, and the source names the windows. The receiver writes the blocks as they come, in the source's shape, and leaves the change of order to its merges.
+
+The figures above were of two days' data. With five real years on disk, a cluster repaired at 7 MB/s from tiles and 2.4 from the last copy by time.
+A copy went by key through all of history, so each reply of 1 MiB opened and checked a band in every 16-day window, and did so again after each pause. Checksums were 79% of the source's CPU.
+
+### Before and after
+
+`BenchmarkRepair` in `internal/app/server` runs the real copying code at both ends, with no Raft and no other load. Both processes shared four cores of an idle 32-core AMD EPYC, with warm files.
+One year is 500 meters and five years are 100, so both have 1.57 billion points, in about 1.4 GB. Three runs of each program, in turn. The new one finished every copy, and each matched its source point for point.
+The old one was stopped after 12 s, which only the source by series could beat.
+
+| copy | years | e91e0900, MB/s | now | CPU of source and receiver, ns a byte: e91e0900 | now |
+|---|---|---|---|---|---|
+| By series into by time | 1 | 156, 184, 170 | 248, 268, 245 | 1.5 and 5.3 | 0.8 and 3.9 |
+| | 5 | 105, 126, 124 | 239, 230, 206 | 1.5 and 7.3 | 0.7 and 4.1 |
+| Tiles into by series | 1 | 45, 42, 35 | 556, 470, 450 | 19 and 5.6 | 0.9 and 1.6 |
+| | 5 | 9.3, 10.8, 10.1 | 470, 486, 446 | 95 and 10 | 0.8 and 1.5 |
+| By time into tiles | 1 | 6.2, 6.8, 5.8 | 337, 315, 252 | 120 and 45 | 1.6 and 2.5 |
+| | 5 | 3.0, 3.5, 3.3 | 286, 255, 288 | 271 and 39 | 1.5 and 2.7 |
+
+CPU is the median. Worse runs, all of five years:
+
+| case | MB/s |
+|---|---|
+| The source's files evicted first, on a fast virtual disk: by series; in tiles; by time | 210 to 234; 291 to 328; 145 to 196 |
+| Four copies at once, on cores of their own but one disk, each just after 4 GB of other writes | 114 to 163 |
+| By time, on four cores beside six busy loops | 108, 109 |
+
+A range of 10 meters and 30 MB made only 34 to 54 MB/s, on a machine that had far more work than cores. No cluster was timed, nor any disk that charges for each read.
+
+### The roofline
+
+These are estimates from the profiles, in ns a byte. The source checks a byte once (0.1) and hands it to a socket (0.5). The receiver takes it from the socket and gives it to the page cache (1.0 in all), checks its block and sums its page (0.3).
+So one core at each end could copy about 750 MB/s, and a copy from tiles is within a factor of two of that. One by time has blocks a sixth as long, and its bands are checked about twice.
+One by series works out each block's stored hours again, which is a quarter of the receiver's time. To decode and encode costs 30, or 33 MB/s a core.
+The advised disk gives 125 MB/s, so we stopped here, and did not overlap syncs or replies with the receiver's work.
+
+### What each change gains
+
+Each row takes one change out of the finished code. Five years by time into tiles, three runs of 3 s in turn.
+
+| without | MB/s | what it costs |
+|---|---|---|
+| Nothing | 207, 278, 348 | |
+| Windows | 4.9, 4.7, 4.8 | The source takes 197 ns a byte. |
+| The source's shape | 31, 29, 30 | The receiver takes 33, as it joins hourly blocks into long ones. From tiles it still makes 245 to 288 MB/s. |
+| A pool for the rows of tiled files | 209, 205, 198 | The receiver takes 5.0 in place of 2.8. |
+| Replies of 4 MiB, in place of 1 | 229, 234, 188 | The source takes 2.0 in place of 1.6. The rates lie within the first row's. |
+
+Writing straight to files, with no head between, was not measured by itself. The rows by series above have little else: 5.3 to 3.9 ns a byte.
+
+### The options
+
+- **Who names the windows.** A trial of 15 lines had the receiver count 116 windows back from its clock, and gave 113 MB/s from tiles and 27 by time. It cannot know where points lie, and would cut a file by series into 64 reads.
+  The source knows its files. A window is its newest ones, down to the edge of a tier, until they have 4 MiB or number 256. So a small range is still one window, and 530 years of sparse points are at most four.
+  Receivers have always let a source answer for a part of a hole, so this needed no new version.
+- **More cores, or no encoding.** The receiver could encode into its own order on four cores, and write each byte once. Machines may have two, and what guards the data is the time until the copy is whole.
+  So it keeps the source's slices, which the existing merges recognize as the wrong order, also after a restart. They then take 39 to 45 ns a byte, or nothing if the orders are the same. The parallel encoder was not built.
+  The shape is a new field, so until version 6 the receiver joins small blocks as before.
+- **Reading each band from a private copy,** so that a pause needs no second check. It lost: 150 and 188 MB/s against 165 and 194, and beside six busy loops 81 to 95 against 94 to 109. Copying and collecting cost more than the checksums.
+
+### Traps
+
+- Holes were cut by key first, so each piece of a window would have left one more hole in all earlier time. They are now cut by time first, and joined in time. A copy has one hole before its window and one inside it.
+- Each piece used to vote on the store's present. Newest first, the old pieces would have outvoted the first, so a piece now only moves it forward.
+- A block may stick out of its window, into times whose correction has already been copied. The receiver has always dropped those points. A planted bug now shows that this matters.
+- A salvage chooses its source for one part, so it asks again after each window. Its scraps leave their hole open, and so still go in one window, at the old speed.
+- We expected merges during a copy to become needless. A window by series is still up to 64 of a tiled keeper's, so they stay, but only for slivers.
+
+On five processes with 17 million points, a keeper of e91e0900 copied from new ones (in 17 windows), a new one from old ones, and the old program read a new keeper's copy.
+At version 6 a copy from the last keeper resumed after a kill of the receiver. Every time, the copy alone then gave the same export. That was one run, by hand.
+
+### The chance of loss
+
+By the formula in [the manual](../docs/operating/sizing.md#sizing-a-fleet), for 22,000 ranges of 27 GB, and 60 disks lost a day. T₁ is ten minutes and the slowest of [the model's](age.md#what-large-ranges-cost) three times, scaled by the rate.
+
+| copying | T₁, minutes | T₂ | some range loses its history once in |
+|---|---|---|---|
+| e91e0900: 3.3, 10 or 67 MB/s by the source's order, with T₂ their mean, and half of the first copies from tiles | 43 | 63 | 2 years |
+| The default of 64 MiB/s | 39 | 7 | 20 years |
+| 175 MiB/s, the slowest of the nine pairs | 21 | 2.5 | 100 years |
+
+The default stays, as it is half of the advised disk, and also paces the check after a start. It is now what bounds the risk. A last copy also shares it evenly with up to three other copies on its node.
+The manual used to count 70,000 ranges, from before ranges grew with their data.
+
 ## A disk that fills during a split
 
 `TestFullDiskShedsItsRanges` failed in two runs of the whole suite and passed in 18 repeats. We guessed at two stuck states from the
