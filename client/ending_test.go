@@ -4,29 +4,37 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
+// The earlier version has no pins.
+var withPins, withoutPins = format.V6{}.Version(), format.V5{}.Version()
+
+func startAt(t *testing.T, version format.Version) (*fake, *client.Client) {
+	f := newFake(t, 5, transport.Security{Member: memberAt(version)})
+	return f, f.client(t, client.Config{})
+}
+
 // beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
-func beginLongAnswer(t *testing.T, p plan.Plan) (*fake, *client.Answer) {
-	f, db := start(t, 5)
+func beginLongAnswer(t *testing.T, version format.Version, p plan.Plan) (*fake, *client.Answer) {
+	f, db := startAt(t, version)
 	f.register("", "bare")
 	f.register("9", "m")
 	for meter := range 100 {
 		f.loadEvery(keys.Series{Feeder: "5", Meter: fmt.Sprint(meter), Channel: "kw"}, 0, 1, 2000, func(i int) float64 { return math.Sqrt(float64(i)) })
 	}
-	p.Select.All, p.Select.To = true, keys.MaxTime
+	p.Select.All, p.Select.To = true, minute(100).UnixNano()
 	answer := db.Run(t.Context(), &p)
 	if t.Cleanup(answer.Close); !answer.Next() {
 		t.Fatal(answer.Err())
@@ -38,46 +46,72 @@ func (f *fake) unfile(feeder, meter string) {
 	f.Remove(func(row routetest.Row) bool { return row.Feeder == feeder && row.Meter == meter })
 }
 
-func TestALongAnswerEndsWellOnlyIfNothingWasRefiled(t *testing.T) {
+func TestALongAnswerFailsForAMoveOrADeleteOnlyIfItHasNoPins(t *testing.T) {
+	getsFeeder := func(minute int) func(*fake) {
+		return func(f *fake) { f.put("", "bare", "kwh", minute, 1); f.put("9", "bare", "kwh", minute, 1) }
+	}
 	for name, c := range map[string]struct {
 		meanwhile func(*fake)
-		fails     bool
+		suspect   bool
 	}{
-		"a refiling":     {func(f *fake) { f.register("1", "m"); f.unfile("9", "m") }, true},
-		"a plain delete": {func(f *fake) { f.unfile("9", "m") }, false},
-		"a plain move":   {func(f *fake) { f.put("1", "m", "kwh", 99, 1); f.unfile("9", "m") }, false},
+		"a refiling":                {func(f *fake) { f.register("1", "m"); f.unfile("9", "m") }, true},
+		"a plain delete":            {func(f *fake) { f.unfile("9", "m") }, true},
+		"a reading gets its feeder": {getsFeeder(1), true},
+		"a later one does":          {getsFeeder(2000), false},
+		"a plain write":             {func(f *fake) { f.put("1", "m", "kwh", 99, 1) }, false},
 	} {
-		for _, early := range []bool{false, true} {
-			f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
-			if c.meanwhile(f); early {
-				answer.End()
-			}
-			if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
-				t.Errorf("%s, ended early %v: %v", name, early, err)
+		for _, version := range []format.Version{withPins, withoutPins} {
+			for _, early := range []bool{false, true} {
+				f, answer := beginLongAnswer(t, version, plan.Plan{Filter: plan.Below(1e6)})
+				if c.meanwhile(f); early {
+					answer.End()
+				}
+				fails := c.suspect && version == withoutPins
+				if err := answer.Drain(); (err != nil) != fails || fails && !errors.Is(err, client.ErrUnavailable) {
+					t.Errorf("%s at version %d, ended early %v: %v", name, version, early, err)
+				}
 			}
 		}
 	}
 }
 
-// The second comes after the closing check has had the records.
-func TestALongAnswerFailsIfAReadingIsRefiledTwice(t *testing.T) {
-	f, answer := beginLongAnswer(t, plan.Plan{})
-	f.register("1", "m")
-	f.unfile("9", "m")
-	var again sync.Once
-	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-		if keys.Space(keys.SpaceDirectory).Overlaps(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span) {
-			again.Do(func() { f.register("2", "m"); f.unfile("1", "m") })
+func TestALongAnswerHasOnceAReadingThatIsRefiledTwiceAndLeavesNoPin(t *testing.T) {
+	f, answer := beginLongAnswer(t, withPins, plan.Plan{})
+	for _, move := range [][2]string{{"9", "1"}, {"1", "7"}} {
+		f.register(move[1], "m")
+		f.unfile(move[0], "m")
+	}
+	given := 0
+	for answer.Next() {
+		if answer.Rows().Meter == "m" {
+			given += len(answer.Rows().Times)
 		}
-		return f.honest(c)
-	})
-	if err := answer.Drain(); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("it ends with %v", err)
+	}
+	if must(t, answer.Err()); given != 11 || answer.Explain().Pins == 0 {
+		t.Errorf("it has %d readings of 11, by %s", given, answer.Explain())
+	}
+	// A node that is slow to answer is not waited for.
+	for began := time.Now(); f.Pinned() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("%d pins outlast it", f.Pinned())
+		}
 	}
 }
 
-func TestALongPartialAnswerIsMarkedIfAReadingWasRefiled(t *testing.T) {
-	f, answer := beginLongAnswer(t, plan.Plan{Select: plan.Select{Partial: true}})
+func TestAShortAnswerTakesNoPin(t *testing.T) {
+	f, db := start(t, 5)
+	f.register("", "bare")
+	f.register("9", "m")
+	for _, source := range []plan.Source{plan.Readings, plan.Latest, plan.Summaries, plan.Loads, plan.Increases, plan.MeterNames} {
+		_, spent, err := runPlan(t, db, &plan.Plan{Select: plan.Select{All: true, To: minute(100).UnixNano()}, Source: source, Bucket: plan.Bucket{Months: 12}})
+		if must(t, err); spent.Pins > 0 {
+			t.Errorf("source %d took %d calls for pins", source, spent.Pins)
+		}
+	}
+}
+
+func TestALongPartialAnswerWithNoPinsIsMarkedIfAReadingWasRefiled(t *testing.T) {
+	f, answer := beginLongAnswer(t, withoutPins, plan.Plan{Select: plan.Select{Partial: true}})
 	f.register("1", "m")
 	f.unfile("9", "m")
 	if _, marked := errors.AsType[*client.PartialError](answer.Drain()); !marked {
@@ -87,7 +121,7 @@ func TestALongPartialAnswerIsMarkedIfAReadingWasRefiled(t *testing.T) {
 
 func TestALongFilteredAnswerHasOnceAReadingThatGetsItsFeeder(t *testing.T) {
 	for _, early := range []bool{false, true} {
-		f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
+		f, answer := beginLongAnswer(t, withPins, plan.Plan{Filter: plan.Below(1e6)})
 		f.register("9", "bare")
 		given := map[string]int{}
 		for more := true; more && (!early || given["m"] == 0); more = answer.Next() {
@@ -119,42 +153,19 @@ func beginLongGroups(t *testing.T) (*fake, *client.Answer) {
 	return f, answer
 }
 
-func TestLongGroupsFailOnlyIfOneOfTheirOwnReadingsGetsItsFeeder(t *testing.T) {
-	for name, c := range map[string]struct {
-		channel string
-		minute  int
-		fails   bool
-	}{"one of theirs": {"kw", 1, true}, "a later one": {"kw", 2000, false}, "another channel's": {"kwh", 1, false}} {
-		for _, early := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				f, answer := beginLongGroups(t)
-				// Unlike the fake, a real range notes only that the meter has had a move.
-				f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-					frames, err := f.honest(c)
-					for i := range frames {
-						var head protocol.ScanFrame
-						body, _ := head.UnmarshalMsg(frames[i])
-						head.Moved++
-						frames[i] = append(routetest.Encode(&head), body...)
-					}
-					return frames, err
-				})
-				if f.put("9", "bare", c.channel, c.minute, 1); early {
-					answer.End()
-				}
-				if err := answer.Drain(); (err != nil) != c.fails || c.fails && !errors.Is(err, client.ErrUnavailable) {
-					t.Errorf("%s, ended early %v: %v", name, early, err)
-				}
-			})
-		}
-	}
-}
-
-func TestKnownBugLongGroupsFailIfOneOfTheirReadingsGetsItsFeeder(t *testing.T) {
+func TestLongGroupsHaveOnceAReadingThatGetsItsFeeder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, answer := beginLongGroups(t)
 		f.put("9", "bare", "kw", 1, 1)
-		knownbug.Shows(t, answer.Drain())
+		given := 0
+		for more := true; more; more = answer.Next() {
+			if answer.Rows().Meter == "bare" {
+				given += len(answer.Rows().Times)
+			}
+		}
+		if must(t, answer.Err()); given != 1 {
+			t.Errorf("one reading is in %d groups", given)
+		}
 	})
 }
 
@@ -204,7 +215,7 @@ func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
 
 func TestAnEarlyEndChecksARangeThatWasDownAtFirst(t *testing.T) {
 	t.Parallel()
-	f, c := start(t, 5)
+	f, c := startAt(t, withoutPins)
 	f.register("9", "m")
 	f.register("9", "n")
 	f.loadEvery(keys.Series{Feeder: "5", Meter: "1", Channel: "kw"}, 0, 1, 20_000, func(int) float64 { return 1 })

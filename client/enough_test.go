@@ -46,7 +46,7 @@ func TestAFewRowsComeFromALaterFeederIfTheFirstGoMeanwhile(t *testing.T) {
 }
 
 func TestALongListingIsCheckedAtItsLimit(t *testing.T) {
-	f, c := start(t, 5)
+	f, c := startAt(t, withoutPins)
 	f.register("9", "m")
 	for meter := range 6000 {
 		f.put("5", fmt.Sprint(meter), "kw", 0, 1)

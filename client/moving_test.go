@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -201,15 +202,13 @@ func TestLastReadingsAndSummariesAreServedWhileReadingsKeepGettingTheirFeeders(t
 
 var nine = keys.Feeders("9", "9")
 
-func TestAnUnusedEmptyFeederCostsOneListing(t *testing.T) {
+func TestAnUnusedEmptyFeederCostsNoScan(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("9", "1", "kw", 0, 2)
 	var others atomic.Int64
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if span := scan.Selection.Span; span != keys.EmptyFeeder && !span.Covers(nine) {
+		if !scan.Selection.Span.Covers(nine) {
 			others.Add(1)
-		} else if span.Covers(nine) {
-			f.put("", "1", "kw", 1, 7)
 		}
 	})
 	rows, err := readRows(t.Context(), c, client.Query{All: true})
@@ -345,44 +344,49 @@ func TestTotalsAndGroupsAreServedWhileReadingsKeepGettingTheirFeeders(t *testing
 	}
 }
 
-func TestATotalThatIsOvertakenEveryTimeFailsOrGoesWithoutTheEmptyFeeder(t *testing.T) {
-	for _, partial := range []bool{false, true} {
-		f, c := start(t, 5)
-		for channel := range 200 {
-			f.put("", "1", fmt.Sprint(channel), 0, 1)
+func TestATotalThatIsOvertakenEveryTimeIsWholeOnlyWithPins(t *testing.T) {
+	for _, version := range []format.Version{withPins, withoutPins} {
+		for _, partial := range []bool{false, true} {
+			f, c := startAt(t, version)
+			for channel := range 200 {
+				f.put("", "1", fmt.Sprint(channel), 0, 1)
+			}
+			f.put("9", "1", "kw", 0, 1)
+			q := client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true}
+			calm, replaced := sums(t, c, q), 0
+			f.beforeTotalsOf(keys.Meter("9", "1"), func() {
+				f.put("9", "1", fmt.Sprint(replaced), 0, 1)
+				replaced++
+			})
+			each, err := sumsOrError(t, c, q)
+			switch _, marked := errors.AsType[*client.PartialError](err); {
+			case version == withPins:
+				if must(t, err); math.Abs(each[""]+each["9"]-calm[""]-calm["9"]) > 1e-9 {
+					t.Errorf("partial %v: got %v for %v", partial, each, calm)
+				}
+			case marked != partial || (len(each) > 0) != partial || !partial && !errors.Is(err, client.ErrUnavailable):
+				t.Errorf("partial %v: got %v and %v", partial, each, err)
+			default:
+				wantMention(t, err.Error(), "upgrade finish")
+			}
 		}
-		replaced := 0
-		f.put("9", "1", "kw", 0, 1)
-		f.beforeTotalsOf(keys.Meter("9", "1"), func() {
-			f.put("9", "1", fmt.Sprint(replaced), 0, 1)
-			replaced++
-		})
-		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true})
-		if _, given := each[""]; given || (len(each) > 0) != partial {
-			t.Errorf("partial %v: got %v", partial, each)
-		}
-		if gaps, marked := errors.AsType[*client.PartialError](err); marked != partial {
-			t.Fatalf("partial %v: got %v", partial, err)
-		} else if marked {
-			wantMention(t, gaps.Missing[0].From, `feeder ""`)
-		} else {
-			wantError(t, err, client.ErrUnavailable)
-		}
-		wantMention(t, err.Error(), "sent again with one during the query")
 	}
 }
 
-func TestAnAnswerThatIsTooLongToHoldEndsWithAnErrorIfItMayHaveAReadingTwice(t *testing.T) {
+func TestAnIncreaseThatIsTooLongToHoldHasAMovingMetersGrowthOnce(t *testing.T) {
 	const meters = 5000
-	for meter, fails := range map[string]bool{"1": true, "new": false} {
-		f, c := start(t, 5)
+	for _, version := range []format.Version{withPins, withoutPins} {
+		f, c := startAt(t, version)
 		for meter := range meters {
 			f.register("", fmt.Sprint(meter))
 		}
-		f.beforeTotalsOf(nine, func() { f.register("9", meter) })
+		moves := 0
+		f.beforeTotalsOf(nine, func() { f.register("9", fmt.Sprint(moves)); moves++ })
 		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true})
-		if errors.Is(err, client.ErrUnavailable) != fails || !maps.Equal(each, map[string]float64{"": 10 * meters}) {
-			t.Errorf("meter %s: got %v and %v", meter, each, err)
+		if version == withoutPins {
+			wantError(t, err, client.ErrUnavailable)
+		} else if must(t, err); each[""]+each["9"] != 10*meters || moves == 0 {
+			t.Errorf("got %v after %d moves", each, moves)
 		}
 	}
 }
@@ -424,26 +428,28 @@ func TestALongAnswerOfPointsGivesAMovingReadingOnce(t *testing.T) {
 	for rows.Next() {
 		points[rows.Columns().Feeder] += len(rows.Columns().Times)
 	}
-	if must(t, rows.Err()); !maps.Equal(points, map[string]int{"": 11 * meters, "9": 1}) {
+	if must(t, rows.Err()); points[""]+points["9"] != 11*meters+1 {
 		t.Errorf("the feeders have %v points", points)
 	}
 }
 
-func TestALongSummaryFailsOnlyIfABucketMayHaveAReadingTwice(t *testing.T) {
+func TestALongSummaryCountsAMovingReadingOnce(t *testing.T) {
 	const meters = 5000
-	for movesTo, fails := range map[string]bool{"9": true, "1": false} {
+	for _, movesTo := range []string{"9", "1"} {
 		f, c := start(t, 5)
 		for meter := range meters {
 			f.register("", fmt.Sprint(meter))
 		}
-		f.put("1", "other", "kwh", 0, 1)
+		moves := 0
 		f.beforeScans(func(scan *protocol.ScanRequest) {
 			if digest.KindOf(scan.Digest) == digest.Summaries && scan.Selection.Span.Covers(nine) {
-				f.register(movesTo, "1")
+				f.register(movesTo, fmt.Sprint(moves))
+				moves++
 			}
 		})
-		if _, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{Feeders: emptyAndNine}}); errors.Is(err, client.ErrUnavailable) != fails {
-			t.Errorf("a move to feeder %s: %v", movesTo, err)
+		each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{{Last: "9"}}}})
+		if each[""]+each[movesTo] != 10045*meters {
+			t.Errorf("a move to feeder %s gives %v", movesTo, each)
 		}
 	}
 }

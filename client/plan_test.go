@@ -184,8 +184,8 @@ func TestAMeterThatMovesDuringAPlanIsJudgedWhole(t *testing.T) {
 }
 
 // A row for every meter would be past MaxBytes.
-func TestMetersThatKeepMovingHaveOnlyTheirRangesReadAgain(t *testing.T) {
-	const feeders, metersEach, moves = 40, 50, 8
+func TestMetersThatKeepMovingHaveNoRangeReadMoreThanTwice(t *testing.T) {
+	const feeders, metersEach, moves, ranges = 40, 50, 8, 2*40 + 1
 	for _, p := range []*plan.Plan{
 		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}, Having: plan.Condition{{{In: plan.Below(6)}}}}}},
 		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}}}, Top: plan.Top{K: 3, Least: true}},
@@ -213,8 +213,8 @@ func TestMetersThatKeepMovingHaveOnlyTheirRangesReadAgain(t *testing.T) {
 		})
 		rows, spent, err := runPlan(t, c, p)
 		stop()
-		if must(t, errors.Join(err, naive.Differ(p, rows, want))); scans-spent.Hedges > 2*2*feeders {
-			t.Errorf("%d moves in %d ranges took %d scans", moved, 2*feeders, scans)
+		if must(t, errors.Join(err, naive.Differ(p, rows, want))); scans-spent.Hedges > 2*ranges {
+			t.Errorf("%d moves in %d ranges took %d scans", moved, ranges, scans)
 		}
 	}
 }

@@ -26,6 +26,12 @@ So an answer outlasts splits, moves of seats, and the loss of two keepers. The d
 A hold is on keys and goes to all five seats' nodes, so it outlasts splits and changes of leader with no log entry. It ends with the Check, or after 2 s. A range whose moves have waited 2 s heeds no hold for the next second, so readers cannot starve them.
 A payer's drops and amendments are never held, and nor is a delete for which a write is waiting.
 
+**Only some answers are pinned.** Every answer is first read as before, and held back up to 1 MiB. One check then asks whether anything has been removed from its keys and times, or added to a list that it took from the directory.
+It does not ask whether that did harm. A suspect answer, or one that outgrows the MiB, begins again from pins. A pull of several feeders is pinned at once.
+
+**A pin copies its head's streams, and writes no file.** A checkpoint for each would flush every range of a fleet for every query. Past an eighth of the room for heads, a pin does checkpoint.
+It holds its view's files, also those that a purge has replaced. So it ends nine minutes after a delete whose bytes it keeps, and its scans name that delete.
+
 ## The model
 
 `go test -v ./experiments/pins` plays seeded stories of one reading on three feeders and three keepers, with splits, lagging seats, lapsed holds, changes of leader, restarts and late calls.
@@ -63,3 +69,23 @@ A call for each keeper of each range takes 4.6 s a round, which no hold can last
 | No holds: find the meters that were stirred, and pin those again apart | Each scan would be cut at those meters, an export would need the directory, and a meter that moves all the time would still starve the query. |
 | Mark only ranges with no debt | One debt that cannot be paid would shut out its whole range. Counting a payment as a stir lets the pin show the debt instead. |
 | Pin a view whose head goes on taking writes | It would show the write that follows another range's delete. |
+
+## What went
+
+The watch of the empty feeder and its memory of what it gave, the mender, totals in bands, the ledger of each range's share, the retaking of keys, the pull's own order and look, and the keepers' memory of what each delete took.
+What stays is for short reads: a read by meter still follows a moving reading, and a total by meter takes its marks from its own frames.
+
+The price is paid at version 5, which has the one check and no pins. There a long answer now fails for any delete or move in its keys and times, where some used to be spared. And a suspect answer is read again whole, where some read only the ranges concerned.
+
+## Wrong guesses
+
+- A footprint with no keys gave an empty answer and no error, since a scan passes over what is not pinned. The simulator's test of every plan caught it.
+- The calls that let go of pins were cancelled with their query, and left pins on slow nodes. They now outlive it.
+- A read that waits for the empty feeder took a later frame's higher stamp for a new move. But stamps are of a frame's own keys, so it began again without end. The watch had hidden that. It now compares with what it has heard.
+
+## Limits
+
+- An increase, and a total of several feeders, keep all their pins to the end, since a meter's other feeders may lie anywhere.
+- Two keepers' pins of a range may differ by plain writes. So a later pass may lack a new point that an earlier one had.
+- A client that cannot reach a range's leader cannot have it hold, and may then find no moment without a stir.
+- A long answer reads its first MiB twice, and makes its search twice.

@@ -25,7 +25,7 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 	case protocol.MethodCopy:
 		return flow.Bulk, true
 	}
-	return flow.Small, method == protocol.MethodLocate || method == protocol.MethodFollow
+	return flow.Small, method == protocol.MethodLocate || method == protocol.MethodFollow || method == protocol.MethodPin
 }
 
 // Admit implements transport.Intake. An operator's calls are few, and must work during an overload.
@@ -33,7 +33,8 @@ func (s *server) Admit(method uint8, asked flow.Class, age time.Duration) (take 
 	class, take := classOf(method, asked)
 	r := s.current.Load()
 	// A write that has been let in is finished, and its gatherer has a bound of its own. So has the crowd of those who follow.
-	if !take || r == nil || method == protocol.MethodGather || method == protocol.MethodParcel || method == protocol.MethodFollow {
+	// A round of pinning costs little, and one node's refusal would keep moves waiting on all the others.
+	if !take || r == nil || method == protocol.MethodGather || method == protocol.MethodParcel || method == protocol.MethodFollow || method == protocol.MethodPin {
 		return take, 0
 	}
 	// While clients are being told when to come, a refusal would only add messages.
@@ -85,6 +86,8 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 		return newScan(r, reply)
 	case reply.Method == protocol.MethodFollow:
 		return newFollowing(r, reply)
+	case reply.Method == protocol.MethodPin:
+		return newPinning(r, reply)
 	case reply.Method == protocol.MethodLocate:
 		return newSearch(r, reply)
 	case reply.Method == protocol.MethodCopy:

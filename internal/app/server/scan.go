@@ -36,7 +36,7 @@ func (s *scan) begin(now time.Duration) {
 	r := s.runner
 	r.throng.Meet(now, s.reply.Host())
 	s.reply.Pause = r.throng.Book(now)
-	r.node.Seats.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
+	r.node.ReadFor(now, &s.request, func(grant replica.ReadGrant) {
 		r.throng.Checked(r.clock() - now)
 		if s.grant = grant; s.isSlight() {
 			r.followUps.slight = append(r.followUps.slight, s)

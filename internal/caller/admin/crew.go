@@ -178,7 +178,7 @@ type BackupSource struct {
 // Scan implements backup.Points.
 func (p BackupSource) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
 	rows := query.Read(ctx, p.Host, read.Request{
-		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Unwatched: true, Near: p.Near,
+		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Near: p.Near,
 	})
 	defer rows.Close()
 	var series []byte
@@ -221,7 +221,7 @@ func (p BackupSource) Changes(ctx context.Context, span keys.Span, cursor string
 // hasDisputes lists the feeders, since a dispute is no change. That also waits for a survey which may yet find one.
 func (p BackupSource) hasDisputes(ctx context.Context, span keys.Span) (bool, error) {
 	rows := query.Read(ctx, p.Host, read.Request{
-		Spans: []keys.Span{span}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, Background: true, Unwatched: true, Near: p.Near,
+		Spans: []keys.Span{span}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, Partial: true, Background: true, Near: p.Near,
 	})
 	defer rows.Close()
 	for rows.Next() {

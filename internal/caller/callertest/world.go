@@ -83,7 +83,7 @@ func (w *World) RestartClient(config route.Config) {
 	if config.Seeds == nil {
 		config.Seeds = w.Addrs[:2]
 	}
-	config.Cluster = format.V5{}
+	config.Cluster = format.V6{}
 	w.Caller = caller.New(config)
 }
 

@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
@@ -27,6 +28,8 @@ const marksAtOnce = 32
 // scans. Those come later, so they show all that the records did, unless it has since been removed. So it then asks again, and
 // gives the later deletions too. Those, and whatever else the scans show, come again in the next pull.
 // The second answer also bounds what the scans have seen, so that the cursor is refused if a range is taken back to before that.
+//
+// A pull of several feeders reads pins, and goes as far in each record as those do. It needs no second answer.
 type Pull struct {
 	run run
 	// within has the times and channels.
@@ -38,12 +41,9 @@ type Pull struct {
 	// scanned has the marks to ask about again: those of the keys that are read. They have no Index where the reader has no older points.
 	scanned []changes.Mark
 
-	// moves is set if it has the empty feeder and others. feeders are its keys, until filing has been noted for several.
-	moves   *pullMoves
+	// feeders are its keys if they are of several, until it has begun. It then has pins, or else a filing.
 	feeders keys.Spans
 	filing  *filing
-	// gaveUnique says that it has given points of unique ids.
-	gaveUnique bool
 
 	deletions, reads []keys.Selection
 	deletion         *keys.Selection
@@ -67,9 +67,7 @@ func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pul
 	spans := keys.Spans(Request(&of).Spans).Disjoint()
 	p := newPull(ctx, host, spans, within, cursor)
 	if of.HasManyFeeders() && of.From < of.To {
-		if p.feeders = spans; spans.Overlaps(keys.EmptyFeeder) {
-			p.moves = new(pullMoves)
-		}
+		p.feeders = spans
 	}
 	return p
 }
@@ -115,7 +113,10 @@ func Changed(ctx context.Context, host Host, span keys.Span, cursor string) (cha
 
 // inquire asks for the records of the next marks. If it fails, they stay ahead.
 func (p *Pull) inquire() {
-	marks := p.nextMarks()
+	marks := p.ahead[:min(len(p.ahead), marksAtOnce)]
+	if pins := p.run.pins; pins != nil {
+		pins.Pass(marks[0].Span.Start)
+	}
 	p.deletions, p.reads, p.scanned = nil, nil, nil
 	if p.err = p.ask(marks, p.hear); p.err != nil {
 		p.parts = nil
@@ -131,30 +132,18 @@ func (p *Pull) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Report
 		}
 		return hear(mark, report)
 	}
-	return p.run.read(read.Request{From: keys.MinTime, To: keys.MaxTime, Nested: p.rows != nil, Inquiry: &scan.Inquiry{Marks: marks, Heard: heard}}).Drain()
-}
-
-// nextMarks has the empty feeder read before any other's record is asked for. A reading leaves it only
-// once it is under another, so that record then has whatever was found to have left.
-func (p *Pull) nextMarks() []changes.Mark {
-	named := keys.NamedFeeders.Start
-	marks := p.ahead[:min(len(p.ahead), marksAtOnce)]
-	at := slices.IndexFunc(marks, func(m changes.Mark) bool { return named.Less(m.Span.End) })
-	if at < 0 || !marks[0].Span.Start.Less(named) {
-		return marks
-	}
-	if marks[at].Span.Start.Less(named) {
-		p.ahead = slices.Insert(p.ahead, at, marks[at])
-		p.ahead[at].Span.End, p.ahead[at+1].Span.Start = named, named
-		at++
-	}
-	return p.ahead[:at]
+	return p.run.read(read.Request{From: keys.MinTime, To: keys.MaxTime, Inquiry: &scan.Inquiry{Marks: marks, Heard: heard}}).Drain()
 }
 
 func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	after, err := report.After(p.cursor.Cluster, old)
 	if err != nil {
 		return err
+	}
+	if pins := p.run.pins; pins != nil {
+		if after.Index, err = cutToPins(report, pins, old.Span); err != nil {
+			return err
+		}
 	}
 	within := p.within
 	within.Span, p.cursor.Cluster = old.Span, report.Cluster
@@ -170,14 +159,11 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 		p.reads = append(p.reads, within)
 	}
 	sight := report.Sight()
-	sight.Open = len(p.reads) > readsBefore
+	sight.Open = len(p.reads) > readsBefore && p.run.pins == nil
 	if old.Index != 0 && sight.Open {
 		p.scanned = append(p.scanned, after)
 	} else if sight.Open {
 		p.scanned = append(p.scanned, changes.Mark{Span: old.Span})
-	}
-	if m := p.moves; m != nil && old.Span.Overlaps(keys.EmptyFeeder) {
-		m.marks, m.hadSome = append(m.marks, after), m.hadSome || old.Index > 0
 	}
 	if old.Index == 0 {
 		// A reader who stops halfway must still hear of the deletion of what it was given.
@@ -189,6 +175,19 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	}
 	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(sight)})
 	return nil
+}
+
+// cutToPins takes from a report the deletes that came after the pins, and returns the index that all of those have reached.
+// What is blurred, and a step of retention, may stand for earlier ones. Those stay, and come again in the next pull.
+func cutToPins(report *changes.Report, pins *pin.Set, span keys.Span) (index uint64, err error) {
+	earliest, latest, err := pins.Stamps(span)
+	if err == nil && earliest.Epoch() != report.Epoch {
+		err = fmt.Errorf("%w: a loss was accepted in %s during the pull; pull again", route.ErrUnavailable, span)
+	}
+	report.Record.Removed = slices.DeleteFunc(report.Record.Removed, func(r changes.Removal) bool {
+		return r.Index > latest.Index() && !r.Blurred && r.Selection.Span != allPoints
+	})
+	return earliest.Index(), err
 }
 
 // hearAgain takes the deletions that the scans may have seen. Without them, a reader would keep the old value of a point
@@ -204,61 +203,43 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 	}
 	within := p.within
 	within.Span = mark.Span
-	for _, deletion := range report.Record.Deletions(within) {
-		p.deletions = append(p.deletions, p.moves.spare(deletion)...)
-	}
+	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
 	return nil
 }
 
-// passRun reports whether any of the read's current points are to be given.
-func (p *Pull) passRun() bool {
+// passRun comes before the read's current points are given.
+func (p *Pull) passRun() {
 	p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
-	p.parts[0].during.Saw = p.parts[0].after.Saw
-	if !p.rows.SharesIDs() {
-		p.moves, p.filing = nil, nil
+	if p.parts[0].during.Saw = p.parts[0].after.Saw; !p.rows.SharesIDs() {
+		p.filing = nil
 	}
-	p.gaveUnique = p.gaveUnique || p.rows.HasUniqueIDs()
-	if p.moves != nil && p.moves.pass(p.rows.Columns()) {
-		p.parts[0].after = p.parts[0].during
-	}
-	return len(p.rows.Columns().Times) > 0
-}
-
-// followMoves finds the deletions that go with the points which have been given under feeders.
-func (p *Pull) followMoves() (err error) {
-	var left []keys.Selection
-	if err = p.ask(p.moves.marks, func(mark changes.Mark, report *changes.Report) error {
-		within := p.within
-		within.Span = mark.Span
-		left = append(left, report.Record.DeletedSince(mark.Index, within)...)
-		return nil
-	}); err == nil {
-		if len(left) > 0 {
-			p.moves.forgetAlwaysNamed(&p.run)
-		}
-		p.deletions, err = p.moves.lateDeletions(left)
-	}
-	return err
 }
 
 // goOn takes the next step once all that was asked for has been given.
 func (p *Pull) goOn() {
-	switch m := p.moves; {
+	switch {
 	case p.feeders != nil:
-		of := read.Request{Spans: p.feeders, From: p.within.From, To: p.within.To, Channels: p.within.Channels}
-		p.filing, p.err = p.run.noteFiling(&of, p.feeders)
-		p.feeders = nil
-	case m != nil && m.bytes > 0 && len(p.ahead) == 0:
-		p.err = p.followMoves()
+		p.err, p.feeders = p.begin(), nil
 	case len(p.ahead) > 0:
 		p.inquire()
 	case p.filing != nil:
-		p.filing.sparesFresh = !p.gaveUnique
-		_, p.err = p.filing.confirm()
+		_, p.err = p.filing.confirm(false)
 		p.filing = nil
 	default:
 		p.closed = true
 	}
+}
+
+// begin is for several feeders. A new client learns only from its first call whether the cluster can pin.
+func (p *Pull) begin() (err error) {
+	if !p.run.canPin() {
+		p.filing, err = p.run.noteFiling(&read.Request{From: p.within.From, To: p.within.To, Channels: p.within.Channels}, p.feeders)
+	}
+	if err != nil || !p.run.canPin() {
+		return err
+	}
+	p.filing = nil
+	return p.run.pin(p.within, false, func() keys.Spans { return p.feeders })
 }
 
 func (p *Pull) finishParts(n int) {
@@ -279,12 +260,9 @@ func (p *Pull) Next() bool {
 			}
 		case len(p.reads) > 0:
 			p.rows, p.reads = p.run.read(read.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
-		case p.moves != nil && p.moves.bytes >= namedBytes:
-			p.err = p.followMoves()
 		case p.rows != nil && p.rows.Next():
-			if p.passRun() {
-				return true
-			}
+			p.passRun()
+			return true
 		case p.rows != nil:
 			p.rows, p.err = nil, p.rows.Err()
 		case len(p.scanned) > 0:
@@ -295,6 +273,7 @@ func (p *Pull) Next() bool {
 			p.goOn()
 		}
 	}
+	p.run.unpin()
 	return false
 }
 
@@ -310,6 +289,8 @@ func ofReadings(deletion *keys.Selection) *keys.Selection {
 	}
 	return deletion
 }
+
+func isOneSeries(span keys.Span) bool { return span.End.Series == span.Start.Series+"\x00" }
 
 // Deletion returns the current one, whose span is of whole series, or nil if Next has moved to points.
 func (p *Pull) Deletion() *keys.Selection { return p.deletion }
@@ -343,6 +324,7 @@ func (p *Pull) Close() {
 	if p.closed = true; p.rows != nil {
 		p.rows.Close()
 	}
+	p.run.unpin()
 }
 
 // Explain says what the pull has done so far.

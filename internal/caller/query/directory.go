@@ -85,7 +85,7 @@ func (r *run) sharedMeters(spans keys.Spans, charged *int) (shared sharedMeters)
 		if on := keysWithin(names, spans); len(on) > 1 {
 			shared.Keys, size = append(shared.Keys, on...), size+len(on)*(sharedKeyBytes+len(on[0]))
 		}
-		if shared.crowded = shared.crowded || len(names) > read.MaxOtherFeeders; size <= *charged+heldBytes {
+		if shared.crowded = shared.crowded || len(names) > read.MaxOtherFeeders; size <= *charged+DefaultHeldBytes {
 			return true
 		}
 		more := size - *charged

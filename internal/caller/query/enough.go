@@ -10,7 +10,7 @@ import (
 // and is then made of just those feeders. Their whole answer is the start of the longer one.
 
 // maxEnough rows are always held back, so that the read can be made again if they have gone meanwhile.
-const maxEnough = min(1000, heldBytes/(pieceBytes+2*keys.MaxSeriesLength+rowBytes))
+const maxEnough = min(1000, DefaultHeldBytes/(pieceBytes+2*keys.MaxSeriesLength+rowBytes))
 
 // enoughOf returns how many points or names of its source are enough for a plan, or zero.
 func enoughOf(p *plan.Plan) int {
@@ -23,7 +23,7 @@ func enoughOf(p *plan.Plan) int {
 
 // cutToEnough narrows the first read.
 func (s *source) cutToEnough(request *read.Request) error {
-	if s.owed = 0; s.enough == 0 || s.reads > 1 {
+	if s.enough == 0 || s.reads > 1 {
 		return nil
 	}
 	rows := s.run.read(*request)
@@ -41,14 +41,11 @@ func (s *source) cutToEnough(request *read.Request) error {
 	return rows.Err()
 }
 
-// confirmEnough fails if a read that was so narrowed has fallen short.
-func (s *source) confirmEnough() error {
+// fallsShort reports whether a read that was so narrowed has.
+func (s *source) fallsShort() bool {
 	left := s.owed
 	for i := range s.ready {
 		left -= max(len(s.ready[i].columns.Times), 1)
 	}
-	if left > 0 && !s.streaming {
-		return errRefiled
-	}
-	return nil
+	return left > 0 && !s.streaming
 }

@@ -24,7 +24,7 @@ var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fe
 // heldExchanges are held back by a listing, so that it can still take in those that are handed on.
 const heldExchanges = 1 << 16
 
-var errHandedOn = fmt.Errorf("%w (a delete may have handed an exchange on)", errRefiled)
+var errHandedOn = fmt.Errorf("%w (a delete may have handed an exchange on)", errSuspect)
 
 // EachExchange gives those that are stored for a request's series and times, some at a time. A long list fails if one may have been handed on meanwhile.
 func EachExchange(ctx context.Context, host Host, of read.Request, take func([]digest.Exchange) error) error {
@@ -78,7 +78,7 @@ func (r *exchangeRead) read() (err error) {
 		if noted, err = r.run.noteFiling(&request, request.Spans); err != nil {
 			return err
 		}
-		noted.feeders = slices.Clone(r.feeders).Disjoint()
+		noted.sparesUnnamed = true
 	}
 	rows := r.run.read(request)
 	switch err := r.take(rows); {
@@ -95,6 +95,29 @@ func (r *exchangeRead) read() (err error) {
 		return err
 	}
 	return r.readAgain(meters)
+}
+
+// suspects returns, in ascending order, the meters that are on several feeders and have had a delete since the marks.
+func (f *filing) suspects() (meters []string, down []scan.Gap, err error) {
+	c, err := f.since()
+	if err != nil || len(c.removed) == 0 {
+		return nil, c.down, err
+	}
+	var removed keys.Spans
+	for _, each := range c.removed {
+		removed = append(removed, each.Span)
+	}
+	removed = removed.Disjoint()
+	if !f.run.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series, _ bool) bool {
+		if len(keysWithin(names, removed)) > 0 {
+			meters = append(meters, names[0].Meter)
+		}
+		return true
+	}) && !f.partial {
+		return nil, nil, errHandedOn
+	}
+	slices.Sort(meters)
+	return meters, c.down, nil
 }
 
 // withdrawnUnnamed returns the ascending meters with an exchange that a list has as withdrawn from the empty feeder, and on no other.

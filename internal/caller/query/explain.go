@@ -19,6 +19,8 @@ type Explanation struct {
 	Scans   int `json:"scans"`
 	Hedges  int `json:"hedges"`
 	Retries int `json:"retries"`
+	// Pins counts the calls that pinned its ranges, if it was long or met a delete.
+	Pins int `json:"pins,omitempty"`
 	// Points were returned, from Bytes received.
 	Points int64 `json:"points"`
 	Bytes  int64 `json:"bytes"`
@@ -40,7 +42,7 @@ type Visit struct {
 }
 
 func explain(t route.Trace) Explanation {
-	e := Explanation{Hops: t.Hops, Scans: t.Scans, Hedges: t.Hedges, Retries: t.Retries, Points: t.Points, Bytes: t.Bytes, Followed: t.Followed}
+	e := Explanation{Hops: t.Hops, Scans: t.Scans, Hedges: t.Hedges, Retries: t.Retries, Pins: t.Pins, Points: t.Points, Bytes: t.Bytes, Followed: t.Followed}
 	for _, v := range t.Visits {
 		e.Visits = append(e.Visits, Visit{Range: v.Range.String(), Node: v.Node, For: v.For.String(), Keys: v.Asked.String(), Wait: v.Wait})
 	}
@@ -50,7 +52,7 @@ func explain(t route.Trace) Explanation {
 // Add counts the calls of a later read.
 func (e *Explanation) Add(later Explanation) {
 	e.Hops, e.Scans, e.Hedges, e.Retries = e.Hops+later.Hops, e.Scans+later.Scans, e.Hedges+later.Hedges, e.Retries+later.Retries
-	e.Bytes, e.Followed = e.Bytes+later.Bytes, e.Followed || later.Followed
+	e.Pins, e.Bytes, e.Followed = e.Pins+later.Pins, e.Bytes+later.Bytes, e.Followed || later.Followed
 	e.Visits = slices.Concat(e.Visits, later.Visits[:min(len(later.Visits), route.MaxVisits-len(e.Visits))])
 }
 
@@ -59,6 +61,9 @@ func (e Explanation) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d points from %d bytes in %s; hops %d, scans %d, hedges %d, retries %d",
 		e.Points, e.Bytes, e.Elapsed.Round(time.Microsecond), e.Hops, e.Scans, e.Hedges, e.Retries)
+	if e.Pins > 0 {
+		fmt.Fprintf(&text, "\n  answered from pins, which took %d calls", e.Pins)
+	}
 	if e.Followed {
 		text.WriteString("\n  answered from this client's copy, after a read check")
 	}

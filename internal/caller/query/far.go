@@ -84,9 +84,6 @@ func (r *run) findFar(total *read.Request) error {
 	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(far.Series, horizon)
 	}
-	for _, series := range far.Series {
-		r.passes.mark(series)
-	}
 	if total.Far.All = s.unsure; !s.unsure {
 		total.Far.Series, total.Far.Runs, total.Far.Sequels = inKeyOrder(far.Series), far.Runs, sequels
 		total.Far.Turns = merges && total.Digest.Group == digest.AllTogether
@@ -95,7 +92,6 @@ func (r *run) findFar(total *read.Request) error {
 }
 
 func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
-	s.run.passes.heed(series)
 	s.held += 1 + (len(series.Feeder)+len(series.Meter)+len(series.Channel))/farNameBytes
 	s.unsure = s.unsure || s.held > MaxFar
 	return append(list, series)
@@ -111,7 +107,6 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	endSeries := func() (misfit bool) {
 		silent := !edges.SilencesFit(spec, series.Key(), times.to)
 		if silent && s.merges {
-			s.run.passes.heed(series)
 			s.silent = append(s.silent, series)
 		} else if s.merges && len(s.total.Meters) == 0 && !s.total.Digest.HasUniqueIDs() && series.Feeder != "" && edges.MayHaveSequel(spec, series.Key(), times.to) {
 			s.lasting = append(s.lasting, series)
@@ -135,9 +130,7 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	err = s.read(meters, spans, times, spec, func(part *read.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
-			if series, edges = part.Series, edges[:0]; len(meters) > 0 {
-				s.run.passes.meet(series)
-			}
+			series, edges = part.Series, edges[:0]
 		}
 		edges = edges.Join(part.Edges, spec.Window)
 	})
@@ -288,7 +281,7 @@ func (s *farSearch) read(meters []string, spans []keys.Span, times stretch, spec
 	if len(meters)+len(spans) == 0 {
 		return nil
 	}
-	rows := s.run.read(read.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Unwatched: true, Digest: spec})
+	rows := s.run.read(read.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Digest: spec})
 	for !s.unsure && rows.Next() {
 		take(rows.Digested())
 	}

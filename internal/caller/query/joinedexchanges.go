@@ -58,10 +58,10 @@ func (s *exchangeSearch) noteSought(hash uint64) {
 		return
 	}
 	if (n-freeSought)*soughtBytes >= r.soughtCharged {
-		if spec.Unsure = r.host.Charge(r.ctx, heldBytes) != nil; spec.Unsure {
+		if spec.Unsure = r.host.Charge(r.ctx, DefaultHeldBytes) != nil; spec.Unsure {
 			return
 		}
-		r.soughtCharged += heldBytes
+		r.soughtCharged += DefaultHeldBytes
 	}
 	s.sought = append(s.sought, hash)
 }

@@ -133,7 +133,7 @@ func (s *outageSearch) scout() error {
 	}
 	from, to := spec.Margins()
 	rows := s.run.read(read.Request{
-		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Unwatched: true, Digest: ends, AheadOf: s.aheadOf,
+		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Digest: ends, AheadOf: s.aheadOf,
 	})
 	defer rows.Close()
 	var batch []openSeries
@@ -149,7 +149,6 @@ func (s *outageSearch) scout() error {
 			return err
 		}
 		names.add(series)
-		s.run.passes.meet(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
 		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
 			batch = append(batch, open)
@@ -314,7 +313,7 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 		return several || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
 	}
 	for _, open := range batch {
-		if s.run.passes.heed(open.Series); wanders(open) {
+		if wanders(open) {
 			meters = append(meters, open.Series)
 		}
 	}

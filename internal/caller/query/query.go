@@ -18,6 +18,8 @@ type Host interface {
 	Router() *caller.Caller
 	// Drive returns the driver of one read.
 	Drive(context.Context) Driver
+	// Beside runs an operation by itself, until it is done or the context has ended.
+	Beside(context.Context, func(route.Network) route.Operation)
 	// Now is the router's clock, and TimeOfDay is this machine's, in nanoseconds since 1970.
 	Now() time.Duration
 	TimeOfDay() int64
@@ -25,6 +27,8 @@ type Host interface {
 	Present(context.Context) (now, latest int64, err error)
 	// Dissent is how many nanoseconds later it is by two nodes that were outvoted.
 	Dissent() int64
+	// HeldBytes is how much of an answer may be held back, so that it can still be read again. Only tests give other than DefaultHeldBytes.
+	HeldBytes() int
 	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.
 	Charge(ctx context.Context, bytes int) error
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.
@@ -80,7 +84,7 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 		a.source.steps = &steps{plan: p, steps: rest, source: &a.source}
 	}
 	if err := a.source.prepare(p, facts); err != nil {
-		a.source.lackPresent(err)
+		a.source.lackAll(err)
 	} else {
 		a.source.begin()
 	}

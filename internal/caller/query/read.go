@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // run is what the reads of one answer share. Each is made through it, and so is counted.
@@ -19,6 +21,8 @@ type run struct {
 	// deletions, if set, is shown their frames. passes, if set, is told what a search finds.
 	deletions *scan.DeletionWatch
 	passes    *passes
+	// pins, if set, are what its reads of points go by.
+	pins *pin.Set
 	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
 	soughtCharged int
 	// total, if set, is the answer's digest. All its reads go by the bounds of that.
@@ -39,6 +43,9 @@ type Reader struct {
 	// driver is nil once the read has ended.
 	driver Driver
 	runs   uint8
+	// passes, if set, are pins of which no read will need the keys that this one has passed.
+	passes *pin.Set
+	passed keys.Key
 }
 
 // Read starts one read, and is for those who work on points as they are stored. Close it, or read it to the end.
@@ -53,7 +60,7 @@ func ReadWhatIsLeft(ctx context.Context, host Host, request read.Request) *Reade
 }
 
 func (r *run) readWhatIsLeft(request read.Request) *Reader {
-	request.Partial, request.Unwatched = true, true
+	request.Partial = true
 	return r.read(request)
 }
 
@@ -73,22 +80,8 @@ func (r *run) read(request read.Request) *Reader {
 func (r *run) complete(request read.Request, d Driver) read.Request {
 	request.Vast, request.Interrupted, request.Outages, request.Deletions = d.Vast(), r.ctx.Err, r.outages, r.deletions
 	request.Digest = request.Digest.WithBoundsOf(r.total)
-	request.UnnamedFirst = request.UnnamedFirst || r.passes != nil
+	request.Pins, request.UnnamedFirst = r.pins, request.UnnamedFirst || r.passes != nil && r.pins == nil
 	return request
-}
-
-// look makes the first look of a request's watch. It returns nil if there is no watch.
-func (r *run) look(request read.Request) *read.Query {
-	d := r.host.Drive(r.ctx)
-	defer d.End()
-	look := r.host.Router().Look(d, r.complete(request, d))
-	if look != nil {
-		for !look.Done() {
-			d.Advance(look)
-		}
-		r.ended.Add(look.Trace())
-	}
-	return look
 }
 
 // Read implements settle.Reader.
@@ -142,11 +135,17 @@ func (r *Reader) await() news {
 	return nextRun
 }
 
-func (r *Reader) poll() bool {
+func (r *Reader) poll() (more bool) {
 	if r.buckets != nil {
-		return r.buckets.Next()
+		more = r.buckets.Next()
+	} else {
+		more = r.Query.Next()
 	}
-	return r.Query.Next()
+	if r.passes != nil && r.passed != r.Opened().End {
+		r.passed = r.Opened().End
+		r.passes.Pass(r.passed)
+	}
+	return more
 }
 
 // Digested returns the current run of a digest, whose rows are valid until Next.
@@ -184,22 +183,6 @@ func (r *Reader) Drain() error {
 	for r.Next() {
 	}
 	return r.Err()
-}
-
-// drainSteps is Drain for a read that gives only entries.
-func (r *Reader) drainSteps() error {
-	for r.await() != theEnd {
-		continue
-	}
-	return r.Err()
-}
-
-// conclude ends the read early, and waits for the checks that it makes at its end.
-func (r *Reader) conclude() {
-	for r.Conclude(); r.driver != nil && !r.Done(); {
-		r.driver.Advance(r.Query)
-	}
-	r.Close()
 }
 
 // Close ends the read early. It may be repeated, and is not an error.

@@ -9,22 +9,21 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
 
 const (
-	// heldBytes of an answer are held back, so that it can still be read again. They are part of any query's memory.
-	heldBytes = 1 << 20
+	// DefaultHeldBytes are part of any query's memory.
+	DefaultHeldBytes = 1 << 20
 	// A piece takes about pieceBytes beside its names, and a point, row or load up to rowBytes.
 	pieceBytes, rowBytes = 200, 64
-	// maxReads bounds the reads of one answer.
+	// maxReads bounds the reads of one answer that has no pins.
 	maxReads = 4
 )
 
-// source reads a plan's source. A read may end with read.ErrMoved or errRefiled, and is then made again.
-// So such an answer, if it fits in heldBytes, is given only once it is sure.
+// source reads a plan's source. A read that may be found suspect is held back until it has been checked.
+// If it is suspect, or is too long for that, it is made again from pins.
 type source struct {
 	run     *run
 	request read.Request
@@ -39,28 +38,21 @@ type source struct {
 	stopped func() error
 	// streaming says that nothing more is held back.
 	streaming bool
-	// relied, if set, is what the read takes to be all the meters that are on several feeders. Nothing is given until that is confirmed.
-	relied *sharedMeters
-	// near is plan.Select.Near, and narrowed, if set, has the feeders that the read takes to be all of theirs.
-	near     []string
-	narrowed *keys.Spans
-	// enough is that of enoughOf, and owed the same if the read has been narrowed for it.
-	enough, owed int
-	// filing is set if readings could be refiled among the keys that are read. doubted are those of a partial answer for which it cannot vouch.
-	filing  *filing
+	premises
+	// doubted are the keys of a partial answer for which the check cannot vouch.
 	doubted []scan.Gap
-	passes  *passes
-	// fleet, if set, does that for a total, of which rows is then only the last read.
+	// near is plan.Select.Near, and enough that of enoughOf.
+	near   []string
+	enough int
+	// fleet, if set, makes a total, of which rows is then only the last read.
 	fleet *fleet
 	// undeclared says that it goes by declarations that are Unsure, and has yet to try for better ones.
 	undeclared bool
 	// untrusted says that no later read is to rely on the directory.
 	untrusted bool
-	// banded says that it is a band of a total, or has tried those.
-	banded bool
-	// mayYield says that the first read may end with read.ErrManyMeters, and manyMeters that it has.
+	// mayYield says that the read may end with read.ErrManyMeters, and manyMeters that one has.
 	mayYield, manyMeters bool
-	// charged is the memory that it has taken beyond heldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
+	// charged is the memory that it has taken beyond DefaultHeldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
 	charged      int
 	listsCharged [2]int
 	// ready is what is held back. It follows current, which is nil while the read's own run is current.
@@ -105,8 +97,8 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 	return err
 }
 
-// lackPresent ends a query that needs the present. One that may be partial lacks everything.
-func (s *source) lackPresent(err error) {
+// lackAll ends a query that cannot begin a read. One that may be partial lacks everything.
+func (s *source) lackAll(err error) {
 	if !s.request.Partial || !errors.Is(err, route.ErrUnavailable) {
 		s.err = err
 		return
@@ -131,21 +123,17 @@ func (s *source) begin() {
 		s.stopped = s.run.ctx.Err
 		return
 	}
-	watched, known := s.rows.Watched()
-	for ; !known; watched, known = s.rows.Watched() {
-		s.rows.driver.Advance(s.rows.Query)
-	}
-	// Rows that a keeper has made of a meter cannot be taken back if it comes to another feeder.
-	metersRows := len(s.request.Meters) > 0 && digest.KindOf(s.request.Digest).Buckets()
-	if s.streaming = !watched && !metersRows && s.relied == nil && s.narrowed == nil && s.filing == nil && s.passes == nil && !s.mayYield; !s.streaming || s.steps != nil {
+	if s.streaming = !s.mayBeSuspect() && !s.mayYield; !s.streaming || s.steps != nil {
 		s.stopped = s.rows.driver.Stopped
 	}
 }
 
 func (s *source) read() {
-	s.reads, s.relied, s.fleet, s.narrowed, s.filing, s.doubted, s.passes = s.reads+1, nil, nil, nil, nil, nil, nil
+	s.reads, s.premises, s.fleet, s.doubted = s.reads+1, premises{}, nil, nil
 	if request, err := s.nextRequest(); err == nil {
-		s.rows = s.run.read(request)
+		if s.rows = s.run.read(request); readsInOrder(&request) {
+			s.rows.passes = s.run.pins
+		}
 	} else if s.mayReadAgain(err) {
 		s.read()
 	}
@@ -166,7 +154,7 @@ func (s *source) nextRequest() (request read.Request, err error) {
 		err = s.complete(&request)
 	}
 	if err == nil && s.steps != nil {
-		err = s.steps.begin(&request)
+		s.steps.begin(&request)
 	}
 	if err == nil && len(request.Meters) < len(s.request.Meters) {
 		err = s.noteFilingOfMeters(&request)
@@ -177,16 +165,16 @@ func (s *source) nextRequest() (request read.Request, err error) {
 	return request, err
 }
 
-// noteFiling is for a read in key order of several feeders. A read by meter follows its readings by itself.
+// noteFiling is for a read in key order of several feeders, or a total of the empty one, which readings leave. A read by meter follows its readings by itself.
 func (s *source) noteFiling(request *read.Request) (err error) {
-	if len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
+	if s.run.pins != nil || len(request.Meters) > 0 || len(request.Spans) == 0 || request.From >= request.To {
 		return nil
 	}
 	whole := &s.request
 	if s.owed > 0 {
 		whole = request
 	}
-	if _, one := keys.OneFeeder(keys.Spans(whole.Spans).Hull()); !one {
+	if feeder, one := keys.OneFeeder(keys.Spans(whole.Spans).Hull()); !one || feeder == "" && s.search != nil {
 		s.filing, err = s.run.noteFiling(whole, request.Spans)
 	}
 	return err
@@ -199,16 +187,13 @@ func (s *source) noteFilingOfMeters(request *read.Request) error {
 	}
 	again := s.request
 	if _, found := s.run.findMeters(&again); !found || !slices.Equal(again.Spans, request.Spans) {
-		return errRefiled
+		return errSuspect
 	}
 	return nil
 }
 
-// complete makes the search, after the first look of any watch.
+// complete makes the search.
 func (s *source) complete(request *read.Request) error {
-	if request.Looked = s.run.look(*request); request.Looked != nil && request.Looked.Err() != nil {
-		return request.Looked.Err()
-	}
 	request.Digest = new(*request.Digest)
 	s.spareListing(request)
 	s.mayYield = request.YieldsCensus
@@ -218,7 +203,7 @@ func (s *source) complete(request *read.Request) error {
 // charge takes the memory that is held now.
 func (s *source) charge(bytes int) error {
 	more := bytes - s.charged
-	if more <= heldBytes {
+	if more <= DefaultHeldBytes {
 		return nil
 	}
 	s.charged = bytes
@@ -231,34 +216,34 @@ func (s *source) endRead(err error) (again bool) {
 	for _, gap := range s.doubted {
 		s.gaps = scan.AddGap(s.gaps, gap, true)
 	}
+	if err == nil {
+		s.run.unpin()
+	}
 	return err != nil && s.mayReadAgain(err)
 }
 
 // mayReadAgain takes the error of a read, and ends the answer with it unless another read can do better.
 func (s *source) mayReadAgain(err error) bool {
-	switch s.untrusted = s.untrusted || s.distrusts(err); {
+	switch {
 	case errors.Is(err, read.ErrManyMeters):
 		s.manyMeters = true
-	case s.wantsBands(err) && s.readInBands():
-		return false
-	case errors.Is(err, errRefiled) && !s.streaming && s.reads < s.mostReads():
-		s.ready = nil
-		return true
-	case !errors.Is(err, read.ErrMoved) || s.streaming || s.reads >= maxReads && !s.request.Partial:
+	case errors.Is(err, errHoldsMuch):
+		s.untrusted = true
+	case !isSuspect(err) || !s.mayStartOver():
 		s.stop(err)
 		return false
-	case s.reads >= maxReads:
-		s.request.Skipped = append(s.request.Skipped, scan.Gap{Span: keys.EmptyFeeder, Reason: err.Error()})
+	case s.run.canPin():
+		if err := s.pin(); err != nil {
+			s.stop(nil)
+			s.lackAll(err)
+			return false
+		}
 	}
-	s.ready, s.request.Mended = nil, s.request.Mended || !errors.Is(err, errMeterMoved) && !s.distrusts(err)
+	s.ready = nil
 	return true
 }
 
-// wantsBands reports whether a total has been overtaken twice, the last time by readings that got or changed their feeders.
-func (s *source) wantsBands(err error) bool {
-	overtaken := errors.Is(err, errRefiled) || errors.Is(err, read.ErrMoved) && !errors.Is(err, errMeterMoved) && !s.distrusts(err)
-	return overtaken && s.reads > 1 && !s.streaming && !s.banded && len(s.request.Meters) == 0 && digest.KindOf(s.request.Digest) == digest.Totals
-}
+func (s *source) mayStartOver() bool { return !s.streaming && (s.run.canPin() || s.reads < maxReads) }
 
 func (s *source) next() bool {
 	s.current = nil
@@ -290,7 +275,7 @@ func (s *source) holdBack() (ended bool) {
 	for held := 0; s.rows.Next(); {
 		run, bytes := s.copy()
 		s.ready, held = append(s.ready, run), held+bytes
-		if s.streaming = held > heldBytes && s.mayStream(); s.streaming {
+		if s.streaming = held > s.run.host.HeldBytes() && s.mayStream(); s.streaming {
 			return false
 		}
 	}
@@ -304,12 +289,12 @@ func (s *source) copy() (run piece, bytes int) {
 	return piece{c, d}, pieceBytes + len(c.Feeder) + len(c.Meter) + len(c.Channel) + len(d.Feeder) + len(d.Meter) + len(d.Channel) + rowBytes*s.size()
 }
 
-// mayStream ends the read instead, while that can still be made again, if a move is likely to fail it and would not fail the next.
+// mayStream ends the read instead, while that can still be made again, if it would be safer from pins.
 func (s *source) mayStream() bool {
-	if s.rows == nil || !s.rows.WantsMending() {
+	if s.rows == nil || !s.mayBeSuspect() || !s.run.canPin() {
 		return true
 	}
-	s.rows.Fail(read.ErrMoved)
+	s.rows.Fail(errSuspect)
 	return false
 }
 
@@ -350,5 +335,6 @@ func (s *source) stop(cause error) {
 	if errors.Is(cause, plan.ErrTooLarge) {
 		cause = route.Invalid(cause)
 	}
+	s.run.unpin()
 	s.ready, s.current, s.err = nil, nil, cmp.Or(s.err, cause)
 }

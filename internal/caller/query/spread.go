@@ -42,10 +42,6 @@ type exchangeCopies struct {
 func (s *exchangeSearch) spread() error {
 	spec := s.increase.Digest
 	made, names := newSpread(spec.IDs, s.stored)
-	for _, name := range names {
-		s.run.passes.heed(name)
-		s.run.passes.mark(name)
-	}
 	var all []digest.Exchange
 	for some := range slices.Chunk(names, MetersPerLook) {
 		feeders, err := s.directoryOf(some)

@@ -16,18 +16,14 @@ type steps struct {
 	source *source
 	// merger is that of the latest read.
 	merger *plan.Merger
-	// retake is set if that read can have some of its keys made again.
-	retake *retake
-	// sieve is set once filtered readings stream, if some may come again with a feeder.
-	sieve func(*read.Columns) bool
 }
 
 // begin readies the steps for a read, and has its request carry them.
-func (s *steps) begin(request *read.Request) (err error) {
+func (s *steps) begin(request *read.Request) {
 	shared, pushed := s.share(request)
 	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
-	if s.retake = nil; !pushed {
-		return nil
+	if !pushed {
+		return
 	}
 	spec := digest.Spec{Kind: digest.Stepped}
 	if request.Digest != nil {
@@ -37,10 +33,6 @@ func (s *steps) begin(request *read.Request) (err error) {
 		s.merger.ExpectLoadsOf(&spec)
 	}
 	spec.Steps, request.Digest, request.Stepped = s.merger.ForKeepers(), &spec, s.merger.AddEntries
-	if s.source.relied != nil && s.plan.Source == plan.Readings && !request.Partial {
-		s.retake, err = newRetake(s, request)
-	}
-	return err
 }
 
 // share reports whether keepers can take steps, and returns the meters that may then be on several of the feeders that are read.
@@ -53,8 +45,6 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 			return all, false
 		}
 		return s.source.run.findMeters(request)
-	case request.Mended && (p.Source == plan.Latest || p.Source == plan.Readings && s.source.reads > 2):
-		return all, false // keepers cannot know which readings have been given with no feeder
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
 		return all, false
 	case p.Source == plan.Increases && !s.steps.FitLoadsOf(request.Digest):
@@ -74,23 +64,14 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 // next moves to the next rows of the answer.
 func (s *steps) next() bool {
 	for src := s.source; src.err == nil && s.merger != nil; s.fetch() {
-		if src.relied != nil && src.rows != nil && s.holdsMuch() {
-			if src.giveUpRelying(); src.err != nil {
-				return false
-			}
+		if !src.streaming && s.merger.Ready() > src.run.host.HeldBytes() {
+			src.streaming = src.mayStream()
 		}
-		if src.relied != nil {
-			src.streaming = false
-		} else if !src.streaming && s.merger.Ready() > heldBytes {
-			if src.streaming = src.mayStream(); src.streaming && src.rows != nil && len(s.steps.Groups)+s.steps.Top.K == 0 {
-				s.sieve = src.rows.Sieve()
-			}
-		}
-		if err := cmp.Or(src.stopped(), src.charge(s.bytes())); err != nil {
+		if err := cmp.Or(src.stopped(), src.charge(s.merger.Bytes())); err != nil {
 			src.stop(err)
 			return false
 		}
-		if (src.streaming || src.rows == nil) && s.nextReady() {
+		if (src.streaming || src.rows == nil) && s.merger.Next() {
 			return true
 		}
 		if src.rows == nil || s.merger.Err() != nil {
@@ -100,31 +81,6 @@ func (s *steps) next() bool {
 	}
 	return false
 }
-
-func (s *steps) nextReady() bool {
-	for s.merger.Next() {
-		if s.sieve == nil {
-			return true
-		}
-		rows := s.merger.Rows()
-		run := read.Columns{Feeder: rows.Feeder, Meter: rows.Meter, Channel: rows.Channel, Times: rows.Times, Values: rows.Figures[0]}
-		if s.sieve(&run) {
-			rows.Times, rows.Figures[0] = run.Times, run.Values
-			return true
-		}
-	}
-	return false
-}
-
-func (s *steps) bytes() int {
-	if s.retake != nil {
-		return s.merger.Bytes() + s.retake.ledger.bytes
-	}
-	return s.merger.Bytes()
-}
-
-// holdsMuch reports whether the answer is too long to hold back, and could be made without.
-func (s *steps) holdsMuch() bool { return s.merger.Ready() > ReliedBytes && !s.steps.JudgesMeters() }
 
 // fetch gives the merger more of the source, or ends the read.
 func (s *steps) fetch() {
@@ -147,22 +103,12 @@ func (s *steps) fetch() {
 		}
 	default:
 		if err = src.outcome(); err == nil {
-			if s.merger.Finish(); s.merger.FallsShort() {
-				err = errMeterMoved
-			}
+			s.merger.Finish()
 		}
 		if src.endRead(err) {
 			src.read()
 		}
 	}
-}
-
-// takeReady begins the steps anew, with a source that holds all of its rows.
-func (s *steps) takeReady() error {
-	s.merger, s.retake = plan.NewMerger(s.plan, *s.steps, digest.SeriesSet{All: true}, false), nil
-	err := s.addReady()
-	s.merger.Finish()
-	return err
 }
 
 // takeSums gives the merger all the rows of a fleet that has to add them up first. That ends the read.
@@ -172,11 +118,7 @@ func (s *steps) takeSums() error {
 		return nil
 	}
 	src.fleet.finish()
-	return s.addReady()
-}
-
-func (s *steps) addReady() error {
-	for src := s.source; len(src.ready) > 0; src.ready = src.ready[1:] {
+	for ; len(src.ready) > 0; src.ready = src.ready[1:] {
 		d := &src.ready[0].digested
 		if err := s.merger.AddBuckets(d.Series, nil, d.Loads); err != nil {
 			return err

@@ -36,8 +36,6 @@ type totals struct {
 	total              digest.Total
 	group, summedGroup keys.Series
 	summed             []digest.ChannelLoads
-	// Each is also of one stretch, if the read is in those.
-	stretch, summedStretch int
 	// stays has each channel's feeders, for a meter that was asked for and is on several.
 	stays, summedStays map[string][]lanes.Stay
 	ended              bool
@@ -64,17 +62,17 @@ func (t *totals) next(out *read.Digested) progress {
 			}
 		}
 		group := t.spec.Group.Of(t.part.Series)
-		if t.state == finished || t.leaves(group) || t.part.InStretch != t.stretch {
+		if t.state == finished || t.leaves(group) {
 			t.endSeries()
 			t.markUnseen()
-			t.summed, t.summedGroup, t.summedStretch, t.summedStays, t.stays = t.total.Take(), t.group, t.stretch, t.stays, nil
+			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
 			t.summed = finish(t.request, t.summed)
 			if t.query.Err() == nil && t.entersUnseen(group) {
 				continue
 			}
 		}
 		if t.ended = t.state == finished; !t.ended {
-			t.group, t.stretch, t.state = group, t.part.InStretch, waiting
+			t.group, t.state = group, waiting
 			t.add(&t.part)
 		}
 		if t.query.Err() != nil {
@@ -131,7 +129,7 @@ func (t *totals) entersUnseen(next keys.Series) bool {
 // giveOut takes the next channel's loads, as far as they are under one feeder.
 func (t *totals) giveOut(out *read.Digested) {
 	next := &t.summed[0]
-	*out = read.Digested{Series: t.summedGroup, Loads: next.Loads, InStretch: t.summedStretch}
+	*out = read.Digested{Series: t.summedGroup, Loads: next.Loads}
 	out.Channel = next.Channel
 	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
 		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {

@@ -71,7 +71,6 @@ func (s *outageSearch) scoutBeyond() error {
 }
 
 func (s *outageSearch) suspect(series suspect) error {
-	s.run.passes.heed(series.Series)
 	if s.suspects = append(s.suspects, series); len(s.suspects) < seriesPerLook {
 		return nil
 	}
@@ -94,7 +93,6 @@ func (s *outageSearch) findUnseen() error {
 	}
 	steps, err = s.withoutStays(steps)
 	for _, each := range steps {
-		s.run.passes.mark(each.to.lane)
 		r.Unseen = append(r.Unseen, digest.Unseen{Series: each.to.lane, From: each.from.time, To: each.to.time})
 	}
 	r.Digest.Unsure = r.Digest.Unsure || len(r.Unseen) > maxUnseen

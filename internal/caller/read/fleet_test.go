@@ -38,6 +38,12 @@ func (*engineHost) Vast() bool                            { return false }
 func (*engineHost) End()                                  {}
 
 func (*engineHost) Dissent() int64 { return 0 }
+func (*engineHost) HeldBytes() int { return engine.DefaultHeldBytes }
+
+func (h *engineHost) Beside(_ context.Context, begin func(route.Network) route.Operation) {
+	beside := &callertest.Task{World: h.World}
+	beside.Begin(begin(beside))
+}
 
 func (h *engineHost) Present(context.Context) (now, latest int64, err error) {
 	return h.TimeOfDay(), h.TimeOfDay(), nil

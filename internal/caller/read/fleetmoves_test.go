@@ -117,11 +117,11 @@ func fleetPlans() map[string]plan.Plan {
 
 func eachFleetPlan(t *testing.T, try func(*movingFleet, plan.Plan)) {
 	read.SetMaxCensus(t, 5)
-	defer func(usual int) { engine.ReliedBytes = usual }(engine.ReliedBytes)
+	defer func(usual int) { engine.FleetBytes = usual }(engine.FleetBytes)
 	for name, p := range fleetPlans() {
 		for seed := range uint64(*seeds / 10) {
-			if engine.ReliedBytes = 1 << 20; len(p.Groups) == 0 && seed%3 == 0 {
-				engine.ReliedBytes = 9000
+			if engine.FleetBytes = 1 << 20; len(p.Groups) == 0 && seed%3 == 0 {
+				engine.FleetBytes = 9000
 			}
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) { try(newMovingFleet(t, seed), p) })
 		}
@@ -132,30 +132,42 @@ func TestMetersThatMoveDuringAReadOfTheFleetChangeNoFigure(t *testing.T) {
 	eachFleetPlan(t, func(f *movingFleet, p plan.Plan) {
 		reads := 0
 		got := f.ask(p, func() {
-			reads++
+			if reads++; reads > 1 {
+				return // that one has pins, and would not show these moves
+			}
 			f.move(-24, 48, true)
 			f.move(20, 48, false)
 			f.move(48, 56, false)
 		}, digest.Totals)
-		if want := f.slowly(p); reads != 1 || !slices.EqualFunc(got, want, func(a, b naive.Row) bool {
+		if want := f.slowly(p); reads != 2 || !slices.EqualFunc(got, want, func(a, b naive.Row) bool {
 			// A series that has begun since the search for outages may end one.
 			if at := plan.FigureEstimated; len(a.Figures) > at && a.Figures[at] == b.Figures[at]+1 {
 				a.Figures[at]--
 			}
 			return a.Series == b.Series && slices.EqualFunc(a.Figures, b.Figures, func(x, y float64) bool { return !(math.Abs(x-y) > 1e-5) })
 		}) {
-			f.T.Errorf("%d reads gave %v, want one and %v", reads, got, want)
+			f.T.Errorf("%d reads gave %v, want two and %v", reads, got, want)
 		}
 	})
 }
 
-func TestADayThatIsFiledAnewWhileMovesAreMendedCountsOnce(t *testing.T) {
+func TestADayThatIsFiledAnewInEachReadCountsOnce(t *testing.T) {
 	eachFleetPlan(t, func(f *movingFleet, p plan.Plan) {
+		var pinned []routetest.Row
 		got := f.ask(p, func() {
+			if pinned == nil && f.Cluster.Pinned() > 0 {
+				pinned = f.Cluster.Rows()
+			}
 			for range 4 {
 				f.move(-24, 48, true)
 			}
 		}, digest.Totals, digest.Meters)
+		if pinned != nil {
+			f.Cluster.Remove(func(routetest.Row) bool { return true })
+			for _, row := range pinned {
+				f.Cluster.Load(row.Series, []int64{row.Time}, []float64{row.Value})
+			}
+		}
 		figure := plan.FigureSum
 		if len(p.Groups) > 0 {
 			figure = 0
@@ -166,7 +178,7 @@ func TestADayThatIsFiledAnewWhileMovesAreMendedCountsOnce(t *testing.T) {
 	})
 }
 
-// Meter 7 is read by name, since it lies beside one that has moved. Its new feeder is in no batch of names, and so is not read.
+// Meter 6 moves, so the answer is made from pins. Meter 7 then comes to a feeder that those lack.
 func TestAStayThatComesAfterAMeterIsNamedTakesNoneOfItsGrowth(t *testing.T) {
 	read.SetKnownPerBatch(t, 1)
 	w := newWorld(t, 1, 5)
@@ -214,7 +226,7 @@ func TestTheLeastAreSoughtAgainIfMovedMetersHaveCrowdedThemOut(t *testing.T) {
 	}
 }
 
-// Each stretch has a share of a feeder's row, and so do the meters that are named. Steps must see only the whole.
+// The sweep has a share of a feeder's row, and so do the meters that are named. Steps must see only the whole.
 func TestStepsTakeEachRowOfAFleetsTotalWhole(t *testing.T) {
 	eachFleetPlan(t, func(f *movingFleet, p plan.Plan) {
 		sum := plan.Figure(plan.FigureSum)
@@ -222,7 +234,7 @@ func TestStepsTakeEachRowOfAFleetsTotalWhole(t *testing.T) {
 		grouped.Groups, grouped.Top = []plan.Group{{By: plan.Feeder, Measures: []plan.Measure{{Op: plan.Count, Of: sum}, {Op: plan.Max, Of: sum}}}}, plan.Top{}
 		ranked.Groups, ranked.Top = nil, plan.Top{K: 3, By: sum}
 		for _, p := range []plan.Plan{grouped, ranked} {
-			got, want := f.ask(p, func() { f.move(-24, 48, true) }, digest.Totals), f.slowly(p)
+			got, want := f.ask(p, sync.OnceFunc(func() { f.move(-24, 48, true) }), digest.Totals), f.slowly(p)
 			if len(got) == 0 || !slices.EqualFunc(got, want, func(a, b naive.Row) bool {
 				at := min(plan.FigureSum, len(a.Figures)-1)
 				return a.Series == b.Series && a.Figures[0] == b.Figures[0] && math.Abs(a.Figures[at]-b.Figures[at]) < 1e-5

@@ -28,7 +28,7 @@ type followed struct {
 
 // newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
 func newFollowed(r *Reader, network route.Network, request *Request) *followed {
-	if r.shelf == nil || !request.Recent || request.Digest != nil || keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) ||
+	if r.shelf == nil || !request.Recent || request.Digest != nil || request.Pins != nil || keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) ||
 		len(request.Skipped)+len(request.Doubted) > 0 {
 		return nil
 	}

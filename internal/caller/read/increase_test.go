@@ -13,7 +13,7 @@ import (
 )
 
 func (w *world) increase(group digest.Group, every, from, to int64, meters ...string) (rows []routetest.Summary) {
-	request := read.Request{Meters: meters, Spans: []keys.Span{keys.Space(keys.SpacePoints)}, ManyFeeders: true, Unwatched: true, From: from * second, To: to * second}
+	request := read.Request{Meters: meters, Spans: []keys.Span{keys.Space(keys.SpacePoints)}, ManyFeeders: true, From: from * second, To: to * second}
 	request.Digest = spec(digest.Totals, every)
 	request.Digest.Group, request.Digest.Increase = group, true
 	request.Digest.Window.From, request.Digest.Window.To = request.From, request.To

@@ -22,8 +22,6 @@ type Digested struct {
 	Adjoins bool
 	// Course is that of a part of the series too.
 	Course digest.Course
-	// InStretch is how often Request.Stretched had been called when its frames were read.
-	InStretch int
 }
 
 // Part is a piece of a digest as it arrives. Unless it is loads, its series may go on in the parts next to it.
@@ -93,36 +91,12 @@ func (q *Query) cutForNames(spans []keys.Span) []keys.Span {
 	return spans
 }
 
-// noteStretches takes a Request.Stretched.
-func (q *Query) noteStretches(stretched func(keys.Key)) {
-	var reached keys.Key
-	q.all.scan.Opened = func(f *scan.Frame) {
-		// The frame before may have ended well short of this one, if the keys between have none of the times.
-		if start := startOfMeter(f.Selection.Span.Start); !start.Less(reached) {
-			q.stretches++
-			stretched(start)
-		}
-		reached = f.Selection.Span.End
-	}
-}
-
-// startOfMeter returns the key itself, unless that lies inside a meter.
-func startOfMeter(at keys.Key) keys.Key {
-	_, _, channel, ok := keys.Cut(at.Series)
-	if meter := keys.Under(at.Series[:len(at.Series)-len(channel)]); ok && meter.Contains(at) {
-		return meter.Start
-	}
-	return at
-}
-
 // NextPart takes the place of Next for summaries and totals, whose parts are still to be put together. Their points are valid until the next call.
-// Once they have ended, the query may still have its watch to finish.
 func (q *Query) NextPart(out *Part) (given, ended bool) {
 	if q.readable() && !q.partsEnded {
 		state := q.nextPart(out)
 		if given, q.partsEnded = q.settle(state), state == scan.Finished && q.Failure == nil; given {
-			q.Tally.Points, out.InStretch = q.Tally.Points+1, q.stretches
-			q.given.passRows(q, out)
+			q.Tally.Points++
 		}
 	}
 	return given, q.partsEnded

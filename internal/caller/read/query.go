@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // scansAhead is roughly how many scans a query of many meters keeps open.
@@ -62,16 +64,12 @@ type Request struct {
 	AwaitsSurvey bool
 	// BothValues gives those of a reading that has kept two under unique ids, with no gap.
 	BothValues bool
-	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
-	Unwatched bool
-	// UnnamedFirst has even an unwatched one finish the empty feeder before it asks for another.
+	// UnnamedFirst has it finish the empty feeder before it asks for another.
 	UnnamedFirst bool
+	// Pins, if set, are read in place of the ranges' points. An Inquiry still asks the ranges.
+	Pins *pin.Set
 	// Deletions, if set, is shown every frame.
 	Deletions *scan.DeletionWatch
-	// Mended has a watched summary bear that too, at the price of reading the empty feeder as points.
-	Mended bool
-	// Looked, if set, is the ended Look of the same request. The answer is then watched from that on.
-	Looked *Query
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
 	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
@@ -90,9 +88,6 @@ type Request struct {
 	Newcomer func(keys.Series) bool
 	// Spread, if set, takes the starts of some meters' keys before an increase reads them. It returns the Exchanges of Digest, with those that hold there.
 	Spread func(meters []string) digest.Exchanges
-	// Stretched, if set, is for a total that keepers add up by themselves. It takes the start of each frame that cuts no meter, before that is read.
-	// The keys from one to the next are a stretch, and have totals of their own.
-	Stretched func(start keys.Key)
 	// YieldsCensus has a census of too many meters end with ErrManyMeters.
 	YieldsCensus bool
 	// Interrupted, if set, is asked during long work between two calls. Its error fails the query.
@@ -100,11 +95,10 @@ type Request struct {
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
 	Background bool
 	Near       string
-	// onlyLooks ends it with its watch's next look.
-	onlyLooks bool
 }
 
-// Query streams an answer. The driver calls Next until it returns false, and
+// Query streams an answer. One in key order meets each range at another moment, unless it has Pins. So it may miss a reading that moves, or give it twice.
+// The driver calls Next until it returns false, and
 // then, unless the query is Done, waits and steps as for any Operation.
 type Query struct {
 	scan.Group
@@ -128,7 +122,6 @@ type Query struct {
 	lastName   keys.Series
 	listed     bool
 	partsEnded bool
-	stretches  int
 	noteGiven  func(first, last int64) bool
 	last       *lastOfSeries
 	copies     copyRule
@@ -144,17 +137,12 @@ type Query struct {
 	census *census
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
-	// watch is set if a reading could move between the keys that it reads. rereads says that one has, within a meter.
-	watch        *watch
+	// rereads says that a meter has been read again, since a reading has moved.
 	rereads      bool
 	deletions    *scan.DeletionWatch
 	unnamedFirst bool
 	newcomer     func(keys.Series) bool
 	spread       func([]string) digest.Exchanges
-	// given, if set, may spare the watch its second look.
-	given *given
-	// mender, if set, reads through all.
-	mender *mender
 
 	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
 	all    *cursor
@@ -192,6 +180,9 @@ func (r *Reader) Query(net route.Network, request Request) *Query {
 	if q.Sink = q; request.Vast || request.Nested {
 		q.BypassGate()
 	}
+	if request.Inquiry == nil {
+		q.Pins = request.Pins
+	}
 	if q.partial {
 		if q.Outages = request.Outages; q.Outages == nil {
 			q.Outages = scan.Outages{}
@@ -205,13 +196,8 @@ func (r *Reader) Query(net route.Network, request Request) *Query {
 	if q.digest != nil {
 		q.prepareDigest(&request)
 	}
-	if q.IDRule.Apart = request.Apart; request.needsWatch() {
-		q.watch = &watch{request: request, spans: without(keys.Spans(q.spans).Within(keys.EmptyFeeder), q.holes)}
-		q.given = newGiven(&request)
-		q.watch.begin(q)
-	} else {
-		q.start(&request)
-	}
+	q.IDRule.Apart = request.Apart
+	q.start(&request)
 	return q
 }
 
@@ -227,13 +213,30 @@ func (q *Query) start(request *Request) {
 		q.readMeters(slices.Clone(request.Meters))
 	case request.TakesCensus():
 		q.census = newCensus(q, request)
-	case q.watch != nil && q.watch.inUse && request.mends():
-		q.readMending()
 	default:
-		if q.readSpans(request.Known); request.Stretched != nil {
-			q.noteStretches(request.Stretched)
-		}
+		q.readSpans(request.Known)
 	}
+}
+
+func (r *Request) view() protocol.View {
+	switch {
+	case r.AsStored:
+		return protocol.AsStored
+	case r.Digest != nil && r.Digest.Kind.Lists():
+		return protocol.Listed
+	}
+	return protocol.Settled
+}
+
+// Reach returns the times and channels of the readings that can bear on the answer.
+func (r *Request) Reach() keys.Selection {
+	reach := keys.Selection{From: r.From, To: r.To, Channels: r.Channels}
+	if r.Digest != nil && r.Digest.Increase {
+		reach.From, reach.To = keys.MinTime, keys.MaxTime // it reaches over outages of any length
+	} else if digest.KindOf(r.Digest) == digest.Totals {
+		reach.From, reach.To = r.Digest.Horizon()
+	}
+	return reach
 }
 
 // TakesCensus reports whether it is for a total that could count a meter once for each feeder.
@@ -302,8 +305,6 @@ func (q *Query) spanReader() partReader {
 	switch {
 	case q.survey != nil:
 		return q.survey
-	case q.mender != nil:
-		return q.mender
 	case q.all != nil:
 		return q.all
 	}
@@ -338,11 +339,6 @@ func (q *Query) Step(now time.Duration) {
 	}
 	if inLine && q.followed.rejoin(q) {
 		return
-	}
-	if q.watch.looking() {
-		if q.watch.step(q); q.done {
-			return
-		}
 	}
 	if q.census.counting() {
 		q.census.step()
@@ -391,7 +387,7 @@ func (q *Query) Next() bool {
 	return true
 }
 
-func (q *Query) readable() bool { return !q.done && q.Admitted && !q.watch.looking() }
+func (q *Query) readable() bool { return !q.done && q.Admitted }
 
 // settle takes the outcome of a read, and reports whether that has something to give.
 func (q *Query) settle(state scan.Progress) bool {
@@ -399,9 +395,7 @@ func (q *Query) settle(state scan.Progress) bool {
 		q.Waiting = false
 		return true
 	}
-	if watched, _ := q.Watched(); watched && state == scan.Finished && q.Failure == nil && !q.given.sure(q) {
-		q.watch.beginLook(q)
-	} else if state == scan.Finished || q.Failure != nil {
+	if state == scan.Finished || q.Failure != nil {
 		q.Close(q.Failure)
 	}
 	return false
@@ -418,18 +412,12 @@ func (q *Query) read() scan.Progress {
 }
 
 func (q *Query) readPoints() scan.Progress {
-	if q.mender != nil {
-		state := q.mender.nextPart(&q.mender.last)
-		q.columns = q.mender.last.Points
+	if q.all != nil {
+		state := q.all.fill()
+		if state == scan.Ready {
+			q.all.take(len(q.all.Times), &q.columns)
+		}
 		return state
-	}
-	for q.all != nil {
-		if state := q.all.fill(); state != scan.Ready {
-			return state
-		}
-		if q.all.take(len(q.all.Times), &q.columns); q.given.pass(q, q.all.series, &q.columns) {
-			return scan.Ready
-		}
 	}
 	return q.eachMeter(func(m *meterRead) scan.Progress { return m.next(&q.columns) })
 }
@@ -524,15 +512,6 @@ func (q *Query) Disputed() keys.Span { return q.DisputedKeys }
 // Gaps lists the keys that a partial answer has passed over so far.
 func (q *Query) Gaps() []scan.Gap { return q.gaps }
 
-// Conclude reads no further, and ends as if the keys had. The query is Done once its watch, if any, has vouched for what was given.
-func (q *Query) Conclude() {
-	if !q.done && !q.watch.looking() {
-		q.closeReads()
-		q.all, q.survey, q.mender, q.census, q.reads, q.meters = nil, nil, nil, nil, nil, nil
-		q.settle(scan.Finished)
-	}
-}
-
 // Close ends the query and gives back its frames.
 func (q *Query) Close(cause error) {
 	if q.done {
@@ -540,13 +519,7 @@ func (q *Query) Close(cause error) {
 	}
 	q.followed.close(q)
 	q.done, q.Failure, q.columns = true, cause, Columns{}
-	if q.Leave(); q.watch.looking() {
-		q.watch.look.Scan.Close()
-	}
-	q.closeReads()
-}
-
-func (q *Query) closeReads() {
+	q.Leave()
 	if q.census != nil {
 		q.census.close()
 	}

@@ -1,6 +1,8 @@
 package read
 
 import (
+	"fmt"
+	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/changes"
@@ -15,6 +17,9 @@ import (
 //
 // A reading may also be sent under one feeder and deleted under another. A frame names its range's last deletion. If the client
 // had not heard of that before the scans began, it asks what was deleted, and reads again if that was this meter's.
+
+// ErrMoved ends a read that has given a keeper's rows of a meter, and then finds it on another feeder too.
+var ErrMoved = fmt.Errorf("%w: a meter came to another feeder during the query, so it cannot be sure of giving each reading once; ask again", route.ErrUnavailable)
 
 // rereading is a meterRead's part in that.
 type rereading struct {
@@ -50,27 +55,39 @@ type feederIn struct {
 	in     cluster.RangeID
 }
 
-// heedsMoves is false if the query has a watch, or wants the points as they are stored.
+// heedsMoves is false if it was told its feeders, has pins, or wants the points as they are stored.
 func (m *meterRead) heedsMoves() bool {
-	return !m.told && (m.query.copies != everyName || m.query.View != protocol.AsStored)
+	return !m.told && m.query.Pins == nil && (m.query.copies != everyName || m.query.View != protocol.AsStored)
 }
 
 // leadsWith reports whether a read that was told its feeders must hear from one before it asks the others. A reading that leaves it is then on those.
 func (m *meterRead) leadsWith(feeder string) bool {
-	return m.told && feeder == "" && m.query.unnamedFirst && m.query.watch == nil
+	return m.told && feeder == "" && m.query.unnamedFirst
 }
 
-// admitLeading is for that feeder, whose later frames may be newer than the others'.
+// admitLeading is for that feeder, whose later frames may be newer than the others'. Their stamps differ anyway, if they are of other keys.
 func (m *meterRead) admitLeading() func(*scan.Frame) bool {
-	var first *whereabouts.Stamp
+	later := false
 	return func(f *scan.Frame) bool {
-		if first == nil {
-			first = new(f.Moved)
-		} else if f.Moved > *first {
+		if m.hear("", f) && later {
 			m.spoil()
 		}
+		later = true
 		return !m.stale
 	}
+}
+
+// hear reports whether a frame has news of a move.
+func (m *meterRead) hear(feeder string, f *scan.Frame) (news bool) {
+	at := feederIn{feeder, f.In}
+	if f.Moved <= m.known[at] {
+		return false
+	}
+	if m.known == nil {
+		m.known = map[feederIn]whereabouts.Stamp{}
+	}
+	m.known[at] = f.Moved
+	return true
 }
 
 // admitFrom returns what lets a feeder's frames be read.
@@ -83,11 +100,8 @@ func (m *meterRead) admitFrom(feeder string) func(*scan.Frame) bool {
 			return true // the answer goes by ids per feeder, under which nothing moves
 		}
 		at := feederIn{feeder, f.In}
-		if f.Moved > m.known[at] {
-			if m.known == nil {
-				m.known = map[feederIn]whereabouts.Stamp{}
-			}
-			if m.known[at], m.changed = f.Moved, true; feeder == "" {
+		if m.hear(feeder, f) {
+			if m.changed = true; feeder == "" {
 				m.spoil()
 			}
 		}
@@ -123,12 +137,14 @@ func (m *meterRead) stepInquiry() {
 	if m.inquiry == nil {
 		return
 	}
-	if _, ended := m.query.stepAside(m.inquiry); ended {
-		if m.inquiry.Unread() != nil {
+	q := m.query
+	state := m.inquiry.Read(&q.Env, func() bool { return true })
+	if q.Doom(m.inquiry.Failure); state == scan.Finished {
+		if q.Tally.Add(m.inquiry.Tally); m.inquiry.Unread() != nil {
 			m.spoil()
 		}
 		m.inquiry = nil
-		m.query.StepAgain()
+		q.StepAgain()
 	}
 }
 

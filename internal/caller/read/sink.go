@@ -39,7 +39,4 @@ func (q *Query) TakeEntries(entries []byte) {
 }
 
 // UnnamedFirst implements Sink. A reading or an exchange leaves the empty feeder only once it is on another.
-func (q *Query) UnnamedFirst() bool {
-	watched, _ := q.Watched()
-	return watched || q.View == protocol.Listed || q.unnamedFirst
-}
+func (q *Query) UnnamedFirst() bool { return q.View == protocol.Listed || q.unnamedFirst }

@@ -47,6 +47,19 @@ type event struct {
 // Drive implements query.Host.
 func (c *Cluster) Drive(ctx context.Context) query.Driver { return c.NewDriver(ctx) }
 
+// Beside implements query.Host.
+func (c *Cluster) Beside(ctx context.Context, begin func(route.Network) route.Operation) {
+	d := c.NewDriver(context.Background()) // the turn at the cores, and the memory, are the reader's
+	op := begin(d)
+	c.Spawn(func() {
+		defer d.End()
+		for !op.Done() && ctx.Err() == nil {
+			d.Step(op, ctx.Done())
+		}
+		op.Close(nil)
+	})
+}
+
 // NewDriver returns a driver for one operation.
 func (c *Cluster) NewDriver(ctx context.Context) *Driver {
 	d := &Driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
@@ -207,6 +220,9 @@ func (d *Driver) Vast() bool { return d.turn.IsBulk() }
 
 // Now is the Cluster's.
 func (d *Driver) Now() time.Duration { return d.client.Now() }
+
+// HeldBytes implements query.Host.
+func (*Cluster) HeldBytes() int { return query.DefaultHeldBytes }
 
 // Charge implements query.Host.
 func (*Cluster) Charge(ctx context.Context, bytes int) error { return admission.Charge(ctx, bytes) }

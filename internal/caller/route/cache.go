@@ -46,6 +46,9 @@ type Place struct {
 	Span keys.Span
 }
 
+// PlaceOf returns that of a route which is not the cache's.
+func PlaceOf(route *cluster.Route) Place { return Place{entry{Route: route}, route.Span} }
+
 // Committed returns the latest entry of the range that is known to be committed.
 func (e *entry) Committed() whereabouts.Stamp {
 	return max(e.index, whereabouts.StampAt(e.Route.Epoch, e.Route.Changed.Index))

@@ -49,7 +49,9 @@ type Trace struct {
 	// Hops counts Locate calls, and Scans the calls for points or directory
 	// entries. Of those, Hedges raced a silent call and Retries followed a failed one.
 	Hops, Scans, Hedges, Retries int
-	Points, Bytes                int64
+	// Pins counts the calls that took them.
+	Pins          int
+	Points, Bytes int64
 	// Followed means that the answer came from the client's copy, after a read check that it shared.
 	Followed bool
 	// Visits lists the first MaxVisits replies that were used.
@@ -59,7 +61,7 @@ type Trace struct {
 // Add counts the calls of another operation.
 func (t *Trace) Add(other Trace) {
 	t.Hops, t.Scans, t.Hedges, t.Retries = t.Hops+other.Hops, t.Scans+other.Scans, t.Hedges+other.Hedges, t.Retries+other.Retries
-	t.Bytes, t.Followed = t.Bytes+other.Bytes, t.Followed || other.Followed
+	t.Pins, t.Bytes, t.Followed = t.Pins+other.Pins, t.Bytes+other.Bytes, t.Followed || other.Followed
 	t.Visits = append(t.Visits, other.Visits[:min(len(other.Visits), MaxVisits-len(t.Visits))]...)
 }
 

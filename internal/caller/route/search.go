@@ -113,13 +113,14 @@ func (s *Search) follow(addr string, reply *protocol.LocateReply) {
 	}
 	var leads [][]string
 	for i := range reply.Routes[:min(len(reply.Routes), maxLeads/4)] {
-		leads = append(leads, addresses(&reply.Routes[i]))
+		leads = append(leads, Addresses(&reply.Routes[i]))
 	}
 	leads = append(append(leads, s.leads...), reply.Peers)
 	s.leads = leads[:min(len(leads), maxLeads)]
 }
 
-func addresses(route *cluster.Route) []string {
+// Addresses returns those of a range's seats.
+func Addresses(route *cluster.Route) []string {
 	addrs := make([]string, len(route.Seats))
 	for i, seat := range route.Seats {
 		addrs[i] = seat.Node.Addr
@@ -225,7 +226,7 @@ func (r *Router) approaches(key keys.Key) [][]string {
 	defer r.routesMu.Unlock()
 	var leads [][]string
 	for _, route := range r.cache.approaches(key) {
-		leads = append(leads, addresses(route))
+		leads = append(leads, Addresses(route))
 	}
 	return leads
 }

@@ -3,6 +3,7 @@ package scan
 import (
 	"time"
 
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -35,6 +36,8 @@ type Group struct {
 	Near       string
 	// Inquiry is set if the scans ask for changes.
 	Inquiry *Inquiry
+	// Pins, if set, are what the scans of points read.
+	Pins *pin.Set
 	// LooksUp means that they are for a write, and may have only that right.
 	LooksUp bool
 	// ForCopy means that they are for a copy, and so for many queries.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/points/digest"
@@ -110,6 +111,12 @@ type outage struct {
 	until  time.Duration
 }
 
+// Cover reports whether some keys lie in one of them.
+func (o Outages) Cover(r *route.Router, now time.Duration, span keys.Span) bool {
+	at := r.Lookup(span.Start)
+	return now < o[at.Span].until && at.Span.Covers(span)
+}
+
 func (l *leg) fetched() bool { return l.gap != nil || l.selection.Span.Empty() }
 
 // step returns the keys that turned out to lie in later ranges, which the leg has given up.
@@ -133,7 +140,10 @@ func (l *leg) step() (rest keys.Span, err error) {
 		return rest, nil
 	}
 	span := &l.selection.Span
-	at := l.env.Router.Lookup(span.Start)
+	at, unpinned := l.place()
+	if l.fetched() {
+		return rest, nil
+	}
 	if at.Span.End.Less(span.End) {
 		rest = keys.Span{Start: at.Span.End, End: span.End}
 		span.End = at.Span.End
@@ -158,6 +168,8 @@ func (l *leg) step() (rest keys.Span, err error) {
 	l.route = at.Route
 	grace := l.grace()
 	switch known, ok := l.env.Outages[at.Span]; {
+	case unpinned != "":
+		l.gap = &Gap{Span: *span, Reason: unpinned}
 	case ok && !l.served && route.SameVersion(known.route, at.Route) && l.env.Now < known.until:
 		l.gap = &Gap{Span: *span, Reason: known.reason}
 		l.hangUp()
@@ -180,6 +192,21 @@ func (l *leg) step() (rest keys.Span, err error) {
 		err = heard.Denial()
 	}
 	return rest, err
+}
+
+// place returns where the leg's next key is, or why it has no pin. It passes over the keys that lie outside the pins.
+func (l *leg) place() (at route.Place, unpinned string) {
+	span, pins := &l.selection.Span, l.env.Pins
+	if !pins.Governs(span.Start) {
+		return l.env.Router.Lookup(span.Start), ""
+	}
+	next, unpinned := pins.Next(*span)
+	if next == nil {
+		span.Start = span.End
+		return at, ""
+	}
+	span.Start = span.Intersect(next.Span).Start
+	return route.PlaceOf(next), unpinned
 }
 
 // grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault but that it is behind, and answers others.
@@ -311,6 +338,9 @@ func (l *leg) call(at route.Place) {
 	if l.env.PassesSurvey && l.selection.Span.Overlaps(keys.EmptyFeeder) {
 		_ = request.PassesSurvey.Set(l.env.Router, true) // until then, it waits
 	}
+	if pins := l.env.Pins; pins.Governs(l.selection.Span.Start) {
+		_ = request.Pins.Set(format.V6{}, pins.On(addr)) // no earlier version has any
+	}
 	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.Route, asked: l.selection.Span})
 	l.env.Due(l.env.Now + l.hedgeDelay())
@@ -426,6 +456,9 @@ func (l *leg) unheard() bool {
 }
 
 func (l *leg) locate() {
+	if l.env.Pins.Governs(l.selection.Span.Start) {
+		return // no other node has them
+	}
 	if l.search == nil {
 		if l.search = route.NewSearch(&l.env.Env, l.selection.Span.Start); l.route == nil {
 			l.search.Until = l.selection.Span.End

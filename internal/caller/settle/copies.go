@@ -47,7 +47,7 @@ func (l *LookUp) withLastingCopies(named []stored) ([]stored, error) {
 		meters, pairs = append(meters, p.Meter), append(pairs, keys.Meter(p.feeder, p.Meter))
 	}
 	settled := allTimes(pairs.Disjoint()...)
-	settled.Digest, settled.Partial, settled.Unwatched = &digest.Spec{Kind: digest.Latest}, true, true
+	settled.Digest, settled.Partial = &digest.Spec{Kind: digest.Latest}, true
 	if err := unread(l.Cluster.Read(settled, func(*read.Query) bool { return true })); err != nil {
 		return nil, err
 	}

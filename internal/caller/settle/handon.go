@@ -68,7 +68,7 @@ func HandOnBetween(c Cluster, before, after declared.IDs) error {
 func ExchangesOf(of read.Request) read.Request {
 	return read.Request{
 		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
-		Digest: &digest.Spec{Kind: digest.ExchangePoints}, Unwatched: true, UnnamedFirst: true,
+		Digest: &digest.Spec{Kind: digest.ExchangePoints}, UnnamedFirst: true,
 	}
 }
 

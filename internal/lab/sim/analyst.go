@@ -37,7 +37,7 @@ func RunAnalysing(seed uint64, trace io.Writer) (Counts, error) {
 		a := &analyst{w: w, client: w.newClient(), stored: map[point]float64{}}
 		healed, ended := false, false
 		a.runErrand(route.Forever, func(c settle.Cluster) {
-			a.errand = c.(*errand)
+			a.errand, a.holdsNothing = c.(*errand), seed%2 == 0
 			for !healed && !a.errand.done {
 				a.write()
 				for range 1 + w.rand.IntN(4) {
@@ -76,6 +76,8 @@ type analyst struct {
 	// writesBefore counts down to the read before which it moves a meter.
 	writesBefore int
 	violation    error
+	// holdsNothing has every answer that could be suspect made from pins.
+	holdsNothing bool
 }
 
 func (a *analyst) Router() *caller.Caller          { return a.router }
@@ -92,6 +94,19 @@ func (a *analyst) Drive(context.Context) query.Driver {
 		a.write(0)
 	}
 	return a
+}
+
+func (a *analyst) HeldBytes() int {
+	if a.holdsNothing {
+		return 0
+	}
+	return query.DefaultHeldBytes
+}
+
+// Beside has another client run the operation, with the same router.
+func (a *analyst) Beside(_ context.Context, begin func(route.Network) route.Operation) {
+	c := &client{w: a.w, router: a.router, detains: func(call *route.Call) bool { return a.detains != nil && a.detains(call) }}
+	c.run(begin(c), route.Forever, func() {}, func() {})
 }
 
 func (a *analyst) Present(context.Context) (now, latest int64, err error) {
@@ -210,7 +225,7 @@ func (a *analyst) drawPlan() *plan.Plan {
 func (a *analyst) ask() bool {
 	p := a.drawPlan()
 	if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
-		a.writesBefore = 4 // after the ranges' indexes, the watch's look and the directory's list, so that the answer is still of all that is stored
+		a.writesBefore = 3 // after the ranges' indexes and the directory's list, so that the answer is still of all that is stored
 	}
 	got, err := a.answer(p)
 	a.writesBefore = 0

@@ -37,16 +37,8 @@ func TestAnAnalysingSeedRepeatsExactly(t *testing.T) {
 
 var planBugs = []plantedBug{
 	{
-		name: "give a last reading with and without its feeder", file: "caller/read/mender.go", old: "; found && p.Feeder",
-		new: "; !BUG && found && p.Feeder", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
-	},
-	{
-		name: "keep the groups of a meter that has moved", file: "caller/query/retake.go", old: "if len(spans) == 0 {",
-		new: "if BUG || len(spans) == 0 {", story: "TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain",
-	},
-	{
-		name: "read keys again with no watch", file: "caller/query/retake.go", old: "if r.watched() {",
-		new: "if !BUG && r.watched() {", story: "TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain",
+		name: "keep the groups of a meter that has moved", file: "caller/query/check.go", old: "s.relied != nil && s.hasNew",
+		new: "!BUG && s.relied != nil && s.hasNew", story: "TestAGroupOfAMeterIsWholeThoughItsKeysAreReadAgain", seeds: analysingSeeds,
 	},
 	{
 		name: "hide the readings that are dated ahead", file: "node/frames.go", old: "if f.aheadOf != 0 {",
@@ -63,10 +55,6 @@ var planBugs = []plantedBug{
 	{
 		name: "judge a meter by one of its feeders", file: "caller/query/steps.go", old: "case !p.Select.HasManyFeeders():",
 		new: "case BUG || !p.Select.HasManyFeeders():", seeds: analysingSeeds,
-	},
-	{
-		name: "take nothing back for a meter that has moved", file: "caller/query/fleet.go", old: "return !f.relied.Has(key)",
-		new: "return !BUG && !f.relied.Has(key)", seeds: analysingSeeds,
 	},
 	{
 		name: "add up a meter that is set aside", file: "points/digest/builder.go", old: "b.skipAside(r.Series); skipTo != nil",

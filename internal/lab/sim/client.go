@@ -400,8 +400,7 @@ func (c *client) query(request read.Request, then func(error)) {
 		default:
 			w.counts["queries whole"]++
 		}
-		// That error comes after the last point, and none of the ledger's readings moves.
-		if err == nil || errors.Is(err, read.ErrMoved) {
+		if err == nil {
 			w.complain(checkComplete(&request, w.ledger.undisturbed(owed, began), answer, query.Gaps()))
 		}
 		then(err)

@@ -100,12 +100,12 @@ func tellRefiling(t *testing.T, refilings map[string]refiling, story func(*joine
 	}
 }
 
-// interrupt has something happen once a reader's first scans have been answered, and before any later one is. It reports whether there were more.
+// interrupt has something happen once a reader's first calls have been answered, and before any later one is. It reports whether there were more.
 func (a *analyst) interrupt(first int, meanwhile func(), read func() error) (interrupted bool) {
 	w, ended := a.w, false
 	var passed []*route.Call
 	a.detains = func(call *route.Call) bool {
-		if call.Method != protocol.MethodScan || slices.Contains(passed, call) {
+		if call.Method != protocol.MethodScan && call.Method != protocol.MethodPin || slices.Contains(passed, call) {
 			return false
 		}
 		if len(passed) < first {
@@ -182,29 +182,32 @@ func sumOf(figures []float64) (sum float64) {
 }
 
 func TestEveryPlanHasItsReadingsOnceWithAMoveBeforeAnyScan(t *testing.T) {
-	tellRefiling(t, refilings, func(j *joiners, r refiling) {
-		a, meter := &analyst{w: j.w, client: j.w.newClient()}, 0
-		for _, name := range slices.Sorted(maps.Keys(everyPlan(keys.Series{}))) {
-			var got, want float64
-			for scans, more := 0, true; more; scans++ {
-				meter++
-				j.mustWriteRegister(r.from, meter)
-				p := everyPlan(j.point("", meter, 0).Series)[name]
-				more = a.interrupt(scans, func() { r.carryOut(j, meter) }, func() (err error) {
-					if got, err = a.gist(p); err != nil {
-						return fmt.Errorf("%s, with a move after %d scans: %w", name, scans, err)
-					}
-					return nil
-				})
-				if scans == 0 {
-					want = got // the move came first
+	tellRefiling(t, refilings, func(j *joiners, r refiling) { r.interruptEveryPlan(j, &analyst{w: j.w, client: j.w.newClient()}, 1) })
+}
+
+// interruptEveryPlan has a move come first, and then before one in stride of each plan's calls.
+func (r refiling) interruptEveryPlan(j *joiners, a *analyst, stride int) {
+	meter := 0
+	for i, name := range slices.Sorted(maps.Keys(everyPlan(keys.Series{}))) {
+		var got, want float64
+		for calls, more := 0, true; more; calls += stride - (calls+i)%stride {
+			meter++
+			j.mustWriteRegister(r.from, meter)
+			p := everyPlan(j.point("", meter, 0).Series)[name]
+			more = a.interrupt(calls, func() { r.carryOut(j, meter) }, func() (err error) {
+				if got, err = a.gist(p); err != nil {
+					return fmt.Errorf("%s, with a move after %d calls: %w", name, calls, err)
 				}
-				if want == 0 || math.Abs(got-want) > 1e-9 {
-					j.w.failf("%s gives %v for %v, with a move after %d scans", name, got, want, scans)
-				}
+				return nil
+			})
+			if calls == 0 {
+				want = got // the move came first
+			}
+			if want == 0 || math.Abs(got-want) > 1e-9 {
+				j.w.failf("%s gives %v for %v, with a move after %d calls", name, got, want, calls)
 			}
 		}
-	})
+	}
 }
 
 // pullInto applies a pull to a copy: its deletions first, or else all in order.
@@ -247,7 +250,7 @@ func TestAWholePullLeavesEachReadingOnceWithAMoveBeforeAnyScan(t *testing.T) {
 				}
 				var failed error
 				more = a.interrupt(scans, func() { r.carryOut(j, meter) }, func() error { failed = pull(); return nil })
-				if failed != nil && r.deletes == deletesNever || failed == nil && len(copied) != registerReadings {
+				if failed != nil || len(copied) != registerReadings {
 					j.w.failf("%+v, with a move after %d scans: the copy has %v, %v", c, scans, copied, failed)
 				}
 				a.interrupt(math.MaxInt, nil, pull)

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
 	"strconv"
 	"time"
 
+	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -15,6 +17,7 @@ import (
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
@@ -53,7 +56,6 @@ func joining(w *world, seed uint64) {
 }
 
 func (w *world) newJoiners(ids declared.IDs) *joiners {
-	w.readingsMove = true
 	j := &joiners{w: w, book: readingBook{writes: map[settle.Reading][]*sending{}}}
 	j.book.beginRule(ids)
 	j.book.endRule()
@@ -152,6 +154,10 @@ func allJoined() read.Request {
 	return read.Request{Spans: []keys.Span{keys.EmptyFeeder, keys.Feeders("20", "30")}}
 }
 
+func allJoinedPlan() *plan.Plan {
+	return &plan.Plan{Select: plan.Select{Feeders: []plan.FeederSpan{{}, {First: "20", Last: "30"}}, From: keys.MinTime, To: keys.MaxTime}}
+}
+
 // write does what package client does.
 func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
@@ -202,14 +208,21 @@ func (j *joiners) read(c *client, request read.Request, then func(error)) {
 	asked := act{began: j.book.tick()}
 	var err error
 	c.answer = nil
+	take := func(run *read.Columns) {
+		eachPoint(run, func(p point, value float64) { c.answer = append(c.answer, reading{p, value}) })
+	}
 	c.runErrand(time.Minute, func(cluster settle.Cluster) {
-		err = cluster.Read(request, func(q *read.Query) bool {
-			run := q.Columns()
-			for i, at := range run.Times {
-				c.answer = append(c.answer, reading{point{keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, at}, run.Values[i]})
-			}
-			return true
-		}).Err()
+		if !slices.Equal(request.Spans, allJoined().Spans) {
+			err = cluster.Read(request, func(q *read.Query) bool { take(q.Columns()); return true }).Err()
+			return
+		}
+		// Only the engine keeps a reading that moves between these from coming twice.
+		a := &analyst{w: j.w, client: c, errand: cluster.(*errand), holdsNothing: asked.began%2 == 0}
+		answer := query.Run(context.Background(), a, allJoinedPlan())
+		for answer.Next() {
+			take(answer.Columns())
+		}
+		err = answer.Err()
 	}, func() {
 		j.w.logf("a joiner read %v %v: %v, %v", request.Meters, request.Spans, c.answer, err)
 		if j.count("joined queries", &asked, err); err == nil {

@@ -90,12 +90,12 @@ var turnBugs = []plantedBug{
 		new: "rows := next.rowsIn(span)\nif BUG {\nrows = nil\n}", story: "TestARestoreEndsTheEmptyFeedersTurn",
 	},
 	{
-		name: "overlook a reading that moves during a query", file: "caller/read/watch.go", old: "case w.moved:",
-		new: "case !BUG && w.moved:", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
+		name: "overlook a move that a step of retention hides", file: "caller/query/filing.go", old: "|| s.From < c.expired",
+		new: "|| !BUG && s.From < c.expired", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
 	},
 	{
-		name: "give a reading again that moves during a query", file: "caller/read/seen.go", old: "at); !repeats {",
-		new: "at); BUG || !repeats {", seeds: joiningSeeds,
+		name: "give a reading again that moves during a query", file: "caller/query/filing.go", old: "if len(c.removed) > 0 || slices.ContainsFunc(c.written",
+		new: "if !BUG && len(c.removed) > 0 || !BUG && slices.ContainsFunc(c.written", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
 	},
 	{
 		name: "probe only the first of some readings", file: "storage/store/probe.go", old: "; !part.Last {",

@@ -163,7 +163,7 @@ func (m *machine) start() {
 	var err error
 	m.node, err = node.Open(node.Config{
 		Self: m.self, Seeds: seeds, Cluster: m.cluster, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
-		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
+		Tuning: w.shape.tuning, Pins: w.shape.pins, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
 		WallClock: m.wallClock, Spoken: m.spoken(),
 	}, m.clock())
 	if err != nil {

@@ -89,7 +89,7 @@ func eachPoint(c *read.Columns, take func(point, float64)) {
 // export returns nil if it fails.
 func (m *mirror) export() map[point]float64 {
 	all := map[point]float64{}
-	rows := query.Read(context.Background(), m, read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime, Unwatched: true})
+	rows := query.Read(context.Background(), m, read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
 	for rows.Next() {
 		eachPoint(rows.Columns(), func(p point, value float64) { all[p] = value })
 	}

@@ -224,9 +224,13 @@ func (m *machine) serve(x *exchange) {
 				m.stream(x, frames, 5*time.Millisecond)
 			})
 		}
-		m.post(node.Control, 0, func() { n.Seats.ReadFor(m.clock(), &request, granted) })
+		m.post(node.Control, 0, func() { n.ReadFor(m.clock(), &request, granted) })
 	case protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel:
 		m.takeGather(x)
+	case protocol.MethodPin:
+		var request protocol.PinRequest
+		m.decode(x, &request)
+		m.post(node.Control, 0, func() { n.Pins.Serve(m.clock(), "", &request, func(reply *protocol.PinReply) { x.answer(reply) }) })
 	case protocol.MethodFollow:
 		m.serveFollow(x)
 	case protocol.MethodCopy:

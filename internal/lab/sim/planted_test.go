@@ -33,7 +33,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
@@ -512,7 +512,7 @@ func plantAll(t *testing.T) map[string]string {
 	for _, bug := range plantedBugs {
 		if bug.unchecked {
 			sites = append(sites,
-				plantedBug{name: bug.name, file: "caller/query/ending.go", old: "if s.filing == nil ||", new: "if s.filing == nil || BUG ||"},
+				plantedBug{name: bug.name, file: "caller/query/check.go", old: "if f := s.filing; f != nil &&", new: "if f := s.filing; f != nil && !BUG &&"},
 				plantedBug{name: bug.name, file: "caller/read/reread.go", old: "&& !m.stale &&", new: "&& !m.stale && !BUG &&"},
 				plantedBug{name: bug.name, file: "caller/read/clash.go", old: "&& !m.clashesMarked &&", new: "&& !m.clashesMarked && !BUG &&"})
 		}

@@ -186,7 +186,8 @@ func TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll(t *testing.T) 
 		var times []int64
 		p := &plan.Plan{Select: plan.Select{All: true, Channels: []string{j.point("", 0, 0).Channel}, To: keys.MaxTime}, Source: plan.Latest}
 		j.race(p, keys.NamedFeeders, func() { j.mustWrite(j.point("20", 0, 1)) }, func(rows *plan.Rows) { times = append(times, rows.Times...) })
-		if !slices.Equal(times, []int64{int64(time.Minute), 0}) {
+		// Feeder 20 has the earlier reading only until the later one has come there.
+		if !slices.Equal(times, []int64{int64(time.Minute), 0}) && !slices.Equal(times, []int64{int64(time.Minute)}) {
 			w.failf("the last readings are at %v", times)
 		}
 	})
@@ -208,7 +209,7 @@ func groupBeside(t *testing.T, writes map[int]point) {
 			Select: plan.Select{All: true, Channels: []string{j.point("", 0, 0).Channel}, To: keys.MaxTime},
 			Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Count}}, Having: plan.Condition{{{In: plan.Below(9)}}}}},
 		}
-		// The reads are the directory's list, the watch's look, the readings, the list again, and the readings again.
+		// The reads are the ranges' indexes, the directory's list, the readings and the list again. Then come the pins.
 		a, reads := &analyst{w: w, client: w.newClient()}, 0
 		host := interrupted{a, func() {
 			reads++

@@ -66,11 +66,6 @@ func (w *world) tryService(when string) error {
 		if err != nil && reader.restartIfStranded() {
 			err = call(query)
 		}
-		if w.readingsMove && errors.Is(err, read.ErrMoved) {
-			w.counts["checks that met a moving reading"]++
-			request.Unwatched = true // none of the ledger's readings moves
-			err = call(query)
-		}
 		return err
 	}
 	if err := failure("read by feeder", read(everything)); err != nil {

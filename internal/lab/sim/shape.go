@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/node/balance"
+	"meterline/internal/node/pins"
 	"meterline/internal/node/replica"
 	"meterline/internal/storage/store"
 	"meterline/internal/storage/wal"
@@ -17,6 +18,7 @@ type shape struct {
 	policy                   balance.Policy
 	log                      wal.Options
 	store                    store.Options
+	pins                     pins.Limits
 	prices                   prices
 	clockRates               []float64
 	// slowDisk bounds the usual delay of a sync, and slowFlush that of a flush or a copied frame.

@@ -2,13 +2,14 @@ package sim
 
 import (
 	"bytes"
-	"errors"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
@@ -363,43 +364,49 @@ func TestALostReplacementUncoversNoCopy(t *testing.T) {
 	})
 }
 
-// begunQuery returns a request for all feeders that is watched from now on.
-func (j *joiners) begunQuery() read.Request {
-	request, c := allJoined(), j.clients[2]
-	request.From, request.To = keys.MinTime, keys.MaxTime
-	request.Looked = c.router.Look(c, request)
-	j.w.complain(j.w.await(func(then func(error)) {
-		c.run(request.Looked, time.Minute, func() {}, func() { then(request.Looked.Err()) })
-	}))
-	return request
+// raceAll runs a query of all the joiners' feeders, by a client that cannot pin, and reports whether its first read was found suspect.
+func (j *joiners) raceAll(meanwhile func()) (suspect bool) {
+	a, reads := &analyst{w: j.w, client: j.w.newClient()}, 0
+	a.forgoPins()
+	a.interrupt(len(j.w.newestRoutes())-1, meanwhile, func() error {
+		return query.Run(context.Background(), interrupted{a, func() { reads++ }}, allJoinedPlan()).Drain()
+	})
+	return reads > 3 // the marks, the points and the check
 }
 
 // Meter 0 has been on both feeders. The others each keep to one.
-func TestOrdinaryWritesAndDeletesFailNoQuery(t *testing.T) {
+func TestOrdinaryWritesMakeNoQuerySuspectAndDeletesFailNone(t *testing.T) {
 	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
 		j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1), j.point("", 1, 0), j.point("20", 2, 0))
-		request := j.begunQuery()
-		j.mustWrite(j.point("20", 0, 2), j.point("", 1, 0), j.point("20", 2, 0), j.point("", 3, 0), j.point("20", 4, 0))
-		for _, p := range []point{j.point("", 1, 0), j.point("20", 2, 0)} {
-			w.complain(w.await(func(then func(error)) { j.delete(j.clients[0], p, then) }))
+		if j.raceAll(func() {
+			j.mustWrite(j.point("20", 0, 2), j.point("", 1, 0), j.point("20", 2, 0), j.point("", 3, 0), j.point("20", 4, 0))
+		}) {
+			w.failf("a query is made again for plain writes")
 		}
-		w.complain(j.scan(request, func(*read.Columns) {}))
+		j.raceAll(func() {
+			j.mustDelete(j.point("", 1, 0))
+			j.mustDelete(j.point("20", 2, 0))
+		})
 	})
 }
 
 func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
-	for name, want := range map[string]error{"replaced": read.ErrMoved, "only expired": nil} {
+	for name, replaced := range map[string]struct{ before, after bool }{"replaced before": {before: true}, "replaced after": {after: true}, "only expired": {}} {
 		t.Run(name, func(t *testing.T) {
 			tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
 				j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1))
-				request, c := j.begunQuery(), w.hireAdmin().client
+				c := w.hireAdmin().client
 				step := protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &protocol.Retention{Version: w.timeOfDay(w.now), Period: time.Minute}}
-				w.complain(w.finish(c, c.router.Erase(c, step, queryPatience)))
-				if j.requireUnnamed(0); want != nil {
-					j.mustWrite(j.point("20", 0, 0))
-				}
-				if err := j.scan(request, func(*read.Columns) {}); !errors.Is(err, want) {
-					w.failf("a query that began before the step ends with %v", err)
+				if suspect := j.raceAll(func() {
+					if replaced.before {
+						j.mustWrite(j.point("20", 0, 0))
+					}
+					w.complain(w.finish(c, c.router.Erase(c, step, queryPatience)))
+					if j.requireUnnamed(0); replaced.after {
+						j.mustWrite(j.point("20", 0, 0))
+					}
+				}); suspect != (replaced.before || replaced.after) {
+					w.failf("a query that began before the step is suspect: %v", suspect)
 				}
 			})
 		})

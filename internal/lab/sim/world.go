@@ -60,8 +60,6 @@ type world struct {
 	unique bool
 	// plainErasures leaves out the admin's deletes that race late calls, so that retention and the other deletes come more often.
 	plainErasures bool
-	// readingsMove means that some clients send readings with no feeder, and again with one.
-	readingsMove bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
 	// jobHeldAt is when a declarer last did so.

@@ -43,7 +43,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.host.RaiseVersion(state.Version())
-	s.state, s.checkpoints, s.bases, s.convertedAt = state, nil, nil, 0
+	s.state, s.checkpoints, s.bases, s.convertedAt, s.stirred = state, nil, nil, 0, state.Stamp()
 	s.legacy.Blur(state.Applied.Index)
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
@@ -93,7 +93,11 @@ func (s *seat) apply(e wal.Entry) {
 	command, voters := decodeEntry(e)
 	s.host.mustSpeak(command.Raises())
 	deleted, was := s.state.Erased.Deleted, s.state.Version()
+	record := s.state.Turns
 	effect := s.state.Apply(at, &command)
+	if stirs(s.state, record, &command, &effect) {
+		s.stirred = s.state.Stamp()
+	}
 	if was == format.First && s.state.Version() > was {
 		s.convertedAt = at.Index
 	}
@@ -165,6 +169,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		Intact: h.intactSpan(s.id, &right.Descriptor), Ranks: s.ranksBeforeSplit(fresh),
 	})
 	half.install(right)
+	half.stirred = s.stirred
 	half.expiryWait.heldUntil = s.expiryWait.heldUntil // or all its keepers would wait again, together
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()

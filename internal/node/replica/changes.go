@@ -18,9 +18,7 @@ func (h *Host) reportingChanges(request *protocol.ScanRequest, done func(ReadGra
 				Epoch: s.state.Descriptor.Epoch, Index: s.state.Applied.Index, Branches: past.BackTo(request.ChangesSince, s.state.Branches), Restored: s.state.RestoreMarked,
 				Record: *s.state.Changes.Part(request.Selection.Span, request.ChangesSince),
 			}
-			if grant.Recorded = s.state.Descriptor.Span; request.View == protocol.AsStored {
-				grant.FirstRemoval = s.state.Changes.FirstRemoval(request.Selection)
-			}
+			grant.Recorded = s.state.Descriptor.Span
 		}
 		done(grant)
 	}

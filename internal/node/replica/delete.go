@@ -302,10 +302,11 @@ func (s *seat) followsWrite(call eraseCall) bool {
 }
 
 // nextTogether returns the tickets whose deletes are to share the next entry.
-func (d *deleting) nextTogether() (together []*ticket) {
+func (d *deleting) nextTogether(putsOff func(isStir func() bool) bool) (together []*ticket) {
 	spans, bytes := 0, 0
 	for _, t := range d.tickets {
-		if t.state != returned {
+		// Writes that wait for a delete must not wait for a query too.
+		if t.state != returned || putsOff(func() bool { return !t.selects.Drop && !t.heldWrites }) {
 			continue
 		}
 		moreSpans, moreBytes := spans+len(t.selects.Spans), bytes+t.selects.NameBytes()
@@ -318,7 +319,10 @@ func (d *deleting) nextTogether() (together []*ticket) {
 
 func (s *seat) proposeDeletes() {
 	d := &s.leader.deleting
-	change, together := &rangestate.Change{Action: rangestate.Delete, Number: s.state.Applied.Index}, d.nextTogether()
+	change, together := &rangestate.Change{Action: rangestate.Delete, Number: s.state.Applied.Index}, d.nextTogether(s.putsOff)
+	if len(together) == 0 {
+		return
+	}
 	for _, t := range together {
 		if t.selects.Drop {
 			change.Action = rangestate.Drop

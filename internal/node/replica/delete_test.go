@@ -18,7 +18,7 @@ func TestDeletesWithLongNamesShareNoEntry(t *testing.T) {
 				Channels: slices.Repeat([]string{strings.Repeat("c", length)}, protocol.MaxEraseChannels),
 			}})
 		}
-		if got := len(d.nextTogether()); got != want {
+		if got := len(d.nextTogether(func(func() bool) bool { return false })); got != want {
 			t.Errorf("with names of %d bytes, %d deletes share an entry, want %d", length, got, want)
 		}
 	}

@@ -113,9 +113,9 @@ func (s *seat) abandonErase(e *erasing) {
 	}
 }
 
-func deletionsBy(change *rangestate.Change) (deletions []store.Deletion) {
+func deletionsBy(change *rangestate.Change, now time.Duration) (deletions []store.Deletion) {
 	for _, selection := range change.Selections {
-		deletions = append(deletions, store.Deletion{Selection: selection})
+		deletions = append(deletions, store.Deletion{Selection: selection, Dropped: change.Action == rangestate.Drop, At: now})
 	}
 	return deletions
 }

@@ -211,7 +211,7 @@ func (s *seat) feedEntry(e wal.Entry) {
 		s.store.Split(e.Index, note.right.Span.Start, note.right.ID)
 	case note.deletes:
 		command, _ := decodeEntry(e)
-		s.store.Delete(e.Index, deletionsBy(command.Change)...)
+		s.store.Delete(e.Index, deletionsBy(command.Change, s.host.now)...)
 		s.host.turn.deletes++
 	case note.expiry != nil:
 		s.store.Delete(e.Index, note.expiry...)

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/hold"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
@@ -94,8 +95,9 @@ type Host struct {
 	hold                              time.Duration
 	syncAt                            time.Duration // no sync starts before
 
-	hurries []hurry
-	jobs    []turns.Job // have yet to be taken
+	pinHolds hold.Table
+	hurries  []hurry
+	jobs     []turns.Job // have yet to be taken
 
 	early  []earlyMessage
 	outbox []Outgoing

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/hold"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
@@ -29,6 +30,7 @@ type leader struct {
 	erasing  erasing
 	deleting deleting
 	turning  turning
+	heldUp   hold.Wait
 	progress map[cluster.SeatID]*progress
 
 	// changing is the proposal of the one change that is not yet applied.

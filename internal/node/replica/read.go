@@ -33,10 +33,10 @@ type ReadGrant struct {
 	// Changes is set for a scan that asks for them. It is of the keys in Recorded.
 	Changes  *changes.Report
 	Recorded keys.Span
-	// FirstRemoval is that of the whole record, for such a scan AsStored.
-	FirstRemoval uint64
 	// UnexpiredFrom, unless zero, is the time before which points should have been removed.
 	UnexpiredFrom int64
+	// Stirred is the range's latest stir, or a later entry.
+	Stirred whereabouts.Stamp
 	// Counter takes what the read cost, for the balancer.
 	Counter *ReadCounter
 	record  *whereabouts.Record
@@ -130,7 +130,7 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 func (s *seat) grant(start keys.Key) ReadGrant {
 	grant := ReadGrant{
 		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
-		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.unexpiredFrom(),
+		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.unexpiredFrom(), Stirred: s.stirred,
 	}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes

@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/node/replica/readcheck"
@@ -33,6 +34,8 @@ type seat struct {
 	state *rangestate.State
 	// convertedAt is the entry that ended version 4, if that is in the log.
 	convertedAt uint64
+	// stirred is the latest stir, or a later entry.
+	stirred whereabouts.Stamp
 	// checkpoints are all those above the log's base, and bases some of them.
 	checkpoints []checkpoint
 	bases       []base

@@ -314,7 +314,7 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 	waiting, mixed := q.queued[:0], mixture{}
 	for _, w := range q.queued {
 		size, order := w.Weight, ordering.InALaterEntry
-		if bytes < limit && !s.waitsForDelete(&w) && mixed.with(&w).allowed() {
+		if bytes < limit && !s.waitsForDelete(&w) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() {
 			order = s.orderOf(&w, commit)
 		}
 		switch order {

@@ -37,9 +37,7 @@ type Merger struct {
 	// width is how many figures the answer's rows have. narrow says that those of keepers lack the last, which is FigureCovered.
 	width  int
 	narrow bool
-	// floor, if set, is a bar by which rows were left out before it began.
-	floor *Rank
-	err   error
+	err    error
 
 	// given is how much of out has been.
 	given   int
@@ -67,31 +65,6 @@ func (m *Merger) ForKeepers() *digest.Steps { return &m.sent }
 // ExpectLoadsOf names the total whose keepers take the steps.
 func (m *Merger) ExpectLoadsOf(spec *digest.Spec) {
 	m.narrow = len(m.stages) == 0 && widthOfLoads(spec) < m.width
-}
-
-// KeepTop changes how many rows a Top has, if there is one. It may be raised only before the first row.
-func (m *Merger) KeepTop(rows int) {
-	if m.Top.K > 0 {
-		m.Top.K = min(rows, MaxTop)
-		m.top.Top, m.top.trimmed = m.Top, 0
-		m.encode()
-	}
-}
-
-// Anew returns an empty Merger, which may be given some of what keepers sent to this one. Its Top may then fall short.
-func (m *Merger) Anew() *Merger {
-	m.top.trim()
-	next := &Merger{sent: m.sent, inOrder: m.inOrder, strict: m.strict, maxBytes: m.maxBytes, width: m.width, narrow: m.narrow, floor: m.top.bar}
-	steps := *m.Steps
-	steps.Bar = nil
-	next.init(&steps, next)
-	next.encode()
-	return next
-}
-
-// FallsShort reports, after Finish, whether the Top may lack rows that keepers left out before Anew.
-func (m *Merger) FallsShort() bool {
-	return m.floor != nil && (m.top.bar == nil || !(&ranking{Top: m.Top, bar: m.floor}).admits(m.top.bar))
 }
 
 func (m *Merger) encode() {

@@ -25,8 +25,6 @@ var ErrAhead = fmt.Errorf("%w: it is yet to come", ErrTooFarBehind)
 const (
 	// A store keeps its share of Options.ChangeBytes, and at most 1/leastChangeShares of it.
 	leastChangeShares = 16
-	// spareBytes bounds the batches that are searched for a reading's first write.
-	spareBytes = 16 << 20
 	// changeOverhead is the memory of a change, less its batch.
 	changeOverhead = 48
 )
@@ -38,8 +36,6 @@ type changes struct {
 	// list is only added to and cut at the front, so a reader may keep a slice of it.
 	list  []*keptChange
 	bytes int64
-	// trimmed is that of the last change that was cut from the list.
-	trimmed timeBound
 	// written is the bytes added of late, and earned what it may keep for them beyond its share.
 	written, earned int64
 }
@@ -49,15 +45,8 @@ type change struct {
 	batch batch.Batch
 }
 
-// timeBound says that the entries in (since, through] have no point after newest.
-type timeBound struct {
-	since, through uint64
-	newest         int64
-}
-
 type keptChange struct {
 	change
-	bound timeBound
 	// extent is noted by the first reader, so that the others pass over a batch of other feeders, or a backlog, at a glance.
 	extent atomic.Pointer[extent]
 }
@@ -90,13 +79,13 @@ func (e *Engine) shareChanges() {
 	}
 }
 
-func (c *changes) add(index uint64, b batch.Batch, bound timeBound, limit int64) {
+func (c *changes) add(index uint64, b batch.Batch, limit int64) {
 	if int64(len(b)) > limit {
 		c.restart(index)
 		return
 	}
 	c.mu.Lock()
-	c.list, c.bytes = append(c.list, &keptChange{change: change{index, slices.Clone(b)}, bound: bound}), c.bytes+int64(len(b))+changeOverhead
+	c.list, c.bytes = append(c.list, &keptChange{change: change{index, slices.Clone(b)}}), c.bytes+int64(len(b))+changeOverhead
 	c.written += int64(len(b))
 	over := c.bytes > limit+c.earned
 	c.mu.Unlock()
@@ -114,7 +103,7 @@ func (c *changes) trim(limit int64) {
 	}
 	for c.bytes > limit-limit/4 {
 		c.since, c.bytes = max(c.since, c.list[0].index), c.bytes-int64(len(c.list[0].batch))-changeOverhead
-		c.trimmed, c.list = c.list[0].bound, c.list[1:]
+		c.list = c.list[1:]
 	}
 	c.list = slices.Clone(c.list)
 }
@@ -146,24 +135,6 @@ func (c *changes) between(since, through uint64) (list []*keptChange, known bool
 	return c.list[after(since):after(through)], true
 }
 
-// spare reports whether the entries in (since, through] are known to have written none of a selection.
-func (c *changes) spare(sel *keys.Selection, since, through uint64) bool {
-	c.mu.Lock()
-	if b := c.trimmed; b.since <= since && b.newest < sel.From && (len(c.list) == 0 || c.list[0].index > b.through) {
-		since = max(since, b.through)
-	}
-	c.mu.Unlock()
-	if since >= through {
-		return true
-	}
-	list, known := c.between(since, through)
-	var written batch.Builder
-	left := Allowance{Read: spareBytes} // which has room for no point
-	return known && !slices.ContainsFunc(list, func(each *keptChange) bool {
-		return each.bound.newest >= sel.From && !each.addSelected(&written, sel, &left)
-	})
-}
-
 // Version says how current a read is. It shows all writes through Index, and all deletions through Deletion and none after.
 type Version struct {
 	Index, Deletion uint64
@@ -192,9 +163,6 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 	if slices.ContainsFunc(v.holes, func(h Hole) bool { return h.meets(&sel) }) {
 		return nil, 0, ErrHole
 	}
-	if since.Deletion == anyDeletion {
-		since.Deletion = v.lastDeletion
-	}
 	if since.Index > through && since.Deletion == v.lastDeletion {
 		return nil, through, ErrAhead
 	}
@@ -220,14 +188,6 @@ func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (poi
 		return nil, 0, ErrTooFarBehind
 	}
 	return points, through, nil
-}
-
-const anyDeletion = math.MaxUint64
-
-// Written returns the selected points that were written after an index, also if they have been deleted since. It knows only a few recent ones.
-func (s *Store) Written(sel keys.Selection, since uint64) (points batch.Batch, known bool) {
-	points, _, err := s.Changes(sel, Version{since, anyDeletion}, &Allowance{Read: 4 << 20, Reply: 1024 * replyPointBytes})
-	return points, err == nil
 }
 
 // addSelected reports whether the selected points fitted.

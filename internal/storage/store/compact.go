@@ -27,7 +27,7 @@ func (e *Engine) Compact() (bool, error) {
 	if err := e.failed(); err != nil {
 		return false, err
 	}
-	if e.noteTakings(); e.compaction == nil {
+	if e.compaction == nil {
 		var spared bool
 		if e.compaction, spared = e.nextCompaction(); spared {
 			return true, e.saveOrLeaveToFlush()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"meterline/internal/points/keys"
 )
@@ -16,6 +17,10 @@ type Deletion struct {
 	// Lazy is for retention, whose edge keeps moving. A file goes at once if all of it is
 	// selected, and is otherwise rewritten only when that frees 1/lazyShare of its time.
 	Lazy bool
+	// Dropped says that the points are copies which have been replaced, so that pins may keep them. At is the feeder's time.
+	// Neither is stored.
+	Dropped bool
+	At      time.Duration
 }
 
 const lazyShare = 4
@@ -30,7 +35,6 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 	removals := removalsOf(deletions)
 	s.restructure(index, func(v *view) *view {
 		for _, d := range removals {
-			s.beginTaking(v, d)
 			s.addDeletion(v, d)
 		}
 		v.barrier = v.checkpoint
@@ -47,6 +51,9 @@ func (s *Store) addDeletion(v *view, d *removal) {
 	}
 	if !d.lazy {
 		s.engine.files.taintReplaced(d.bounds.Span, v.files())
+	}
+	if d.erasure != nil {
+		s.engine.erasePinned(d.erasure)
 	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty
 	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *removal) bool {
@@ -94,6 +101,7 @@ func (v *view) settleDeletions() {
 			if l.file != nil && d.hides(l) {
 				gone = gone || d.covers(l.span, l.times)
 				l.file.tainted.CompareAndSwap(false, !d.lazy)
+				l.file.erasure.CompareAndSwap(nil, d.erasure)
 			}
 		}
 		return gone

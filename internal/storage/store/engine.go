@@ -48,10 +48,11 @@ type Engine struct {
 	headBytes atomic.Int64
 	// inherited sums what the stores' heads began with.
 	inherited atomic.Int64
+	// snapshotBytes sums the heads of pins.
+	snapshotBytes atomic.Int64
 	// excerptBytes may be out by what was being made at the last Age.
 	excerptBytes atomic.Int64
 	rollCalls    rollCalls
-	takings      takings
 	// deferred counts the points in backlogs. Only the loop uses unfed, the stores that await a Feed, and untaken, their sum.
 	deferred atomic.Int64
 	unfed    []*Store
@@ -61,6 +62,7 @@ type Engine struct {
 	mu     sync.Mutex
 	frozen []*head.Head // waiting for a flush, oldest first
 	dirty  []*Store     // whose view is not saved, including dropped ones
+	pins   []*Store
 	// ties are the stores that have passed points from one to the other, and must be saved together.
 	ties [][2]cluster.RangeID
 	// bereft are the keys of accepted losses whose loose files have yet to be kept.
@@ -128,7 +130,7 @@ func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
 func (e *Engine) newHead() *head.Head { return e.heads.New() }
 
 func (e *Engine) add(id cluster.RangeID, v *view) *Store {
-	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}, takenSince: v.checkpoint}
+	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}}
 	s.through.Store(v.checkpoint)
 	s.gathering.due.Store(v.lastDeletion)
 	s.publish(v)
@@ -171,9 +173,9 @@ func (e *Engine) signal() {
 	}
 }
 
-// HeadBytes returns the memory that checkpointing and flushing every store would free, and any Options.BorrowedBytes in use.
+// HeadBytes returns the memory that checkpointing and flushing every store would free, that of pins' heads, and any Options.BorrowedBytes in use.
 func (e *Engine) HeadBytes() int64 {
-	return e.headBytes.Load() + min(max(e.inherited.Load()-e.options.InheritedBytes, 0), e.options.BorrowedBytes)
+	return e.headBytes.Load() + e.snapshotBytes.Load() + min(max(e.inherited.Load()-e.options.InheritedBytes, 0), e.options.BorrowedBytes)
 }
 
 // DiskBytes returns the size of all segment files.

@@ -84,7 +84,7 @@ func onGrid(sel keys.Selection) keys.Selection {
 
 // recentPages returns up-to-date pages that hold all of sel, or nil if it is to be read in the plain way.
 func (s *Store) recentPages(v *view, sel keys.Selection, atOnce bool) []*page {
-	if sel.From >= sel.To || sel.Span.Empty() || keys.OneMeter(sel.Span) {
+	if sel.From >= sel.To || sel.Span.Empty() || keys.OneMeter(sel.Span) || s.pinned {
 		return nil
 	}
 	shareAfter := s.engine.options.ShareAfter

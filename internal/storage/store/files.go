@@ -38,6 +38,8 @@ type file struct {
 	holders atomic.Int32
 	// tainted says that it may hold deleted points.
 	tainted atomic.Bool
+	// erasure is the first of those deletions, but for the ones that only dropped replaced copies.
+	erasure atomic.Pointer[Erasure]
 	// replaced says that a merge has taken its place in some store.
 	replaced atomic.Bool
 	// waste is what scans have spent on this file, in points decoded, that a merge would have saved.

@@ -35,7 +35,7 @@ func (e *Engine) flushOldest() (bool, error) {
 	h := e.frozen[0]
 	var span keys.Span
 	var owner *Store
-	for _, s := range e.All() {
+	for _, s := range slices.Concat(e.All(), e.pins) {
 		v := s.view.Load()
 		if at := indexOfHead(v, h); at >= 0 && owner != nil {
 			span = span.Hull(v.layers[at].span)
@@ -98,7 +98,7 @@ func (e *Engine) replaceHead(h *head.Head, files []*file) {
 	defer e.mu.Unlock()
 	e.frozen = slices.Delete(e.frozen, 0, 1)
 	e.headBytes.Add(-h.Bytes())
-	for _, s := range e.All() {
+	for _, s := range slices.Concat(e.All(), e.pins) {
 		at := indexOfHead(s.view.Load(), h)
 		if at < 0 {
 			continue
@@ -106,6 +106,10 @@ func (e *Engine) replaceHead(h *head.Head, files []*file) {
 		v := s.view.Load().edit()
 		frozen := v.layers[at]
 		v.layers = slices.Replace(v.layers, at, at+1, layersOf(files, frozen.writes(), frozen.asOf)...)
+		if s.pinned {
+			s.show(v)
+			continue
+		}
 		if v.clock = v.clock.after(h); len(files) > 1 {
 			s.arrangement.idleAges.Store(0)
 		}

@@ -28,8 +28,8 @@ type calling struct {
 // useRollCall spares a scan for last readings all that an earlier one found. The scan has not started.
 func (sc *Scan) useRollCall() {
 	r := &sc.reader
-	// A meter's few pages are not worth the room.
-	if r.newestOnly = true; r.sel.From != keys.MinTime || keys.OneMeter(r.sel.Span) {
+	// A meter's few pages are not worth the room, and nor is a pin, which is read once.
+	if r.newestOnly = true; r.sel.From != keys.MinTime || keys.OneMeter(r.sel.Span) || sc.store.pinned {
 		return
 	}
 	key := rollCallKey{store: weak.Make(sc.store), epoch: sc.view.epoch, lastDeletion: sc.view.lastDeletion}

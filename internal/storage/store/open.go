@@ -101,7 +101,7 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 	}
 	deletions := make([]Deletion, len(record.Deletions))
 	for i, d := range record.Deletions {
-		deletions[i] = Deletion(d)
+		deletions[i] = Deletion{Selection: d.Selection, Index: d.Index, Lazy: d.Lazy}
 	}
 	v.deletions = removalsOf(deletions)
 	for _, h := range record.Holes {

@@ -17,6 +17,8 @@ type removal struct {
 	ends  []keys.Key
 	// bounds takes in all the parts, and also points that stay.
 	bounds keys.Selection
+	// erasure is nil if its points may stay on the disk.
+	erasure *Erasure
 }
 
 // removalsOf groups the deletions of each entry, which must be adjacent.
@@ -25,7 +27,9 @@ func removalsOf(deletions []Deletion) (removals []*removal) {
 	for _, d := range deletions {
 		if r == nil || r.index != d.Index || r.lazy || d.Lazy {
 			r = &removal{index: d.Index, lazy: d.Lazy, bounds: keys.Selection{From: keys.MaxTime, To: keys.MinTime}}
-			removals = append(removals, r)
+			if removals = append(removals, r); !d.Lazy && !d.Dropped {
+				r.erasure = &Erasure{At: d.At}
+			}
 		}
 		// With its own times, a span within one series meets only the files that may hold them.
 		part := d.Selection
@@ -42,6 +46,9 @@ func removalsOf(deletions []Deletion) (removals []*removal) {
 		for _, part := range r.parts {
 			all.Span, all.From, all.To = all.Span.Hull(part.Span), min(all.From, part.From), max(all.To, part.To)
 			r.ends = append(r.ends, all.Span.End)
+		}
+		if r.erasure != nil {
+			r.erasure.Selection = r.bounds
 		}
 	}
 	return removals

@@ -25,10 +25,10 @@ type Store struct {
 	backlog     backlog
 	arrangement arrangement
 	gathering   gathering
-	// takenSince is the index after which the engine has all of its takings.
-	takenSince uint64
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
+	// pinned says that Pin has made it.
+	pinned bool
 
 	// saved is the files that the manifest lists, held so that they stay. Guarded by Engine.saveMu.
 	saved []*file
@@ -123,7 +123,7 @@ func (s *Store) apply(index uint64, b batch.Batch) {
 	v.head.Apply(b, untilSample, s.load.add)
 	s.excerpts.spoil(b)
 	s.noteEntries(index, b)
-	s.changes.add(index, b, timeBound{v.checkpoint, index, v.head.Newest()}, s.engine.changeShare())
+	s.changes.add(index, b, s.engine.changeShare())
 	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
 
@@ -184,7 +184,6 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 			half.flushed = 0
 			added := e.add(right, half)
 			added.changes.inherit(&s.changes)
-			added.inheritTakings(s)
 			e.markDirty(added)
 		} else {
 			s.shelve(v.narrowed(span, e.newHead()), false)
@@ -202,7 +201,6 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 // If it no longer knows them all, it must make the store anew.
 func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 	s.changes.restart(index)
-	s.missTakings(index)
 	s.restructure(0, func(v *view) *view {
 		if v = s.cutTo(v, span, false); index > v.checkpoint && !v.span.Empty() {
 			v.addHole(AtAnyTime(v.span, v.checkpoint, index))

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -25,6 +26,18 @@ type caller struct {
 
 // Validity implements transport.Revocable.
 func (c caller) Validity() context.Context { return c.valid }
+
+// QuotaName is what a node counts a caller's use by. A token has one. Nodes and gateways act for many, and each of their machines has its own.
+func QuotaName(by transport.Access) string {
+	c, known := by.(caller)
+	if !known {
+		return ""
+	} else if c.Right != Peer && c.Right != Gateway {
+		return c.name
+	}
+	host, _, _ := net.SplitHostPort(c.addr) // it is a connection's
+	return c.name + " " + host
+}
 
 // AdminAct is the one door for all that needs the admin right. It fails unless
 // the caller has that, and logs the act before it is carried out.

@@ -37,7 +37,7 @@ func (g *grant) takeLimitsOf(other *grant) {
 
 // MayCall keeps a token with limits from reading the keepers itself, since none of them sees a whole query.
 func (g *grant) MayCall(method uint8) error {
-	if (method == protocol.MethodScan || method == protocol.MethodFollow) && g.quota.Load() != nil {
+	if (method == protocol.MethodScan || method == protocol.MethodPin || method == protocol.MethodFollow) && g.quota.Load() != nil {
 		return errors.New("this token has limits, so it may query only over HTTP, or in SQL at a gateway")
 	}
 	return g.Right.MayCall(method)

@@ -49,7 +49,7 @@ func (r Right) MayCall(method uint8) error {
 	switch method {
 	case protocol.MethodHello, protocol.MethodLocate:
 		return r.check(Any)
-	case protocol.MethodScan, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
+	case protocol.MethodScan, protocol.MethodPin, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)

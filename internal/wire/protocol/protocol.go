@@ -46,6 +46,7 @@ const (
 	MethodGather                    // any later GatherRequest: GatherReply
 	MethodUpgrade                   // UpgradeRequest: Fault
 	MethodParcel                    // Parcel: ParcelReply, ...
+	MethodPin                       // PinRequest: PinReply. Since version 6.
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -51,6 +51,8 @@ type ScanRequest struct {
 	AheadOf int64
 	// PassesSurvey lets a scan go on during a survey, if it has no point that the survey could drop.
 	PassesSurvey format.Field[format.V5, Flag]
+	// Pins, from a PinReply of this node, has the scan read those, with no read check.
+	Pins format.Field[format.V6, PinID]
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.

@@ -738,23 +738,24 @@ type plainScanRequest ScanRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.PassesSurvey.IsZero() {
+	if z.PassesSurvey.IsZero() && z.Pins.IsZero() {
 		return (*plainScanRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
+	return format.AppendExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *ScanRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset ScanRequest
 	z.PassesSurvey = unset.PassesSurvey
+	z.Pins = unset.Pins
 	if !format.IsExtended(b) {
 		return (*plainScanRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
+	return format.ReadExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() int {
-	return format.SizeExtended((*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey))
+	return format.SizeExtended((*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
 }

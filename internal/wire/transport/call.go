@@ -82,7 +82,7 @@ func (c *Call) Cancel() {
 // A session may lead to a process that is gone, and such a call then goes again.
 func repeatable(method uint8) bool {
 	switch method {
-	case protocol.MethodHello, protocol.MethodLocate, protocol.MethodScan, protocol.MethodLookUp, protocol.MethodFollow, protocol.MethodCopy, protocol.MethodStatus:
+	case protocol.MethodHello, protocol.MethodLocate, protocol.MethodScan, protocol.MethodLookUp, protocol.MethodPin, protocol.MethodFollow, protocol.MethodCopy, protocol.MethodStatus:
 		return true
 	}
 	return false

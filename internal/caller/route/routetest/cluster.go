@@ -45,6 +45,8 @@ type Cluster struct {
 	// removed has the deleted points. Each begins a new era in every range.
 	removed []Row
 	record  changes.Record
+	pins    map[protocol.PinID]pinned
+	lastPin protocol.PinID
 }
 
 // shard is a range.
@@ -62,7 +64,7 @@ type shard struct {
 func New(seed uint64, addrs []string) *Cluster {
 	c := &Cluster{
 		BlockPoints: 4096, FrameBytes: 256 << 10,
-		rand: rand.New(rand.NewPCG(seed, 1)), notes: map[string][]cluster.Route{}, saves: map[uint64]int{},
+		rand: rand.New(rand.NewPCG(seed, 1)), notes: map[string][]cluster.Route{}, saves: map[uint64]int{}, pins: map[protocol.PinID]pinned{},
 	}
 	for i, addr := range addrs {
 		c.nodes = append(c.nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: addr})
@@ -179,7 +181,7 @@ func (c *Cluster) Faults() []string {
 	return slices.Clone(c.faults)
 }
 
-// Handle returns the frames with which the node at addr answers Hello, Locate, Roster, Write or Scan.
+// Handle returns the frames with which the node at addr answers Hello, Locate, Roster, Write, Pin or Scan.
 func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) [][]byte {
 	if method == protocol.MethodHello { // with no lock, or one long scan would make every node seem dead
 		node := c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
@@ -198,6 +200,8 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
+	case protocol.MethodPin:
+		return [][]byte{Encode(c.pin(addr, Decode[protocol.PinRequest](request)))}
 	case protocol.MethodYield, protocol.MethodJoin: // the model's ranges take no turns
 		return [][]byte{Encode(&protocol.WriteResult{})}
 	case protocol.MethodScan, protocol.MethodLookUp:
@@ -206,9 +210,9 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 			return c.changes(addr, scan)
 		}
 		if scan.Digest != nil {
-			return bounded(digestFrames(scan, c.scan(addr, scan)), scan)
+			return bounded(digestFrames(scan, c.scanned(addr, scan)), scan)
 		}
-		return bounded(c.scan(addr, scan), scan)
+		return bounded(c.scanned(addr, scan), scan)
 	}
 	panic(fmt.Sprint("routetest: no model of method ", method))
 }

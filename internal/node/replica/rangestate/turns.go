@@ -42,9 +42,14 @@ func (s *State) leavesDebt(w *Write, needs turns.Needs) bool {
 	return needs.Debt || len(w.Joined) > 0 && s.boundsDebts()
 }
 
+// LeavesDebt reports whether a write may, as the next entry.
+func (s *State) LeavesDebt(w *Write) bool {
+	return w.takesTurns() && s.leavesDebt(w, s.Turns.Needs(w.Batch))
+}
+
 // OwesTooMuch reports whether a write is to be refused for the size of its own debt.
 func (s *State) OwesTooMuch(w *Write) bool {
-	return w.takesTurns() && s.leavesDebt(w, s.Turns.Needs(w.Batch)) && turns.MayOweTooMuch(w.Batch)
+	return s.LeavesDebt(w) && turns.MayOweTooMuch(w.Batch)
 }
 
 // LeastSince returns the entry that the sender of an Outdated write must know of.

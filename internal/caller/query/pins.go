@@ -1,0 +1,130 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"meterline/internal/base/format"
+	"meterline/internal/caller/pin"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// An answer that is too long to hold back, or has been found suspect, is made from pins. Those agree on where each reading is filed, so it needs no check.
+//
+// The directory is read as it is. A meter's entry is saved before its first point on a feeder and is never removed, so any listing
+// that follows the pins has all that they have.
+
+// narrowPinnings is how often a query tries to pin only the keys that it needs. Then it pins all.
+const narrowPinnings = 2
+
+func (r *run) canPin() bool {
+	return r.pins == nil && format.Require(r.host.Router(), format.V6{}.Version()) == nil
+}
+
+// pin has all later reads of some keys, and of no other points, go by pins. footprint may name more keys once they have been taken.
+func (r *run) pin(within keys.Selection, partial bool, footprint func() keys.Spans) error {
+	order := pin.Order{Spans: footprint(), From: within.From, To: within.To}
+	if partial {
+		order.IsDown = func(span keys.Span) bool { return r.outages.Cover(r.host.Router().Router, r.host.Now(), span) }
+	}
+	for tries := 1; ; tries++ {
+		if err := r.takePins(order); err != nil {
+			return err
+		}
+		_, more := order.Spans.Divide(footprint())
+		if len(more) == 0 {
+			return nil
+		}
+		if order.Spans = append(order.Spans, more...).Disjoint(); tries == narrowPinnings {
+			order.Spans = keys.Spans{allPoints}
+		}
+		r.unpin()
+	}
+}
+
+func (r *run) takePins(order pin.Order) error {
+	router, d := r.host.Router().Router, r.host.Drive(r.ctx)
+	defer d.End()
+	pinning := pin.Take(router, d, order)
+	for !pinning.Done() {
+		d.Advance(pinning)
+	}
+	r.ended.Add(pinning.Trace())
+	pins := pinning.Set()
+	if r.pins = pins; pinning.Err() == nil {
+		r.host.Beside(r.ctx, func(net route.Network) route.Operation { return pins.Renewal(router, net) })
+	}
+	return pinning.Err()
+}
+
+// unpin may be repeated.
+func (r *run) unpin() {
+	if r.pins == nil {
+		return
+	}
+	// A program may exit once its answer has ended, so the prompt nodes are waited for.
+	d := r.host.Drive(context.WithoutCancel(r.ctx))
+	defer d.End()
+	release := r.pins.Release(r.host.Router().Router, d)
+	for !release.Done() {
+		d.Advance(release)
+	}
+	if sequel := release.Sequel(); sequel != nil {
+		r.host.Beside(context.Background(), sequel)
+	}
+	r.pins = nil
+}
+
+// pin has the source begin anew.
+func (s *source) pin() error {
+	s.reads, s.enough = 0, 0
+	return s.run.pin(s.request.Reach(), s.request.Partial, s.footprint)
+}
+
+// footprint returns disjoint spans with all the points that can bear on the answer.
+func (s *source) footprint() keys.Spans {
+	request, r := &s.request, s.run
+	spans, known := keys.Spans(request.Spans).Disjoint(), true
+	if len(request.Meters) > 0 {
+		spans, known = r.feedersOf(request.Meters, keys.Spans{allPoints})
+	} else if len(s.near) > 0 {
+		spans, known = r.feedersOf(s.near, spans)
+	}
+	if known && len(request.Meters) == 0 && request.Digest != nil && request.Digest.Absences && !slices.Equal(spans, keys.Spans{allPoints}) {
+		spans, known = r.withOtherFeeders(spans, request.Channels)
+	}
+	if !known {
+		return keys.Spans{allPoints}
+	}
+	return spans
+}
+
+// withOtherFeeders adds to some spans the feeders that their meters have also been on.
+func (r *run) withOtherFeeders(spans keys.Spans, channels []string) (all keys.Spans, known bool) {
+	if len(spans) == 0 {
+		return nil, true
+	}
+	rows := r.read(read.Request{Spans: spans, Channels: channels, From: keys.MinTime, To: keys.MaxTime, Partial: true, Digest: &digest.Spec{Kind: digest.Meters}})
+	defer rows.Close()
+	all, known = slices.Clone(spans), true
+	var meters []string
+	for more := true; more && known; {
+		if more = rows.Next(); more {
+			meters = append(meters, rows.Digested().Meter)
+		}
+		if len(meters) == MetersPerLook || !more && len(meters) > 0 {
+			var feeders keys.Spans
+			feeders, known = r.feedersOf(meters, keys.Spans{allPoints})
+			all, meters = append(all, feeders...).Disjoint(), meters[:0]
+		}
+	}
+	return all, known && rows.Query.Err() == nil
+}
+
+// readsInOrder reports whether a request comes to no key again once it has passed it. A meter's other feeders may lie anywhere.
+func readsInOrder(request *read.Request) bool {
+	return len(request.Meters) == 0 && !request.TakesCensus() && (request.Digest == nil || !request.Digest.Absences)
+}
