@@ -31,14 +31,13 @@ with c:
         for body in batches(feeder, slot):
             c.save(body)
     poll(c, "a8378ce3", range(3, 5))
-    c.bin, failed = binary(), 0
+    c.stop(*range(c.n))
+    c.bin, began = binary(), time.time()
     for i in range(c.n):
-        c.signal(signal.SIGTERM, i)
-        c.procs.pop(i).wait()
         c.start(i)
-        until(lambda: c.get("/ready", i)[0] == 200, 60, f"node {i} is not ready")
-        failed += poll(c, f"rolled node {i}", [5 + i])
-    need(c.cli("upgrade", "finish").returncode == 0, "finish failed")
-    if failed := failed + poll(c, "finished", range(10, 15)):
+    until(c.status, 60, "the upgraded nodes gave no status")
+    need(c.cli("status", "--wait", "--timeout", "300s", timeout=310).returncode == 0, "the cluster is not healthy")
+    print(f"healthy after {time.time() - began:.1f} s", flush=True)
+    need(c.cli("query", "--feeder", '""', "--latest").returncode == 0, "the empty feeder cannot be read")
+    if failed := poll(c, "converted", range(5, 10)):
         bug(f"{failed} batches failed")
-    until(lambda: c.cli("query", "--feeder", '""', "--latest").returncode == 0, 60, "the empty feeder stays unreadable")

@@ -375,6 +375,7 @@ def run(o, root, clusters):
     r, programs, counts, problems, backups = random.Random(o.seed), {"old": o.old, "new": o.new}, collections.Counter(), [], []
     clusters.append(c := Cluster(root, o.nodes, ["--split-bytes", "96KiB"]))
     c.found(o.old)
+    first_version = json.loads(c.must(o.old, "status", "--json"))["version"]
     if o.ids != "undeclared":
         c.must(o.old, "declare", "ids", o.ids)
     c.must(o.old, "write", "--precision", "s", input=ballast(r))
@@ -438,15 +439,15 @@ def run(o, root, clusters):
         else:
             raise Stuck("the upgrade could not be finished")
         mending.join()
-        phase("version 5")
+        phase("finished")
         backing = load.spawn(back_up, "new")
         for _ in range(4):
             strike(most=2)()
         load.stop()
         phase("quiet")
         c.must(o.new, "status", "--wait", "--timeout", "90s")
-        if json.loads(c.must(o.new, "status", "--json"))["version"] != 5:
-            problems.append("the version is not 5")
+        if json.loads(c.must(o.new, "status", "--json"))["version"] != first_version + 1:
+            problems.append("the version has not risen")
         for i in sorted(c.open):
             if not (load.ask((i, "new node"), "all", ()) and load.ask((i, "new node"), "meter", list(load.ops))):
                 problems.append(f"the quiet cluster fails a query: {load.failures[-1]}")

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Asks for totals and an overflowing sum at each stage of an upgrade, with the commands and gateways of both programs.
+# Asks for totals and an overflowing sum at each stage of the upgrade from a8378ce3 to e91e0900, with the commands and gateways of both programs.
 # Usage: totals.sh EARLIER_PROGRAM LATER_PROGRAM FIRST_PORT
 set -u
 declare -A program=([earlier]=$1 [later]=$2) pid

@@ -331,12 +331,12 @@ func (l *leg) call(at route.Place) {
 	l.env.Tally.Scans++
 	l.tried = append(l.tried, addr)
 	request := &protocol.ScanRequest{
-		Range: at.Route.ID, Generation: at.Route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span).WithExtras(l.env.Router), Bytes: uint32(l.replyBytes()),
+		Range: at.Route.ID, Generation: at.Route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span).WithExtras(), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.ForCopy, View: l.env.View, Elsewhere: elsewhere, Unchecked: l.unchecked,
 		ChangesSince: l.env.Inquiry.since(l.selection.Span.Start), AheadOf: l.env.AheadOf,
 	}
 	if l.env.PassesSurvey && l.selection.Span.Overlaps(keys.EmptyFeeder) {
-		_ = request.PassesSurvey.Set(l.env.Router, true) // until then, it waits
+		format.Put(&request.PassesSurvey, true)
 	}
 	if pins := l.env.Pins; pins.Governs(l.selection.Span.Start) {
 		_ = request.Pins.Set(format.V6{}, pins.On(addr)) // no earlier version has any

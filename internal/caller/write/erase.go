@@ -106,7 +106,7 @@ func (e *Erase) Reached() int64 { return e.request.Retention.Until }
 // EarliestHorizon is that of the range which a retention has taken least far, or nil if none holds that setting.
 func (e *Erase) EarliestHorizon() *int64 { return e.earliest }
 
-// LatestRule is for a request with a rule of ids, and returns the latest that a range then held. Before version 5 none says.
+// LatestRule is for a request with a rule of ids, and returns the latest that a range then held.
 func (e *Erase) LatestRule() turns.Rule { return e.rule }
 
 func (e *Erase) noteReached(horizon *int64) {

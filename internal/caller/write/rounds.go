@@ -387,7 +387,8 @@ func (r *Rounds) takeIndex(p *Piece, addr string, route *cluster.Route, result *
 	}
 	if r.onlyAsks {
 		p.Search.Close()
-		p.Settled, r.rules = true, append(r.rules, ruleIn(result))
+		rule, _ := result.Rule.Get()
+		p.Settled, r.rules = true, append(r.rules, rule)
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 // twins is the first stage of a write that gives one reading different values under several feeders. If ids are unique, all get the value that was added last.
@@ -135,14 +134,6 @@ func (t *twins) goBy(rule turns.Rule) {
 // unexpected also holds of unique ids while payers pass no values on.
 func (t *twins) unexpected(rule turns.Rule) bool {
 	return t.expected != nil && (rule.IDs != *t.expected || rule.IDs == declared.IDsUnique && !rule.Everywhere)
-}
-
-// ruleIn returns the rule of ids in a leader's answer. Before version 5, payers went by it at once.
-func ruleIn(result *protocol.WriteResult) turns.Rule {
-	if rule, said := result.Rule.Get(); said {
-		return rule
-	}
-	return turns.Rule{IDs: result.IDs, Everywhere: true}
 }
 
 func (t *twins) explain(cause error) error {

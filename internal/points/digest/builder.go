@@ -63,7 +63,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
-	b.aside, b.totaler.series.noExtras = spec.Aside, spec.Extras.IsZero()
+	b.aside = spec.Aside
 	b.totaler.series.Spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.workPerByte, b.passHours = 1, spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b

@@ -66,8 +66,6 @@ type Bucket struct{ Start, End, from, to int64 }
 // Spreader spreads one series' readings over buckets, in time order.
 type Spreader struct {
 	Spec *Spec
-	// noExtras says that the shares are for an asker who has not set Spec.Extras.
-	noExtras bool
 	// List stops growing once it is past MaxRows.
 	List []Share
 	// known is consecutive buckets, which the next series is likely to need too. The one last used is known[at].

@@ -31,7 +31,7 @@ func (w *Window) silentUntil(time, next int64) int64 {
 
 // MarkSilence follows add.
 func (s *Spreader) MarkSilence(declared cadence.Interval, time int64, h cadence.Hold, next int64) {
-	if s.noExtras || declared != 0 || h.End >= next {
+	if declared != 0 || h.End >= next {
 		return
 	}
 	w := &s.Spec.Window

@@ -108,7 +108,7 @@ type Spec struct {
 	Exchanges Exchanges
 	// Probes ascend, and each lies within one series.
 	Probes []keys.Span
-	// Extras says that the asker understands what version 5 has added to frames: silences, vast areas, and word of an overflow in Steps.
+	// Extras has a keeper of release e91e0900 send what later ones always do: silences, vast areas, and word of an overflow in Steps.
 	Extras format.Field[format.V5, Understood]
 	// Coverage asks for Load.Covered. It is set once for a whole query, or some loads would have it and others not.
 	Coverage format.Field[format.V6, Understood]
@@ -119,13 +119,13 @@ type Spec struct {
 // Understood is the value of a format.Field that need only be set.
 type Understood bool
 
-// WithExtras returns the spec with its Extras set, if its frames can have any and all keepers know of them.
-func (s *Spec) WithExtras(cluster format.Speaker) *Spec {
+// WithExtras returns the spec with its Extras set, if its frames can have any.
+func (s *Spec) WithExtras() *Spec {
 	if s == nil || s.Steps == nil && (s.Kind != Totals || s.Increase) {
 		return s
 	}
 	with := *s
-	_ = with.Extras.Set(cluster, true) // until then, the answers are those of version 4
+	format.Put(&with.Extras, true)
 	return &with
 }
 

@@ -48,7 +48,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		t.total.AddShares(g.Spec, channel, g.Finish())
 	} else {
 		part := g.part()
-		t.payload = appendPart(t.payload[:0], &part, !g.noExtras)
+		t.payload = appendPart(t.payload[:0], &part)
 		body = appendPayloadRecord(body, series, t.payload)
 	}
 	t.overflowed = t.overflowed || max(len(g.List), t.total.Len()) > MaxRows

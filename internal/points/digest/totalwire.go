@@ -16,14 +16,13 @@ import (
 const (
 	shareWords, pointWords, clipWords = 5, 2, 2
 	// The bits of a share's second word.
-	reportedBit, estimatedBit = 1, 2
-	// These are among Spec.Extras.
+	reportedBit, estimatedBit                                 = 1, 2
 	beginsSilenceBit, endsSilenceBit, onlySilenceBit, vastBit = 4, 8, 16, 32
 	// These bits of a load's flags say that a figure is left out. Its least and greatest are then its sum, and as many held as are counted.
 	oneFigureBit, allHeldBit, loadFlagBits = 1, 2, 2
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
-	// silencesTag comes between those two if each load is followed by its silences, which are among Spec.Extras.
+	// silencesTag comes between those two if each load is followed by its silences.
 	silencesTag = 0xfe
 	// coverageTag comes next if each load ends with its coverage. Since version 6.
 	coverageTag = 0xfd
@@ -143,7 +142,7 @@ func (r *Reader) AppendLoads(dst []Load) []Load {
 	return dst
 }
 
-func appendPart(dst []byte, p *Part, withExtras bool) []byte {
+func appendPart(dst []byte, p *Part) []byte {
 	for _, points := range []run.Points{p.Head, p.Tail} {
 		dst = appendWords(binary.AppendUvarint(dst, uint64(len(points.Times))), points.Times, points.Values...)
 	}
@@ -155,7 +154,7 @@ func appendPart(dst []byte, p *Part, withExtras bool) []byte {
 		bits := oneIf(s.Reported)*reportedBit | oneIf(s.Estimated)*estimatedBit |
 			oneIf(s.silences.begun > 0)*beginsSilenceBit | oneIf(s.silences.ended > 0)*endsSilenceBit | oneIf(s.silences.only > 0)*onlySilenceBit
 		area := s.Area + s.vast*vastUnit
-		if withExtras && s.vast != 0 {
+		if s.vast != 0 {
 			bits, area = bits|vastBit, s.Area/vastUnit+s.vast
 		}
 		dst = appendWords(dst, []int64{s.Start, int64(bits)}, area, s.Covered, s.Length)

@@ -204,7 +204,7 @@ func (k *keeper) End(end keys.Key) []byte {
 	for i := range k.stages {
 		k.out = k.appendGroups(k.out, i, nil, &k.stages[i].far)
 	}
-	if k.out = k.top.appendUnsent(k.out); k.outOfRange && !k.spec.Extras.IsZero() {
+	if k.out = k.top.appendUnsent(k.out); k.outOfRange {
 		k.out, k.outOfRange = appendCounted(append(k.out, outOfRangeEntry), Keys(0).appendOf(nil, nil)), false
 	}
 	return k.out

@@ -7,7 +7,9 @@ import (
 	"sort"
 	"strings"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/changes"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/block"
@@ -170,7 +172,9 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	case piece.End.Less(s.route.Span.End):
 		return protocol.WriteResult{Fault: s.fault(protocol.Unavailable)}
 	case piece.Asks:
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index), IDs: c.IDs}
+		result := protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index), IDs: c.IDs}
+		format.Put(&result.Rule, turns.Rule{IDs: c.IDs, Everywhere: true})
+		return result
 	// Repeats are looked for before bounds, which is the harder order for a client.
 	case remembered && request.Sequence <= sequence:
 		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)}
