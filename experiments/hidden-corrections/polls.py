@@ -31,7 +31,7 @@ with c:
         for body in batches(feeder, slot):
             c.save(body)
     poll(c, "a8378ce3", range(3, 5))
-    c.stop(*range(c.n))
+    c.kill(*range(c.n))
     c.bin, began = binary(), time.time()
     for i in range(c.n):
         c.start(i)
