@@ -297,6 +297,10 @@ func (n *Node) tickJoining() {
 	g := Greeting{Asking: true}
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
 		n.greetAt, g.Seeking, n.sought = n.now+seekEvery, append(n.peers.Missing(), n.sought...), nil
+		if n.relocated {
+			// A spare that has stayed where it was must meet this address before the ranges run. It would doubt their later history.
+			n.index.KnockOnContacts()
+		}
 		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
 		partners := n.peers.Partners()
 		few := len(g.Seeking) <= len(partners) && n.Ready()

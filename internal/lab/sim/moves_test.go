@@ -155,6 +155,15 @@ func TestMoversRejoinAndCopiesGoOnlyWhereJoinLeads(t *testing.T) {
 	}
 }
 
+// Only the movers' hints lead to the spares, which must hear of them before the ranges run again.
+func TestMoversFindTheSparesThatStayed(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, func(w *world) {
+		l := layout{"plain", []int{0, 1, 2, 3, 4}, (*layout).ownKind}
+		l.play(w, w.stoppedWithSpares(l.folders))
+	})
+}
+
 func (w *world) stoppedWithSpares(folders string) []*machine {
 	calm(w)
 	w.shape.zones, w.shape.policy.RepairAfter = 0, time.Hour

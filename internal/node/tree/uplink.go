@@ -252,6 +252,15 @@ func (t *Tree) Meet(addr string) {
 	}
 }
 
+// KnockOnContacts asks at all of them at once, where a search would draw a few.
+func (t *Tree) KnockOnContacts() {
+	for _, addr := range t.contacts {
+		if addr != t.self.Addr {
+			t.send(cluster.Node{Addr: addr}, &Message{Report: &Report{Rank: t.rank()}})
+		}
+	}
+}
+
 func (t *Tree) knock(n cluster.Node) bool {
 	r := &t.relay
 	if t.isSelf(n) || slices.Contains(r.knocked, n.Addr) || len(r.knocked) >= maxKnocks {
