@@ -31,8 +31,9 @@ func sampleBody(t testing.TB) []byte {
 	return slices.Clone(body)
 }
 
+// These are the bytes that a keeper of release e91e0900 sends when it is asked for Extras.
 func TestVersion4(t *testing.T) {
-	const want = "040620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400005ff20000077002880e0ba84bf0301009a9999999999b93fdbb66ddbb66dfb3fdbb66ddbb66dfb3fdeddddddddddad3fe7a631f3"
+	const want = "040620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400006fffe20000077004e80e0ba84bf0301049a9999999999b93fdbb66ddbb66dfb3fdbb66ddbb66dfb3fdeddddddddddad3f01000080c0b6bef23000060000000000000000010000000000f87f010000000000f87f000101c64926ef"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
