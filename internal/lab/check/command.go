@@ -61,6 +61,7 @@ Faults: ` + strings.Join(append(possible, impossible...), " "),
 	flags.StringVar(&repairAfter, "repair-after", "10s", "the silence after which a node's seats move")
 	addLoadFlags(cmd, &run.load)
 	cmd.MarkFlagsMutuallyExclusive("gateway", "next-binary")
+	cmd.MarkFlagsMutuallyExclusive("billing", "next-binary")
 	cmd.AddCommand(recordCommand(), verifyCommand(), showCommand())
 	return cmd
 }
@@ -90,6 +91,7 @@ func addLoadFlags(cmd *cobra.Command, load *record.Config) {
 	cmd.Flags().IntVar(&load.WritesPerSecond, "writes", 200, "write calls a second, of about 35 points each")
 	cmd.Flags().IntVar(&load.ReadsPerSecond, "reads", 400, "queries a second")
 	cmd.Flags().BoolVar(&load.Erase, "erase", false, "also delete points, and turn a retention on and off")
+	cmd.Flags().StringVar((*string)(&load.Billing), "billing", "", "in place of the usual load, ask for bills while meters are switched and exchanged; its ids are unique or undeclared")
 }
 
 func recordCommand() *cobra.Command {
@@ -163,7 +165,10 @@ func showCommand() *cobra.Command {
 					(meter == "" || slices.ContainsFunc(runs, func(r history.Run) bool { return r.Meter == meter }))
 			}
 			for _, e := range h.Erasures {
-				show(matches(e.Call, nil), e.Start, e.End, e)
+				show(matches(e.Call, nil) || len(ids) == 0 && !failed && slices.Contains(e.Query.Meters, meter), e.Start, e.End, e)
+			}
+			for _, e := range h.Exchanges {
+				show(matches(e.Call, []history.Run{{Series: e.Series}}), e.Start, e.End, e)
 			}
 			err = errors.Join(
 				h.Writes(func(w *history.Write) { show(matches(w.Call, w.Runs), w.Start, w.End, w) }),

@@ -115,6 +115,9 @@ func recordWhile(dir string, load record.Config, meanwhile func(*history.Writer,
 		return err
 	}
 	defer recorder.Close()
+	if err := recorder.Prepare(); err != nil {
+		return err
+	}
 
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())

@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	version = 2
+	version = 3
 
 	// The manifest is written last, so that a record with calls missing cannot be opened.
-	manifestFile = "manifest.json"
-	writesFile   = "writes.gob.zst"
-	readsFile    = "reads.gob.zst"
-	layoutsFile  = "layouts.gob.zst"
-	erasuresFile = "erasures.gob.zst"
+	manifestFile  = "manifest.json"
+	writesFile    = "writes.gob.zst"
+	readsFile     = "reads.gob.zst"
+	layoutsFile   = "layouts.gob.zst"
+	erasuresFile  = "erasures.gob.zst"
+	exchangesFile = "exchanges.gob.zst"
 	// FaultsFile holds one Fault a line in JSON, so that any fault driver can write it.
 	FaultsFile = "faults.jsonl"
 )
@@ -31,15 +32,19 @@ const (
 type manifest struct {
 	Version int       `json:"version"`
 	Epoch   time.Time `json:"epoch"`
+	Billing IDs       `json:"billing,omitempty"`
 }
 
 // Writer makes a record in a folder. It is safe for concurrent use, and reports errors at Close.
 type Writer struct {
-	Writes   Stream[Write]
-	Reads    Stream[Read]
-	Layouts  Stream[Layout]
-	Faults   Stream[Fault]
-	Erasures Stream[Erasure]
+	Writes    Stream[Write]
+	Reads     Stream[Read]
+	Layouts   Stream[Layout]
+	Faults    Stream[Fault]
+	Erasures  Stream[Erasure]
+	Exchanges Stream[Exchange]
+	// Billing is set for a billing run.
+	Billing IDs
 
 	dir   string
 	epoch time.Time
@@ -53,7 +58,8 @@ func Create(dir string) (*Writer, error) {
 	w := &Writer{dir: dir, epoch: time.Now()}
 	err := errors.Join(
 		w.Writes.create(dir, writesFile), w.Reads.create(dir, readsFile),
-		w.Layouts.create(dir, layoutsFile), w.Faults.create(dir, FaultsFile), w.Erasures.create(dir, erasuresFile))
+		w.Layouts.create(dir, layoutsFile), w.Faults.create(dir, FaultsFile),
+		w.Erasures.create(dir, erasuresFile), w.Exchanges.create(dir, exchangesFile))
 	return w, err
 }
 
@@ -65,10 +71,10 @@ func (w *Writer) Now() time.Time { return w.epoch.Add(w.Elapsed()) }
 
 // Close finishes the record. Every call must have been added.
 func (w *Writer) Close() error {
-	if err := errors.Join(w.Writes.close(), w.Reads.close(), w.Layouts.close(), w.Faults.close(), w.Erasures.close()); err != nil {
+	if err := errors.Join(w.Writes.close(), w.Reads.close(), w.Layouts.close(), w.Faults.close(), w.Erasures.close(), w.Exchanges.close()); err != nil {
 		return err
 	}
-	text, err := json.Marshal(manifest{Version: version, Epoch: w.epoch})
+	text, err := json.Marshal(manifest{Version: version, Epoch: w.epoch, Billing: w.Billing})
 	if err != nil {
 		return err
 	}
@@ -129,9 +135,10 @@ func Open(dir string) (*History, error) {
 		return nil, fmt.Errorf("the record has version %d, and this program reads version %d", m.Version, version)
 	}
 	h := &History{
-		Epoch:  m.Epoch,
-		Writes: func(each func(*Write)) error { return unpack(dir, writesFile, each) },
-		Reads:  func(each func(*Read)) error { return unpack(dir, readsFile, each) },
+		Epoch:   m.Epoch,
+		Billing: m.Billing,
+		Writes:  func(each func(*Write)) error { return unpack(dir, writesFile, each) },
+		Reads:   func(each func(*Read)) error { return unpack(dir, readsFile, each) },
 	}
 	if text, err = os.ReadFile(filepath.Join(dir, FaultsFile)); err != nil {
 		return nil, err
@@ -141,6 +148,7 @@ func Open(dir string) (*History, error) {
 	return h, errors.Join(
 		decodeAll(FaultsFile, faults.Decode, func(f *Fault) { h.Faults = append(h.Faults, *f) }),
 		unpack(dir, erasuresFile, func(e *Erasure) { h.Erasures = append(h.Erasures, *e) }),
+		unpack(dir, exchangesFile, func(e *Exchange) { h.Exchanges = append(h.Exchanges, *e) }),
 		unpack(dir, layoutsFile, func(l *Layout) { h.Layouts = append(h.Layouts, *l) }))
 }
 

@@ -77,8 +77,9 @@ type Erasure struct {
 	Period        time.Duration
 }
 
-// Query selects From <= time < To, of some meters, of a span of feeders, or of both at once.
+// Query selects From <= time < To, of some meters, of a span of feeders, of both at once, or of all.
 type Query struct {
+	All    bool
 	Meters []string
 	// FirstFeeder and LastFeeder are inclusive, and empty if any feeder will do.
 	FirstFeeder, LastFeeder string
@@ -98,8 +99,13 @@ func (q Query) Integrates() bool { return q.Total || q.ByFeeder || q.Increase }
 // Summary describes one series in the bucket that begins at Time.
 type Summary struct {
 	Series
-	Time, Count                int64
-	Min, Max, Sum, First, Last float64
+	Time, Count, Estimated              int64
+	Min, Max, Sum, First, Last, Covered float64
+}
+
+func (s Summary) String() string {
+	return fmt.Sprintf("%s at %d: count %d, min %v, max %v, sum %v, first %v, last %v, estimated %d, covered %v",
+		s.Series, s.Time, s.Count, s.Min, s.Max, s.Sum, s.First, s.Last, s.Estimated, s.Covered)
 }
 
 // Interval is the keys From <= key < To, in the words that the store uses.
@@ -161,6 +167,9 @@ type History struct {
 	Faults   []Fault
 	Layouts  []Layout
 	Erasures []Erasure
-	Writes   func(each func(*Write)) error
-	Reads    func(each func(*Read)) error
+	// Billing is empty unless the load was that of a billing run.
+	Billing   IDs
+	Exchanges []Exchange
+	Writes    func(each func(*Write)) error
+	Reads     func(each func(*Read)) error
 }

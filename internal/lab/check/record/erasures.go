@@ -52,13 +52,20 @@ func (w *workload) nextDelete(now time.Duration) history.Query {
 
 // delete removes some points, and at once asks for them by several ways.
 func (r *Recorder) delete(now time.Duration) {
-	e := &history.Erasure{Query: r.workload.nextDelete(now)}
-	e.Query.AllowPartial, e.Query.Every, e.Outcome = false, 0, history.Unknown
-	r.call(&e.Call, 0, nil, func(ctx context.Context, via caller) error { return via.delete(ctx, e) })
-	r.out.Erasures.Add(e)
+	q := r.workload.nextDelete(now)
+	q.AllowPartial, q.Every = false, 0
+	r.erase(q, nil)
 	for range 3 {
-		r.read(e.Query, 0, nil)
+		r.read(q, 0, nil)
 	}
+}
+
+func (r *Recorder) erase(q history.Query, via caller) history.Outcome {
+	e := &history.Erasure{Query: q}
+	e.Outcome = history.Unknown
+	r.call(&e.Call, 0, via, func(ctx context.Context, via caller) error { return via.delete(ctx, e) })
+	r.out.Erasures.Add(e)
+	return e.Outcome
 }
 
 func (n native) delete(ctx context.Context, e *history.Erasure) error {

@@ -75,8 +75,11 @@ func (h *web) write(ctx context.Context, w *history.Write) error {
 	var lines []byte
 	for _, run := range w.Runs {
 		measurement, field, _ := strings.Cut(run.Channel, ".")
+		if run.Feeder != "" {
+			measurement += ",feeder=" + run.Feeder
+		}
 		for i, t := range run.Times {
-			lines = fmt.Appendf(lines, "%s,feeder=%s,meter=%s %s=%v %d\n", measurement, run.Feeder, run.Meter, field, run.Values[i], t)
+			lines = fmt.Appendf(lines, "%s,meter=%s %s=%v %d\n", measurement, run.Meter, field, run.Values[i], t)
 		}
 	}
 	// HTTP never says that nothing was saved.
@@ -122,6 +125,7 @@ func parameters(q history.Query) url.Values {
 		}
 	}
 	bounds := clientQuery(q)
+	set("all", "true", q.All)
 	set("meter", strings.Join(q.Meters, ","), len(q.Meters) > 0)
 	set("feeder", q.FirstFeeder, q.FirstFeeder != "")
 	set("feeder", q.FirstFeeder+".."+q.LastFeeder, q.FirstFeeder != q.LastFeeder)

@@ -77,7 +77,13 @@ func (n native) summarize(ctx context.Context, r *history.Read) error {
 			if r.Query.Integrates() {
 				s.First, s.Last = 0, 0 // They are NaN, which JSON cannot show.
 			}
-			r.Summaries = append(r.Summaries, history.Summary{Series: series, Time: s.Time, Count: s.Count, Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last})
+			if math.IsNaN(s.Covered) {
+				s.Covered = 0
+			}
+			r.Summaries = append(r.Summaries, history.Summary{
+				Series: series, Time: s.Time, Count: s.Count, Estimated: s.Estimated,
+				Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last, Covered: s.Covered,
+			})
 		}
 		if first {
 			time.Sleep(n.stall)
@@ -97,7 +103,7 @@ func markPartial(r *history.Read, gaps []client.Gap) {
 }
 
 func clientQuery(q history.Query) client.Query {
-	out := client.Query{Meters: q.Meters, Partial: q.AllowPartial, Latest: q.Latest}
+	out := client.Query{All: q.All, Meters: q.Meters, Partial: q.AllowPartial, Latest: q.Latest}
 	if q.FirstFeeder != "" {
 		out.Feeders = []client.FeederSpan{{First: q.FirstFeeder, Last: q.LastFeeder}}
 	}

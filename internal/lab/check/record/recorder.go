@@ -46,6 +46,8 @@ type Config struct {
 	WritesPerSecond, ReadsPerSecond int
 	// Erase adds deletes, and a retention that comes and goes. That reaches all the cluster's points.
 	Erase bool
+	// Billing, if set, replaces the load with that of a billing run, with these ids.
+	Billing history.IDs
 }
 
 // Recorder makes calls and adds them to a record.
@@ -53,6 +55,8 @@ type Recorder struct {
 	config   Config
 	out      *history.Writer
 	workload *workload
+	// fleet is nil unless this is a billing run.
+	fleet *fleet
 	// Hasty requests have connections of their own, since net/http can hand one
 	// request's cancellation to the next request on the same connection.
 	web, hastyWeb       *web
@@ -70,6 +74,12 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 		return nil, errors.New("a retention would reach the other data of a shared cluster")
 	}
 	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.Prefix)}
+	if config.Billing != "" {
+		if config.Erase || config.Prefix != "" || config.Billing != history.Unique && config.Billing != history.Undeclared {
+			return nil, fmt.Errorf("a billing run has %s or %s ids, no retention, and a cluster to itself", history.Unique, history.Undeclared)
+		}
+		r.fleet, out.Billing = newFleet(config.Seed), config.Billing
+	}
 	r.SetNodes(config.Addrs)
 	syntax.Load()
 	var err error
@@ -118,12 +128,23 @@ func (r *Recorder) newClient() (*client.Client, error) {
 	return client.New(client.Config{Addrs: *r.nodes.Load(), Credentials: r.config.Credentials})
 }
 
+func (r *Recorder) anyClient() native { return native{client: r.clients[rand.IntN(len(r.clients))]} }
+
 // Load makes calls until the context ends, and then waits for those in flight.
 func (r *Recorder) Load(ctx context.Context) {
 	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { r.watchLayout(ctx) })
 	writes, reads := float64(r.config.WritesPerSecond), float64(r.config.ReadsPerSecond)
 	each := func(perSecond float64, call func(now time.Duration)) {
 		loops.Go(func() { pace(ctx, perSecond, func() { call(r.out.Elapsed()) }) })
+	}
+	if r.fleet != nil {
+		each(writes/20, r.changeMeters)
+		each(reads/20, func(time.Duration) { r.askForBills(r.fleet.metersQuery(r.fleet.someMeters()), 0) })
+		each(reads/100, func(time.Duration) { r.askForBills(r.fleet.feederQuery(), 0) })
+		each(reads/400, func(time.Duration) { r.askForBills(r.fleet.wholeQuery(), longTimeout) })
+		return
 	}
 	each(writes, func(now time.Duration) { r.write(r.workload.nextWrite(now), nil) })
 	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0, nil) })
@@ -148,8 +169,6 @@ func (r *Recorder) Load(ctx context.Context) {
 		each(deletesPerSecond, r.delete)
 		loops.Go(func() { r.toggleRetention(ctx) })
 	}
-	loops.Go(func() { r.watchLayout(ctx) })
-	loops.Wait()
 }
 
 // Audit reads everything back, by feeder and by meter.
@@ -163,7 +182,11 @@ func (r *Recorder) Audit() {
 			}
 		})
 	}
-	for _, q := range r.workload.audit() {
+	audit := r.workload.audit
+	if r.fleet != nil {
+		audit = r.fleet.audit
+	}
+	for _, q := range audit() {
 		queries <- q
 	}
 	close(queries)
@@ -196,7 +219,7 @@ func pace(ctx context.Context, perSecond float64, call func()) {
 // volley sends several wide writes at once through one client, which may then bundle them.
 func (r *Recorder) volley(now time.Duration) {
 	var writes sync.WaitGroup
-	via := native{client: r.clients[rand.IntN(len(r.clients))]}
+	via := r.anyClient()
 	for _, runs := range r.workload.volley(now) {
 		writes.Go(func() { r.write(runs, via) })
 	}
@@ -229,7 +252,7 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, via caller, do f
 	}
 	given := via != nil
 	if !given {
-		via = native{client: r.clients[rand.IntN(len(r.clients))]}
+		via = r.anyClient()
 	}
 	switch n := rand.IntN(100); {
 	case via == firstGateway{r.web}:

@@ -44,7 +44,7 @@ func (r *Recorder) askInSQL(now time.Duration) {
 			*bound -= *bound % 1000
 		}
 	}
-	r.read(q, 0, inSQL{native{client: r.clients[rand.IntN(len(r.clients))]}})
+	r.read(q, 0, inSQL{r.anyClient()})
 }
 
 // inSQL reads as `meterline sql` does.

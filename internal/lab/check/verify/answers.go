@@ -8,14 +8,14 @@ import (
 	"meterline/internal/lab/check/history"
 )
 
-// checkCall checks how a read ended.
-func (c *checker) checkCall(r *history.Read) {
+// checkCall checks how a read ended, and reports whether it was owed service.
+func (c *checker) checkCall(r *history.Read, needs func() []interval) bool {
 	c.report.Reads.count(r.Call, r.Runs)
-	c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, func() []interval { return c.readNeeds(r) })
 	c.report.countAnswer(r)
 	if r.Garbled {
 		c.report.violate(Garbled, r.ID, "read %s: %s", r.Call, r.Error)
 	}
+	return c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, needs)
 }
 
 // checkContents checks the points that an answer has, even one that then failed.

@@ -28,7 +28,7 @@ func allDigits(id string) bool {
 	return !strings.ContainsFunc(id, func(r rune) bool { return r < '0' || r > '9' })
 }
 
-// space is the first part of a key: the meter directory and then the settings come before the points.
+// space is the first part of a key: the meter directory, and then exchanges and settings, come before the points.
 type space int
 
 const (
@@ -115,8 +115,8 @@ func parsePlace(words string) (place, error) {
 	case "end":
 		return place{space: afterAll}, nil
 	}
-	if strings.HasPrefix(words, "settings ") {
-		// No recorded call has a key among them, so one place stands for all.
+	if strings.HasPrefix(words, "settings ") || strings.HasPrefix(strings.TrimPrefix(words, "end of "), "exchanges") {
+		// No rule tells these keys apart, so one place stands for all.
 		return place{space: settings}, nil
 	}
 	m := placeWords.FindStringSubmatch(words)

@@ -43,6 +43,9 @@ type Report struct {
 	// Erasures counts the acknowledged deletes and settings of the retention, and TooOld the writes that it refused.
 	Erasures, TooOld int
 
+	// Billing is nil unless this was a billing run.
+	Billing *BillingTally
+
 	// mu guards the violations and the counts of summaries, which several cores add to.
 	mu      sync.Mutex
 	listing io.Writer
@@ -97,6 +100,24 @@ func (r *Report) violate(rule Rule, call int64, format string, args ...any) {
 	if v.Count <= maxExamples/3 || v.Count&(v.Count-1) == 0 && len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, words)
 	}
+}
+
+func (r *Report) requireOwedCalls() {
+	if r.Writes.Owed == 0 || r.Reads.Owed == 0 {
+		r.violate(Inconclusive, 0, "service was owed to %d writes and %d reads", r.Writes.Owed, r.Reads.Owed)
+	}
+}
+
+// BillingTally is what a billing run reached.
+type BillingTally struct {
+	// These calls were acknowledged.
+	Deletes, Exchanges, Withdrawals int
+	// Refilings counts the changes to a stored reading's feeders, and Readings those that raw answers were checked for.
+	Refilings, Readings int
+	// Whole answers were of all meters, and WholeBesideRefiling of them overlapped a refiling.
+	Whole, WholeBesideRefiling int
+	// AllEstimated answers came while no service was owed, and were not checked.
+	AllEstimated int
 }
 
 func (t *Tally) count(call history.Call, runs []history.Run) {
@@ -180,6 +201,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
 	if r.Erasures > 0 {
 		fmt.Fprintf(&b, "erased    %d deletes and settings of the retention; %d writes were too old\n", r.Erasures, r.TooOld)
+	}
+	if t := r.Billing; t != nil {
+		fmt.Fprintf(&b, "billing   %d refilings of a reading, %d deletes, %d exchanges declared and %d withdrawn; %d readings checked\n", t.Refilings, t.Deletes, t.Exchanges, t.Withdrawals, t.Readings)
+		fmt.Fprintf(&b, "          %d answers of all meters, %d of them beside a refiling; %d answers in outages were wholly estimated\n", t.Whole, t.WholeBesideRefiling, t.AllEstimated)
 	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
 		fmt.Fprintf(&b, "VIOLATED  %s, %d times\n", rule, r.Violations[rule].Count)

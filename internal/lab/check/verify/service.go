@@ -10,9 +10,10 @@ import (
 const majority = 3
 
 // checkService requires a call to succeed unless it has an excuse. needs gives the keys that it depends on.
-func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, needs func() []interval) {
+// It reports whether the call was owed service.
+func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, needs func() []interval) bool {
 	if call.Hasty {
-		return
+		return false
 	}
 	var down []string
 	since, cause := call.Start, "no fault"
@@ -24,10 +25,10 @@ func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, 
 			if !succeeded {
 				c.report.Shed++
 			}
-			return
+			return false
 		}
 		if len(f.Down) > 0 && !f.Planned && call.Start < f.from+Failover {
-			return
+			return false
 		}
 		if call.Start < f.end || !f.Planned && call.Start < f.end+Recovery {
 			down, since, cause = append(down, f.Down...), min(since, f.start), f.Kind
@@ -36,12 +37,12 @@ func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, 
 	slices.Sort(down)
 	down = slices.Compact(down)
 	if slices.Contains(down, call.Gateway) {
-		return
+		return false
 	}
 	if lost := c.timeline.rangesWith(down, since, call.End); len(lost) > 0 {
 		for _, need := range needs() {
 			if slices.ContainsFunc(lost, need.meets) {
-				return
+				return false
 			}
 		}
 	}
@@ -52,6 +53,7 @@ func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, 
 	if !succeeded {
 		c.report.violate(NoService, call.ID, "call %s during or after %s, with %v down: %s", call, cause, down, call.Error)
 	}
+	return true
 }
 
 func (c *checker) writeNeeds(w *history.Write) []interval {

@@ -77,7 +77,7 @@ func (t *timeline) rangesWith(nodes []string, from, to time.Duration) []interval
 	first := sort.Search(len(t.layouts), func(i int) bool { return t.layouts[i].end > from }) - 1
 	last := sort.Search(len(t.layouts), func(i int) bool { return t.layouts[i].start > to })
 	if first < 0 || last == len(t.layouts) {
-		return []interval{{place{space: beforeAll}, place{space: afterAll}}}
+		return anyKey()
 	}
 	question := fmt.Sprint(nodes, first, last)
 	if found, ok := t.found[question]; ok {

@@ -32,6 +32,9 @@ const (
 	Stale        Rule = "stale"         // a corrected key is not linearizable
 	WrongSummary Rule = "wrong-summary" // no set of points that the answer could have seen has that summary
 	WrongTotal   Rule = "wrong-total"   // likewise for a total or an increase
+	WrongBill    Rule = "wrong-bill"    // in a billing run, a row's sum, count or coverage is not what the readings and exchanges give
+	WrongMark    Rule = "wrong-mark"    // such a row is estimated though it needs no guess, or the other way round
+	Misfiled     Rule = "misfiled"      // in a billing run, an answer has a reading as it was never stored while the query ran
 	Garbled      Rule = "garbled"       // an HTTP answer ended as a whole one does, and could not be read
 	Resurrected  Rule = "resurrected"   // an answer has a value that an acknowledged delete or retention had removed
 	ExpiredEarly Rule = "expired-early" // a write was refused for an age that no retention reached
@@ -68,6 +71,9 @@ func Check(h *history.History, listing io.Writer) (*Report, error) {
 		return nil, err
 	}
 	c.report.describeFaults(h)
+	if h.Billing != "" {
+		return c.report, c.checkBilling(h)
+	}
 
 	if err := h.Writes(c.checkWrite); err != nil {
 		return nil, err
@@ -75,7 +81,8 @@ func Check(h *history.History, listing io.Writer) (*Report, error) {
 	c.model.index()
 	c.addErasures(h)
 	c.checkAges()
-	if err := eachRead(h, c.checkCall, c.checkContents); err != nil {
+	checkCall := func(r *history.Read) { c.checkCall(r, func() []interval { return c.readNeeds(r) }) }
+	if err := eachRead(h, checkCall, c.checkContents); err != nil {
 		return nil, err
 	}
 	if err := eachRead(h, func(*history.Read) {}, c.checkCompleteness); err != nil {
@@ -126,9 +133,7 @@ func (c *checker) checkWrite(w *history.Write) {
 // checkEvidence fails a record that would pass only because it shows nothing.
 func (c *checker) checkEvidence() {
 	r := c.report
-	if r.Writes.Owed == 0 || r.Reads.Owed == 0 {
-		r.violate(Inconclusive, 0, "service was owed to %d writes and %d reads", r.Writes.Owed, r.Reads.Owed)
-	}
+	r.requireOwedCalls()
 	for s, k := range c.model.keys() {
 		// A write of unknown outcome may first be seen by the very last read.
 		if !k.audited && (k.acknowledgedBefore(never) || k.due <= c.timeline.calm) {

@@ -1,0 +1,121 @@
+package verify
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/lab/check/history"
+)
+
+const billingStep = int64(history.BillingStep)
+
+// piece is what one meter adds to a figure between two of its valid readings, or after its last.
+// It follows from docs/guide/summaries.md and docs/guide/declarations.md.
+type piece struct {
+	from, to int64
+	// amount is the growth, or the load, if the piece is measured.
+	amount bounds
+	// sure is false while its readings are being written for the first time.
+	sure bool
+	// feeders are those that it may belong to. If owned, it belongs to the one.
+	feeders []string
+	owned   bool
+	// mayGuess and mustGuess say whether it may, or must, be estimated.
+	mayGuess, mustGuess bool
+}
+
+// sighted is what a read may see of one valid reading.
+type sighted struct {
+	time    int64
+	value   bounds
+	sure    bool
+	filings []filing
+}
+
+func (s sighted) isChanging() bool { return s.value.low != s.value.high }
+
+func (a *account) sight(read history.Call) (readings []sighted) {
+	for _, t := range a.times {
+		s := sighted{time: t, value: nothing(), sure: true}
+		for _, f := range a.readings[t].during(read) {
+			if len(f.feeders) == 0 {
+				s.sure = false
+			} else if 0 <= f.value && f.value <= history.MostValid {
+				s.value, s.filings = s.value.with(bounds{f.value, f.value}), append(s.filings, f)
+			}
+		}
+		if len(s.filings) > 0 {
+			readings = append(readings, s)
+		}
+	}
+	return readings
+}
+
+func nothing() bounds { return bounds{math.Inf(1), math.Inf(-1)} }
+
+// with returns the bounds that hold both.
+func (b bounds) with(c bounds) bounds { return bounds{min(b.low, c.low), max(b.high, c.high)} }
+
+// holds gives a load's pieces. A reading holds until the next, and the last for 2.5 intervals.
+func (a *account) holds(read history.Call) (pieces []piece) {
+	const longest = int64(longestHold * float64(billingStep))
+	readings := a.sight(read)
+	for i, r := range readings {
+		p := piece{from: r.time, to: r.time + longest, amount: r.value, sure: r.sure, mayGuess: r.isChanging()}
+		if i+1 < len(readings) {
+			p.to = readings[i+1].time
+		}
+		// Where a reading may be absent, an earlier one may hold in its place.
+		for j := i - 1; !r.sure && j >= 0 && readings[j].time+longest > r.time; j-- {
+			p.amount = p.amount.with(readings[j].value)
+		}
+		pieces = append(pieces, p)
+	}
+	return pieces
+}
+
+// steps gives a register's pieces.
+func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
+	readings := a.sight(read)
+	var doubts []int
+	for i := 1; i < len(readings); i++ {
+		from, to := readings[i-1], readings[i]
+		p := piece{from: from.time, to: to.time, amount: nothing(), sure: from.sure && to.sure, mustGuess: true}
+		p.feeders, p.owned = a.owners(to, ids)
+		exchanges := a.exchanges[to.time].during(read)
+		for _, e := range exchanges {
+			replaced := e.final - e.initial
+			if growth := (bounds{to.value.low - from.value.high + replaced, to.value.high - from.value.low + replaced}); growth.high >= 0 {
+				p.amount, p.mustGuess = p.amount.with(growth), false
+			}
+		}
+		// A declaration or a correction that is under way may have reached one feeder and not another, and look like a clash.
+		if p.mustGuess || len(exchanges) > 1 || from.isChanging() || to.isChanging() {
+			doubts = append(doubts, len(pieces))
+		}
+		if p.mustGuess {
+			p.amount = bounds{0, history.MostPerStep}
+		}
+		pieces = append(pieces, p)
+	}
+	// A guess marks the step on either side too.
+	for _, i := range doubts {
+		for j := max(i-1, 0); j < min(i+2, len(pieces)); j++ {
+			pieces[j].mayGuess, pieces[j].mustGuess = true, pieces[i].mustGuess || pieces[j].mustGuess
+		}
+	}
+	return pieces
+}
+
+// owners are the feeders that a step may belong to. With unique ids that is the first of its closing reading.
+func (a *account) owners(closing sighted, ids history.IDs) (feeders []string, owned bool) {
+	if ids != history.Unique {
+		return a.feeders, len(a.feeders) == 1
+	}
+	for _, f := range closing.filings {
+		if !slices.Contains(feeders, f.feeders[0]) {
+			feeders = append(feeders, f.feeders[0])
+		}
+	}
+	return feeders, len(feeders) == 1
+}
