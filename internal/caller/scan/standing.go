@@ -62,6 +62,4 @@ func (r *IDRule) hear(ids declared.IDs) {
 func (r *IDRule) Shares() bool { return r.IDs != declared.IDsPerFeeder }
 
 // Joins reports whether the answer treats them so.
-
-// Joins reports whether the answer treats them so.
 func (r *IDRule) Joins() bool { return r.Shares() && !r.Apart }
