@@ -60,7 +60,7 @@ func (b *Batch) limit(write *write.Write) {
 
 func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err error) {
 	admission.TurnOf(ctx).Aside(func() {
-		p, err = settle.Place(&b.points, finder{c, admission.WithTurn(ctx, nil), b.MaxLookUps}, &c.loners)
+		p, err = settle.Place(&b.points, finder{c, ctx, b.MaxLookUps}, &c.loners)
 	})
 	if ambiguous, ok := errors.AsType[settle.Ambiguous](err); ok {
 		return nil, &AmbiguousError{Feeders: ambiguous}

@@ -127,7 +127,7 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, body *lin
 	return err
 }
 
-// saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
+// saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others. Progress within a part renews that.
 // The lease has batchBytes for a part.
 func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *lines, lease *lease, batchBytes int, deadline time.Time) error {
 	leased, partBytes, quick := batchBytes, batchBytes, 0
@@ -153,9 +153,10 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *l
 			}
 			leased = needed
 		}
-		part, cancel := context.WithDeadline(ctx, deadline)
+		part, cancel := admission.WithRenewableDeadline(ctx, deadline, a.savingTime())
 		began := time.Now()
 		err := a.save(part, batch)
+		deadline, _ = admission.Latest(part).Deadline()
 		cancel()
 		if quick++; err != nil || time.Since(began) > a.savingTime()/quickShare {
 			quick = 0

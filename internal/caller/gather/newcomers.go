@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meterline/internal/caller/write"
-	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -45,9 +44,7 @@ func (w *Wave) CutsShort(g *write.Registration) bool {
 	var pairs []string
 	free := slices.Clone(g.Pieces)
 	for i := range slow.Len() {
-		entry, _, _ := slow.Point(i)
-		meter, feeder, _, _ := keys.Cut(entry)
-		pairs = append(pairs, keys.PointSpace.Start.Series+string(feeder)+string(meter))
+		pairs = append(pairs, write.PairOfEntry(slow.Key(i).Series))
 		from, to := w.rounds.IndexesOf(pairs[i])
 		free = slices.DeleteFunc(free, func(p *write.Piece) bool { return p.Settled || p.From < to && from < p.To })
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/admission"
@@ -20,7 +21,9 @@ import (
 type Driver struct {
 	client *Cluster
 	ctx    context.Context
-	timer  *time.Timer
+	// renewed, if set, takes the place of its deadline. Calls that had to wait read it from other goroutines.
+	renewed atomic.Pointer[time.Time]
+	timer   *time.Timer
 	// turn is nil except in a node's gateway, whose work shares the cores with the node's.
 	turn *admission.Turn
 	// account may be nil.
@@ -84,6 +87,21 @@ func (d *Driver) Wake() {
 	case d.news <- struct{}{}:
 	default:
 	}
+}
+
+// renew is for progress, and returns the time that is then left.
+func (d *Driver) renew() time.Duration {
+	deadline, _ := admission.Renew(d.ctx).Deadline()
+	d.renewed.Store(&deadline)
+	return time.Until(deadline)
+}
+
+func (d *Driver) deadline() time.Time {
+	if renewed := d.renewed.Load(); renewed != nil {
+		return *renewed
+	}
+	deadline, _ := d.ctx.Deadline()
+	return deadline
 }
 
 func (d *Driver) flushLater(session transport.Flusher) {

@@ -45,7 +45,7 @@ func (s *stream) SendAfter(pause time.Duration) {
 func (s *stream) start() transport.Flusher {
 	c := s.call
 	try := &transport.Call{Addr: c.Addr, Method: c.Method, Class: c.Class, Age: c.Age(s.driver.client.Now()), Request: c.Request, Unhurried: c.Unhurried, Receiver: s}
-	try.Deadline, _ = s.driver.ctx.Deadline()
+	try.Deadline = s.driver.deadline()
 	s.mu.Lock()
 	closed := s.closed
 	if !closed {

@@ -24,7 +24,7 @@ type Point struct {
 	Value float64
 }
 
-// Send needs a context with a deadline, and check if the write is to be checked.
+// Send needs a context with a deadline, and check if the write is to be checked. If the deadline is renewable, progress renews it.
 func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(*write.Write), check func(*write.Write, []write.Check)) error {
 	deadline, _ := ctx.Deadline()
 	d := c.NewDriver(ctx)
@@ -32,9 +32,15 @@ func (c *Cluster) Send(ctx context.Context, points *batch.Builder, prepare func(
 	op := c.router.Write(d, points, time.Until(deadline))
 	prepare(op)
 	op.OnlyWhile(admission.WantedOf(ctx))
+	if admission.IsRenewable(ctx) {
+		op.WhileItProgresses(write.LeastStride, d.renew)
+	}
 	for interrupt := ctx.Done(); !op.Done(); d.Step(op, interrupt) {
 		if due := op.TakeChecks(); due != nil {
 			d.turn.Aside(func() { check(op, due) })
+		}
+		if ctx = admission.Latest(ctx); interrupt != nil {
+			interrupt = ctx.Done()
 		}
 		if err := ctx.Err(); err != nil && interrupt != nil {
 			if errors.Is(err, context.DeadlineExceeded) {

@@ -55,6 +55,8 @@ func (l *layers) step(r *Rounds, maySend bool) {
 	}
 	for r.Step(maySend); r.Complete() && l.next < l.count; r.Step(maySend) {
 		r.SetPoints(l.all.Subset(func(i int) bool { return l.of[i] == l.next }))
-		l.next++
+		if l.next++; l.next > 1 {
+			r.renew()
+		}
 	}
 }

@@ -143,6 +143,7 @@ func (g *Registration) step() (done bool) {
 			g.Listing = nil
 			return true
 		}
+		g.keepToStride()
 		slices.Sort(g.entries)
 		g.Listing, g.lookUp = nil, g.newLookUp()
 	}

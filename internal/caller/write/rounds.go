@@ -409,6 +409,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 				r.Env.Router.Overtaken(r.Env.Now, call)
 			}
 		}
+		r.noteProgress(p)
 		if p.Search.Close(); r.OnSaved != nil {
 			r.OnSaved(p, rt, result)
 		}

@@ -64,8 +64,7 @@ func (w *Write) Step(now time.Duration) {
 	}
 	w.Begin(now)
 	if !w.begun {
-		// An attempt made at the last moment could only turn "refused" into "unknown".
-		w.Deadline = now + w.timeout - min(w.timeout/10, verdictTime)
+		w.Deadline = lastSending(now, w.timeout)
 		w.begun, w.end = true, now+w.timeout+verdictTime
 	}
 	if w.stopped != nil {
@@ -78,12 +77,13 @@ func (w *Write) Step(now time.Duration) {
 		w.twins.init(&w.rounds)
 	}
 	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.stepScatter(maySend) {
+		deadline := w.Deadline
 		if w.twins.layers > 0 {
 			w.layers.step(&w.rounds, maySend)
 		} else {
 			w.rounds.Step(maySend)
 		}
-		if w.rounds.Complete() {
+		if w.end += w.Deadline - deadline; w.rounds.Complete() {
 			w.twins.confirm()
 		}
 	}
@@ -111,7 +111,7 @@ func (w *Write) lane() uint64 {
 
 // Stop makes the write send no more, and end as soon as it has the outcome of what it sent.
 func (w *Write) Stop(cause error) {
-	w.stopped = cmp.Or(w.stopped, cause)
+	w.stopped, w.progress = cmp.Or(w.stopped, cause), nil
 	w.StepAgain()
 }
 

@@ -36,6 +36,8 @@ type Job struct {
 	owner *Writer
 	// Wanted, if set, returns an error once the write is to send no more.
 	Wanted func() error
+	// progress is nil unless that gives the write more time.
+	progress *progress
 	// overload is the latest refusal for load that any stage has met, at overloadAt.
 	overload   string
 	overloadAt time.Duration

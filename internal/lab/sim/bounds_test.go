@@ -13,7 +13,6 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -111,6 +110,10 @@ func TestARegistrationAsksForNoMoreYieldsThanARangeKeepsApart(t *testing.T) {
 
 var boundBugs = []plantedBug{
 	{
+		name: "move all of a batch's meters at once", file: "caller/write/progress.go", old: "if fit == len(pairs) {",
+		new: "if BUG || fit == len(pairs) {", story: "TestABatchOfManyMovesFinishesWhileItMakesProgress",
+	},
+	{
 		name: "take a round for each move", file: "caller/write/twins.go", old: "moves > fewMoves",
 		new: "!BUG && moves > fewMoves", story: "TestAChainOfMovesTakesFewRounds",
 	},
@@ -120,26 +123,59 @@ var boundBugs = []plantedBug{
 	},
 }
 
-// Long ids, small frames and slow syncs stand in for many meters and busy cores. The time is that of a part of an HTTP body.
-func TestKnownBugABatchOfManyMovesOutlastsItsTime(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.shape.tuning.MaxLogBytes = 1 << 30 }, func(w *world) error {
-		j := w.newJoiners(declared.IDsUnique)
-		j.declare(1, declared.IDsUnique)
-		on := func(feeder, meters int) []point {
-			points := make([]point, meters)
-			for i := range points {
-				points[i] = j.point(fmt.Sprintf("f%0120d", feeder), 0, 0)
-				points[i].Meter = fmt.Sprintf("j%0120d", i)
+// manyMoves has slow syncs and small frames stand in for a lack of CPU. It returns a write of so many of 3,000 meters to another feeder.
+func manyMoves(w *world) (c *client, move func(meters int, then func(error))) {
+	j := w.newJoiners(declared.IDsUnique)
+	j.declare(1, declared.IDsUnique)
+	on := func(feeder, meters int) []point {
+		points := make([]point, meters)
+		for i := range points {
+			points[i] = j.point(fmt.Sprintf("f%0120d", feeder), 0, 0)
+			points[i].Meter = fmt.Sprintf("j%0120d", i)
+		}
+		return points
+	}
+	c = j.clients[0]
+	j.mustWrite(on(1, 3000)...)
+	c.timeout, w.shape.leastSync = 3500*time.Millisecond, 30*time.Millisecond
+	c.leastStride, c.errandLimit = write.LeastStride, 5*time.Minute
+	return c, func(meters int, then func(error)) { j.write(c, on(2, meters), then) }
+}
+
+func roomyLog(w *world) {
+	calm(w)
+	w.shape.tuning.MaxLogBytes = 1 << 30
+}
+
+func TestABatchOfManyMovesFinishesWhileItMakesProgress(t *testing.T) {
+	t.Parallel()
+	_ = symptomOf(t, roomyLog, func(w *world) error {
+		c, move := manyMoves(w)
+		for _, meters := range []int{100, 3000} {
+			move(meters, w.complain)
+			if !w.runUntil(c.errandLimit, func() bool { return !c.busy }) {
+				w.failf("a write of %d moves never ended", meters)
 			}
-			return points
 		}
-		c := j.clients[0]
-		move := func(meters int) error {
-			return w.await(func(then func(error)) { j.write(c, on(2, meters), then) })
+		return nil
+	})
+}
+
+func TestABatchOfManyMovesFailsInItsTimeOnceItMakesNoProgress(t *testing.T) {
+	t.Parallel()
+	_ = symptomOf(t, roomyLog, func(w *world) error {
+		c, move := manyMoves(w)
+		var err error
+		move(3000, func(outcome error) { err = outcome })
+		if w.runFor(3 * c.timeout); !c.busy {
+			w.failf("the write has ended while it made progress: %v", err)
 		}
-		j.mustWrite(on(1, 3000)...)
-		c.timeout, w.shape.leastSync = 3500*time.Millisecond, 30*time.Millisecond
-		w.complain(move(100))
-		return move(3000)
-	}))
+		for _, m := range w.machines {
+			m.paused = true
+		}
+		if w.runFor(c.timeout + 200*time.Millisecond); !errors.Is(err, route.ErrUnknown) {
+			w.failf("after its time with no progress, the outcome is %v", err)
+		}
+		return nil
+	})
 }

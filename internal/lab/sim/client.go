@@ -52,6 +52,9 @@ type client struct {
 	// detains, if set, says which calls are to be held up on their way. timeout takes the place of writeTimeout.
 	detains func(*route.Call) bool
 	timeout time.Duration
+	// leastStride, unless zero, has progress renew that timeout for a joiner's write. errandLimit, unless zero, bounds the whole.
+	leastStride int
+	errandLimit time.Duration
 	// straggles has half of its write calls arrive late, on a connection that has closed.
 	straggles bool
 	// deaf leaves its probes unanswered.

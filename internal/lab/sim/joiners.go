@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -136,6 +137,7 @@ func (j *joiners) work(c *client) {
 			for range pick(w, 0, 0, 4) {
 				points = append(points, j.drawPoint())
 			}
+			c.leastStride = c.number % 2 // so that even these few points go in strides
 			j.write(c, points, next)
 		case draw == 10 && j.surveyed:
 			j.delete(c, p, next)
@@ -162,14 +164,18 @@ func allJoinedPlan() *plan.Plan {
 func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
 	var err error
-	c.runErrand(time.Minute, func(cluster settle.Cluster) {
+	c.runErrand(cmp.Or(c.errandLimit, time.Minute), func(cluster settle.Cluster) {
 		for round := 0; err == nil && builder.Len() > 0; round++ {
 			var p *settle.Placement
 			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
 				sent.refused = round == 0
 				return
 			}
-			err = cluster.Write(p.Points, func(write *write.Write) { p.Prepare(write, false) }, p.Check)
+			err = cluster.Write(p.Points, func(op *write.Write) {
+				if p.Prepare(op, false); c.leastStride > 0 {
+					op.WhileItProgresses(c.leastStride, func() time.Duration { return cmp.Or(c.timeout, writeTimeout) })
+				}
+			}, p.Check)
 			builder, sent.refused = &p.Withdrawn, round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
