@@ -46,7 +46,7 @@ func (w *Wave) CutsShort(g *write.Registration) bool {
 	for i := range slow.Len() {
 		pairs = append(pairs, write.PairOfEntry(slow.Key(i).Series))
 		from, to := w.rounds.IndexesOf(pairs[i])
-		free = slices.DeleteFunc(free, func(p *write.Piece) bool { return p.Settled || p.From < to && from < p.To })
+		free = slices.DeleteFunc(free, func(p *write.Piece) bool { return p.IsSettled() || p.From < to && from < p.To })
 	}
 	if len(free) > 0 {
 		g.Pieces = free

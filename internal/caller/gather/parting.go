@@ -18,8 +18,8 @@ func (w *Wave) part() (parted bool) {
 	r := &w.rounds
 	for _, p := range r.Pieces {
 		// Once most members are to come again anyway, a second piece would only cost its range an entry.
-		if 2*w.delayed > len(w.members) || p.Settled || p.Aside || p.Sifted || p.MaybeSaved() ||
-			p.Unregistered == nil && (!p.Returning || len(p.Blamed) == 0 && !w.hasClash(p)) {
+		if 2*w.delayed > len(w.members) || p.IsSettled() || p.Aside || p.Sifted || p.MaybeSaved() ||
+			p.Unregistered == nil && (!p.IsReturning() || len(p.Blamed) == 0 && !w.hasClash(p)) {
 			continue
 		}
 		if w.aside == nil {
@@ -28,18 +28,16 @@ func (w *Wave) part() (parted bool) {
 		aside := w.culpritsIn(p)
 		tickets := w.ticketsBeside(p.From, aside)
 		for i := p.From; i < p.To; i++ {
-			if p.Returning && aside[i-p.From] && !w.aside[i] {
+			if p.IsReturning() && aside[i-p.From] && !w.aside[i] {
 				w.markAgain(i)
 			}
 		}
 		copy(w.aside[p.From:], aside)
-		if p.Aside, p.Settled = true, p.Returning; p.Settled {
-			p.Search.Close()
+		if p.Aside = true; p.IsReturning() {
+			p.Settle()
 		}
 		if len(tickets.Words) > 0 {
-			parted, r.Pieces = true, append(r.Pieces, &write.Piece{
-				From: p.From, To: p.To, First: p.First, Floor: p.Floor, Ceiling: p.Ceiling, Sized: true, HeardAt: p.HeardAt, Parting: write.Parting{Tickets: tickets},
-			})
+			parted, r.Pieces = true, append(r.Pieces, p.Rest(tickets))
 		}
 	}
 	return parted
@@ -128,12 +126,14 @@ func (w *Wave) encodeRest(p *write.Piece) bool {
 			rest.Add(w.merged.Point(i))
 		}
 	}
-	if p.Settled = rest.Len() == 0; p.Settled {
-		p.Search.Close()
+	if rest.Len() == 0 {
+		p.Settle()
 		return false
 	}
 	rest.Sort()
 	encoded, next := rest.Encode(nil, 0, rest.Len(), protocol.MaxPieceBytes)
-	p.Batch, p.Returning = encoded, next < rest.Len()
-	return !p.Returning
+	if p.Batch = encoded; next < rest.Len() {
+		p.Return()
+	}
+	return !p.IsReturning()
 }

@@ -137,10 +137,10 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	w.pieces = len(r.Pieces)
 	impatient := w.Due(w.leftAt+wavePatience) && (len(r.Pieces) < manyPieces || w.Due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
 	r.Later, r.Pieces = nil, slices.DeleteFunc(r.Pieces, func(p *write.Piece) bool {
-		switch stuck := !p.Settled && impatient && !w.isOnlyBusy(p) && !w.keepsInInflux(p); {
-		case p.Settled:
+		switch stuck := !p.IsSettled() && impatient && !w.isOnlyBusy(p) && !w.keepsInInflux(p); {
+		case p.IsSettled():
 		// Once a new leader has turned a piece back, its silent predecessor would only use up the time that carried writes have left.
-		case p.Returning && (!p.MaybeSaved() || p.InDoubt() || (impatient || w.carried && p.TurnedBack) && w.Due(p.HeardAt+flow.Silence)):
+		case p.IsReturning() && (!p.MaybeSaved() || p.InDoubt() || (impatient || w.carried && p.IsTurnedBack()) && w.Due(p.HeardAt+flow.Silence)):
 			w.giveBack(p, protocol.Again)
 		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)
@@ -155,7 +155,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 				unanswered += p.To - p.From
 			}
 		}
-		return p.Settled
+		return p.IsSettled()
 	})
 	return unsettled, unanswered
 }
@@ -200,9 +200,10 @@ func (w *Wave) MaySend(p *write.Piece, at route.Place) bool {
 	if w.rounds.Repeatable {
 		return true
 	}
-	_, known := w.oldest.known[at.Route.ID]
-	p.Returning = !known && !p.AsksFirst(&w.Env, at) || w.hasClash(p)
-	return !p.Returning && (p.Batch != nil || p.Tickets == nil || w.encodeRest(p))
+	if _, known := w.oldest.known[at.Route.ID]; !known && !p.AsksFirst(&w.Env, at) || w.hasClash(p) {
+		p.Return()
+	}
+	return !p.IsReturning() && (p.Batch != nil || p.Tickets == nil || w.encodeRest(p))
 }
 
 // Limit implements Proxy.
@@ -244,7 +245,8 @@ func (w *Wave) TakeRefusal(p *write.Piece, result *protocol.WriteResult) bool {
 	default:
 		return false
 	}
-	p.Returning, p.TurnedBack, p.Blamed = true, true, slices.Concat(result.Contended, result.Unregistered)
+	p.TurnBack()
+	p.Blamed = slices.Concat(result.Contended, result.Unregistered)
 	return true
 }
 
@@ -257,15 +259,14 @@ func (w *Wave) noteSaved(p *write.Piece, _ *cluster.Route, result *protocol.Writ
 
 func (w *Wave) giveBack(p *write.Piece, fate protocol.Fate) {
 	if p.MaybeSaved() && w.roll == nil || w.rounds.Kind == whereabouts.Recall {
-		fate, w.unreached = protocol.Doubted, w.unreached || !p.Returning
+		fate, w.unreached = protocol.Doubted, w.unreached || !p.IsReturning()
 	} else if fate == protocol.Again && p.Registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.SpanOf(p.From, p.To), p.Registered})
 	}
 	if hear := w.gatherer.OnReturn; hear != nil {
 		hear(whyReturned(p))
 	}
-	p.Search.Close()
-	p.Settled = true
+	p.Settle()
 	w.markUnsaved(p, fate)
 }
 
@@ -273,9 +274,9 @@ func whyReturned(p *write.Piece) string {
 	switch {
 	case p.AskedAt != 0:
 		return "new_meter"
-	case p.TurnedBack:
+	case p.IsTurnedBack():
 		return "turned_back"
-	case p.Returning:
+	case p.IsReturning():
 		return "new_range"
 	}
 	return "no_answer"

@@ -11,6 +11,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -64,11 +65,11 @@ type Erase struct {
 }
 
 // erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
-// It finds the leader as a write's piece does.
 type erasePart struct {
-	Piece
+	delivery
 	spans []keys.Span
-	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
+	// since is below the log index of every attempt. It is one of range sinceIn, which is zero if it is to be renewed.
+	since     whereabouts.Stamp
 	sinceIn   cluster.RangeID
 	ticket    protocol.Ticket
 	watch     protocol.Ticket

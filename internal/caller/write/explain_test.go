@@ -8,7 +8,7 @@ import (
 )
 
 func TestATimeoutBetweenRoundsSpeaksOnlyOfTheNext(t *testing.T) {
-	r := Rounds{Saved: true, Pieces: []*Piece{{Route: new(cluster.Route)}}}
+	r := Rounds{Saved: true, Pieces: []*Piece{{delivery: delivery{Route: new(cluster.Route)}}}}
 	if err := r.Explain(ErrTimeout); !strings.HasSuffix(err.Error(), "the next request had yet to be sent") {
 		t.Error(err)
 	}

@@ -15,9 +15,9 @@ func (r *Rounds) putOff(p *Piece, at route.Place) bool {
 	if at.Route == nil || at.Route.Epoch == 0 || p.MaybeSaved() {
 		return false
 	}
-	p.Search.Close()
-	p.Search, p.Settled, r.singly = nil, true, true
-	r.Later = append(r.Later, &Piece{From: p.From, To: p.To, First: p.First, Floor: p.Floor})
+	p.Settle()
+	p.Search, r.singly = nil, true
+	r.Later = append(r.Later, r.newPiece(p.From, p.To, p.floor))
 	r.Env.StepAgain()
 	return true
 }
@@ -25,15 +25,15 @@ func (r *Rounds) putOff(p *Piece, at route.Place) bool {
 // reach returns how far a range that saves a piece may extend. If an accepted loss has taken back a bound, the range
 // may hold the keys of another piece of the round. After a new split, that one would pass for a repeat of this one.
 func (r *Rounds) reach(p *Piece, at route.Place) keys.Key {
-	if r.Proxy == nil && p.Ceiling.Less(at.Span.End) { // a wave's receipts would stand for the pieces that it has given back
-		p.Ceiling = keys.Everything.End
+	if r.Proxy == nil && p.ceiling.Less(at.Span.End) { // a wave's receipts would stand for the pieces that it has given back
+		p.ceiling = keys.Everything.End
 		for _, other := range r.Pieces {
-			if !other.Settled && other.From > p.From && other.First.Less(p.Ceiling) {
-				p.Ceiling = other.First
+			if !other.IsSettled() && other.From > p.From && other.First.Less(p.ceiling) {
+				p.ceiling = other.First
 			}
 		}
 	}
-	return keys.Span{Start: p.First, End: p.Ceiling}.Intersect(at.Span).End
+	return keys.Span{Start: p.First, End: p.ceiling}.Intersect(at.Span).End
 }
 
 // Doubt tells every range of points that the directory has lost entries. From then on, none takes a meter's first

@@ -79,7 +79,7 @@ func (g *Registration) allow(more time.Duration) {
 
 // stride returns the size of one that begins now.
 func (p *progress) stride(now time.Duration) int {
-	if p.last == nil || !p.last.Settled {
+	if p.last == nil || !p.last.IsSettled() {
 		return p.bytes
 	}
 	growth := min(p.period.Seconds()/2/max(now-p.beganAt, 1).Seconds(), mostGrowth)
@@ -109,7 +109,7 @@ func (g *Registration) keepToStride() {
 	slices.SortFunc(g.Pieces, func(a, b *Piece) int { return a.From - b.From })
 	kept := sort.Search(len(g.Pieces), func(i int) bool { return g.Pieces[i].From >= end })
 	last := g.Pieces[kept-1]
-	if end < last.To && !last.Settled && len(last.open) == 0 && !last.MaybeSaved() {
+	if end < last.To && !last.IsSettled() && len(last.open) == 0 && !last.MaybeSaved() {
 		r.leaveForLater(last, end)
 	}
 	for _, p := range g.Pieces[kept:] {

@@ -57,8 +57,8 @@ func (w *Write) TakeChecks() (due []Check) {
 	for points := 0; len(r.unchecked) > 0 && (!r.smallPieces || points < pointsPerCheck); r.unchecked = r.unchecked[1:] {
 		p := r.unchecked[0]
 		at := w.Router.Lookup(p.First)
-		if p.Settled || at.Route == nil {
-			p.checking = false
+		if p.IsSettled() || at.Route == nil {
+			p.endCheck()
 			w.StepAgain()
 			continue
 		}
@@ -83,26 +83,26 @@ func (c Check) SetValue(i int, value float64) {
 func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 	w.StepAgain()
 	p := c.piece
-	switch p.checking = false; {
-	case p.Settled:
+	switch p.endCheck(); {
+	case p.IsSettled():
 	case passed:
 		p.proviso = c.allows
 	case p.MaybeSaved() && !p.proviso.void:
 		w.rounds.Fail(errDeletedInDoubt)
 	default:
-		p.Search.Close()
-		p.Settled, withdrawn = true, true
+		p.Settle()
+		withdrawn = true
 	}
 	return withdrawn
 }
 
 // awaitsCheck reports whether a piece may not be sent yet.
 func (r *Rounds) awaitsCheck(p *Piece, at route.Place) bool {
-	if !p.checking && (p.proviso.in == at.Route.ID && !p.proviso.lapsed || p.AsksFirst(&r.Env.Env, at)) {
+	if p.state != checking && (p.proviso.in == at.Route.ID && !p.proviso.lapsed || p.AsksFirst(&r.Env.Env, at)) {
 		return false
 	}
-	if !p.checking && r.encode(p) {
-		p.checking, r.unchecked = true, append(r.unchecked, p)
+	if p.state != checking && r.encode(p) {
+		p.state, r.unchecked = checking, append(r.unchecked, p)
 		r.smallPieces = r.smallPieces || p.proviso.starved()
 		r.Env.Leave() // or slow reads would hold up other writes at the gate
 	}

@@ -61,12 +61,15 @@ func (r *Rounds) Register() {
 		// Another piece that was asked before these yields would register in vain, and take the turns back. Two would do so for ever.
 		for _, p := range r.Pieces {
 			if g.tookTurns && p.Unregistered != nil {
-				p.Unregistered, p.tried, p.NextAt, p.relayed = nil, nil, 0, false
+				p.Unregistered = nil
+				p.retryNow()
 			}
 		}
 		for _, p := range g.Pieces {
-			p.Unregistered, p.Registered, p.Returning = nil, p.AskedAt, r.Proxy != nil
-			if p.tried, p.NextAt, p.relayed = nil, 0, false; r.looksUp(p) {
+			if p.Unregistered, p.Registered = nil, p.AskedAt; r.Proxy != nil {
+				p.Return()
+			}
+			if p.retryNow(); r.looksUp(p) {
 				p.proviso.lapsed = true
 			}
 		}
@@ -75,7 +78,7 @@ func (r *Rounds) Register() {
 	}
 	var pieces []*Piece
 	for _, p := range r.Pieces {
-		if p.Unregistered != nil && (p.after == nil || p.after.Settled || p.after.Unregistered != nil) {
+		if p.Unregistered != nil && (p.after == nil || p.after.IsSettled() || p.after.Unregistered != nil) {
 			pieces = append(pieces, p)
 		}
 	}
@@ -88,7 +91,7 @@ func (r *Rounds) Register() {
 	}
 	g := &Registration{env: r.Env, rounds: r, Pieces: pieces, offering: noStage{}, IDs: declared.IDsPerFeeder, Listing: NewRepeatable(r.Env, whereabouts.Points, entries)}
 	for _, p := range pieces {
-		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.IDs)
+		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.ids)
 	}
 	if r.Registration, r.tries = g, r.tries+1; g.Notify || g.IDs != declared.IDsPerFeeder {
 		g.Listing.OnSaved = g.noteListed

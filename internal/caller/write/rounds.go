@@ -98,7 +98,8 @@ func (r *Rounds) Init(env *Job, points *batch.Builder) {
 // SetPoints replaces those that are yet to be sent by others, which are sorted.
 func (r *Rounds) SetPoints(points *batch.Builder) {
 	if r.Points, r.Later = points, nil; points.Len() > 0 {
-		r.Later = []*Piece{{To: points.Len(), First: points.Key(0), Floor: keys.Everything.Start, Ceiling: keys.Everything.End}}
+		all := r.newPiece(0, points.Len(), keys.Everything.Start)
+		all.ceiling, r.Later = keys.Everything.End, []*Piece{all}
 	}
 }
 
@@ -136,7 +137,7 @@ func (r *Rounds) Collect(maySend bool) {
 		}
 		return ended
 	})
-	r.Pieces = slices.DeleteFunc(r.Pieces, func(p *Piece) bool { return p.Settled })
+	r.Pieces = slices.DeleteFunc(r.Pieces, func(p *Piece) bool { return p.IsSettled() })
 }
 
 // BeginRound takes the next sequence number, and the pieces that have waited for it.
@@ -146,7 +147,7 @@ func (r *Rounds) BeginRound() {
 		return
 	}
 	slices.SortFunc(r.Pieces, func(a, b *Piece) int { return a.From - b.From })
-	if r.Pieces[0].Floor = keys.Everything.Start; r.singly {
+	if r.Pieces[0].floor = keys.Everything.Start; r.singly {
 		r.Pieces, r.Later = r.Pieces[:1:1], r.Pieces[1:]
 	}
 }
@@ -175,7 +176,7 @@ func (r *Rounds) Send() {
 			}
 			continue
 		}
-		a, redirected := filling[to], p.Sized && len(p.open) == 0
+		a, redirected := filling[to], p.size != unsized && len(p.open) == 0
 		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
 			continue
 		}
@@ -230,7 +231,7 @@ func (r *Rounds) Send() {
 // place finds the range of pieces[i], and cuts the piece if it reaches beyond.
 func (r *Rounds) place(i int) (route.Place, bool) {
 	p := r.Pieces[i]
-	if p.Unregistered != nil || p.Returning || r.awaitsShrinking(p) {
+	if p.Unregistered != nil || p.IsReturning() || p.IsSettled() || r.awaitsShrinking(p) {
 		return route.Place{}, false
 	}
 	r.Fail(p.Search.Collect())
@@ -239,7 +240,7 @@ func (r *Rounds) place(i int) (route.Place, bool) {
 		r.cut(i, at)
 		p = r.Pieces[i]
 	}
-	if at.Route == nil || at.Route.Span.Start.Less(p.Floor) {
+	if at.Route == nil || at.Route.Span.Start.Less(p.floor) {
 		if p.Route = nil; !r.putOff(p, at) {
 			if p.Search == nil && (r.Proxy != nil || r.Tickets != nil) { // a wave or a recall goes on through many ranges
 				p.Search = route.NewSearch(&r.Env.Env, p.First)
@@ -268,17 +269,21 @@ func (r *Rounds) cut(i int, at route.Place) {
 	if bound >= p.To {
 		return
 	}
-	half := Piece{Sized: p.Sized, since: p.since, doubt: p.doubt, whole: p.whole, Registered: p.Registered, joined: p.joined, proviso: p.proviso}
-	half.HeardAt, half.Parting = r.Env.Now, p.Parting
+	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
+	half.size, half.HeardAt, half.Registered, half.joined = min(p.size, sized), r.Env.Now, p.Registered, p.joined
+	if p.outcome == unknown {
+		half.outcome = unknown
+	}
 	if len(p.open) > 0 {
 		half.whole = p
 	}
 	left, right := half, half
-	left.From, left.To, left.First, left.Floor = p.From, bound, p.First, p.Floor
-	right.From, right.To, right.First, right.Floor = bound, p.To, r.Points.Key(bound), at.Span.End
-	left.Ceiling, right.Ceiling = at.Span.End, p.Ceiling
-	left.Search, p.Search, p.Settled = p.Search, nil, true
-	if r.Pieces = append(r.Pieces, &right); p.Sized {
+	left.From, left.To, left.First, left.floor = p.From, bound, p.First, p.floor
+	right.From, right.To, right.First, right.floor = bound, p.To, r.Points.Key(bound), at.Span.End
+	left.ceiling, right.ceiling = at.Span.End, p.ceiling
+	left.Search, p.Search = p.Search, nil
+	p.Settle()
+	if r.Pieces = append(r.Pieces, &right); p.size != unsized {
 		p = new(Piece) // an attempt or a check may still refer to the whole
 	}
 	*p, r.Pieces[i] = left, p
@@ -290,13 +295,13 @@ func (r *Rounds) encode(p *Piece) bool {
 		return true
 	}
 	limit, to := cmp.Or(r.shrunkBytes, firstPieceBytes), p.To
-	if p.Sized {
+	if p.size != unsized {
 		limit = protocol.MaxPieceBytes
 	} else if r.smallPieces {
 		to = min(to, p.From+pointsPerCheck)
 	}
 	// A wave has only one round. If a piece of one does owe too much, its range refuses it, and the senders cut their own.
-	if !p.Sized && r.Proxy == nil && !r.Repeatable {
+	if p.size == unsized && r.Proxy == nil && !r.Repeatable {
 		to = r.endOfDebt(p.From, to)
 	}
 	encoded, next := r.Points.Encode(nil, p.From, to, limit)
@@ -304,17 +309,19 @@ func (r *Rounds) encode(p *Piece) bool {
 		if r.Proxy != nil {
 			// Its receipts would stand for the rest too.
 			r.Proxy.Bar(p.From, p.To)
-			p.Returning = true
+			p.Return()
 			return false
 		}
-		if p.Sized {
+		if p.size != unsized {
 			// In the next round the rest could be saved a second time, or share a range with another piece.
 			r.Fail(fmt.Errorf("%w: the points from %s on no longer fit in one piece", route.ErrUnavailable, p.First))
 			return false
 		}
-		r.Later = append(r.Later, &Piece{From: next, To: p.To, First: r.Points.Key(next), Floor: p.Floor})
+		r.Later = append(r.Later, r.newPiece(next, p.To, p.floor))
 	}
-	p.Batch, p.To, p.Sized, p.shrunk = encoded, next, true, r.shrunkBytes != 0
+	if p.Batch, p.To, p.size = encoded, next, sized; r.shrunkBytes != 0 {
+		p.size = shrunk
+	}
 	return true
 }
 
@@ -340,13 +347,11 @@ func (r *Rounds) receive(a *attempt) {
 		switch {
 		case asked:
 			p.asking--
-		case call.Err == nil:
-			p.doubt = p.doubt || !savedNothing(reply.Results[i].Fault.Code)
-		default:
-			p.doubt = p.doubt || call.Failure == route.Broken
+		case call.Err == nil && !savedNothing(reply.Results[i].Fault.Code), call.Err != nil && call.Failure == route.Broken:
+			p.outcome = unknown
 		}
 		switch {
-		case p.Settled:
+		case p.IsSettled():
 		case call.Err == nil && asked && reply.Results[i].Fault.Code == protocol.Forgotten:
 			r.takeIndex(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.Err == nil:
@@ -383,12 +388,12 @@ func savedNothing(code protocol.Code) bool {
 func (r *Rounds) takeIndex(p *Piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
 	r.Env.Router.Learn(addr, result.Fault.Routes...)
 	if r.Env.Router.RenewIndex(r.Env.Now, route, leaderBehind(addr, result), result.Index); !p.MaybeSaved() {
-		p.told, p.NextAt, p.relayed = true, 0, false
+		p.outcome, p.NextAt, p.relayed = indexTold, 0, false
 	}
 	if r.onlyAsks {
-		p.Search.Close()
+		p.Settle()
 		rule, _ := result.Rule.Get()
-		p.Settled, r.rules = true, append(r.rules, rule)
+		r.rules = append(r.rules, rule)
 	}
 }
 
@@ -410,10 +415,10 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 			}
 		}
 		r.noteProgress(p)
-		if p.Search.Close(); r.OnSaved != nil {
+		if p.Settle(); r.OnSaved != nil {
 			r.OnSaved(p, rt, result)
 		}
-		if r.Saved, p.Settled = true, true; result.Horizon != nil && r.Kind == whereabouts.Points && r.Proxy == nil {
+		if r.Saved = true; result.Horizon != nil && r.Kind == whereabouts.Points && r.Proxy == nil {
 			r.NoteExpired(p.From, p.To, *result.Horizon)
 		}
 	case protocol.Outdated:
@@ -439,7 +444,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		if result.Index <= p.Registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.Unregistered == nil {
-			p.Unregistered, p.AskedAt, p.notify, p.IDs = result.Unregistered, result.Index, result.Notify, result.IDs
+			p.Unregistered, p.AskedAt, p.notify, p.ids = result.Unregistered, result.Index, result.Notify, result.IDs
 		}
 	case protocol.Forgotten:
 		p.proviso.refused(rt.ID, result.Index, false)

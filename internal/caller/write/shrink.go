@@ -33,7 +33,7 @@ func (r *Rounds) awaitsShrinking(p *Piece) bool {
 	if p.shrinkBy, p.turnedBackAt = 0, r.Env.Now; len(p.open) == 0 && !p.MaybeSaved() {
 		// Its rest may share a range with what an earlier piece left.
 		r.shrunkBytes, r.singly = len(p.Batch)/4, true
-		p.Batch, p.Sized = nil, false
+		p.Batch, p.size = nil, unsized
 	}
 	return false
 }

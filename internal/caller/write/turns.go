@@ -67,7 +67,7 @@ func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Spa
 	room := turns.RoomOfRegistration
 	var latest *Piece
 	g.Pieces = slices.DeleteFunc(g.Pieces, func(p *Piece) bool {
-		if p.Settled {
+		if p.IsSettled() {
 			return true
 		}
 		own := within(joins, r, p, func(j join) string { return j.pair })
@@ -120,7 +120,7 @@ func (r *Rounds) joinedIn(p *Piece) []string {
 
 // leaveForLater ends a piece sooner. No attempt of the whole can be saved: none is out, or two of its pairs are joined.
 func (r *Rounds) leaveForLater(p *Piece, from int) {
-	rest := &Piece{From: from, To: p.To, First: r.Points.Key(from), Floor: p.Floor}
+	rest := r.newPiece(from, p.To, p.floor)
 	// One round has only one piece for a range.
 	if at := slices.IndexFunc(r.Later, func(next *Piece) bool { return next.From == p.To }); at >= 0 {
 		rest.To, r.Later = r.Later[at].To, slices.Delete(slices.Clone(r.Later), at, at+1)

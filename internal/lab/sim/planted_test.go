@@ -146,8 +146,8 @@ var otherBugs = []plantedBug{
 		story: "TestAQueryWaitsForAKeeperThatIsCatchingUp",
 	},
 	{
-		name: "drop the rest of a piece that is made smaller", file: "caller/write/shrink.go", old: "p.Batch, p.Sized = nil, false",
-		new: "if p.Batch, p.Sized = nil, false; BUG {\np.To--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
+		name: "drop the rest of a piece that is made smaller", file: "caller/write/shrink.go", old: "p.Batch, p.size = nil, unsized",
+		new: "if p.Batch, p.size = nil, unsized; BUG {\np.To--\n}", story: "TestReadingsAsOldStarveNoSlowBackfill",
 	},
 	{
 		name: "keep reads on a slow disk", file: "node/replica/read.go", old: "return len(s.held) > 0", new: "return !BUG && len(s.held) > 0",
