@@ -106,10 +106,10 @@ func (c *cargo) unload() {
 }
 
 // owns reports whether a point within a piece's bounds is one that it stands for.
-func (c *cargo) owns(p *write.Piece, i int) bool { return c.aside == nil || c.aside[i] == p.Aside }
+func (c *cargo) owns(p *write.Piece, i int) bool { return c.aside == nil || c.aside[i] == p.SetAside }
 
 func (c *cargo) markSaved(p *write.Piece, horizon *int64) {
-	if c.news = true; horizon == nil && p.Tickets == nil {
+	if c.news = true; horizon == nil && p.Offers == nil {
 		clear(c.fates[p.From:p.To])
 		c.saved += p.To - p.From
 		return

@@ -18,7 +18,7 @@ func (w *Wave) part() (parted bool) {
 	r := &w.rounds
 	for _, p := range r.Pieces {
 		// Once most members are to come again anyway, a second piece would only cost its range an entry.
-		if 2*w.delayed > len(w.members) || p.IsSettled() || p.Aside || p.Sifted || p.MaybeSaved() ||
+		if 2*w.delayed > len(w.members) || p.IsSettled() || p.SetAside || p.KnownLeft || p.MaybeSaved() ||
 			p.Unregistered == nil && (!p.IsReturning() || len(p.Blamed) == 0 && !w.hasClash(p)) {
 			continue
 		}
@@ -33,7 +33,7 @@ func (w *Wave) part() (parted bool) {
 			}
 		}
 		copy(w.aside[p.From:], aside)
-		if p.Aside = true; p.IsReturning() {
+		if p.SetAside = true; p.IsReturning() {
 			p.Settle()
 		}
 		if len(tickets.Words) > 0 {
@@ -59,7 +59,7 @@ func (c *cargo) ofSeries(p *write.Piece, positions []uint32) []bool {
 	named := make([]bool, p.To-p.From)
 	var last []byte
 	for i, position := p.From, -1; i < p.To; i++ {
-		if p.Tickets != nil && c.aside[i] {
+		if p.Offers != nil && c.aside[i] {
 			continue
 		}
 		if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {

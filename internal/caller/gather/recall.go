@@ -22,8 +22,8 @@ func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
 		points.Add(all.Points.Point(i))
 	}
 	recall := write.NewRepeatable(s.Job, whereabouts.Recall, points)
-	recall.Tickets = new(receipts.Tickets)
-	recall.Tickets.Add(ticket)
+	recall.Offers = new(receipts.Tickets)
+	recall.Offers.Add(ticket)
 	recall.OnSaved = func(p *write.Piece, _ *cluster.Route, result *protocol.WriteResult) {
 		status, horizon := ticket.StatusIn(result.Receipts)
 		for _, i := range indexes[p.From:p.To] {

@@ -221,7 +221,7 @@ func (s *scatter) send(sh *share) {
 		s.offer(sh)
 		return
 	}
-	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.Writer.ID})
+	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.Identity.ID})
 }
 
 func (s *scatter) ask(sh *share, request *protocol.GatherRequest) {
@@ -254,7 +254,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.Writer.ID, Ticket: sh.ticket, Early: sh.early, Doubted: sh.doubted, Batch: encoded}
+	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.Identity.ID, Ticket: sh.ticket, Early: sh.early, Doubted: sh.doubted, Batch: encoded}
 	if g := s.listing; g != nil {
 		request.Span, request.IDs, request.Notify = sh.span.Intersect(keys.DirectorySpace), g.IDs, g.Notify
 	}

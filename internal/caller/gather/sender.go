@@ -39,7 +39,7 @@ func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
 	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough {
 		return nil
 	}
-	return &scatter{Job: r.Env, sender: c, rounds: r, timeout: timeout, undecided: true}
+	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true}
 }
 
 // Carrying implements Gathering.

@@ -18,7 +18,7 @@ import (
 // so it does only what a late call of theirs could:
 //
 //   - It names only the entries that were known before its oldest ticket was given. Each sender wanted its points after those.
-//   - What a range turns back, or wants registered, goes back to the senders. Those that are still there offer it again,
+//   - What a range refuses, or wants registered, goes back to the senders. Those that are still there offer it again,
 //     to a sequel that begins after that answer or registration. Keys that are contended even then are left to their senders.
 //   - It takes no turns. Points that need one are left to their senders.
 //   - Of two values for a key, it keeps that of the later ticket. A write that began after another was given up has the later one, unless it is a spare.
@@ -83,7 +83,7 @@ func (w *Wave) Step(now time.Duration) {
 		return
 	}
 	r := &w.rounds
-	if w.Begin(now); r.Writer == nil {
+	if w.Begin(now); r.Identity == nil {
 		if !w.gatherer.depart(w) {
 			return
 		}
@@ -93,9 +93,9 @@ func (w *Wave) Step(now time.Duration) {
 		case w.roll != nil:
 			r.OnSaved = w.noteListed
 		case r.Repeatable:
-			r.OnSaved, r.Tickets, r.Kind = w.noteRecalled, &w.tickets, whereabouts.Recall
+			r.OnSaved, r.Offers, r.Kind = w.noteRecalled, &w.tickets, whereabouts.Recall
 		default:
-			r.OnSaved, r.Tickets = w.noteSaved, &w.tickets
+			r.OnSaved, r.Offers = w.noteSaved, &w.tickets
 		}
 		r.Init(&w.Job, w.merged)
 		r.BeginRound()
@@ -139,17 +139,17 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 	r.Later, r.Pieces = nil, slices.DeleteFunc(r.Pieces, func(p *write.Piece) bool {
 		switch stuck := !p.IsSettled() && impatient && !w.isOnlyBusy(p) && !w.keepsInInflux(p); {
 		case p.IsSettled():
-		// Once a new leader has turned a piece back, its silent predecessor would only use up the time that carried writes have left.
-		case p.IsReturning() && (!p.MaybeSaved() || p.InDoubt() || (impatient || w.carried && p.IsTurnedBack()) && w.Due(p.HeardAt+flow.Silence)):
+		// Once a new leader has refused a piece, its silent predecessor would only use up the time that carried writes have left.
+		case p.IsReturning() && (!p.MaybeSaved() || p.InDoubt() || (impatient || w.carried && p.IsRefused()) && w.Due(p.HeardAt+flow.Silence)):
 			w.giveBack(p, protocol.Again)
 		case stuck && !w.doesBetterThanSenders(p):
 			w.giveBack(p, protocol.Alone)
 		case stuck: // which is no sign that the gatherer is behind
 		default:
 			// Known meters do not need the directory, and must not wait long for it.
-			if p.Unregistered != nil && !p.Sifted && !p.MaybeSaved() && w.Due(w.leftAt+flow.Silence) {
+			if p.Unregistered != nil && !p.KnownLeft && !p.MaybeSaved() && w.Due(w.leftAt+flow.Silence) {
 				w.returnAllBut(p)
-				p.Sifted = true
+				p.KnownLeft = true
 			}
 			if unsettled += p.To - p.From; p.Unregistered == nil {
 				unanswered += p.To - p.From
@@ -203,7 +203,7 @@ func (w *Wave) MaySend(p *write.Piece, at route.Place) bool {
 	if _, known := w.oldest.known[at.Route.ID]; !known && !p.AsksFirst(&w.Env, at) || w.hasClash(p) {
 		p.Return()
 	}
-	return !p.IsReturning() && (p.Batch != nil || p.Tickets == nil || w.encodeRest(p))
+	return !p.IsReturning() && (p.Batch != nil || p.Offers == nil || w.encodeRest(p))
 }
 
 // Limit implements Proxy.
@@ -211,7 +211,7 @@ func (w *Wave) Limit(p *write.Piece, next protocol.WritePiece) protocol.WritePie
 	if w.rounds.Repeatable {
 		return next
 	}
-	next.Tickets = cmp.Or(p.Tickets, next.Tickets)
+	next.Tickets = cmp.Or(p.Offers, next.Tickets)
 	known, vouched := w.oldest.known[next.Range], w.oldest.vouched
 	if next.Seen, next.Since = known, min(next.Since, known); len(vouched) == 0 {
 		return next
@@ -237,7 +237,7 @@ func (w *Wave) TakeRefusal(p *write.Piece, result *protocol.WriteResult) bool {
 		}
 	case protocol.Unregistered:
 		// A registration for the rest of a piece would vouch for the points that are set aside, which its range has not judged with them.
-		if p.Tickets == nil {
+		if p.Offers == nil {
 			return false
 		}
 	case protocol.Invalid, protocol.Restoring, protocol.Fenced, protocol.Undecided:
@@ -245,7 +245,7 @@ func (w *Wave) TakeRefusal(p *write.Piece, result *protocol.WriteResult) bool {
 	default:
 		return false
 	}
-	p.TurnBack()
+	p.Refuse()
 	p.Blamed = slices.Concat(result.Contended, result.Unregistered)
 	return true
 }
@@ -274,7 +274,7 @@ func whyReturned(p *write.Piece) string {
 	switch {
 	case p.AskedAt != 0:
 		return "new_meter"
-	case p.IsTurnedBack():
+	case p.IsRefused():
 		return "turned_back"
 	case p.IsReturning():
 		return "new_range"
@@ -322,7 +322,7 @@ func (w *Wave) Close(error) {
 		return
 	}
 	w.done = true
-	if w.gatherer.end(w); w.rounds.Writer == nil {
+	if w.gatherer.end(w); w.rounds.Identity == nil {
 		for _, m := range w.members {
 			m.answer(refuseToGather(protocol.Unavailable, "it is stopping"))
 		}

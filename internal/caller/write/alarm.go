@@ -12,8 +12,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// rangesPerWave bounds how many ranges an alarm writes to at once.
-const rangesPerWave = 256
+// rangesAtOnce bounds how many ranges an alarm writes to at once.
+const rangesAtOnce = 256
 
 // alarm has every range take back the proof of its record. A writer that finds
 // entries lost cannot tell which ranges hold its meters, so it tells them all.
@@ -21,7 +21,7 @@ const rangesPerWave = 256
 type alarm struct {
 	losses   []scan.LossID
 	progress *alarmed
-	wave     *Rounds
+	telling  *Rounds
 	told     []keys.Span
 }
 
@@ -53,9 +53,9 @@ func (a *alarmed) advance(loss scan.LossID, told []keys.Span) keys.Key {
 
 func (a *alarm) step(e *Job) (done bool, err error) {
 	for {
-		if a.wave != nil {
-			if a.wave.Step(true); !a.wave.Complete() {
-				return false, a.wave.Failure
+		if a.telling != nil {
+			if a.telling.Step(true); !a.telling.Complete() {
+				return false, a.telling.Failure
 			}
 			a.close()
 		}
@@ -67,20 +67,20 @@ func (a *alarm) step(e *Job) (done bool, err error) {
 			return true, nil
 		}
 		starts := new(batch.Builder)
-		for known := true; known && starts.Len() < rangesPerWave && next.Less(keys.PointSpace.End); {
+		for known := true; known && starts.Len() < rangesAtOnce && next.Less(keys.PointSpace.End); {
 			starts.Add([]byte(next.Series), next.Time, 0)
 			at := e.Router.Lookup(next)
 			known, next = at.Route != nil, at.Span.End
 		}
-		a.wave, a.told = NewRepeatable(e, whereabouts.Doubt, starts), nil
-		a.wave.OnSaved = a.noteTold
+		a.telling, a.told = NewRepeatable(e, whereabouts.Doubt, starts), nil
+		a.telling.OnSaved = a.noteTold
 	}
 }
 
 func (a *alarm) close() {
-	if a.wave != nil {
-		a.wave.Close()
-		a.wave = nil
+	if a.telling != nil {
+		a.telling.Close()
+		a.telling = nil
 	}
 }
 

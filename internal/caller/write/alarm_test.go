@@ -14,7 +14,7 @@ import (
 // A loss that is left out is not told to the ranges, once the client has told them of the others.
 func TestAWriterRaisesTheAlarmForEveryLossThoughTheirGapsAreLumped(t *testing.T) {
 	e := new(NewWriter(new(route.Router), nil).NewJob(nil))
-	g := &Registration{env: e, Notify: true, rounds: new(Rounds)}
+	g := &Registration{job: e, Notify: true, rounds: new(Rounds)}
 	g.lookUp = g.newLookUp()
 	var met []scan.LossID
 	for i := range scan.MaxGaps + 3 {

@@ -10,8 +10,8 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// doubtEvery parts a client's searches for a range whose leader is busy, since they add to a flood.
-const doubtEvery = time.Second
+// recheckEvery parts a client's searches for a range whose leader is busy, since they add to a flood.
+const recheckEvery = time.Second
 
 // A piece of over heavyBytes may be slow only for its link, which a second copy would halve. It is given as long as slowestByte needs.
 const heavyBytes, slowestByte = 256 << 10, 32 * time.Microsecond
@@ -33,8 +33,8 @@ type delivery struct {
 	failures   int
 	forgiveAt  time.Duration
 	complaints route.Complaints
-	// vouched means that a seat has named a leader which this client does not reach, and relayed that one has since been asked to relay.
-	vouched, relayed bool
+	// outOfReach means that a seat has named a leader which this client does not reach, and relayed that one has since been asked to relay.
+	outOfReach, relayed bool
 	// ReferredAt is when a seat last named as its leader a node that has an attempt, or zero.
 	ReferredAt time.Duration
 	// HeldAt is when a node first had no room for one, or zero.
@@ -66,13 +66,13 @@ type target struct {
 // target returns where to send the piece now, if anywhere.
 func (p *delivery) target(e *route.Env, rt *cluster.Route) (target, bool) {
 	if !route.SameVersion(rt, p.Route) {
-		p.tried, p.NextAt, p.vouched, p.relayed = nil, 0, false, false
+		p.tried, p.NextAt, p.outOfReach, p.relayed = nil, 0, false, false
 	} else if rt.Leader != p.Route.Leader {
 		// Two stale hints can point at each other, so refusals are forgiven only so often.
 		if e.Now >= p.forgiveAt {
 			p.tried, p.forgiveAt = nil, e.Now+route.SeatPatience
 		}
-		p.NextAt, p.vouched = 0, false
+		p.NextAt, p.outOfReach = 0, false
 	}
 	p.Route = rt
 	if !e.Due(p.NextAt) || p.leaderIsBusy(e) {
@@ -92,7 +92,7 @@ func (p *delivery) target(e *route.Env, rt *cluster.Route) (target, bool) {
 		}
 	}
 	// A witness relays, since a keeper might win an election meanwhile, and be kept from answering.
-	if !p.relayed && len(witnesses) > 0 && (p.vouched || len(leader) > 0 && e.Router.Avoids(e.Now, leader[0])) {
+	if !p.relayed && len(witnesses) > 0 && (p.outOfReach || len(leader) > 0 && e.Router.Avoids(e.Now, leader[0])) {
 		if addr, suspect := e.Router.Pick(e.Now, witnesses); !suspect {
 			p.relayed = true
 			return target{addr, true}, true
@@ -103,7 +103,7 @@ func (p *delivery) target(e *route.Env, rt *cluster.Route) (target, bool) {
 	}
 	if len(keepers) > 0 {
 		if addr, suspect := e.Router.Pick(e.Now, keepers); !suspect {
-			relay := p.vouched && !p.relayed
+			relay := p.outOfReach && !p.relayed
 			p.relayed = p.relayed || relay
 			return target{addr, relay}, true
 		}
@@ -141,7 +141,7 @@ func (p *delivery) leaderIsBusy(e *route.Env) bool {
 	}
 	heavy := p.heavy()
 	if heavy || e.Router.HeldBack(call) {
-		p.doubtLeader(e)
+		p.recheckLeader(e)
 	}
 	aliveAt := e.Router.LastSignOfLife(call)
 	if heavy {
@@ -159,13 +159,13 @@ func (p *delivery) leaderIsBusy(e *route.Env) bool {
 	return !e.Due(p.NextAt)
 }
 
-// doubtLeader is for when a node has no room for the piece. It refuses a call unread, and so cannot say that the lead has moved.
+// recheckLeader is for when a node has no room for the piece. It refuses a call unread, and so cannot say that the lead has moved.
 // A search can. To send the piece to another seat would have it relayed past a true leader's door.
-func (p *delivery) doubtLeader(e *route.Env) {
-	if p.HeldAt = cmp.Or(p.HeldAt, e.Now); p.Route == nil || e.Now < p.HeldAt+doubtEvery {
+func (p *delivery) recheckLeader(e *route.Env) {
+	if p.HeldAt = cmp.Or(p.HeldAt, e.Now); p.Route == nil || e.Now < p.HeldAt+recheckEvery {
 		return
 	}
-	if e.Router.MayDoubt(e.Now, p.Route, doubtEvery) {
+	if e.Router.MayDoubt(e.Now, p.Route, recheckEvery) {
 		p.locate(e)
 	}
 }
@@ -177,7 +177,7 @@ func (p *delivery) referred(e *route.Env, named []cluster.Route) {
 	}
 	leader, ok := named[0].Seat(named[0].Leader)
 	awaited := p.awaiting(e, leader.Node.Addr) != nil
-	if p.vouched = ok && (awaited || slices.Contains(p.tried, leader.Node.Addr) && e.Router.Avoids(e.Now, leader.Node.Addr)); awaited {
+	if p.outOfReach = ok && (awaited || slices.Contains(p.tried, leader.Node.Addr) && e.Router.Avoids(e.Now, leader.Node.Addr)); awaited {
 		p.ReferredAt = e.Now
 		p.NextAt = e.Now + e.Router.LeaderPatience() + time.Duration(len(p.Batch))*route.PatiencePerByte
 	}

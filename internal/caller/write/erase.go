@@ -47,7 +47,7 @@ type Erase struct {
 	route.Env
 	request  protocol.EraseRequest
 	patience time.Duration
-	// progressAt is the reading of env.waited when a range last took its part.
+	// progressAt is the reading of Env.Waited when a range last took its part.
 	progressAt time.Duration
 	parts      []*erasePart
 	steps      steps
@@ -281,7 +281,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	}
 	if !answered {
 		if p.complaints.Failed(call); call.Failure == route.Busy {
-			p.doubtLeader(&e.Env)
+			p.recheckLeader(&e.Env)
 			p.pause(&e.Env, flow.MaxPause)
 		} else {
 			p.passOver(call.Addr)

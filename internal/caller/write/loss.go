@@ -18,7 +18,7 @@ func (r *Rounds) putOff(p *Piece, at route.Place) bool {
 	p.Settle()
 	p.Search, r.singly = nil, true
 	r.Later = append(r.Later, r.newPiece(p.From, p.To, p.floor))
-	r.Env.StepAgain()
+	r.Job.StepAgain()
 	return true
 }
 
@@ -42,10 +42,10 @@ type Doubt struct {
 	Job
 	alarm    alarm
 	patience time.Duration
-	// wave is the alarm's latest, which has until the deadline.
-	wave *Rounds
-	done bool
-	err  error
+	// latest is the alarm's latest, which has until the deadline.
+	latest *Rounds
+	done   bool
+	err    error
 }
 
 // Doubt prepares the operation. It fails if some range does not take it within patience.
@@ -58,12 +58,12 @@ func (d *Doubt) Step(now time.Duration) {
 	if d.done {
 		return
 	}
-	if d.Begin(now); d.wave == nil {
+	if d.Begin(now); d.latest == nil {
 		d.Deadline = now + d.patience
 	}
 	done, err := d.alarm.step(&d.Job)
-	if d.wave != d.alarm.wave {
-		d.wave, d.Deadline = d.alarm.wave, now+d.patience
+	if d.latest != d.alarm.telling {
+		d.latest, d.Deadline = d.alarm.telling, now+d.patience
 	}
 	if d.done = done; err != nil || !done && d.Due(d.Deadline) {
 		d.Close(err)
@@ -81,8 +81,8 @@ func (d *Doubt) Close(cause error) {
 	if d.done {
 		return
 	}
-	if cause = cmp.Or(cause, ErrTimeout); d.alarm.wave != nil {
-		cause = d.alarm.wave.Explain(cause)
+	if cause = cmp.Or(cause, ErrTimeout); d.alarm.telling != nil {
+		cause = d.alarm.telling.Explain(cause)
 	}
 	d.done, d.err = true, fmt.Errorf("telling every range that the directory has lost entries: %w", cause)
 	d.alarm.close()

@@ -15,7 +15,7 @@ import (
 // state is what is to become of a piece. Attempts that are out may be answered in any state.
 //
 //	sending <-> checking                  only a sender's own
-//	sending --> returning --> turnedBack  only a Proxy's
+//	sending --> returning --> refused  only a Proxy's
 //	any     --> settled
 type state uint8
 
@@ -26,8 +26,8 @@ const (
 	checking
 	// returning: it goes back to its senders once its attempts have ended.
 	returning
-	// turnedBack: it is returning because its range has refused it.
-	turnedBack
+	// refused: it is returning because its range has refused it.
+	refused
 	// settled: it is saved, withdrawn, given back or replaced by other pieces.
 	settled
 )
@@ -64,25 +64,25 @@ type Piece struct {
 	// since is below the log index of every attempt that may have been saved.
 	since whereabouts.Stamp
 
-	answers
+	replies
 	proviso proviso
 	newcomers
 	Parting
 }
 
-// answers is what a piece has heard, short of being saved.
-type answers struct {
+// replies is what a piece has heard, short of being saved.
+type replies struct {
 	// HeardAt is when a seat last answered it, or it was cut at a range that had just been found.
 	// An answer that points elsewhere does not count, and sets MayBeCutOff.
 	HeardAt     time.Duration
 	MayBeCutOff bool
 	// evicted means that a leader has refused it because it no longer knows the writer.
 	evicted bool
-	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back.
+	// overtakenAt is the entry that range overtakenIn named when it last refused the piece.
 	// nextBeganBy is that answer's BeganBy, and beganBy that of the answer before, if any.
 	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
 	overtakenIn                       cluster.RangeID
-	turnedBackAt                      time.Duration
+	refusedAt                         time.Duration
 	// shrinkBy, unless zero, means that it is to be cut if its attempts end by then.
 	shrinkBy time.Duration
 }
@@ -104,13 +104,13 @@ type newcomers struct {
 
 // Parting is for a Proxy's piece that only some of its senders' points hold up.
 type Parting struct {
-	// Aside means that it stands only for the points that are set aside, while their meters are registered. It is never sent again.
-	Aside bool
-	// Tickets are set if it stands only for the others.
-	Tickets *receipts.Tickets
-	// Sifted means that those of its points which need no registration have gone back ahead of it.
-	Sifted bool
-	// Blamed are the positions of the series for which it has been turned back, if its range could tell.
+	// SetAside means that it stands only for the points that are set aside, while their meters are registered. It is never sent again.
+	SetAside bool
+	// Offers are set if it stands only for the others.
+	Offers *receipts.Tickets
+	// KnownLeft means that those of its points which need no registration have gone back ahead of it.
+	KnownLeft bool
+	// Blamed are the positions of the series for which it has been refused, if its range could tell.
 	Blamed []uint32
 }
 
@@ -123,7 +123,7 @@ func (r *Rounds) newPiece(from, to int, floor keys.Key) *Piece {
 func (p *Piece) Rest(offers *receipts.Tickets) *Piece {
 	return &Piece{
 		From: p.From, To: p.To, floor: p.floor, ceiling: p.ceiling,
-		delivery: delivery{First: p.First, size: sized}, answers: answers{HeardAt: p.HeardAt}, Parting: Parting{Tickets: offers},
+		delivery: delivery{First: p.First, size: sized}, replies: replies{HeardAt: p.HeardAt}, Parting: Parting{Offers: offers},
 	}
 }
 
@@ -136,8 +136,8 @@ func (p *Piece) Settle() {
 // Return has a Proxy's piece sent no more.
 func (p *Piece) Return() { p.state = max(p.state, returning) }
 
-// TurnBack is Return for one that its range has refused.
-func (p *Piece) TurnBack() { p.state = max(p.state, turnedBack) }
+// Refuse is Return for one that its range has refused.
+func (p *Piece) Refuse() { p.state = max(p.state, refused) }
 
 func (p *Piece) endCheck() {
 	if p.state == checking {
@@ -149,10 +149,10 @@ func (p *Piece) endCheck() {
 func (p *Piece) IsSettled() bool { return p.state == settled }
 
 // IsReturning reports whether it waits to go back to its senders.
-func (p *Piece) IsReturning() bool { return p.state == returning || p.state == turnedBack }
+func (p *Piece) IsReturning() bool { return p.state == returning || p.state == refused }
 
-// IsTurnedBack reports whether it does so because its range has refused it.
-func (p *Piece) IsTurnedBack() bool { return p.state == turnedBack }
+// IsRefused reports whether it does so because its range has refused it.
+func (p *Piece) IsRefused() bool { return p.state == refused }
 
 // MaybeSaved reports whether any attempt so far could have taken effect, or still can.
 func (p *Piece) MaybeSaved() bool {

@@ -24,8 +24,8 @@ const (
 	mostGrowth = 8
 )
 
-// progress is what a write has if its time can be renewed.
-type progress struct {
+// allowance is what a write has if its time can be renewed.
+type allowance struct {
 	// renew returns the time that is then left.
 	renew       func() time.Duration
 	leastStride int
@@ -39,24 +39,24 @@ type progress struct {
 
 // WhileItProgresses has renew told of progress. That returns the time which is then left. It is for before the first Step.
 func (w *Write) WhileItProgresses(leastStride int, renew func() (left time.Duration)) {
-	w.progress = &progress{renew: renew, leastStride: leastStride, bytes: leastStride, period: w.timeout}
+	w.allowance = &allowance{renew: renew, leastStride: leastStride, bytes: leastStride, period: w.timeout}
 }
 
 // noteProgress is for a piece that has just been saved.
 func (r *Rounds) noteProgress(p *Piece) {
-	if made := r.Env.progress; made != nil && (len(p.joined) > 0 || len(r.Later) > 0 || made.last != nil) {
+	if made := r.Job.allowance; made != nil && (len(p.joined) > 0 || len(r.Later) > 0 || made.last != nil) {
 		r.renew()
 	}
 }
 
 func (r *Rounds) renew() {
-	e := r.Env
+	e := r.Job
 	// A write that gets nowhere may save the directory's entries again and again.
-	if e.progress == nil || r.Repeatable || e.Now >= e.Deadline {
+	if e.allowance == nil || r.Repeatable || e.Now >= e.Deadline {
 		return
 	}
-	e.progress.period = e.progress.renew()
-	more := max(lastSending(e.Now, e.progress.period)-e.Deadline, 0)
+	e.allowance.period = e.allowance.renew()
+	more := max(lastSending(e.Now, e.allowance.period)-e.Deadline, 0)
 	if e.Deadline += more; r.Registration != nil {
 		r.Registration.allow(more)
 	}
@@ -78,7 +78,7 @@ func (g *Registration) allow(more time.Duration) {
 }
 
 // stride returns the size of one that begins now.
-func (p *progress) stride(now time.Duration) int {
+func (p *allowance) stride(now time.Duration) int {
 	if p.last == nil || !p.last.IsSettled() {
 		return p.bytes
 	}
@@ -88,7 +88,7 @@ func (p *progress) stride(now time.Duration) int {
 
 // keepToStride is for a registration whose entries are listed. It leaves out those that may have moved, beyond the first stride of them.
 func (g *Registration) keepToStride() {
-	r, made := g.rounds, g.env.progress
+	r, made := g.rounds, g.job.allowance
 	if made == nil || g.IDs != declared.IDsUnique {
 		return
 	}
@@ -98,7 +98,7 @@ func (g *Registration) keepToStride() {
 	}
 	slices.Sort(pairs)
 	pairs = slices.Compact(pairs)
-	stride, fit := made.stride(g.env.Now), 0
+	stride, fit := made.stride(g.job.Now), 0
 	for bytes := 0; fit < len(pairs) && bytes < stride; fit++ {
 		bytes += turns.YieldBytes(pairs[fit])
 	}
@@ -117,7 +117,7 @@ func (g *Registration) keepToStride() {
 	}
 	lastKey := r.Points.Key(last.To - 1).Series
 	g.Pieces, g.entries = g.Pieces[:kept], slices.DeleteFunc(g.entries, func(entry string) bool { return PairOfEntry(entry) > lastKey })
-	made.bytes, made.beganAt, made.last = stride, g.env.Now, last
+	made.bytes, made.beganAt, made.last = stride, g.job.Now, last
 }
 
 // PairOfEntry returns the start of the keys that an entry of the directory stands for.

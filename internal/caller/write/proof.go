@@ -52,10 +52,10 @@ func (p *Proof) Step(now time.Duration) {
 	}
 	if done, err := p.advance(); done || err != nil {
 		if p.Close(err); err == nil && len(p.entries) == p.meters && proofGrowth*(now-p.Deadline+p.timeout) < p.timeout/2 {
-			p.owner.proofMeters.Store(int64(p.meters * proofGrowth))
+			p.writer.proofMeters.Store(int64(p.meters * proofGrowth))
 		}
 	} else if p.Due(p.Deadline) {
-		p.owner.proofMeters.Store(int64(max(p.meters/proofGrowth, 1)))
+		p.writer.proofMeters.Store(int64(max(p.meters/proofGrowth, 1)))
 		p.Close(ErrTimeout)
 	}
 }

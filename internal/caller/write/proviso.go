@@ -15,7 +15,7 @@ import (
 const (
 	// pointsPerCheck bounds a small piece, which can be checked and saved between two of a range's deletes.
 	pointsPerCheck = 8192
-	// Each small piece costs a round, so pieces stay whole until manyDeletes have turned one back. The first may only be news to the client.
+	// Each small piece costs a round, so pieces stay whole until manyDeletes have refused one. The first may only be news to the client.
 	manyDeletes = 2
 )
 
@@ -98,13 +98,13 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 
 // awaitsCheck reports whether a piece may not be sent yet.
 func (r *Rounds) awaitsCheck(p *Piece, at route.Place) bool {
-	if p.state != checking && (p.proviso.in == at.Route.ID && !p.proviso.lapsed || p.AsksFirst(&r.Env.Env, at)) {
+	if p.state != checking && (p.proviso.in == at.Route.ID && !p.proviso.lapsed || p.AsksFirst(&r.Job.Env, at)) {
 		return false
 	}
 	if p.state != checking && r.encode(p) {
 		p.state, r.unchecked = checking, append(r.unchecked, p)
 		r.smallPieces = r.smallPieces || p.proviso.starved()
-		r.Env.Leave() // or slow reads would hold up other writes at the gate
+		r.Job.Leave() // or slow reads would hold up other writes at the gate
 	}
 	return true
 }

@@ -27,7 +27,7 @@ import (
 // A meter that has lost its turn is registered again.
 // Each step is safe to repeat, so a writer that dies leaves nothing to mend.
 type Registration struct {
-	env    *Job
+	job    *Job
 	rounds *Rounds
 	Pieces []*Piece
 	// Notify and ids are the most that any of their leaders has asked for.
@@ -89,18 +89,18 @@ func (r *Rounds) Register() {
 	for _, p := range pieces {
 		addEntries(entries, p.Batch, p.Unregistered)
 	}
-	g := &Registration{env: r.Env, rounds: r, Pieces: pieces, offering: noStage{}, IDs: declared.IDsPerFeeder, Listing: NewRepeatable(r.Env, whereabouts.Points, entries)}
+	g := &Registration{job: r.Job, rounds: r, Pieces: pieces, offering: noStage{}, IDs: declared.IDsPerFeeder, Listing: NewRepeatable(r.Job, whereabouts.Points, entries)}
 	for _, p := range pieces {
 		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.ids)
 	}
 	if r.Registration, r.tries = g, r.tries+1; g.Notify || g.IDs != declared.IDsPerFeeder {
 		g.Listing.OnSaved = g.noteListed
 	}
-	if g.BeganAt = r.Env.Now; r.Proxy != nil {
+	if g.BeganAt = r.Job.Now; r.Proxy != nil {
 		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
 	}
 	if g.step() {
-		r.Env.StepAgain()
+		r.Job.StepAgain()
 	}
 }
 
@@ -154,14 +154,14 @@ func (g *Registration) step() (done bool) {
 		return false
 	}
 	if y := g.yielding; y != nil {
-		y.Step(g.env.Now)
-		if g.env.WakeAt, g.failure = min(g.env.WakeAt, y.WakeAt), y.Err(); !y.Done() || g.failure != nil {
+		y.Step(g.job.Now)
+		if g.job.WakeAt, g.failure = min(g.job.WakeAt, y.WakeAt), y.Err(); !y.Done() || g.failure != nil {
 			return false
 		}
 		g.yielding, g.tookTurns = nil, true
 	}
 	if g.alarm != nil {
-		if done, g.failure = g.alarm.step(g.env); !done {
+		if done, g.failure = g.alarm.step(g.job); !done {
 			return false
 		}
 		g.alarm = nil
@@ -170,13 +170,13 @@ func (g *Registration) step() (done bool) {
 		return true
 	}
 	if g.telling == nil {
-		g.telling = NewRepeatable(g.env, whereabouts.Notice, g.rows)
+		g.telling = NewRepeatable(g.job, whereabouts.Notice, g.rows)
 	}
 	return g.finish(g.telling)
 }
 
 func (g *Registration) newLookUp() *LookUp {
-	return (&LookUp{entries: g.entries, ids: g.IDs, tells: g.Notify, mutual: true}).begin(&g.env.Env)
+	return (&LookUp{entries: g.entries, ids: g.IDs, tells: g.Notify, mutual: true}).begin(&g.job.Env)
 }
 
 func (g *Registration) finish(write *Rounds) bool {
@@ -187,7 +187,7 @@ func (g *Registration) finish(write *Rounds) bool {
 
 func (g *Registration) stepLookUp() (done bool) {
 	l := g.lookUp
-	if !l.Step(&g.env.Env) {
+	if !l.Step(&g.job.Env) {
 		return false
 	}
 	l.Close()
@@ -196,12 +196,12 @@ func (g *Registration) stepLookUp() (done bool) {
 	}
 	if gap := l.aside.Unread(); gap != nil {
 		g.trouble, g.lookUp = gap.Reason, g.newLookUp()
-		g.env.Due(g.env.Now + route.SeatPatience)
+		g.job.Due(g.job.Now + route.SeatPatience)
 		return false
 	}
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
 	if len(l.aside.Losses) > 0 && g.Notify {
-		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.aside.Losses)), progress: &g.env.owner.alarmed}
+		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.aside.Losses)), progress: &g.job.writer.alarmed}
 	}
 	if proxy := g.rounds.Proxy; proxy != nil && len(l.aside.Gaps) > 0 {
 		proxy.Bar(0, g.rounds.Points.Search(keys.EmptyFeeder.End)) // only their senders know whether they were looked up
@@ -216,8 +216,8 @@ func (g *Registration) stepLookUp() (done bool) {
 		}
 	}
 	if spans := g.planTurns(l.joins); len(spans) > 0 {
-		request := protocol.EraseRequest{Spans: spans, Yield: &protocol.Claimant{Tries: g.rounds.tries, Writer: g.rounds.Writer.ID}}
-		g.yielding = g.env.owner.Erase(g.env.Net, request, g.env.Deadline-g.env.Now+2*verdictTime)
+		request := protocol.EraseRequest{Spans: spans, Yield: &protocol.Claimant{Tries: g.rounds.tries, Writer: g.rounds.Identity.ID}}
+		g.yielding = g.job.writer.Erase(g.job.Net, request, g.job.Deadline-g.job.Now+2*verdictTime)
 	}
 	g.lookUp, g.rows = nil, l.rows
 	return true
@@ -234,8 +234,8 @@ func (g *Registration) explain(cause error) error {
 		return fmt.Errorf("looking new meters up in the directory: %w: %s", cause, g.trouble)
 	case g.yielding != nil && !g.yielding.Done():
 		return fmt.Errorf("asking a meter's other feeders for the turn to write it: %w: %s", cause, g.yielding.parts[0].describe())
-	case g.alarm != nil && g.alarm.wave != nil:
-		return fmt.Errorf("telling every range that the directory has lost entries: %w", g.alarm.wave.Explain(cause))
+	case g.alarm != nil && g.alarm.telling != nil:
+		return fmt.Errorf("telling every range that the directory has lost entries: %w", g.alarm.telling.Explain(cause))
 	case g.telling != nil:
 		return fmt.Errorf("telling a meter's other feeders of its new one: %w", g.telling.Explain(cause))
 	}

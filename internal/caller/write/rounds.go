@@ -33,13 +33,13 @@ const (
 // and at most one piece for each range. What does not fit waits for the next
 // round, which begins only when every piece of this one is saved.
 type Rounds struct {
-	Env    *Job
-	Points *batch.Builder
-	Writer *identity
+	Job      *Job
+	Points   *batch.Builder
+	Identity *identity
 	// Proxy is set if the points are other senders'.
 	Proxy Proxy
-	// Tickets are a wave's, or the one that is being recalled.
-	Tickets *receipts.Tickets
+	// Offers are a wave's, or the one that is being recalled.
+	Offers *receipts.Tickets
 	// Pieces are this round's and Later the next round's.
 	Pieces, Later []*Piece
 	attempts      []*attempt
@@ -91,7 +91,7 @@ type attempt struct {
 // Init sorts the points, and borrows a writer until Close.
 func (r *Rounds) Init(env *Job, points *batch.Builder) {
 	points.Sort()
-	r.Env, r.Writer = env, env.owner.borrow()
+	r.Job, r.Identity = env, env.writer.borrow()
 	r.SetPoints(points)
 }
 
@@ -143,7 +143,7 @@ func (r *Rounds) Collect(maySend bool) {
 // BeginRound takes the next sequence number, and the pieces that have waited for it.
 func (r *Rounds) BeginRound() {
 	r.Pieces, r.Later = r.Later, nil
-	if r.Writer.sequence++; len(r.Pieces) == 0 {
+	if r.Identity.sequence++; len(r.Pieces) == 0 {
 		return
 	}
 	slices.SortFunc(r.Pieces, func(a, b *Piece) int { return a.From - b.From })
@@ -156,12 +156,12 @@ func (r *Rounds) BeginRound() {
 func (r *Rounds) Send() {
 	var due []*attempt
 	filling := map[target]*attempt{}
-	review := len(r.Pieces) < protocol.WideNodes || r.Env.Now >= r.reviewAt
+	review := len(r.Pieces) < protocol.WideNodes || r.Job.Now >= r.reviewAt
 	if review {
-		r.reviewAt = r.Env.Now + reviewEvery
+		r.reviewAt = r.Job.Now + reviewEvery
 	}
 	for i := 0; i < len(r.Pieces); i++ {
-		if p := r.Pieces[i]; !review && p.Route != nil && p.Search == nil && !r.Env.Due(p.NextAt) {
+		if p := r.Pieces[i]; !review && p.Route != nil && p.Search == nil && !r.Job.Due(p.NextAt) {
 			continue
 		}
 		at, ok := r.place(i)
@@ -169,7 +169,7 @@ func (r *Rounds) Send() {
 			continue
 		}
 		p := r.Pieces[i]
-		to, ok := p.target(&r.Env.Env, at.Route)
+		to, ok := p.target(&r.Job.Env, at.Route)
 		if !ok {
 			if p.failures > 0 && len(p.open) == 0 {
 				r.Fail(p.complaints.Denial())
@@ -181,16 +181,16 @@ func (r *Rounds) Send() {
 			continue
 		}
 		if a == nil || a.bytes+len(p.Batch) > protocol.MaxRequestBytes/2 || len(a.pieces) == protocol.MaxPieces {
-			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.Writer.ID, Sequence: r.Writer.sequence, Tries: r.tries, Relay: to.relay}}
+			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.Identity.ID, Sequence: r.Identity.sequence, Tries: r.tries, Relay: to.relay}}
 			filling[to], due = a, append(due, a)
 		}
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
 		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
-		if next.Tickets = r.Tickets; r.Proxy != nil {
+		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
 		}
-		if next.Asks = r.onlyAsks || !r.Repeatable && p.AsksFirst(&r.Env.Env, at); next.Asks {
+		if next.Asks = r.onlyAsks || !r.Repeatable && p.AsksFirst(&r.Job.Env, at); next.Asks {
 			next.Batch = nil
 		}
 		a.request.Pieces = append(a.request.Pieces, next)
@@ -200,7 +200,7 @@ func (r *Rounds) Send() {
 		}
 	}
 	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
-	if wanted := r.Env.Wanted; wanted != nil && len(due) > 0 {
+	if wanted := r.Job.Wanted; wanted != nil && len(due) > 0 {
 		if r.Fail(wanted()); r.Failure != nil {
 			return
 		}
@@ -208,7 +208,7 @@ func (r *Rounds) Send() {
 	r.width = max(r.width, len(r.attempts)+len(due))
 	for _, a := range due {
 		nodes := r.width
-		if a.redirects && r.Env.Router.WritesArePrompt() {
+		if a.redirects && r.Job.Router.WritesArePrompt() {
 			nodes = len(due) // a few pieces that have waited for one wave should not wait for another
 		}
 		if r.Proxy != nil {
@@ -218,9 +218,9 @@ func (r *Rounds) Send() {
 		call := &route.Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
 		call.ForRange = a.routes[0].ID
 		call.ForMany = r.Proxy != nil && r.Proxy.IsCarried()
-		a.call = r.Env.Send(call, &a.request)
+		a.call = r.Job.Send(call, &a.request)
 		for i, p := range a.pieces {
-			if p.sent(&r.Env.Env, a.call); a.request.Pieces[i].Asks {
+			if p.sent(&r.Job.Env, a.call); a.request.Pieces[i].Asks {
 				p.asking++
 			}
 		}
@@ -235,18 +235,18 @@ func (r *Rounds) place(i int) (route.Place, bool) {
 		return route.Place{}, false
 	}
 	r.Fail(p.Search.Collect())
-	at := r.Env.Router.Lookup(p.First)
+	at := r.Job.Router.Lookup(p.First)
 	if !route.SameVersion(at.Route, p.Route) || at.Route == nil {
 		r.cut(i, at)
 		p = r.Pieces[i]
 	}
 	if at.Route == nil || at.Route.Span.Start.Less(p.floor) {
 		if p.Route = nil; !r.putOff(p, at) {
-			if p.Search == nil && (r.Proxy != nil || r.Tickets != nil) { // a wave or a recall goes on through many ranges
-				p.Search = route.NewSearch(&r.Env.Env, p.First)
+			if p.Search == nil && (r.Proxy != nil || r.Offers != nil) { // a wave or a recall goes on through many ranges
+				p.Search = route.NewSearch(&r.Job.Env, p.First)
 				p.Search.Until = r.SpanOf(p.From, p.To).End
 			}
-			p.locate(&r.Env.Env)
+			p.locate(&r.Job.Env)
 		}
 		return at, false
 	}
@@ -270,7 +270,7 @@ func (r *Rounds) cut(i int, at route.Place) {
 		return
 	}
 	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
-	half.size, half.HeardAt, half.Registered, half.joined = min(p.size, sized), r.Env.Now, p.Registered, p.joined
+	half.size, half.HeardAt, half.Registered, half.joined = min(p.size, sized), r.Job.Now, p.Registered, p.joined
 	if p.outcome == unknown {
 		half.outcome = unknown
 	}
@@ -331,17 +331,17 @@ func (r *Rounds) receive(a *attempt) {
 	if call.Decode(&reply) && len(reply.Results) != len(a.pieces) {
 		call.Err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
 	}
-	r.Env.End(call)
+	r.Job.End(call)
 	if call.Err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
-		r.Env.Router.Wrote(call)
-		r.Env.Succeeded(call)
+		r.Job.Router.Wrote(call)
+		r.Job.Succeeded(call)
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *route.Call) bool { return open == call })
 		if call.Err == nil && pointsElsewhere(reply.Results[i].Fault) {
 			p.MayBeCutOff = true
 		} else if call.Err == nil {
-			p.HeardAt = r.Env.Now
+			p.HeardAt = r.Job.Now
 		}
 		asked := a.request.Pieces[i].Asks
 		switch {
@@ -355,11 +355,11 @@ func (r *Rounds) receive(a *attempt) {
 		case call.Err == nil && asked && reply.Results[i].Fault.Code == protocol.Forgotten:
 			r.takeIndex(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.Err == nil:
-			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
+			r.takeResult(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.Failure == route.Busy:
 			p.complaints.Failed(call)
-			p.doubtLeader(&r.Env.Env)
-			p.pause(&r.Env.Env, flow.MaxPause)
+			p.recheckLeader(&r.Job.Env)
+			p.pause(&r.Job.Env, flow.MaxPause)
 		default:
 			p.complaints.Failed(call)
 			p.passOver(a.addr)
@@ -386,8 +386,8 @@ func savedNothing(code protocol.Code) bool {
 
 // takeIndex takes the answer to an attempt that only asked.
 func (r *Rounds) takeIndex(p *Piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
-	r.Env.Router.Learn(addr, result.Fault.Routes...)
-	if r.Env.Router.RenewIndex(r.Env.Now, route, leaderBehind(addr, result), result.Index); !p.MaybeSaved() {
+	r.Job.Router.Learn(addr, result.Fault.Routes...)
+	if r.Job.Router.RenewIndex(r.Job.Now, route, leaderBehind(addr, result), result.Index); !p.MaybeSaved() {
 		p.outcome, p.NextAt, p.relayed = indexTold, 0, false
 	}
 	if r.onlyAsks {
@@ -397,21 +397,21 @@ func (r *Rounds) takeIndex(p *Piece, addr string, route *cluster.Route, result *
 	}
 }
 
-// settle acts on what the node at addr said of a piece.
-func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protocol.WriteResult) {
+// takeResult acts on what the node at addr said of a piece.
+func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *protocol.WriteResult) {
 	fault := result.Fault
-	r.Env.Router.Learn(addr, fault.Routes...)
+	r.Job.Router.Learn(addr, fault.Routes...)
 	leader := leaderBehind(addr, result)
 	if r.Proxy != nil && r.Proxy.TakeRefusal(p, result) {
-		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		return
 	}
 	switch fault.Code {
 	case protocol.OK:
-		r.Env.Router.RenewIndex(r.Env.Now, rt, leader, result.Index)
+		r.Job.Router.RenewIndex(r.Job.Now, rt, leader, result.Index)
 		for _, call := range p.open {
-			if call.Started+r.Env.Router.LeaderPatience() <= r.Env.Now {
-				r.Env.Router.Overtaken(r.Env.Now, call)
+			if call.Started+r.Job.Router.LeaderPatience() <= r.Job.Now {
+				r.Job.Router.Overtaken(r.Job.Now, call)
 			}
 		}
 		r.noteProgress(p)
@@ -423,7 +423,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		}
 	case protocol.Outdated:
 		p.proviso.refused(rt.ID, result.Index, true)
-		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		if p.complaints.Note(addr, route.FaultText(fault)); p.Route != nil && p.Route.ID == rt.ID {
 			p.since = max(p.since, result.Index)
 		}
@@ -432,7 +432,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		if r.Kind == whereabouts.Amend {
 			p.proviso.refused(rt.ID, result.Index, false)
 		}
-		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		p.complaints.Note(addr, route.FaultText(fault))
 		if p.beganBy = result.BeganBy; p.overtakenIn == rt.ID {
 			p.beganBy = min(p.beganBy, p.nextBeganBy)
@@ -440,7 +440,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		p.overtakenIn, p.overtakenAt, p.nextBeganBy, p.NextAt, p.relayed = rt.ID, result.Index, result.BeganBy, 0, false
 		r.shrinkIfSlow(p)
 	case protocol.Unregistered:
-		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		if result.Index <= p.Registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.Unregistered == nil {
@@ -448,7 +448,7 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		}
 	case protocol.Forgotten:
 		p.proviso.refused(rt.ID, result.Index, false)
-		r.Env.Router.HeardFromLeader(rt, leader, result.Index)
+		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		if p.evicted = true; p.InDoubt() && !r.Repeatable {
 			r.Fail(fmt.Errorf("%w: range %s: %s", route.ErrUnavailable, rt.ID, route.FaultText(fault)))
 		} else if (!p.MaybeSaved() || r.Repeatable) && result.Index > p.since {
@@ -464,12 +464,12 @@ func (r *Rounds) settle(p *Piece, addr string, rt *cluster.Route, result *protoc
 		r.Fail(refusalByRestore(fault))
 	case protocol.Overloaded:
 		p.complaints.Note(addr, route.FaultText(fault))
-		r.Env.overload, r.Env.overloadAt = route.FaultText(fault), r.Env.Now
-		p.pause(&r.Env.Env, flow.MaxPause)
+		r.Job.overload, r.Job.overloadAt = route.FaultText(fault), r.Job.Now
+		p.pause(&r.Job.Env, flow.MaxPause)
 	case protocol.NotLeader:
-		r.Env.Router.HeardFromLeader(rt, "", result.Index)
+		r.Job.Router.HeardFromLeader(rt, "", result.Index)
 		p.failed(addr, route.FaultText(fault))
-		p.referred(&r.Env.Env, fault.Routes)
+		p.referred(&r.Job.Env, fault.Routes)
 	default:
 		p.failed(addr, route.FaultText(fault))
 	}
@@ -503,7 +503,7 @@ func (r *Rounds) Explain(cause error) error {
 // hangUp ends all that was under way for this round.
 func (r *Rounds) hangUp() {
 	for _, a := range r.attempts {
-		r.Env.End(a.call)
+		r.Job.End(a.call)
 	}
 	for _, p := range r.Pieces {
 		p.Search.Close()
@@ -525,7 +525,7 @@ func (r *Rounds) AwaitsOutcome() bool { return len(r.attempts) > 0 }
 // Close ends all calls, and gives back the writer.
 func (r *Rounds) Close() {
 	r.hangUp()
-	r.Env.owner.giveBack(r.Writer)
+	r.Job.writer.giveBack(r.Identity)
 }
 
 // SpanOf covers the keys of some points.

@@ -79,7 +79,7 @@ func (t *twins) inspect(points *batch.Builder) {
 }
 
 func (t *twins) ask() {
-	t.asking = NewRepeatable(t.rounds.Env, whereabouts.Amend, t.probes)
+	t.asking = NewRepeatable(t.rounds.Job, whereabouts.Amend, t.probes)
 	t.asking.onlyAsks = true
 }
 
@@ -87,7 +87,7 @@ func (t *twins) ask() {
 func (t *twins) confirm() {
 	if t.unconfirmed != nil && t.rounds.Failure == nil {
 		t.ask()
-		t.rounds.Env.StepAgain()
+		t.rounds.Job.StepAgain()
 	}
 }
 

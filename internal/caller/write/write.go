@@ -70,9 +70,9 @@ func (w *Write) Step(now time.Duration) {
 	if w.stopped != nil {
 		w.end = min(w.end, now+verdictTime)
 	}
-	admitted, refused := w.AdmitWrite(w.lane, w.owner.gathering.Carrying)
+	admitted, refused := w.AdmitWrite(w.lane, w.writer.gathering.Carrying)
 	late := refused || w.Due(w.Deadline)
-	if admitted && w.rounds.Writer == nil {
+	if admitted && w.rounds.Identity == nil {
 		w.rounds.Init(&w.Job, w.points)
 		w.twins.init(&w.rounds)
 	}
@@ -97,7 +97,7 @@ func (w *Write) Step(now time.Duration) {
 
 func (w *Write) stepScatter(maySend bool) (over bool) {
 	if !w.offered {
-		w.offered, w.scatter = true, cmp.Or(w.owner.gathering.Offer(&w.rounds, w.timeout), w.scatter)
+		w.offered, w.scatter = true, cmp.Or(w.writer.gathering.Offer(&w.rounds, w.timeout), w.scatter)
 	}
 	return w.scatter.Step(maySend)
 }
@@ -111,7 +111,7 @@ func (w *Write) lane() uint64 {
 
 // Stop makes the write send no more, and end as soon as it has the outcome of what it sent.
 func (w *Write) Stop(cause error) {
-	w.stopped, w.progress = cmp.Or(w.stopped, cause), nil
+	w.stopped, w.allowance = cmp.Or(w.stopped, cause), nil
 	w.StepAgain()
 }
 

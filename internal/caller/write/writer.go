@@ -33,11 +33,11 @@ func NewWriter(router *route.Router, gathering Gathering) *Writer {
 // Job is what all stages of one write share.
 type Job struct {
 	route.Env
-	owner *Writer
+	writer *Writer
 	// Wanted, if set, returns an error once the write is to send no more.
 	Wanted func() error
-	// progress is nil unless that gives the write more time.
-	progress *progress
+	// allowance is nil unless that gives the write more time.
+	allowance *allowance
 	// overload is the latest refusal for load that any stage has met, at overloadAt.
 	overload   string
 	overloadAt time.Duration
@@ -45,7 +45,7 @@ type Job struct {
 
 // NewJob returns that of a new operation.
 func (r *Writer) NewJob(net route.Network) Job {
-	return Job{Env: route.Env{Router: r.router, Net: net}, owner: r}
+	return Job{Env: route.Env{Router: r.router, Net: net}, writer: r}
 }
 
 // identity is what ranges know as a writer. It has one write outstanding. A range applies each

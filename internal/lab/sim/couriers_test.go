@@ -68,8 +68,8 @@ var courierBugs = []plantedBug{
 		new: "if !BUG && now < t.openAt &&", story: "TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime",
 	},
 	{
-		name: "give back the carried points of a range that answers", file: "caller/write/rounds.go", old: "p.HeardAt = r.Env.Now",
-		new: "if !BUG {\np.HeardAt = r.Env.Now\n}", story: "TestACarriedWaveWaitsForAnElection",
+		name: "give back the carried points of a range that answers", file: "caller/write/rounds.go", old: "p.HeardAt = r.Job.Now",
+		new: "if !BUG {\np.HeardAt = r.Job.Now\n}", story: "TestACarriedWaveWaitsForAnElection",
 	},
 	{
 		name: "keep the carried points of a range that is out of reach", file: "caller/gather/wave.go", old: "return w.carried && (",

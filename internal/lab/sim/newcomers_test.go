@@ -24,12 +24,12 @@ var newcomerBugs = []plantedBug{
 		new: "if !BUG && w.Tickets != nil {", story: "TestOnlyTheSendersOfContendedKeysComeAgain",
 	},
 	{
-		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Tickets, next.Tickets)",
-		new: "if !BUG {\nnext.Tickets = cmp.Or(p.Tickets, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
+		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
+		new: "if !BUG {\nnext.Offers = cmp.Or(p.Offers, next.Offers)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
 	},
 	{
-		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Tickets == nil",
-		new: "horizon == nil && (BUG || p.Tickets == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
+		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Offers == nil",
+		new: "horizon == nil && (BUG || p.Offers == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
 		name: "have each wave list its own meters", file: "caller/gather/newcomers.go", old: "if !w.gathersEntries() {",
