@@ -352,7 +352,7 @@ func (r *Rounds) receive(a *attempt) {
 		}
 		switch {
 		case p.IsSettled():
-		case call.Err == nil && asked && reply.Results[i].Fault.Code == protocol.Forgotten:
+		case call.Err == nil && asked && r.tellsIndex(reply.Results[i].Fault.Code):
 			r.takeIndex(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.Err == nil:
 			r.takeResult(p, a.addr, a.routes[i], &reply.Results[i])
@@ -382,6 +382,11 @@ func savedNothing(code protocol.Code) bool {
 	default:
 		return false
 	}
+}
+
+// tellsIndex reports whether a code answers an attempt that only asked. Rounds that only ask have nothing that could pass for saved.
+func (r *Rounds) tellsIndex(code protocol.Code) bool {
+	return code == protocol.Forgotten || code == protocol.OK && r.onlyAsks
 }
 
 // takeIndex takes the answer to an attempt that only asked.

@@ -323,3 +323,18 @@ func TestWritesGoByAnotherSeatWhileOnlyTheClientIsCutOffFromTheLeader(t *testing
 		}
 	}
 }
+
+func TestAWriteOfTwinsOutlivesAnOKToItsQuestion(t *testing.T) {
+	w := warmWorld(t)
+	w.Serve = func(call *route.Call) callertest.Reply {
+		if call.Method == protocol.MethodWrite {
+			if pieces := routetest.Decode[protocol.WriteRequest](call.Request).Pieces; pieces[0].Asks {
+				frame, _ := (&protocol.WriteReply{Results: make([]protocol.WriteResult, len(pieces))}).MarshalMsg(nil)
+				return callertest.Reply{Frames: [][]byte{frame}}
+			}
+		}
+		return w.Honest(call)
+	}
+	twins := []routetest.Row{callertest.Row(0, 7, 1000, 1), callertest.Row(1, 7, 1000, 2)}
+	w.Write(twins...).WantSavedOnce(twins...)
+}
