@@ -68,6 +68,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
+| | [Splitting `route`](splitting-route.md) | Where are its seams, and what shows that nothing changed? |
 | | [What the code assumes](what-the-code-assumes.md) | Of Raft, the file system and collectors; and how is a newer format refused? |
 | | [Deletion in the store](deletion-in-the-store.md) | How does a deletion hold through merges and copies? |
 | | [Deletes and retention across a cluster](erasing.md) | What keeps a late call, an old disk or a wrong clock from undoing them, or overdoing them? |
@@ -89,6 +90,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
+| | [Batches of moved meters](batches-of-moves.md) | How does a slow write get more time, and a stuck one none? |
 | | [Pinned reads](pinned-reads.md) | How does a long answer stay right while readings move, and why does it not starve on a fleet? |
 | | [Estimates](estimates.md) | Which figures are guesses, how long does an uneven reading hold, and what do declared ids change? |
 | | [No short figure looks whole](short-figures.md) | What does `covered` mean, which values are no readings, and which steps are marked? |

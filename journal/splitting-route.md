@@ -28,7 +28,7 @@ Registering is no state, though that was the plan: a late answer can ask for a r
 **Words.** In `write`, a ticket is only a delete's, a turn only the right to write a meter, and a wave only a gatherer's. The field's usual words for gathering were not taken up,
 since *batch*, *relay* and *token* each mean something else here, and the present ones are in the protocol and the metrics.
 
-**The proof.** `meterlab sim compare` found the same traces for 16 seeds in each of its 16 modes, and again after the change of `piece`. `BenchmarkPlacing` made 275, 1,380 and 8,530 allocations before the split,
+**The proof.** `meterlab sim compare` found the same traces for 16 seeds in each of its 16 modes, and for 8 after the change of `piece`. `BenchmarkPlacing` made 275, 1,380 and 8,530 allocations before the split,
 and 276, 1,379 and 8,529 after. A query of a feeder's five minutes made 56 both times, and one of a meter's 90 days 141.
 
 **What went wrong.** At first half of the traces differed, each by one byte. The trace printed a `Gap` whole, and `fmt` calls a `String` method only on exported fields. It now prints what a reader sees.

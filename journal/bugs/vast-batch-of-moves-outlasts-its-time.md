@@ -1,6 +1,6 @@
 # A vast batch of moves outlasts its time
 
-**Found by** a model testing the core, as a lead under faults. It is open, and loses nothing.
+**Found by** a model testing the core, as a lead under faults. It lost nothing.
 
 **How it shows.** No fault is needed. Five nodes shared four cores, ids were unique, and each batch had one reading for each of 120,000 meters. Each column is one run.
 
@@ -18,4 +18,6 @@ A third of the nodes' CPU went on rewriting rows of turns. The Go client has 30 
 It was not kept. Few collectors wait that long, and where every round trip is slow, plain bodies would take four times as many and could outlast their senders.
 Cutting a part only once its moves are known is too late: some of it may be saved, and would take effect twice.
 
-**Test.** `TestKnownBugABatchOfManyMovesOutlastsItsTime`, in the simulator, where slow syncs and small frames stand in for the CPU.
+**Fix.** The time counts from the last progress, and moved meters go [in strides](../batches-of-moves.md).
+
+**Test.** `TestABatchOfManyMovesFinishesWhileItMakesProgress`, in the simulator, where slow syncs and small frames stand in for the CPU.

@@ -25,7 +25,7 @@ var newcomerBugs = []plantedBug{
 	},
 	{
 		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
-		new: "if !BUG {\nnext.Offers = cmp.Or(p.Offers, next.Offers)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
+		new: "if !BUG {\nnext.Tickets = cmp.Or(p.Offers, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
 	},
 	{
 		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Offers == nil",
