@@ -271,8 +271,8 @@ func (r *Rounds) cut(i int, at route.Place) {
 	}
 	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
 	half.size, half.HeardAt, half.Registered, half.joined = min(p.size, sized), r.Job.Now, p.Registered, p.joined
-	if p.outcome == unknown {
-		half.outcome = unknown
+	if half.outcome = p.outcome; half.outcome == indexTold { // of the range before it was cut
+		half.outcome = nothingSaved
 	}
 	if len(p.open) > 0 {
 		half.whole = p
