@@ -76,9 +76,9 @@ func (m *Member) offer(path string) format.Span {
 	return format.Span{Earliest: m.Version(), Latest: m.spoken.Latest}
 }
 
-// follow takes the version that a node has given. One with no lineage may not know its cluster's yet.
+// follow takes the version that a node has given. One with no lineage may not know its cluster's yet, and one with no cluster gives the earliest that it speaks.
 func (m *Member) follow(node identity, reached format.Version) error {
-	if reached < m.span().Earliest {
+	if node.cluster != "" && reached < m.span().Earliest {
 		return fmt.Errorf("%w: %w", ErrOtherRelease, m.span().TooEarly(reached))
 	}
 	if m != nil && m.isClient() && node.lineage != "" {

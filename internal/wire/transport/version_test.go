@@ -48,3 +48,12 @@ func TestOlderAndNewerClientsAreServedWhileTheySpeakTheClustersVersion(t *testin
 		t.Error("a client that may use the new version dials a node that cannot")
 	}
 }
+
+// It may be about to join or found a cluster of any version that it speaks.
+func TestANodeWithNoClusterIsNotRefusedForItsEarliestVersion(t *testing.T) {
+	member := speaking(NewMember(func(error) {}), format.Earliest-1, format.Earliest)
+	blank := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}}).addr
+	mustEcho(t, newPool(t, Security{Member: NewMember(nil)}), blank, write)
+	member.Set("ours", lineOf(1))
+	mustBeRefused(t, newPool(t, Security{Member: NewMember(nil)}), blank, "stop every node")
+}
