@@ -7,6 +7,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 )
 
 // ErrStaleCursor means that the cluster cannot tell what has changed since a cursor: it is too old, from before a
@@ -32,7 +33,18 @@ func (d *Deletion) Covers(feeder, meter, channel string, time int64) bool {
 // A copy that takes them in their order, or all deletions first, then has every write and delete that was acknowledged
 // before the call. No point comes twice in one call, but points that have not changed may come again in the next.
 // A cursor serves only for the same feeders, channels and times, and may be used any number of times.
+// An exchange that is declared or withdrawn comes as the readings beside it.
 func (c *Client) Changes(ctx context.Context, q Query, cursor string) *Changes {
+	return c.pull(ctx, q, cursor, query.Changes)
+}
+
+// ExchangeChanges is Changes for the exchanges that were declared for those feeders. Each is a point at its time on each of two
+// channels: its register's, followed by ",exchange=final" and by ",exchange=initial". One that is withdrawn comes as deletions.
+func (c *Client) ExchangeChanges(ctx context.Context, q Query, cursor string) *Changes {
+	return c.pull(ctx, q, cursor, query.ExchangeChanges)
+}
+
+func (c *Client) pull(ctx context.Context, q Query, cursor string, start func(context.Context, query.Host, plan.Select, string) *query.Pull) *Changes {
 	err := q.checkTimes()
 	if q.Latest {
 		err = route.Invalid(errors.New("changes cannot be of the latest readings"))
@@ -40,7 +52,7 @@ func (c *Client) Changes(ctx context.Context, q Query, cursor string) *Changes {
 	if err != nil {
 		return &Changes{query.FailedPull(err)}
 	}
-	return &Changes{query.Changes(ctx, c.remote, q.selection(), cursor)}
+	return &Changes{start(ctx, c.remote, q.selection(), cursor)}
 }
 
 // Next moves to the next deletion or run of points. After it returns false, check Err.

@@ -48,7 +48,7 @@ func (c *Client) Exchanges(ctx context.Context, q Query) ([]Exchange, error) {
 	return c.administration.Exchanges(ctx, q.selection())
 }
 
-// EachExchange is Exchanges for any number. It holds no list, and stops if take fails.
+// EachExchange is Exchanges for any number, in the order of their meters. It holds no list, and stops if take fails.
 func (c *Client) EachExchange(ctx context.Context, q Query, take func(Exchange) error) error {
 	if err := q.validateForExchanges(); err != nil {
 		return err

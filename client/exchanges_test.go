@@ -2,16 +2,11 @@ package client_test
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
-	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 // swap puts in a meter that reads 3 more, which only its declaration tells from use.
@@ -28,6 +23,12 @@ func (f randomFleet) declareSwap(feeder string, final float64) {
 	e := swap
 	e.Feeder, e.Final = feeder, final
 	must(f.t, f.client.DeclareExchanges(f.t.Context(), []client.Exchange{e}))
+}
+
+// loadExchange stores one that replaces no other.
+func (f *fake) loadExchange(e client.Exchange) {
+	at := e.Time.UnixNano()
+	f.LoadKey(keys.ExchangeSeries(keys.Series{Feeder: e.Feeder, Meter: e.Meter, Channel: e.Channel}), []int64{at, at + 1, at + 2}, []float64{e.Final, e.Initial, 0})
 }
 
 // swapHours has the ways to ask for the hours from the swap on, for a meter that is on one feeder then.
@@ -81,8 +82,9 @@ func TestCopiesOfAnExchangeThatDifferMarkItsStep(t *testing.T) {
 	f := newRandomFleet(t, 1)
 	f.fileSwapped("3", 0, 72)
 	for feeder, final := range map[string]float64{"": swap.Final, "3": swap.Final + 0.25} {
-		at := swap.Time.UnixNano()
-		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{final, swap.Initial})
+		e := swap
+		e.Feeder, e.Final = feeder, final
+		f.loadExchange(e)
 	}
 	for _, q := range swapHours("3") {
 		rows := f.client.Summarize(t.Context(), q)
@@ -131,8 +133,14 @@ func TestAnExchangeThatMayBeANamesakesMarksItsStep(t *testing.T) {
 		t.Error("a namesake's exchange has taken its place")
 	}
 	f.declareSwap("1", swap.Final)
+	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Sum != 12 || one.Estimated != 0 || other.Estimated != 1 {
+		t.Errorf("once its feeder is named, it gives %+v, and another with the very same readings %+v", one, other)
+	}
+	none := swap
+	none.Feeder = "2"
+	must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{none}))
 	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Sum != 12 || other.Sum != 15 || one.Estimated+other.Estimated != 0 {
-		t.Errorf("once its feeder is named, they give %+v and %+v", one, other)
+		t.Errorf("once it is withdrawn for the other, they give %+v and %+v", one, other)
 	}
 }
 
@@ -147,69 +155,6 @@ func TestAnExchangeThatWasGivenItsFeederHoldsOnceIDsAreUnique(t *testing.T) {
 	f.expectSwapHours("1", 12)
 }
 
-func TestAnIncreaseFindsAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
-	t.Parallel()
-	for i, q := range swapHours("3") {
-		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			f := handingOn(t)
-			f.expectMeasured(q, []string{"1"}, func(string, time.Time, time.Time) float64 { return 12 })
-		})
-	}
-}
-
-func TestAListingFindsAnExchangeThatIsHandedOnMeanwhile(t *testing.T) {
-	t.Parallel()
-	list, err := handingOn(t).client.Exchanges(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "3", Last: "8"}}})
-	if must(t, err); len(list) != 1 {
-		t.Errorf("the listing has %v", list)
-	}
-}
-
-// A delete copies the exchange to the readings' feeder, and then removes it. That comes just before the first read of the old feeder.
-func handingOn(t *testing.T) randomFleet {
-	f, at := newRandomFleet(t, 1), swap.Time.UnixNano()
-	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
-	f.fileSwapped("3", 0, 72)
-	f.declareSwap("8", swap.Final)
-	f.Split(keys.Feeders("8", "8").Start)
-	ownRead := make(chan struct{})
-	noteOwnRead, handOn := sync.OnceFunc(func() { close(ownRead) }), sync.OnceFunc(func() {
-		<-ownRead
-		f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{swap.Final, swap.Initial})
-		f.Delete(keys.Feeders("8", "8"))
-	})
-	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-		scan := routetest.Decode[protocol.ScanRequest](c.request)
-		switch span := scan.Selection.Span; {
-		case scan.Digest == nil || scan.Digest.Kind != digest.Ends && scan.Digest.Kind != digest.ExchangePoints:
-		case span.Overlaps(keys.Meter("8", "1")):
-			handOn()
-		case span.Overlaps(keys.Meter("3", "1")):
-			defer noteOwnRead()
-		}
-		return f.honest(c)
-	})
-	return f
-}
-
-func TestADeclarationReplacesACopyThatIsHandedOnMeanwhile(t *testing.T) {
-	t.Parallel()
-	f, at := newRandomFleet(t, 1), swap.Time.UnixNano()
-	must(t, f.client.DeclareIDs(t.Context(), client.IDsUnique))
-	f.fileSwapped("3", 0, 72)
-	f.declareSwap("8", swap.Final)
-	handOn := sync.OnceFunc(func() {
-		f.Load(keys.Series{Feeder: "3", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{swap.Final, swap.Initial})
-	})
-	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
-		handOn()
-		return f.honest(c)
-	})
-	f.declareSwap("8", swap.Final+0.25)
-	f.Delete(keys.Feeders("8", "8"))
-	f.expectSwapHours("3", 12.25)
-}
-
 func TestAMetersIncreaseHasItsExchangeWhileItsReadingsAreOnTwoFeeders(t *testing.T) {
 	t.Parallel()
 	for _, declaredOn := range []string{"1", "2"} {
@@ -221,15 +166,39 @@ func TestAMetersIncreaseHasItsExchangeWhileItsReadingsAreOnTwoFeeders(t *testing
 	}
 }
 
-func TestKnownBugANewFeederLacksTheExchangeUntilTheOldOneIsDeleted(t *testing.T) {
+func TestANewFeederMarksTheExchangeUntilTheOldOneIsDeleted(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	f.fileSwapped("2", 0, 72)
 	f.declareSwap("2", swap.Final)
 	f.fileSwapped("1", 0, 72)
-	var wrong error
-	if got := f.swapHoursOn("1"); got.Sum != 12 && got.Estimated == 0 {
-		wrong = fmt.Errorf("the increase is %v for 12", got.Sum)
+	if got := f.swapHoursOn("1"); got.Estimated != 1 {
+		t.Errorf("while both feeders have the readings, the new one gives %+v", got)
 	}
-	knownbug.Shows(t, wrong)
+	f.Delete(keys.Feeders("2", "2"))
+	f.expectSwapHours("1", 12)
+
+	// Once it is declared there, the old feeder's is no more.
+	f.declareSwap("1", swap.Final+0.25)
+	f.fileSwapped("3", 0, 72)
+	f.Delete(keys.Feeders("1", "1"))
+	f.expectSwapHours("3", 12.25)
+	must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{swap}))
+	f.expectSwapHours("3", 15)
+}
+
+func TestANamesakeWithOtherReadingsIsNeitherChangedNorMarked(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("2", 0, 72)
+	f.declareSwap("2", swap.Final)
+	for hour := range 72 {
+		f.Load(keys.Series{Feeder: "1", Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{float64(300 + 2*hour)})
+	}
+	for range 2 {
+		if got := f.swapHoursOn("1"); got.Sum != 24 || got.Estimated != 0 {
+			t.Errorf("the namesake gives %+v", got)
+		}
+		f.Delete(keys.Feeders("2", "2"))
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/lab/testport"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -62,6 +63,9 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	f.handle(f.honest)
 	if security.Member == nil {
 		security.Member = memberAt(format.Latest)
+	}
+	if security.Member.Version() == format.Latest { // as its founding would
+		f.LoadKey(keys.Setting("exchanges").Start.Series+"by meter", []int64{1}, []float64{0})
 	}
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{

@@ -18,8 +18,7 @@ func TestAPartialIncreaseByMeterHasNoNewcomerWithoutItsExchange(t *testing.T) {
 	f.put("9", "1", "kw", 0, 1)
 	f.register("9", "2")
 	f.register("30", "1")
-	at := minute(5).UnixNano() + 1e9
-	f.Load(keys.Series{Feeder: "30", Meter: "1", Channel: keys.ExchangeChannel("kwh")}, []int64{at, at + 1}, []float64{1005.5, 1005.25})
+	f.loadExchange(client.Exchange{Feeder: "30", Meter: "1", Channel: "kwh", Time: minute(5).Add(time.Second), Final: 1005.5, Initial: 1005.25})
 	f.lose(keys.Spans{keys.Meter("9", "2")})
 	lossy := *f.handler.Load()
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {

@@ -49,8 +49,13 @@ var formerFeeder = map[string]string{"undeclared": "", "unique": "19"}
 // verifyExchanged wants the increases of the meters whose exchanges no rule of ids puts in doubt.
 func (c *cluster) verifyExchanged() {
 	c.t.Helper()
+	c.verifyIncreases(map[string]float64{"1": 24, "3": 32, "6": 24})
+}
+
+func (c *cluster) verifyIncreases(wanted map[string]float64) {
+	c.t.Helper()
 	from := time.Unix(epoch, 0)
-	for meter, want := range map[string]float64{"1": 24, "3": 32, "6": 24} {
+	for meter, want := range wanted {
 		var days []client.Summary
 		rows := c.db.Summarize(c.t.Context(), client.SummaryQuery{Query: client.Query{Meters: []string{meter}, From: from, To: from.Add(24 * time.Hour)}, Every: 24 * time.Hour, Increase: true})
 		for rows.Next() {
@@ -85,12 +90,27 @@ func TestFoldersWithExchangesAndDebtsOpenWhole(t *testing.T) {
 				c.verifyMoved(former)
 			}
 			c.verifyExchanged()
+			before := c.say("declare exchanges").text
+			check(t, c.say("declare exchange --meter 1 --channel e.kwh --time 2026-01-01T12:30:00Z --withdraw").is(1, "upgrade finish"))
+			if ids != "per-feeder" {
+				check(t, c.say("delete --feeder 7 --yes").is(1, "upgrade finish"))
+				check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--overwrite", "--feeder", "14").is(1, "upgrade finish"))
+			}
 			c.finishUpgrade()
 			c.verifyExchanged()
+			after := c.say("declare exchanges").text
+			check(t, expect(after == before, "the upgrade has changed\n%sto\n%s", before, after))
 
 			check(t, c.say("delete --meter 1,3,6 --yes").is(0))
 			check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--overwrite").is(0))
 			c.verifyExchanged()
+
+			check(t, c.say("delete --meter 1,2,3,4,6 --yes").is(0))
+			check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--overwrite", "--feeder", "14").is(0))
+			c.verifyExchanged()
+			if ids != "per-feeder" { // these were declared for other feeders
+				c.verifyIncreases(map[string]float64{"2": 24, "4": 24})
+			}
 		})
 	}
 }

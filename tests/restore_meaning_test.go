@@ -81,15 +81,23 @@ func TestLiveReadingsGoByTheBackupsIDsWhileItIsVerified(t *testing.T) {
 func TestARestoreReplacesAnExchangeOnlyIfAskedTo(t *testing.T) {
 	c, dest := startCluster(t, setup{}), t.TempDir()
 	c.send("1", "3@0=2")
+	exchange := client.Exchange{Feeder: "3", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch, 0), Final: 700}
+	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
 	c.backUp(dest)
-	check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
-	exchange := client.Exchange{Feeder: "3", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch, 0)}
-	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
-	check(t, c.command("restore", dest).is(1, "an exchange of meter"))
-	check(t, c.db.WithdrawExchanges(t.Context(), []client.Exchange{exchange}))
-	check(t, c.command("restore", dest).is(0))
-	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
-	check(t, c.command("restore", dest, "--overwrite").is(0))
+	exchange.Final = 701
+	for _, withdrawn := range []bool{false, true} {
+		check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
+		check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
+		if withdrawn {
+			check(t, c.db.WithdrawExchanges(t.Context(), []client.Exchange{exchange}))
+		}
+		before := c.say("declare exchanges").text
+		check(t, c.command("restore", dest).is(0))
+		after := c.say("declare exchanges").text
+		check(t, expect(after == before, "a restore has changed\n%sto\n%s", before, after))
+		check(t, c.command("restore", dest, "--overwrite").is(0))
+		check(t, c.say("declare exchanges").is(0, "700"))
+	}
 }
 
 // backupWithACopy returns the backup of replacedCopies.

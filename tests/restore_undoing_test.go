@@ -1,7 +1,7 @@
 package tests
 
 import (
-	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/transport"
 )
 
@@ -26,52 +25,18 @@ func (c *cluster) deleteBeforeAnExchange(first, second string) (dest string, exc
 	return dest, exchange
 }
 
-func TestAClaimedRestoreKeepsItsHoldOnAnExchangeInAnotherRange(t *testing.T) {
-	c := startCluster(t, setup{splitBytes: smallRanges})
-	c.fill(2)
-	c.hold()
-	middle := strconv.Itoa(fleetSize / metersPerFeeder / 2)
-	dest, _ := c.deleteBeforeAnExchange("last", middle)
-	source, options := client.Storage{Path: dest}, client.RestoreOptions{VerifyOptions: onFeeder("last")}
-	claim, err := c.db.ClaimRestore(t.Context(), source, options, time.Hour)
-	check(t, err)
-	var deleted outcome
-	options.Progress = func(p client.BackupProgress) {
-		if p.Step == "check" && p.Done == 1 {
-			deleted = c.command("delete", "--feeder", middle, "--from", atSecond(60), "--to", atSecond(61), "--yes")
-		}
-	}
-	_, err = c.db.RestoreClaimed(t.Context(), source, options, claim)
-	check(t, err)
-	check(t, deleted.is(1, "restore"))
-}
-
-func TestKnownBugARestoreBringsAnExchangeThatHasSinceBeenCorrected(t *testing.T) {
+func TestARestoreLeavesAnExchangeThatHasSinceBeenCorrected(t *testing.T) {
 	c := newCluster(t, setup{}).found()
 	dest, exchange := c.deleteBeforeAnExchange("3", "6")
 	exchange.Initial = 501
 	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
 	restored, listed := c.command("restore", dest, "--feeder", "3"), c.say("declare exchanges --meter moved")
 	check(t, listed.is(0, "501"))
-	knownbug.Shows(t, expect(!strings.Contains(listed.text, "500"), "%sleaves two values:\n%s", restored.text, listed.text))
+	check(t, restored.is(0))
+	check(t, expect(!strings.Contains(listed.text, "500"), "%sleaves two values:\n%s", restored.text, listed.text))
 }
 
-func TestARestoreHoldsTheTimeOfAnExchangeThatItBringsFromAnotherFeeder(t *testing.T) {
-	c, dest := newCluster(t, setup{}).found(), t.TempDir()
-	check(t, c.say("declare ids unique").is(0))
-	c.send("1", "3@0=2")
-	c.send("1", "6@120=502")
-	exchange := client.Exchange{Feeder: "6", Meter: "1", Channel: "p.kw", Time: time.Unix(epoch+60, 0), Final: 3, Initial: 500}
-	check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
-	c.backUp(dest)
-	check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
-	c.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("3")}, "check")
-	c.marked([]string{"--feeder", "3", "--from", atSecond(60), "--to", atSecond(61)})
-	check(t, c.command("restore", dest, "--feeder", "3").is(0))
-	check(t, c.command("query", "--feeder", "3").is(0))
-}
-
-func TestARestoreThatBringsAnExchangeIsRefusedOnlyIfItWouldReplaceACorrection(t *testing.T) {
+func TestARestoreReplacesACorrectionForAnotherFeederOnlyIfAskedTo(t *testing.T) {
 	c, dest := newCluster(t, setup{}).found(), t.TempDir()
 	declare := func(initial float64) {
 		exchange := client.Exchange{Meter: "1", Channel: "p.kw", Time: time.Unix(epoch+60, 0), Final: 3, Initial: initial}
@@ -86,13 +51,14 @@ func TestARestoreThatBringsAnExchangeIsRefusedOnlyIfItWouldReplaceACorrection(t 
 	c.backUp(dest)
 	check(t, c.command("delete", "--feeder", "3", "--yes").is(0))
 	declare(501)
-	check(t, c.command("restore", dest, "--feeder", "3").is(1, `already declared on feeder ""`))
-	declare(500)
-	check(t, c.command("restore", dest, "--feeder", "3").is(0))
-	check(t, c.say("declare exchanges --feeder 3").is(0, "500"))
+	for overwrites, want := range []string{"501", "500"} {
+		check(t, c.command(append([]string{"restore", dest, "--feeder", "3"}, slices.Repeat([]string{"--overwrite"}, overwrites)...)...).is(0))
+		listed := c.say("declare exchanges")
+		check(t, expect(strings.Count(listed.text, "p.kw") == 1 && strings.Contains(listed.text, want), "want only %s in\n%s", want, listed.text))
+	}
 }
 
-func TestAnExchangeIsNotChangedWhileARestoreHasYetToBringItsMeter(t *testing.T) {
+func TestAWithdrawalDuringARestoreStands(t *testing.T) {
 	old, c, dest := newCluster(t, setup{}).found(), newCluster(t, setup{}).found(), t.TempDir()
 	check(t, old.say("declare ids unique").is(0))
 	check(t, c.say("declare ids unique").is(0))
@@ -102,10 +68,10 @@ func TestAnExchangeIsNotChangedWhileARestoreHasYetToBringItsMeter(t *testing.T) 
 	old.backUp(dest)
 	check(t, c.command("restore", dest, "--feeder", "6").is(0))
 	c.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("3")}, "check")
-	err := c.db.WithdrawExchanges(t.Context(), exchanges)
-	check(t, expect(err != nil && strings.Contains(err.Error(), "a restore has yet"), "the withdrawal gave %v", err))
-	check(t, c.command("restore", dest, "--feeder", "3").is(0))
 	check(t, c.db.WithdrawExchanges(t.Context(), exchanges))
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	listed := c.say("declare exchanges")
+	check(t, expect(listed.text == exchangesHeader, "it is back:\n%s", listed.text))
 }
 
 func TestARepeatedRestoreLeavesADeclarationWithdrawn(t *testing.T) {

@@ -37,7 +37,8 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		if i > 0 && span.Start.Less(request.Spans[i-1].End) {
 			return errors.New("the spans overlap, or are out of order")
 		}
-		if span.Empty() || !pointSpace.Covers(span) && (method != protocol.MethodMark && method != protocol.MethodJoin || !directorySpace.Covers(span)) {
+		records := request.Deletes() && keys.MeterRecords.Covers(span)
+		if span.Empty() || !pointSpace.Covers(span) && !records && (method != protocol.MethodMark && method != protocol.MethodJoin || !directorySpace.Covers(span)) {
 			return errors.New("a span is empty, or reaches beyond the points")
 		}
 		if request.Yield != nil && !keys.OneMeter(span) || request.Drop && !keys.EmptyFeeder.Covers(span) {
@@ -45,7 +46,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		}
 	}
 	for _, channel := range request.Channels {
-		err = cmp.Or(err, keys.CheckName("channel", channel, keys.MaxChannelLength))
+		err = cmp.Or(err, keys.CheckName("channel", keys.Exchanged(channel), keys.MaxChannelLength))
 	}
 	return err
 }

@@ -23,3 +23,5 @@ If a delete finds a correction half stored, the step can stay estimated until th
 
 **Tests.** `TestTwoDeletesAtOnceKeepAnExchange` and `TestAnExchangeThatIsDeclaredDuringADeleteIsKept` hold a delete up at each of its calls.
 They and `TestADeclarationReplacesACopyThatIsHandedOnMeanwhile` were seen to fail without their parts of the fix.
+
+**Ended at version 6,** which [stores an exchange under its meter](../exchanges-by-meter.md). What was open above is now held by `internal/lab/sim/exchanges_delete_test.go`.

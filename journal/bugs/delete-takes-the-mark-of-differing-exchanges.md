@@ -11,3 +11,5 @@ Feeder 10 has the later and right copy, which would give 12. After `delete --fee
 **Still open.** No fix was tried, for lack of time. One must keep both the mark and that copy, which `TestADeleteLeavesAnotherFeedersExchangeAsItIs` demands.
 
 **Test.** `TestKnownBugADeleteOfOneOfTwoDifferingExchangesTakesTheMark` is expected to fail.
+
+**Ended at version 6,** which [stores an exchange under its meter](../exchanges-by-meter.md). What was open above is now held by `TestADeleteOfOneOfTwoDifferingExchangesLeavesTheMark`.

@@ -27,3 +27,5 @@ None of these was built:
 - Marking the step would mark the oldest bucket of every meter that has ever moved.
 
 **Tests.** `internal/lab/sim/handon_expiry_test.go`. The first two were each seen to fail without their part of the fix. The others pin what is open, and version 4.
+
+**Ended at version 6,** which [stores an exchange under its meter](../exchanges-by-meter.md). What was open above is now held by `internal/lab/sim/exchanges_expiry_test.go`.

@@ -27,3 +27,5 @@ Nothing was built for the restore, the other values or the races.
 **Tests.** `TestAMetersIncreaseHasItsExchangeWhileItsReadingsAreOnTwoFeeders` and `TestWithUndeclaredIDsAnExchangeFollowsRefiledReadingsAndSparesANamesake`, both seen to fail without the fix.
 `TestKnownBugANewFeederLacksTheExchangeUntilTheOldOneIsDeleted` pins the increase. `tests/refiled_exchanges_test.go` pins the restore and the other values, which give 32 for 24, and are right with unique ids.
 `internal/lab/sim/handon_corrections_test.go` pins the races.
+
+**Ended at version 6,** which [stores an exchange under its meter](../exchanges-by-meter.md). What was open above is now held by `TestANewFeederMarksTheExchangeUntilTheOldOneIsDeleted` and `tests/refiled_exchanges_test.go`.

@@ -9,3 +9,5 @@
 **Open.** No fix was tried, for lack of time. `requireSameExchanges` could compare the joined named feeders too, and withdrawals.
 
 **Test.** `TestKnownBugARestoreBringsAnExchangeThatHasSinceBeenCorrected`.
+
+**Ended at version 6,** which [stores an exchange under its meter](../exchanges-by-meter.md). What was open above is now held by `TestARestoreLeavesAnExchangeThatHasSinceBeenCorrected`.

@@ -18,6 +18,7 @@ type changesOptions struct {
 	params.Selection
 	destination
 	cursorFile string
+	exchanges  bool
 }
 
 func changesCommand() *cobra.Command {
@@ -36,6 +37,7 @@ A row with no value is a deletion. Apply all of those first, and then the points
 	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
 	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
 	flags.StringVar(&o.cursorFile, "cursor", "", "the `file` that remembers how far this selection has been read")
+	flags.BoolVar(&o.exchanges, "exchanges", false, "the declared exchanges, in place of the readings")
 	o.addFlags(cmd)
 	strict(flags)
 	_ = cmd.MarkFlagRequired("cursor") // the flag exists
@@ -66,7 +68,11 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
-	changes := c.Changes(ctx, query, cursor)
+	pull := c.Changes
+	if o.exchanges {
+		pull = c.ExchangeChanges
+	}
+	changes := pull(ctx, query, cursor)
 	defer changes.Close()
 	err = o.write(func(out io.Writer) error { return o.answer(out, changes, cursor == "") })
 	switch {

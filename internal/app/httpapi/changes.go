@@ -16,10 +16,11 @@ const cursorGrowth = 16
 
 // changes takes the cursor from the address or, since it grows with the ranges, from the body of a POST.
 func (a *API) changes(w http.ResponseWriter, r *http.Request, lease *lease) (plan, bool) {
-	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "cursor", "format")
+	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "exchanges", "cursor", "format")
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow, export.Parquet)
 	selection := form.selection()
-	flagErr := form.flags(map[string]*bool{"all": &selection.All})
+	var exchanges bool
+	flagErr := form.flags(map[string]*bool{"all": &selection.All, "exchanges": &exchanges})
 	query, err := selection.Changes(time.Now())
 	if err = cmp.Or(formErr, formatErr, flagErr, err); err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
@@ -36,9 +37,13 @@ func (a *API) changes(w http.ResponseWriter, r *http.Request, lease *lease) (pla
 			return plan{}, false
 		}
 	}
+	pull := a.config.Client.Changes
+	if exchanges {
+		pull = a.config.Client.ExchangeChanges
+	}
 	// Nothing tells beforehand how much has changed.
 	p := plan{format: format, class: flow.Bulk, memory: cursorGrowth * len(cursor), write: func(ctx context.Context, out *answer) (int64, error) {
-		return export.CopyChanges(out, out.format, a.config.Client.Changes(ctx, query, cursor), true)
+		return export.CopyChanges(out, out.format, pull(ctx, query, cursor), true)
 	}}
 	if format == export.Parquet {
 		p.memory += parquetMemory

@@ -107,7 +107,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 func (r *runner) run(ctx context.Context) error {
 	r.node.Seats.SetLooseFiles(r.hasLooseFiles()) // before the loop can report the disk clean
 	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compact, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followIDs, r.followRetention, r.followPause} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compact, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followIDs, r.followRetention, r.tendExchanges, r.followPause} {
 		group.Go(func() error { return work(ctx) })
 	}
 	err := group.Wait()

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -85,7 +85,7 @@ type AsideRows struct {
 	reply     protocol.AsideReply
 	records   chunk.Reader
 	columns   read.Columns
-	exchanges []digest.Exchange
+	exchanges []exchange.Record
 	err       error
 }
 
@@ -93,7 +93,7 @@ type AsideRows struct {
 // Its points may since have been corrected or deleted.
 func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
 	return &AsideRows{
-		reply: protocol.AsideReply{Next: keys.Space(keys.SpacePoints).Start},
+		reply: protocol.AsideReply{Next: exchange.Space.Start},
 		fetch: func(from keys.Key) (protocol.AsideReply, error) {
 			return c.askAside(ctx, &aside, protocol.AsideRequest{From: from})
 		},
@@ -104,20 +104,28 @@ func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
 func (r *AsideRows) Next() bool {
 	for r.nextBlock() {
 		c := &r.columns
+		if r.records.Series()[0] == keys.SpaceSettings {
+			continue
+		}
 		if !keys.IsExchangeChannel(c.Channel) {
 			return true
 		}
 		for i, at := range c.Times {
-			row := digest.Row{Start: at}
-			row.First = c.Values[i]
-			r.exchanges = digest.AppendExchanges(r.exchanges, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, []digest.Row{row})
+			r.exchanges = exchange.AppendPoint(r.exchanges, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, at, c.Values[i])
 		}
 	}
 	return false
 }
 
 // Exchanges returns those that were declared among the points so far.
-func (r *AsideRows) Exchanges() []declared.Exchange { return asDeclared(r.exchanges) }
+func (r *AsideRows) Exchanges() (list []declared.Exchange) {
+	for _, record := range r.exchanges {
+		if record.Listed() {
+			list = append(list, record.Declared())
+		}
+	}
+	return list
+}
 
 func (r *AsideRows) nextBlock() bool {
 	for r.err == nil && !r.records.Next() {

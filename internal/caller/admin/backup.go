@@ -12,12 +12,12 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -114,10 +114,13 @@ type BackupReport struct {
 func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backup {
 	b := Backup{Number: m.ID.Number(), Began: m.Began, Finished: finished}
 	var gaps []scan.Gap
-	for _, part := range m.Parts {
-		b.Points, b.Bytes = b.Points+part.Points, b.Bytes+part.Bytes
+	for _, part := range m.AllParts() {
+		ofMeters := keys.MeterRecords.Covers(keys.Span(part.Span))
+		if b.Bytes += part.Bytes; !ofMeters {
+			b.Points += part.Points
+		}
 		for _, lost := range part.Lost {
-			if backup.Wanted(only, keys.Span(lost)) {
+			if ofMeters || backup.Wanted(only, keys.Span(lost)) {
 				gaps = append(gaps, scan.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
 			}
 		}
@@ -158,6 +161,11 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
+	if moved, err := c.moveExchangesIfDue(ctx); err != nil {
+		return report, err
+	} else if moved {
+		_ = m.ByMeter.Set(format.V6{}, []backup.Part{{Span: backup.Span(exchange.Space)}})
+	}
 	bounds, err := crew.learnRanges(ctx)
 	if err != nil {
 		return report, err
@@ -179,9 +187,15 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
-	results, err := crew.Run(ctx, task, m.Parts)
-	for i, result := range results {
-		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
+	// A delete takes the readings first, so in this order it leaves none without its exchange.
+	for _, parts := range [][]backup.Part{m.MeterParts(), m.Parts} {
+		var results []backup.Result
+		if err == nil {
+			results, err = crew.Run(ctx, task, parts)
+		}
+		for i, result := range results {
+			parts[i], report.Moved = result.Part, report.Moved+result.Moved
+		}
 	}
 	var refiled, untangled, unified int64
 	if err == nil {
@@ -191,12 +205,16 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		untangled, err = c.untangleMoves(ctx, archive, m)
 	}
 	if err == nil {
-		unified, err = c.giveOneValue(ctx, archive, m, filing)
+		unified, err = c.giveOneValue(ctx, archive, m)
 	}
 	if report.Moved += refiled + untangled + unified; err == nil {
 		err = c.requireSameIDs(ctx, before)
 	}
-	if errors.Is(err, errIDsChanged) {
+	var overtaken bool
+	if err == nil && m.ByMeter.IsZero() { // exchanges may have left the points meanwhile
+		overtaken, err = c.moveExchangesIfDue(ctx)
+	}
+	if overtaken || errors.Is(err, errIDsChanged) {
 		return c.Backup(ctx, dest, options)
 	}
 	if m.Lineage = crew.lineage(); err == nil {
@@ -223,7 +241,8 @@ func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	readings := read.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}, AwaitsSurvey: true}
-	for _, request := range []read.Request{readings, settle.ExchangesOf(readings)} {
+	oldExchanges := read.Request{Spans: readings.Spans, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.ExchangePoints}}
+	for _, request := range []read.Request{readings, oldExchanges} {
 		if found, err := c.findsAny(ctx, request); found || err != nil {
 			return []keys.Key{keys.EmptyFeeder.End}, err
 		}
@@ -368,6 +387,8 @@ type chosen struct {
 	parts    []backup.Part
 	// found covers the points that the last run has read.
 	found []backup.Extent
+	// exchanged are the keys of the parts in which a run with OnlyReadings has found exchanges.
+	exchanged keys.Spans
 }
 
 // open checks the options, and leaves the backup to be chosen.
@@ -414,9 +435,11 @@ func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Actio
 	b.found = nil
 	report := BackupReport{Backup: describeBackup(b.manifest, true, b.task.Only)}
 	report.Points = 0
-	for _, result := range results {
+	for i, result := range results {
 		report.Points, report.Moved = report.Points+result.Points, report.Moved+result.Moved
-		b.found = append(b.found, result.Extents...)
+		if b.found = append(b.found, result.Extents...); !result.Exchanged.IsZero() {
+			b.exchanged = append(b.exchanged, keys.Span(b.parts[i].Span))
+		}
 	}
 	return report, nil
 }
@@ -437,6 +460,9 @@ func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (B
 			return new(backup.Worker).Do(ctx, task)
 		},
 	}, backup.Check)
+	if err == nil {
+		_, err = b.archive.Exchanges(ctx, b.manifest)
+	}
 	return report, cmp.Or(explainBackup(err), report.partial())
 }
 
@@ -450,6 +476,9 @@ func (c *Client) VerifyBackup(ctx context.Context, source Storage, options Verif
 	if err == nil {
 		report, err = b.run(ctx, &crew.Crew, backup.Check)
 		report.Relayed = crew.relayed.Load()
+	}
+	if err == nil {
+		_, err = b.archive.Exchanges(ctx, b.manifest)
 	}
 	return report, cmp.Or(explainBackup(err), report.partial())
 }

@@ -184,7 +184,9 @@ func (p BackupSource) Scan(ctx context.Context, selection keys.Selection, visit 
 	var series []byte
 	for received := int64(0); rows.Next(); {
 		run, total := rows.Columns(), rows.Trace().Bytes
+		// A query gives the two ids in the order of the key, whatever its space.
 		series = keys.AppendSeries(series[:0], run.Feeder, run.Meter, run.Channel)
+		series[0] = selection.Span.Start.Series[0]
 		if err := visit(backup.Run{Series: series, Times: run.Times, Values: run.Values, Received: total - received}); err != nil {
 			return nil, err
 		}

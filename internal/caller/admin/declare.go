@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 )
@@ -94,11 +92,6 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	}
 	if change.IDs != nil && *change.IDs != ids {
 		return fmt.Errorf("%w: ids have become %s meanwhile, by another declaration or after a loss", route.ErrUnknown, ids)
-	}
-	// Readings may have moved since the change was prepared.
-	before, _ := declared.Fold(read.History) // which entryAfter has read
-	if err := settle.HandOnBetween(c.remote.Operations(ctx), before.IDs, *cmp.Or(change.IDs, &before.IDs)); err != nil {
-		return unfinished{route.ErrUnknown, "the ids are declared, but declare again the exchanges of any readings that have changed their feeder meanwhile", err}
 	}
 	return c.awaitSurvey(ctx)
 }

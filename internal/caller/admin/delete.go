@@ -8,12 +8,15 @@ import (
 	"strings"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -25,24 +28,56 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return err
 	}
-	d := settle.Delete{Cluster: c.remote.Operations(ctx), Check: func(part *protocol.EraseRequest) error { return c.uncoverNoCopy(ctx, part) }}
-	if len(q.Feeders) > 0 { // any other leaves its meters no feeder
-		d.HandOn = func(some keys.Spans) (keys.Spans, error) { return c.handOnExchanges(ctx, &request, some) }
+	unread, unreadable := c.spareOldExchanges(ctx, &q, &request)
+	if unreadable != nil && (len(request.Spans) == 0 || len(unread) == 0) {
+		return NothingDeleted(unreadable)
 	}
-	return deleteOutcome(d.Run(request))
+	if err := c.uncoverNoCopy(ctx, &request); err != nil {
+		return NothingDeleted(err)
+	}
+	if err = c.tellRanges(ctx, request).Err(); err == nil && unreadable != nil {
+		err = &write.EraseError{Left: unread, Touched: true, Cause: unreadable}
+	}
+	if err != nil {
+		return deleteOutcome(err)
+	}
+	return c.deleteExchanges(ctx, &q, nil)
 }
 
-// handOnExchanges comes before some spans of a delete. It returns the keys that it could not read, unless that is all of them.
-func (c *Client) handOnExchanges(ctx context.Context, request *protocol.EraseRequest, some keys.Spans) (unread keys.Spans, err error) {
-	waiting, cancel := c.remote.Bounded(ctx)
-	defer cancel()
-	if err := remote.KeepLooking(waiting, func() (err error) {
-		unread, err = settle.HandOnFromDelete(c.remote.Operations(ctx), request, some)
-		return err
-	}); err != nil {
-		return nil, fmt.Errorf("keeping the exchanges that other feeders' readings need: %w", err)
+// spareOldExchanges takes out of a delete by feeder the keys in which it cannot look for those, so that they hold up no others.
+func (c *Client) spareOldExchanges(ctx context.Context, q *plan.Select, request *protocol.EraseRequest) (unread keys.Spans, err error) {
+	if len(q.Feeders) == 0 || len(request.Spans) == 0 { // any other leaves its meters no feeder
+		return nil, nil
 	}
-	return unread, nil
+	unread, err = c.moveOldExchanges(ctx, "a delete by feeder", read.Request{Spans: request.Spans, Channels: request.Channels, From: request.From, To: request.To})
+	unread, request.Spans = unread.Divide(keys.Spans(request.Spans).Disjoint())
+	return unread, err
+}
+
+// exchangesOfDelete returns the part of a delete that is under its meters.
+func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchange.Delete, error) {
+	d := exchange.Delete{Selection: exchange.Selection{Meters: q.Meters, Channels: q.Channels, From: q.From, To: q.To}}
+	store, err := c.exchanges(ctx)
+	if d.Store = store; err != nil || len(q.Feeders) == 0 {
+		return d, err
+	}
+	facts, err := c.remote.DeclarationsBy(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
+		return setting.Get(ctx, c.remote.MarkedSetting(remote.DeclarationsSetting))
+	})
+	d.IDs, d.Feeders = facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
+	return d, err
+}
+
+// deleteExchanges follows the delete of the readings.
+func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, only func(exchange.Record) bool) error {
+	d, err := c.exchangesOfDelete(ctx, q)
+	if d.Only = only; err == nil {
+		err = d.Run()
+	}
+	if err == nil || format.Require(c.remote.Router(), 6) != nil && errors.Is(err, route.ErrUnavailable) {
+		return nil
+	}
+	return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but exchanges may remain", write.CauseAlone(err)}
 }
 
 // uncoverNoCopy waits for any survey that needs the readings which are to be deleted.

@@ -60,6 +60,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 		}
 		if err == nil {
 			c.awaitStatus(ctx)
+			_ = c.MoveExchanges(ctx) // there are none, and a node would record that later
 		}
 		if !errors.Is(err, route.ErrUnavailable) {
 			return err

@@ -29,21 +29,7 @@ func (b *chosen) inScope(spans ...keys.Span) (within keys.Spans) {
 }
 
 // holds returns what the restore must have to itself, given bounds of the backup's points.
-func (r *restore) holds(extents []backup.Extent) []restoring.Hold {
-	return r.holdsFor(slices.Concat(extents, extentsOf(r.handedOn)))
-}
-
-// mustBeEmpty returns the holds less the guards for exchanges that it hands on, which replace no reading.
-func (r *restore) mustBeEmpty(extents []backup.Extent) []restoring.Hold {
-	if len(r.handedOn) == 0 {
-		return r.holds(extents)
-	}
-	return slices.Concat(
-		slices.DeleteFunc(r.holds(extents), func(h restoring.Hold) bool { return h.Guard }),
-		slices.DeleteFunc(r.holdsFor(extents), func(h restoring.Hold) bool { return !h.Guard }))
-}
-
-func (r *restore) holdsFor(extents []backup.Extent) (holds []restoring.Hold) {
+func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 	var wanted []backup.Extent
 	for _, e := range extents {
 		if e.Points = backup.Span(r.inScope(keys.Span(e.Points)).Hull()); !keys.Span(e.Points).Empty() {
@@ -63,29 +49,6 @@ func (r *restore) holdsFor(extents []backup.Extent) (holds []restoring.Hold) {
 		holds = append(holds, restoring.Hold{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: keys.MaxTime, Guard: true})
 	}
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.expiring)
-}
-
-func extentsOf(exchanges []declared.Exchange) (extents []backup.Extent) {
-	for _, e := range exchanges {
-		at := e.Time.UnixNano()
-		extents = append(extents, backup.Extent{Points: backup.Span(keys.Meter(e.Feeder, e.Meter)), Meters: backup.Span(keys.Directory(e.Meter)), From: at, To: at + 2})
-	}
-	return extents
-}
-
-// keepClaimedHolds adds what the claim that it follows holds for exchanges, until it has found those itself.
-func (r *restore) keepClaimedHolds(marks restoring.Marks) {
-	own := r.order.Holds
-	for _, m := range marks {
-		for _, h := range m.Holds {
-			covers := func(o restoring.Hold) bool {
-				return o.Guard == h.Guard && o.OnlyDeletes == h.OnlyDeletes && o.From <= h.From && h.To <= o.To && o.Span.Covers(h.Span)
-			}
-			if m.Run == r.order.Follows && !slices.ContainsFunc(own, covers) {
-				r.order.Holds = append(r.order.Holds, h)
-			}
-		}
-	}
 }
 
 // written returns the holds of the points that a restore may write.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
@@ -125,7 +127,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 		}
 	}
 	// A loss may have taken a range back to an old retention, which would pass for the last once its mark is gone.
-	if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
+	if err := persist(ctx, func() error { return c.mendDeclared(ctx, marked, nil) }); err != nil {
 		return err
 	}
 	last := len(chosen) == len(slices.DeleteFunc(slices.Clone(marked), inDirectory))
@@ -171,10 +173,13 @@ func persist(ctx context.Context, attempt func() error) error {
 func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings bool) error {
 	return persist(ctx, func() error {
 		nodes, err := c.roster(ctx, protocol.RosterRequest{})
-		requests := map[string]*protocol.ResentRequest{}
+		requests, declarations := map[string]*protocol.ResentRequest{}, settingsSpace
+		if format.Require(c.remote.Router(), 6) == nil {
+			declarations = declarations.Hull(exchange.Space)
+		}
 		for addr, reply := range nodes {
 			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
-				return onlySettings && !held.Span.Overlaps(settingsSpace) || !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {
+				return onlySettings && !held.Span.Overlaps(declarations) || !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {
 					return loss.Epoch == held.Epoch && loss.Accepted == held.Accepted && loss.Span.Covers(held.Span)
 				})
 			})
@@ -192,7 +197,7 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings 
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
 func (c *Client) mendDirectory(ctx context.Context, earlier roster) error {
 	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
-	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{directory, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{directory, exchange.Space, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})
@@ -200,7 +205,7 @@ func (c *Client) mendDirectory(ctx context.Context, earlier roster) error {
 		return err
 	}
 	marks := slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
-	if err := c.mendSettings(ctx, marks, earlier); err != nil {
+	if err := c.mendDeclared(ctx, marks, earlier); err != nil {
 		return err
 	}
 	if len(marks) > 0 {

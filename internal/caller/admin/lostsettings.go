@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
@@ -16,6 +18,28 @@ import (
 // since an entry that is missing would pass for one that was never made.
 
 var settingsSpace = keys.Space(keys.SpaceSettings)
+
+// mendDeclared lifts the marks on all that admins have declared, and leaves that in doubt until they confirm it.
+func (c *Client) mendDeclared(ctx context.Context, marks []protocol.Loss, earlier roster) error {
+	if err := c.mendSettings(ctx, marks, earlier); err != nil {
+		return err
+	}
+	return c.doubtMeterRecords(ctx, marks)
+}
+
+// doubtMeterRecords is for ranges that have exchanges, but not the settings. Nothing can make those again.
+func (c *Client) doubtMeterRecords(ctx context.Context, marks []protocol.Loss) error {
+	marks = slices.DeleteFunc(slices.Clone(marks), func(loss protocol.Loss) bool {
+		return !loss.Span.Overlaps(exchange.Space) || loss.Span.Overlaps(settingsSpace)
+	})
+	if len(marks) == 0 || format.Require(c.remote.Router(), 6) != nil {
+		return nil
+	}
+	if err := c.doubtDeclarations(ctx); err != nil {
+		return err
+	}
+	return c.lift(ctx, marks, true)
+}
 
 // mendSettings writes back what nodes and ranges still know of the settings, says so where that may not be all, and lifts their marks.
 // Replies from before the loss was accepted count too, since a node that has yet to hear of it is not spoken to.

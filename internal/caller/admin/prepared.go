@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
@@ -51,6 +52,10 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, err
 	}
+	exchanges, err := c.exchangesInReach(ctx, &q)
+	if err != nil {
+		return Prepared{}, NothingDeleted(err)
+	}
 	if fresh {
 		format.Put(&request.Fresh, true)
 	}
@@ -58,18 +63,33 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
 	}
-	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
+	return Prepared{Fence: fenceOf(fmt.Sprint("delete", exchanges), tickets), do: func(ctx context.Context) error {
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return NothingDeleted(err)
 		}
-		for rest := keys.Spans(request.Spans).Disjoint(); len(q.Feeders) > 0 && len(rest) > 0; {
-			var err error
-			if rest, err = c.handOnExchanges(ctx, &request, rest); err != nil {
-				return NothingDeleted(err)
-			}
+		if _, err := c.spareOldExchanges(ctx, &q, new(request)); err != nil {
+			return NothingDeleted(err)
 		}
-		return deleteOutcome(c.useTickets(ctx, request, tickets))
+		if err := c.useTickets(ctx, request, tickets); err != nil {
+			return deleteOutcome(err)
+		}
+		return c.deleteExchanges(ctx, &q, func(r exchange.Record) bool {
+			at, known := slices.BinarySearchFunc(exchanges, r, exchange.Record.Compare)
+			return known && exchanges[at].Equal(r)
+		})
 	}}, nil
+}
+
+// exchangesInReach returns, in order, the records that a delete may remove. They are part of its fence, as no ticket of its readings covers them.
+func (c *Client) exchangesInReach(ctx context.Context, q *plan.Select) (records []exchange.Record, err error) {
+	d, err := c.exchangesOfDelete(ctx, q)
+	if err == nil {
+		err = d.Reach(func(some []exchange.Record) { records = append(records, some...) })
+	}
+	if errors.Is(err, route.ErrUnavailable) && format.Require(c.remote.Router(), 6) != nil {
+		return nil, nil
+	}
+	return records, err
 }
 
 // PrepareRetention changes nothing, and needs the admin right. The points that it would remove are those older than period at a given time.

@@ -14,6 +14,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -140,8 +141,8 @@ type restore struct {
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
-	// handedOn are the exchanges that it writes beside those that the backup has on the same feeders.
-	handedOn []declared.Exchange
+	// exchanges are the backup's that it may bring. Before version 6 it writes those as points, and has none.
+	exchanges []exchange.Record
 	// horizon is the latest time before which a range has said that it keeps nothing.
 	horizon int64
 }
@@ -165,11 +166,6 @@ func (r *restore) plan(ctx context.Context) error {
 	if r.ids, r.owesIDs, err = r.idsAfterwards(ctx, setting.Get); err != nil {
 		return err
 	}
-	if r.order.Follows == 0 { // a claim would not last for this, and holds them already
-		if r.handedOn, err = r.partedExchanges(ctx); err != nil {
-			return err
-		}
-	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
 	if r.order.Follows != 0 && r.marksAll { // the first look left out the other feeders' ranges
@@ -177,7 +173,6 @@ func (r *restore) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	r.keepClaimedHolds(marks)
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
 		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
 			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
@@ -188,6 +183,9 @@ func (r *restore) plan(ctx context.Context) error {
 		return err
 	}
 	if err := r.requireReplacements(ctx); err != nil {
+		return err
+	}
+	if err := r.planExchanges(ctx, len(marks) > 0); err != nil {
 		return err
 	}
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
@@ -285,7 +283,6 @@ func (r *restore) meetCluster(ctx context.Context) error {
 
 // prepare does all that comes before the first write. It reports whether an earlier run has written everything.
 func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
-	claimed := r.order.Follows != 0
 	marks, err := r.step(ctx, restoring.Claim)
 	if err == nil {
 		err = r.requirePlannedIDs(ctx)
@@ -302,10 +299,8 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if report.Points == 0 && len(r.task.Only) > 0 {
 		return report, false, route.Invalid(fmt.Errorf("backup %d has no point on those feeders", report.Number))
 	}
-	if claimed {
-		if r.handedOn, err = r.partedExchanges(ctx); err != nil {
-			return report, false, err
-		}
+	if err = r.readExchanges(ctx); err != nil {
+		return report, false, err
 	}
 	extents, recorded := r.manifest.Extents()
 	if !recorded {
@@ -326,9 +321,7 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		}
 	}
 	if !r.options.Overwrite {
-		if err = r.requireHeldEmpty(ctx, r.mustBeEmpty(extents), untouched.Disjoint()); err == nil {
-			err = r.requireSameExchanges(ctx)
-		}
+		err = r.requireHeldEmpty(ctx, r.order.Holds, untouched.Disjoint())
 	} else if !opened { // what has come outside its holds since then is later, and stands
 		err = r.requireCorrectable(ctx)
 	}
@@ -400,12 +393,15 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
+	if err := r.bringExchanges(ctx, exchange.Restore.Own); err != nil {
+		return BackupReport{}, err
+	}
 	if err := r.loadReplacements(ctx, copies); err != nil {
 		return BackupReport{}, err
 	}
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
 	if err == nil {
-		err = r.writeExchanges(ctx)
+		err = r.bringExchanges(ctx, exchange.Restore.Lent)
 	}
 	if err == nil && r.options.Overwrite {
 		if err = r.correctHidden(ctx); err == nil {
@@ -514,7 +510,7 @@ func (c *Client) requireEmpty(ctx context.Context, request read.Request) error {
 			if !slices.ContainsFunc(at.Values, func(v float64) bool { return !math.IsNaN(v) }) {
 				continue // it has been withdrawn
 			}
-			return alreadyDeclared(at.Feeder, at.Meter)
+			return route.Invalid(fmt.Errorf("an exchange of meter %q is already declared on feeder %q; run `meterline upgrade finish` first, or ask to overwrite", at.Meter, at.Feeder))
 		}
 		return route.Invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))
 	}

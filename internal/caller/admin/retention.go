@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
@@ -126,7 +127,47 @@ func (c *Client) spreadRetention(ctx context.Context, seekWitnesses bool) (reach
 	if err != nil {
 		return reached, unfinished{route.ErrUnknown, "the retention is set, but some ranges go by the old one until they can be reached", err}
 	}
+	if !reached.IsZero() {
+		// A node does it later if this fails.
+		_ = c.expireExchanges(ctx, latest, reached.Add(-latest.Period).UnixNano())
+	}
 	return reached, nil
+}
+
+// ExpireExchanges is for nodes, and no part of the public interface. It removes those whose readings have expired in every range.
+func (c *Client) ExpireExchanges(ctx context.Context, r Retention) error {
+	if r.Period == 0 {
+		return nil
+	}
+	// A range is up to a step behind, and all would be asked in vain until then.
+	due, err := c.hasExchangesBefore(ctx, time.Now().Add(-r.Period-protocol.RetentionStep(r.Period)).UnixNano())
+	if due {
+		_, err = c.spreadRetention(ctx, false)
+	}
+	return err
+}
+
+func (c *Client) hasExchangesBefore(ctx context.Context, horizon int64) (bool, error) {
+	errFound := errors.New("one has been found")
+	err := c.movedExchanges(ctx).Each(exchange.Selection{From: keys.MinTime, To: horizon}, func([]exchange.Record) error { return errFound })
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// expireExchanges takes the earliest horizon of all ranges under a retention. Only a range with a later one gives none.
+func (c *Client) expireExchanges(ctx context.Context, r Retention, horizon int64) error {
+	if found, err := c.hasExchangesBefore(ctx, horizon); !found {
+		return err
+	}
+	return c.movedExchanges(ctx).Expire(horizon, func() error {
+		now, err := c.RetentionInForce(ctx)
+		if err == nil && now.Version != r.Version {
+			return errRetentionChanged
+		}
+		return err
+	})
 }
 
 var errRetentionChanged = remote.Unavailable("the empty feeder's range goes by a later retention")

@@ -41,7 +41,10 @@ func (c *Client) spreadIDs(ctx context.Context) (declared.IDs, error) {
 }
 
 func (c *Client) declarer(ctx context.Context) declaring.Declarer {
-	return declaring.Declarer{Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, AwaitSurvey: func() error { return c.awaitSurvey(ctx) }}
+	return declaring.Declarer{
+		Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx},
+		AwaitSurvey: func() error { return c.awaitSurvey(ctx) }, KeepExchanges: func() error { return c.keepExchangesUnderOtherIDs(ctx) },
+	}
 }
 
 // declarations implements declaring.Declarations. Each call has the usual time limit.

@@ -2,17 +2,15 @@ package admin
 
 import (
 	"context"
-	"slices"
 
 	"meterline/internal/caller/backup"
-	"meterline/internal/caller/query"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 // giveOneValue follows the copying of a backup, and returns the bytes that it has stored. See backup.Unifier.
-func (c *Client) giveOneValue(ctx context.Context, archive *backup.Archive, m *backup.Manifest, filing query.Filing) (moved int64, err error) {
+func (c *Client) giveOneValue(ctx context.Context, archive *backup.Archive, m *backup.Manifest) (moved int64, err error) {
 	if saved, err := (&chosen{manifest: m}).savedDeclarations(); err != nil || saved.IDs != declared.IDsUnique {
 		return 0, err
 	}
@@ -22,14 +20,6 @@ func (c *Client) giveOneValue(ctx context.Context, archive *backup.Archive, m *b
 	err = persist(ctx, func() (err error) {
 		if u.Movers, err = c.remote.LookUp(ctx).Movers(); err != nil {
 			return err
-		}
-		lenders, err := c.remote.LookUp(ctx).Lenders(u.Movers)
-		if err != nil {
-			return err
-		}
-		// A delete may have taken an exchange that the backup has.
-		if removed, _, err := filing.Since(); err == nil && !slices.ContainsFunc(removed, func(s keys.Selection) bool { return s.Span.Overlaps(keys.NamedFeeders) }) {
-			_ = m.Lenders.Set(c.remote.Router(), lenders) // without it, a restore by feeder reads all others
 		}
 		return u.Run(ctx)
 	})

@@ -37,6 +37,9 @@ type FinishOptions struct {
 // Upgrade asks every node.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	_, u, err := c.surveyUpgrade(ctx)
+	if err == nil && c.exchangesAreMoving(ctx, u.Version) {
+		u.Waiting = append(u.Waiting, exchangesMoving)
+	}
 	return u, err
 }
 
@@ -126,7 +129,7 @@ func someOf(names []string) string {
 
 // FinishUpgrade raises the cluster's version to the latest that its nodes speak. There is no way back: earlier programs are refused from then on.
 // It fails with ErrInvalid, and changes nothing, while one of those runs. Nodes that are switched off do not count. It returns once every
-// node that answers has stored the version, and their ranges have logged it. After any other error, call it again. It needs the admin right.
+// node that answers has stored the version, their ranges have logged it, and exchanges are under their meters. After any other error, call it again. It needs the admin right.
 func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgrade, error) {
 	// A node that has just been stopped is still reported by its peers.
 	for told, heardUntil := false, time.Now().Add(protocol.KeptApartLasts+remote.PollInterval); ; {
@@ -143,7 +146,9 @@ func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgr
 				return u, fmt.Errorf("%w: the version may still rise: %s", route.ErrUnknown, err.Error())
 			}
 		case len(u.Waiting) == 0:
-			return u, nil
+			if err = c.finishMovingExchanges(ctx, options); err == nil {
+				return u, nil
+			}
 		default:
 			err = errors.New(strings.Join(u.Waiting, "; "))
 		}
@@ -157,6 +162,13 @@ func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgr
 			return u, fmt.Errorf("the upgrade is not known to be finished; put no earlier program back, and run this again: %w", err)
 		}
 	}
+}
+
+func (c *Client) finishMovingExchanges(ctx context.Context, options FinishOptions) error {
+	if moved, _ := c.remote.ExchangesMoved(ctx); !moved && options.Progress != nil {
+		options.Progress([]string{exchangesMoving})
+	}
+	return c.MoveExchanges(ctx)
 }
 
 // raiseVersion tells every node, since any may lead the root range. It always returns what there is to wait for.

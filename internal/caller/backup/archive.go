@@ -89,7 +89,7 @@ func (a *Archive) Manifest(ctx context.Context, e Entry) (m *Manifest, err error
 	_, err = get(ctx, a.store, e.name(), maxDocumentBytes, func(data []byte) error {
 		m = new(Manifest)
 		err := decode(data, m)
-		if err == nil && (m.ID != e.ID || e.Finished && slices.ContainsFunc(m.Parts, func(p Part) bool { return p.Index == "" })) {
+		if err == nil && (m.ID != e.ID || e.Finished && slices.ContainsFunc(m.AllParts(), func(p Part) bool { return p.Index == "" })) {
 			return errors.New("it is not the manifest that its name says")
 		}
 		return err
@@ -177,7 +177,7 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		}
 	}
 	base = LastFinished(entries)
-	return base, a.inherit(ctx, m.Parts, base)
+	return base, a.inherit(ctx, base, m.MeterParts(), m.Parts)
 }
 
 // readmit returns the attempts once m has begun. Only now can a place that seems empty be told from one that is.
@@ -205,7 +205,7 @@ func (a *Archive) tidy(ctx context.Context, name string) error {
 }
 
 // inherit gives parts the indexes that a backup's manifest names. A task that ran twice has left another, which a pruning may be removing.
-func (a *Archive) inherit(ctx context.Context, parts []Part, base ID) error {
+func (a *Archive) inherit(ctx context.Context, base ID, lists ...[]Part) error {
 	if base == "" {
 		return nil
 	}
@@ -216,8 +216,10 @@ func (a *Archive) inherit(ctx context.Context, parts []Part, base ID) error {
 		return err
 	}
 	indexes := last.indexes()
-	for i := range parts {
-		parts[i].Index = indexes[parts[i].Span.folder()]
+	for _, parts := range lists {
+		for i := range parts {
+			parts[i].Index = indexes[parts[i].Span.folder()]
+		}
 	}
 	return nil
 }
@@ -225,7 +227,7 @@ func (a *Archive) inherit(ctx context.Context, parts []Part, base ID) error {
 // indexes returns those of its parts, by folder.
 func (m *Manifest) indexes() map[string]string {
 	indexes := map[string]string{}
-	for _, part := range m.Parts {
+	for _, part := range m.AllParts() {
 		indexes[part.Span.folder()] = part.Index
 	}
 	return indexes
@@ -323,7 +325,7 @@ func cutAt(parts []Part, key keys.Key) []Part {
 // Finish stores a manifest whose parts are all filled in, if the place has their objects.
 // Those who stored them have read them back, but perhaps from another folder with the same path.
 func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
-	if err := sideBySide(ctx, m.Parts, a.confirm); err != nil {
+	if err := sideBySide(ctx, m.AllParts(), a.confirm); err != nil {
 		return err
 	}
 	notice, finished := manifestsFolder+"/"+string(m.ID)+finishingSuffix, Entry{m.ID, true}

@@ -426,7 +426,7 @@ func sealed(text string) []byte { return []byte(text + checksum([]byte(text)) + 
 
 func TestNewerFormatIsNotTakenForDamage(t *testing.T) {
 	a := openArchive(t, t.TempDir())
-	check(t, a.store.Put(t.Context(), "backups/00000001-00000000.finished", sealed(magic+" 3\n?\n")))
+	check(t, a.store.Put(t.Context(), "backups/00000001-00000000.finished", sealed(magic+" 4\n?\n")))
 	_, restoring := a.Choose(t.Context(), 0)
 	_, adding := a.Begin(t.Context(), new(Manifest), nil)
 	for _, err := range []error{restoring, adding} {

@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
 	"time"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/points/keys"
 )
 
@@ -83,9 +85,11 @@ type Manifest struct {
 	Settings  map[string]string `json:"settings,omitempty"`
 	// Parts tile the keys of points, in order.
 	Parts []Part `json:"parts"`
+	// ByMeter has a part for each space of keys.MeterRecords. Without it, exchanges are among the points.
+	ByMeter format.Field[format.V6, []Part] `json:"by_meter,omitzero"`
 	// Compared says that the cluster hid no correction on the empty feeder, outside the keys that are Lost.
 	Compared format.Field[format.V5, bool] `json:"compared,omitzero"`
-	// Lenders is for unique ids. It has, for each feeder, the named ones that stored an exchange of its meters of which it had no copy.
+	// Lenders was recorded at version 5, with unique ids. It has, for each feeder, the named ones that stored an exchange of its meters of which it had no copy.
 	Lenders format.Field[format.V5, map[string][]string] `json:"lenders,omitzero"`
 	// beforeTurns says that it has format 1, whose releases hid none either.
 	beforeTurns bool
@@ -182,6 +186,8 @@ const (
 
 	magic   = "meterline backup"
 	version = 2
+	// versionByMeter is that of a manifest with ByMeter, which an earlier program would restore without its exchanges. Since version 6.
+	versionByMeter = 3
 	// maxDocumentBytes has room for a million parts.
 	maxDocumentBytes = 512 << 20
 )
@@ -198,7 +204,11 @@ type document interface {
 
 func encode[D document](d D) []byte {
 	body, _ := json.Marshal(d) // cannot fail: all fields are plain
-	data := fmt.Appendf(nil, "%s %d\n%s\n", magic, version, body)
+	stored := version
+	if m, ok := any(d).(*Manifest); ok && !m.ByMeter.IsZero() {
+		stored = versionByMeter
+	}
+	data := fmt.Appendf(nil, "%s %d\n%s\n", magic, stored, body)
 	return append(data, checksum(data)+"\n"...)
 }
 
@@ -212,7 +222,7 @@ func decode[D document](data []byte, into D) error {
 	if _, err := fmt.Sscanf(string(head), magic+" %d", &stored); err != nil {
 		return errors.New("it is not of a backup")
 	}
-	if err := format.CheckUpTo("it", stored, version); err != nil {
+	if err := format.CheckUpTo("it", stored, versionByMeter); err != nil {
 		return err
 	}
 	if err := json.Unmarshal(body, into); err != nil {
@@ -237,8 +247,20 @@ func (m *Manifest) check() error {
 	if next != allPoints.End {
 		return fmt.Errorf("it has no part from %s", next)
 	}
+	if parts, has := m.ByMeter.Get(); has && (len(parts) != 1 || parts[0].Span != Span(exchange.Space) || parts[0].Index != "" && !objectPattern.MatchString(parts[0].Index)) {
+		return errors.New("its part of exchanges is wrong")
+	}
 	return nil
 }
+
+// MeterParts returns those of ByMeter, which may be changed in place.
+func (m *Manifest) MeterParts() []Part {
+	parts, _ := m.ByMeter.Get()
+	return parts
+}
+
+// AllParts returns a copy of those and of Parts.
+func (m *Manifest) AllParts() []Part { return slices.Concat(m.MeterParts(), m.Parts) }
 
 func (x *index) check() error {
 	if len(x.Bands) == 0 || x.Bands[0].From != keys.MinTime {

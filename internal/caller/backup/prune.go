@@ -155,7 +155,7 @@ func (a *Archive) prune(ctx context.Context, entries []Entry, newest ID, keep in
 		return err
 	}
 	// The newest one's indexes are read twice, since the names in all of them might not fit in memory.
-	if err := sideBySide(ctx, m.Parts, func(ctx context.Context, part Part) error {
+	if err := sideBySide(ctx, m.AllParts(), func(ctx context.Context, part Part) error {
 		return a.addObjects(ctx, map[string]bool{}, part.Span.folder(), part.Index)
 	}); err != nil {
 		return err

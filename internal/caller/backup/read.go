@@ -88,6 +88,10 @@ func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 		if len(times) > 0 {
 			found.add(r.series, times)
 		}
+		if !j.OnlyReadings.IsZero() && keys.HoldsExchanges(r.series) {
+			j.result.Exchanged = j.OnlyReadings
+			return false
+		}
 		return true
 	}
 	for more && err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/format"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/objects"
@@ -67,6 +68,8 @@ type Task struct {
 	Run uint64
 	// Holds are the keys and times where that run may write, and no other writer.
 	Holds []Hold `json:",omitempty"`
+	// OnlyReadings has Load leave out the exchanges among the points of an older backup.
+	OnlyReadings format.Field[format.V6, bool] `json:",omitzero"`
 	// Oldest is the earliest time that Count counts.
 	Oldest int64
 	// Rate bounds the bytes that are read each second, unless it is zero.
@@ -89,6 +92,8 @@ type Result struct {
 	Unread bool `json:",omitzero"`
 	// Points were found, and Moved bytes went to or from the place.
 	Points, Moved int64
+	// Exchanged says that Check found exchanges among the points. It is set only with OnlyReadings.
+	Exchanged format.Field[format.V6, bool] `json:",omitzero"`
 	// Extents covers the points that Check found.
 	Extents []Extent `json:",omitempty"`
 	// Lineage is that of the node which did the task, if one did.

@@ -32,6 +32,8 @@ type Declarer struct {
 	Setting Declarations
 	// AwaitSurvey is settle.AwaitSurvey, with the caller's patience.
 	AwaitSurvey func() error
+	// KeepExchanges, if set, fails if ids that join less could part one from its readings.
+	KeepExchanges func() error
 }
 
 // Prepare must succeed before a change is stored after a state.
@@ -58,8 +60,10 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	if err := d.requireSameReadings(ids, *change.IDs); err != nil {
 		return err
 	}
-	if err := settle.HandOnBetween(d.Cluster, ids, *change.IDs); err != nil {
-		return err
+	if d.KeepExchanges != nil && change.IDs.JoinsLess(ids) {
+		if err := d.KeepExchanges(); err != nil {
+			return err
+		}
 	}
 	return d.requireNoRestore()
 }

@@ -44,12 +44,16 @@ type Pull struct {
 	// feeders are its keys if they are of several, until it has begun. It then has pins, or else a filing.
 	feeders keys.Spans
 	filing  *filing
+	// exchanges is set if it reports them, and themselves if it gives those in place of readings.
+	exchanges  *pulledExchanges
+	themselves *exchangeRows
 
 	deletions, reads []keys.Selection
 	deletion         *keys.Selection
 	rows             *Reader
 	err              error
-	closed           bool
+	// ended says that all has been given.
+	closed, ended bool
 }
 
 // pulledPart has the marks of one report's keys: while its changes are being given, and once they all have been.
@@ -57,6 +61,15 @@ type pulledPart struct{ during, after changes.Mark }
 
 // Changes starts a pull of all feeders or of some. An empty cursor gives every point.
 func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pull {
+	return startPull(ctx, host, of, cursor, false)
+}
+
+// ExchangeChanges is Changes for the exchanges that were declared for those feeders.
+func ExchangeChanges(ctx context.Context, host Host, of plan.Select, cursor string) *Pull {
+	return startPull(ctx, host, of, cursor, true)
+}
+
+func startPull(ctx context.Context, host Host, of plan.Select, cursor string, ofExchanges bool) *Pull {
 	if len(of.Meters) > 0 || of.Partial {
 		return FailedPull(route.Invalid(errors.New("changes are of whole feeders or of all, and are never partial")))
 	}
@@ -65,8 +78,12 @@ func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pul
 	}
 	within := keys.Selection{From: of.From, To: of.To, Channels: slices.Compact(slices.Sorted(slices.Values(of.Channels)))}
 	spans := keys.Spans(Request(&of).Spans).Disjoint()
-	p := newPull(ctx, host, spans, within, cursor)
-	if of.HasManyFeeders() && of.From < of.To {
+	p := &Pull{run: run{host: host, ctx: ctx}, within: within, exchanges: new(pulledExchanges)}
+	if ofExchanges {
+		p.themselves = &exchangeRows{feeders: spans}
+		return p.resume(nil, cursor)
+	}
+	if p = p.resume(spans, cursor); of.HasManyFeeders() && of.From < of.To {
 		p.feeders = spans
 	}
 	return p
@@ -75,18 +92,21 @@ func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pul
 // FailedPull returns one that has only an error.
 func FailedPull(err error) *Pull { return &Pull{err: err, closed: true} }
 
-func newPull(ctx context.Context, host Host, spans []keys.Span, within keys.Selection, cursor string) *Pull {
+// resume takes the cursor of a pull of some spans of points.
+func (p *Pull) resume(spans []keys.Span, cursor string) *Pull {
 	hash := fnv.New64a()
-	_, _ = fmt.Fprintf(hash, "%d %d %x", within.From, within.To, within.Channels)
-	p := &Pull{run: run{host: host, ctx: ctx}, within: within, cursor: changes.Cursor{Selection: hash.Sum64()}}
-	if cursor == "" {
+	_, _ = fmt.Fprintf(hash, "%d %d %x", p.within.From, p.within.To, p.within.Channels)
+	if p.themselves != nil {
+		_, _ = fmt.Fprint(hash, p.themselves.feeders)
+	}
+	if p.cursor.Selection = hash.Sum64(); cursor == "" {
 		for _, span := range spans {
 			p.ahead = append(p.ahead, changes.Mark{Span: span, Unread: true})
 		}
 		return p
 	}
 	old, err := changes.ParseCursor(cursor)
-	if err == nil && (old.Selection != p.cursor.Selection || !old.Tiles(spans)) {
+	if err == nil && (old.Selection != p.cursor.Selection || p.exchanges != nil && !p.exchanges.takeMarks(old) || !old.Tiles(spans)) {
 		err = errors.New("the cursor is for other feeders, channels or times; keep one for each selection")
 	}
 	if err != nil {
@@ -99,7 +119,7 @@ func newPull(ctx context.Context, host Host, spans []keys.Span, within keys.Sele
 // Changed returns selections that cover all that has been written or deleted in a span since a cursor, and the
 // next cursor. It reads no points. With an empty cursor the whole span has changed.
 func Changed(ctx context.Context, host Host, span keys.Span, cursor string) (changed []keys.Selection, next string, err error) {
-	p := newPull(ctx, host, []keys.Span{span}, keys.All(span), cursor)
+	p := (&Pull{run: run{host: host, ctx: ctx}, within: keys.All(span)}).resume([]keys.Span{span}, cursor)
 	for p.err == nil && len(p.ahead) > 0 {
 		p.inquire()
 		changed = append(append(changed, p.deletions...), p.reads...)
@@ -154,6 +174,7 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	p.deletions = append(p.deletions, report.Record.Deletions(within)...)
 	readsBefore := len(p.reads)
 	if !old.Unread {
+		p.exchanges.addTo(&report.Record, old.Span)
 		p.reads = append(p.reads, report.Record.Reads(within)...)
 	} else if within.From < within.To {
 		p.reads = append(p.reads, within)
@@ -218,6 +239,10 @@ func (p *Pull) passRun() {
 // goOn takes the next step once all that was asked for has been given.
 func (p *Pull) goOn() {
 	switch {
+	case !p.exchanges.asked && p.themselves != nil:
+		p.err = p.findExchanges()
+	case !p.exchanges.asked:
+		p.err = p.findBesideExchanges()
 	case p.feeders != nil:
 		p.err, p.feeders = p.begin(), nil
 	case len(p.ahead) > 0:
@@ -226,7 +251,7 @@ func (p *Pull) goOn() {
 		_, p.err = p.filing.confirm(false)
 		p.filing = nil
 	default:
-		p.closed = true
+		p.closed, p.ended = true, true
 	}
 }
 
@@ -258,6 +283,8 @@ func (p *Pull) Next() bool {
 			if p.deletion = ofReadings(p.deletion); p.deletion != nil {
 				return true
 			}
+		case p.themselves.next():
+			return true
 		case len(p.reads) > 0:
 			p.rows, p.reads = p.run.read(read.Request{From: p.within.From, To: p.within.To, Selections: p.reads}), nil
 		case p.rows != nil && p.rows.Next():
@@ -277,7 +304,7 @@ func (p *Pull) Next() bool {
 	return false
 }
 
-// ofReadings leaves out the channels that hold exchanges, which no pull gives. It returns nil if there are no others.
+// ofReadings leaves out the channels that hold exchanges, as versions before 6 store them. It returns nil if there are no others.
 func ofReadings(deletion *keys.Selection) *keys.Selection {
 	if span := deletion.Span; keys.HoldsExchanges(span.Start.Series) && isOneSeries(span) {
 		return nil
@@ -297,7 +324,9 @@ func (p *Pull) Deletion() *keys.Selection { return p.deletion }
 
 // Columns returns the current points, which are valid until Next or Close.
 func (p *Pull) Columns() *read.Columns {
-	if p.rows == nil {
+	if p.themselves != nil {
+		return &p.themselves.point
+	} else if p.rows == nil {
 		return new(read.Columns)
 	}
 	return p.rows.Columns()
@@ -309,7 +338,7 @@ func (p *Pull) Err() error { return p.err }
 // Cursor returns that of a reader who has all that Next has given so far. It is empty if the pull was invalid.
 func (p *Pull) Cursor() string {
 	cursor := p.cursor
-	cursor.Marks = slices.Clone(cursor.Marks)
+	cursor.Marks = slices.Concat(p.exchanges.cursorMarks(p.ended), cursor.Marks)
 	for _, part := range p.parts {
 		cursor.Marks = append(cursor.Marks, part.during)
 	}

@@ -66,9 +66,6 @@ func (s *source) check() (err error) {
 		down, err = f.confirm(false)
 		s.doubted = append(s.doubted, down...)
 	}
-	if err == nil {
-		err = s.confirmSpread()
-	}
 	return err
 }
 

@@ -1,17 +1,19 @@
 package query
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 
+	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
-	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -19,189 +21,287 @@ import (
 // MaxExchanges bounds those that one call declares or lists. An increase that meets more marks all its figures as estimated.
 const MaxExchanges = 1_000_000
 
-var errManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
+// ErrManyExchanges refuses a listing of more.
+var ErrManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
 
-// heldExchanges are held back by a listing, so that it can still take in those that are handed on.
-const heldExchanges = 1 << 16
-
-var errHandedOn = fmt.Errorf("%w (a delete may have handed an exchange on)", errSuspect)
-
-// EachExchange gives those that are stored for a request's series and times, some at a time. A long list fails if one may have been handed on meanwhile.
-func EachExchange(ctx context.Context, host Host, of read.Request, take func([]digest.Exchange) error) error {
-	r := exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}, overflow: take}
-	if err := r.read(); err != nil {
-		return err
-	}
-	return outcomeOf(take(r.list), r.gaps)
-}
-
-// Exchanges returns them all at once.
-func Exchanges(ctx context.Context, host Host, of read.Request) ([]digest.Exchange, error) {
-	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: of, feeders: of.Spans, among: digest.SeriesSet{All: true}}).all()
-}
-
-// ExchangesOfMeters is Exchanges for some meters, each on one feeder. It may add those of their other feeders.
-func ExchangesOfMeters(ctx context.Context, host Host, meters []keys.Series, from, to int64) ([]digest.Exchange, error) {
-	among := setOfMeters(meters)
-	return (&exchangeRead{run: &run{host: host, ctx: ctx}, of: read.Request{Spans: read.SpansByFeeder(among.Keys), From: from, To: to}, among: among}).all()
-}
-
-// exchangeRead finds every exchange, though a delete may hand it on from a feeder that has yet to be read to one that has been.
-// The empty feeder is read first. The meters that any other may have handed on are read again by meter, which follows them.
-type exchangeRead struct {
-	run *run
-	of  read.Request
-	// feeders are whole ones, to which exchanges are followed, or none for all.
-	feeders keys.Spans
-	among   digest.SeriesSet
-	// overflow, if set, takes the list whenever it has grown long.
-	overflow   func([]digest.Exchange) error
-	overflowed bool
-
-	list []digest.Exchange
-	gaps []scan.Gap
-}
-
-func (r *exchangeRead) all() ([]digest.Exchange, error) {
-	err := r.read()
-	if len(r.list) > MaxExchanges {
-		return nil, errManyExchanges
-	}
-	return r.list, outcomeOf(err, r.gaps)
-}
-
-// read stops once the list is over MaxExchanges.
-func (r *exchangeRead) read() (err error) {
-	request := settle.ExchangesOf(r.of)
-	var noted *filing
-	if _, one := keys.OneFeeder(keys.Spans(request.Spans).Hull()); !one && len(request.Meters) == 0 && request.From < request.To {
-		if noted, err = r.run.noteFiling(&request, request.Spans); err != nil {
+// EachExchange gives those that were declared for a request's series and times, by meter. It ends with a *PartialError if some may be lost.
+func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, take func(declared.Exchange) error) error {
+	store, feeders := exchange.Store{Reader: &run{host: host, ctx: ctx}, Moved: moved}, keys.Spans(of.Spans).Disjoint()
+	var old []exchange.Record
+	if !moved {
+		if err := store.EachOld(of, declared.IDsUndeclared, func(some []exchange.Record) error {
+			old = append(old, some...)
+			return nil
+		}); err != nil {
 			return err
 		}
-		noted.sparesUnnamed = true
+		old = exchange.Merged(old, nil)
 	}
-	rows := r.run.read(request)
-	switch err := r.take(rows); {
-	case err != nil || !rows.SharesIDs() || len(r.list) > MaxExchanges:
-		return err
-	case len(request.Meters) > 0 && !r.overflowed:
-		return r.readAgain(withdrawnUnnamed(r.list))
-	case noted == nil:
-		return nil
-	}
-	noted.leaveOut(spansOf(r.gaps))
-	meters, down, err := noted.suspects()
-	if r.addGaps(down); err != nil {
-		return err
-	}
-	return r.readAgain(meters)
-}
-
-// suspects returns, in ascending order, the meters that are on several feeders and have had a delete since the marks.
-func (f *filing) suspects() (meters []string, down []scan.Gap, err error) {
-	c, err := f.since()
-	if err != nil || len(c.removed) == 0 {
-		return nil, c.down, err
-	}
-	var removed keys.Spans
-	for _, each := range c.removed {
-		removed = append(removed, each.Span)
-	}
-	removed = removed.Disjoint()
-	if !f.run.eachMeter(&digest.Spec{Kind: digest.SharedEntries}, func(names []keys.Series, _ bool) bool {
-		if len(keysWithin(names, removed)) > 0 {
-			meters = append(meters, names[0].Meter)
-		}
-		return true
-	}) && !f.partial {
-		return nil, nil, errHandedOn
-	}
-	slices.Sort(meters)
-	return meters, c.down, nil
-}
-
-// withdrawnUnnamed returns the ascending meters with an exchange that a list has as withdrawn from the empty feeder, and on no other.
-// Naming its feeder stores it there and then withdraws it, so it may have been missed.
-func withdrawnUnnamed(list []digest.Exchange) (meters []string) {
-	eventOf := func(e digest.Exchange) keys.Key { return keys.Key{Series: meterOf(e.Series), Time: e.Time} }
-	lone := map[keys.Key]string{}
-	for _, e := range list {
-		if e.Withdrawn() && turns.Unnamed(e.Series) {
-			lone[eventOf(e)] = meterOfExchange(e)
-		}
-	}
-	for i := 0; i < len(list) && len(lone) > 0; i++ {
-		if !list[i].Withdrawn() {
-			delete(lone, eventOf(list[i]))
-		}
-	}
-	return slices.Compact(slices.Sorted(maps.Values(lone)))
-}
-
-func meterOfExchange(e digest.Exchange) string {
-	name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
-	return name.Meter
-}
-
-func (r *exchangeRead) take(rows *Reader) error {
-	defer rows.Close()
-	for len(r.list) <= MaxExchanges && rows.Next() {
-		if d := rows.Digested(); r.among.Has(keyOfMeter(d.Series)) {
-			r.list = digest.AppendExchanges(r.list, d.Series, d.Rows)
-		}
-		// The last may still lack its second point.
-		if last := len(r.list) - 1; r.overflow != nil && last >= heldExchanges {
-			if err := r.overflow(r.list[:last]); err != nil {
-				return err
+	give := func(records []exchange.Record) error {
+		for _, r := range records {
+			if r.Listed() && (len(feeders) == 0 || len(feeders.Near(keys.Feeders(r.Feeder, r.Feeder))) > 0) {
+				if err := take(r.Declared()); err != nil {
+					return err
+				}
 			}
-			r.list, r.overflowed = slices.Delete(r.list, 0, last), true
 		}
-	}
-	r.addGaps(rows.Gaps())
-	return rows.Query.Err()
-}
-
-func (r *exchangeRead) addGaps(gaps []scan.Gap) {
-	for _, gap := range gaps {
-		r.gaps = scan.AddGap(r.gaps, gap, true)
-	}
-}
-
-// readAgain replaces what the list has of some ascending meters.
-func (r *exchangeRead) readAgain(meters []string) error {
-	if len(meters) == 0 {
 		return nil
 	}
-	again, request := exchangeRead{among: digest.SeriesSet{All: true}}, settle.ExchangesOf(r.of)
-	request.Meters, request.Spans = meters, r.feeders
-	if err := again.take(r.run.read(request)); err != nil {
+	if err := store.Each(exchange.Selection{Meters: of.Meters, Channels: of.Channels, From: of.From, To: of.To}, func(some []exchange.Record) error {
+		n, same := slices.BinarySearchFunc(old, some[len(some)-1], exchange.Record.Compare)
+		if same {
+			n++
+		}
+		some, old = exchange.Merged(old[:n], some), old[n:]
+		return give(some)
+	}); err != nil {
 		return err
 	}
-	if r.addGaps(again.gaps); r.overflowed && len(again.list) > 0 {
-		return errHandedOn
+	return outcomeOf(give(old), bearingGaps(host, store.Gaps))
+}
+
+// bearingGaps leaves out the marks of keys that no exchange can have had yet.
+func bearingGaps(host Host, gaps []scan.Gap) []scan.Gap {
+	if format.Require(host.Router(), 6) == nil {
+		return gaps
 	}
-	r.list = append(slices.DeleteFunc(r.list, func(e digest.Exchange) bool {
-		_, replaced := slices.BinarySearch(meters, meterOfExchange(e))
-		return replaced
-	}), again.list...)
-	slices.SortStableFunc(r.list, func(a, b digest.Exchange) int {
-		if len(r.of.Meters) > 0 {
-			return keys.CompareIDs(meterOfExchange(a), meterOfExchange(b))
+	return slices.DeleteFunc(slices.Clone(gaps), func(gap scan.Gap) bool { return exchange.Space.Covers(gap.Span) })
+}
+
+// exchangeSearch finds the exchanges of an increase, and the feeders on which each holds.
+type exchangeSearch struct {
+	*outageSearch
+	newcomers
+	// old are those that lie beside their readings, and records those under their meters.
+	old, records []exchange.Record
+	// unsought are the meters that have been met since the last look.
+	unsought []keys.Series
+}
+
+// looksOutside reports whether the increase leaves out feeders that may be joined to its own.
+func (s *exchangeSearch) looksOutside() bool {
+	return s.increase.Digest.Absences && !readsAll(s.increase)
+}
+
+// seeksAsItMeets reports whether it reads only the exchanges of the meters that its feeders turn out to have.
+func (s *exchangeSearch) seeksAsItMeets() bool {
+	return s.run.facts.ExchangesMoved && s.looksOutside() && len(s.increase.Meters) == 0
+}
+
+func (s *exchangeSearch) isFull() bool { return len(s.old)+len(s.records) > MaxExchanges }
+
+// take is for what the first read gives of a series.
+func (s *exchangeSearch) take(d *read.Digested) {
+	for _, row := range d.Rows {
+		if !s.isFull() && !s.run.facts.ExchangesMoved {
+			s.old = exchange.AppendPoint(s.old, d.Series, row.Start, row.First)
 		}
-		return cmp.Compare(a.Series, b.Series)
-	})
+	}
+}
+
+// meet takes a series that has points in the margins.
+func (s *exchangeSearch) meet(series keys.Series) error {
+	if s.looksOutside() {
+		s.unsought = append(s.unsought, series)
+		s.note(s.run, s.increase, series)
+	}
+	if len(s.unsought) < MetersPerLook {
+		return nil
+	}
+	return s.seekMet()
+}
+
+func (s *exchangeSearch) seekMet() error {
+	met := s.unsought
+	switch s.unsought = nil; {
+	case len(met) > 0 && s.seeksAsItMeets():
+		meters := make([]string, len(met))
+		for i := range met {
+			meters[i] = met[i].Meter
+		}
+		return s.seek(meters)
+	case !s.run.facts.ExchangesMoved:
+		return s.seekOld(met)
+	}
 	return nil
+}
+
+// seek reads the exchanges of some meters, or of all. Like any declaration that cannot be read, those leave every figure estimated.
+func (s *exchangeSearch) seek(meters []string) error {
+	spec := s.increase.Digest
+	if s.run.facts.Unread || s.isFull() {
+		return nil
+	}
+	store, of := exchange.Store{Reader: s.run, Moved: s.run.facts.ExchangesMoved}, exchange.Selection{Meters: meters, Channels: s.increase.Channels}
+	of.From, of.To = spec.Margins()
+	err := store.Each(of, func(some []exchange.Record) error {
+		if s.records = append(s.records, slices.DeleteFunc(some, func(r exchange.Record) bool {
+			return r.Scope == exchange.Confined && !r.MayTravel(spec.IDs) && !s.isAsked(r.Feeder)
+		})...); s.isFull() {
+			return ErrManyExchanges
+		}
+		return nil
+	})
+	spec.Unsure = spec.Unsure || len(bearingGaps(s.run.host, store.Gaps)) > 0
+	if _, unread := errors.AsType[exchange.Unread](err); unread || errors.Is(err, ErrManyExchanges) {
+		return nil
+	}
+	return err
+}
+
+// seekOld reads the joined feeders of some meters that the increase leaves out.
+func (s *exchangeSearch) seekOld(meters []keys.Series) error {
+	feeders, err := s.directoryOf(meters)
+	var outside []string
+	for _, meter := range meters {
+		for _, feeder := range feeders[meter.Meter] {
+			if turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder) && !takesIn(s.increase, feeder) {
+				outside = append(outside, keys.Series{Feeder: feeder, Meter: meter.Meter}.Key())
+			}
+		}
+	}
+	if err != nil || len(outside) == 0 {
+		return err
+	}
+	slices.Sort(outside)
+	among, store := digest.SeriesSet{Keys: slices.Compact(outside)}, exchange.Store{Reader: s.run}
+	request := read.Request{Spans: read.SpansByFeeder(among.Keys), Channels: s.increase.Channels}
+	request.From, request.To = s.increase.Digest.Margins()
+	err = store.EachOld(request, s.increase.Digest.IDs, func(some []exchange.Record) error {
+		s.old = append(s.old, slices.DeleteFunc(some, func(r exchange.Record) bool {
+			return s.isFull() || !among.Has(keys.Series{Feeder: r.Feeder, Meter: r.Meter}.Key())
+		})...)
+		return nil
+	})
+	if _, unread := errors.AsType[exchange.Unread](err); s.increase.Partial && (unread || err == nil) {
+		s.leaveOut(store.Gaps)
+		return nil
+	}
+	return outcomeOf(err, store.Gaps)
+}
+
+func (s *exchangeSearch) isAsked(feeder string) bool {
+	return len(s.increase.Spans) == 0 || takesIn(s.increase, feeder)
+}
+
+// finish gives the increase its exchanges.
+func (s *exchangeSearch) finish() error {
+	spec := s.increase.Digest
+	err := s.seekMet()
+	if err == nil && !s.seeksAsItMeets() {
+		err = s.seek(s.increase.Meters)
+	}
+	if spec.Unsure = spec.Unsure || s.isFull(); err != nil {
+		return err
+	}
+	for i := range s.old {
+		s.old[i].Scope = exchange.ScopeUnder(spec.IDs)
+	}
+	placed := &placing{ids: spec.IDs, meters: map[string]*exchange.Meter{}}
+	var all []digest.Exchange
+	for some := range slices.Chunk(exchange.ByMeter(exchange.Merged(s.old, s.records)), MetersPerLook) {
+		if all, err = s.place(all, some, placed); err != nil {
+			return err
+		}
+		if len(all) > 2*MaxExchanges {
+			spec.Unsure = true
+			break
+		}
+	}
+	if spec.Exchanges.Set(all); len(placed.meters) > 0 {
+		placed.all, s.increase.Spread = spec.Exchanges, placed.reach
+	}
+	return nil
+}
+
+// place adds the exchanges of some meters, on each feeder where they hold.
+func (s *exchangeSearch) place(all []digest.Exchange, meters []*exchange.Meter, placed *placing) ([]digest.Exchange, error) {
+	spec := s.increase.Digest
+	var travellers []keys.Series
+	for _, m := range meters {
+		if slices.ContainsFunc(m.Records, func(r exchange.Record) bool { return r.Live() && r.MayTravel(spec.IDs) }) {
+			name := keys.Series{Meter: m.ID}
+			travellers, placed.meters[meterOf(name.Key())] = append(travellers, name), m
+		}
+	}
+	feeders, err := s.directoryOf(travellers)
+	if errors.Is(err, route.ErrUnavailable) && !spec.Absences {
+		spec.Unsure, err = true, nil // it needs the directory for nothing else
+	}
+	for _, name := range travellers {
+		spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
+	}
+	for _, m := range meters {
+		for _, feeder := range feeders[m.ID] {
+			m.AddFeeder(feeder)
+		}
+		for _, feeder := range m.Feeders {
+			for _, r := range m.Joined(feeder, spec.IDs) {
+				all = append(all, r.On(feeder))
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	fits, err := (&exchange.Store{Reader: s.run}).Fits(meters, spec.IDs, func(_ *exchange.Meter, feeder string) bool { return s.isAsked(feeder) })
+	return s.appendFits(all, fits), err
+}
+
+// appendFits marks a step unless its exchange is sure to be that meter's.
+func (s *exchangeSearch) appendFits(all []digest.Exchange, fits []exchange.Fit) []digest.Exchange {
+	first := map[exchange.Place]int{}
+	for _, f := range fits {
+		// Where feeders are merged, the same readings on two count once. Readings may yet come to a feeder that has no step there.
+		together := merges(s.increase) && s.isAsked(f.Feeder)
+		switch {
+		case f.Verdict == exchange.Unplaced && merges(s.increase) && (len(s.increase.Meters) > 0 || s.increase.ManyFeeders):
+			continue
+		case f.Verdict != exchange.Inherited && (f.Verdict != exchange.Twin || !together):
+			f.Record = f.Marked()
+		}
+		e, place := f.Record.On(f.On), exchange.Place{Event: f.Event, Feeder: f.On}
+		switch at, rival := first[place]; {
+		case !rival:
+			first[place], all = len(all), append(all, e)
+		case all[at] != e:
+			all[at] = f.Marked().On(f.On)
+		}
+	}
+	return all
+}
+
+// placing has the meters whose exchanges may hold on other feeders. One can get another feeder at any time, so the sum names each that it is about to read.
+type placing struct {
+	ids declared.IDs
+	// meters go by their encoded ids.
+	meters map[string]*exchange.Meter
+	all    digest.Exchanges
+}
+
+// reach is a read.Request.Spread.
+func (p *placing) reach(meters []string) digest.Exchanges {
+	var more []digest.Exchange
+	for _, key := range meters {
+		m := p.meters[meterOf(key)]
+		if m == nil {
+			continue
+		}
+		name, _ := keys.ParseSeries(key) // it was made by Series.Key
+		if !m.AddFeeder(strings.Clone(name.Feeder)) {
+			continue
+		}
+		for _, r := range m.Joined(name.Feeder, p.ids) {
+			more = append(more, r.On(name.Feeder))
+		}
+		for _, r := range m.Foreign(name.Feeder, p.ids) { // it is too late to see whether they fit
+			more = append(more, r.Marked().On(name.Feeder))
+		}
+	}
+	p.all = p.all.With(more)
+	return p.all
 }
 
 func keyOfMeter(series keys.Series) string {
 	return keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key()
-}
-
-func setOfMeters(meters []keys.Series) (set digest.SeriesSet) {
-	for _, meter := range meters {
-		set.Keys = append(set.Keys, keyOfMeter(meter))
-	}
-	slices.Sort(set.Keys)
-	set.Keys = slices.Compact(set.Keys)
-	return set
 }

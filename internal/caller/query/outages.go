@@ -127,7 +127,7 @@ func (s *outageSearch) scout() error {
 	case !readsAll(r):
 		names, ends.Group = new(naming), digest.EachMeter
 	}
-	exchanges := exchangeSearch{outageSearch: s, joined: map[string]keys.Span{}}
+	exchanges := exchangeSearch{outageSearch: s}
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}

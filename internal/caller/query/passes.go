@@ -19,8 +19,6 @@ type passes struct {
 	confirmed bool
 	// known has the starts of the keys of each meter's first look-up, with that of its entries.
 	known map[string]bool
-	// spread is set for an increase that has been given its exchanges on joined feeders.
-	spread *spread
 	// strayed says that the sum has met a meter on a feeder that its look-up lacked.
 	strayed bool
 }

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -30,6 +31,8 @@ type run struct {
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
+	// facts are the declarations that a total goes by.
+	facts declared.Facts
 	// shared is what it took to read the declarations, for this query and any that began with it.
 	shared Explanation
 }

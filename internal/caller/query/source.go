@@ -84,7 +84,7 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 			facts = new(declared.Facts)
 			*facts, r.shared = r.host.Declarations(r.ctx)
 		}
-		s.undeclared = facts.Unsure
+		r.facts, s.undeclared = *facts, facts.Unsure
 		request.Digest.Declare(*facts, request.Channels)
 		if r.outages, s.search = (scan.Outages{}), r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar

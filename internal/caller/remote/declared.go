@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/query"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -24,6 +25,8 @@ type factReader struct {
 	reading singleflight.Group
 	// last is nil until a read has ended.
 	last atomic.Pointer[factsRead]
+	// exchangesMoved is for good, once it is set.
+	exchangesMoved atomic.Bool
 }
 
 type factsRead struct {
@@ -68,7 +71,7 @@ func (c *Cluster) factsSince(ctx context.Context, since, wait time.Duration) (fa
 	if last := c.facts.last.Load(); last != nil {
 		facts = last.facts
 	}
-	facts.Unsure = true
+	facts.Unsure, facts.Unread = true, true
 	return facts, spent
 }
 
@@ -103,6 +106,9 @@ func (c *Cluster) readFacts() *factsRead {
 		read.facts = last.facts
 	}
 	facts, err := c.renewed(c.Closed, settingLog{c, DeclarationsSetting, &read.spent}, read.facts)
+	if err == nil && format.Require(c.router, 6) == nil {
+		facts.ExchangesMoved, _ = c.exchangesMoved(c.Closed, &read.spent) // without it, a reader looks in both places
+	}
 	if read.failed, read.ended = err != nil, c.Now(); !read.failed {
 		read.facts = facts
 	}
@@ -136,4 +142,32 @@ func (c *Cluster) declarationsIn(ctx context.Context, log setting.Log, read Sett
 	facts, err := declared.Fold(state.History)
 	facts.Version = state.Version
 	return facts, err
+}
+
+// exchangesSetting has one entry, once every exchange is stored under its meter.
+const exchangesSetting = "exchanges"
+
+// ExchangesMoved reports whether that is so.
+func (c *Cluster) ExchangesMoved(ctx context.Context) (bool, error) {
+	return c.exchangesMoved(ctx, nil)
+}
+
+func (c *Cluster) exchangesMoved(ctx context.Context, spent *query.Explanation) (bool, error) {
+	if c.facts.exchangesMoved.Load() {
+		return true, nil
+	}
+	ctx, cancel := c.Bounded(ctx)
+	defer cancel()
+	entries, _, err := settingLog{c, exchangesSetting, spent}.readPastMark(ctx)
+	if len(entries) > 0 {
+		c.facts.exchangesMoved.Store(true)
+	}
+	return len(entries) > 0, err
+}
+
+// NoteExchangesMoved records it.
+func (c *Cluster) NoteExchangesMoved(ctx context.Context) error {
+	err := c.MarkedSetting(exchangesSetting).Add(ctx, setting.Entry{Version: 1, Value: "by meter"})
+	c.facts.exchangesMoved.CompareAndSwap(false, err == nil)
+	return err
 }

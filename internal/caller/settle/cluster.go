@@ -58,7 +58,8 @@ func Memory(job *turns.Job) (bytes int64) {
 	return bytes + int64(min(readings, readingsPerSlice))*bytesPerReading
 }
 
-func tell(c Cluster, request protocol.EraseRequest) error { return send(c, request).Err() }
+// Tell brings a request to every range that holds some of its keys.
+func Tell(c Cluster, request protocol.EraseRequest) error { return send(c, request).Err() }
 
 func send(c Cluster, request protocol.EraseRequest) *write.Erase {
 	return c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {

@@ -11,7 +11,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/write"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -31,17 +30,6 @@ func (l *LookUp) FeedersOfMeters(meters []string) (map[string][]string, error) {
 	readings := make([]Reading, len(meters))
 	for i, meter := range meters {
 		readings[i] = Reading{Meter: meter, Time: keys.MaxTime} // which no restore brings
-	}
-	return l.feedersOf(readings)
-}
-
-// FeedersOfExchanges is FeedersOfMeters, but fails with ErrUnrestored if a restore may yet write one of them on a joined feeder.
-func (l *LookUp) FeedersOfExchanges(exchanges []declared.Exchange, ids declared.IDs) (map[string][]string, error) {
-	readings := make([]Reading, len(exchanges))
-	for i, e := range exchanges {
-		if readings[i] = (Reading{Meter: e.Meter, Time: keys.MaxTime}); ids == declared.IDsUnique || e.Feeder == "" {
-			readings[i].Time = e.Time.UnixNano()
-		}
 	}
 	return l.feedersOf(readings)
 }
@@ -137,13 +125,15 @@ func (l *LookUp) EachMeter(found func(feeder, meter string)) error {
 	return l.EachExchanged(pointSpace, found)
 }
 
-// EachExchanged finds the meters that have exchanges, some more than once. One that has nothing else on a feeder is in no listing.
+// EachExchanged finds the meters that have exchanges beside their readings, as before version 6, some more than once. One that has nothing else on a feeder is in no listing.
 func (l *LookUp) EachExchanged(span keys.Span, found func(feeder, meter string)) error {
 	return l.eachExchangedIn(keys.Spans{span}, found)
 }
 
 func (l *LookUp) eachExchangedIn(spans keys.Spans, found func(feeder, meter string)) error {
-	_, err := l.read(ExchangesOf(allTimes(spans...)), func(q *read.Query) bool {
+	request := allTimes(spans...)
+	request.Digest = &digest.Spec{Kind: digest.ExchangePoints}
+	_, err := l.read(request, func(q *read.Query) bool {
 		found(q.Digested().Feeder, q.Digested().Meter)
 		return true
 	})

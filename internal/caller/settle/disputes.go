@@ -14,7 +14,7 @@ import (
 func Dispute(c Cluster, spans ...keys.Span) error {
 	request := protocol.EraseRequest{Note: "readings may have two values", Spans: spans, Resurvey: true}
 	format.Put(&request.Dispute, true)
-	return tell(c, request)
+	return Tell(c, request)
 }
 
 // review ends the disputes that a write, a delete or retention has settled. It returns nil if there are none.

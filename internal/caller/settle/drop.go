@@ -108,21 +108,27 @@ func (d *dropping) joined(spans keys.Spans) (fewer keys.Spans, err error) {
 
 // send looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
 func (d *dropping) send(readings []Reading, confirm func([]Reading) error) error {
-	asked := d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
-		return r.GetTickets(net, d.request, patience)
+	return EraseIf(d.Cluster, d.request, func() error {
+		if err := d.requireOnlyCopies(readings); err != nil {
+			return err
+		}
+		return confirm(readings)
 	})
-	err := asked.Err()
-	if err == nil {
-		err = d.requireOnlyCopies(readings)
-	}
-	if err == nil {
-		err = confirm(readings)
-	}
-	if err != nil {
+}
+
+// EraseIf asks confirm once a write to the request's points would void the delete, which then fails with ErrOvertaken.
+func EraseIf(c Cluster, request protocol.EraseRequest, confirm func() error) error {
+	asked := c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
+		return r.GetTickets(net, request, patience)
+	})
+	if err := asked.Err(); err != nil {
 		return err
 	}
-	return d.Cluster.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
-		return r.UseTickets(net, d.request, asked.Tickets(), patience)
+	if err := confirm(); err != nil {
+		return err
+	}
+	return c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
+		return r.UseTickets(net, request, asked.Tickets(), patience)
 	}).Err()
 }
 

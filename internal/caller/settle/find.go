@@ -101,12 +101,8 @@ func (l *LookUp) readProbes(request read.Request, probes keys.Spans, each func(*
 	if goOn = true; len(probes) == 0 {
 		return goOn, nil
 	}
-	request.Spans, request.Digest = nil, &digest.Spec{Kind: digest.Probed, Probes: probes.Disjoint()}
-	for some := range slices.Chunk(request.Digest.Probes, probesPerScan) {
-		request.Spans = append(request.Spans, keys.Spans(some).Hull())
-	}
 	var run read.Columns
-	_, err = l.read(request, func(q *read.Query) bool {
+	_, err = l.read(Probing(request, probes), func(q *read.Query) bool {
 		found := q.Digested()
 		run = read.Columns{Feeder: found.Feeder, Meter: found.Meter, Channel: found.Channel, Times: run.Times[:0], Values: run.Values[:0]}
 		for _, row := range found.Rows {
@@ -116,6 +112,15 @@ func (l *LookUp) readProbes(request read.Request, probes keys.Spans, each func(*
 		return goOn
 	})
 	return goOn, err
+}
+
+// Probing returns a request for just the points in some spans, each of which lies within one series.
+func Probing(request read.Request, probes keys.Spans) read.Request {
+	request.Spans, request.Digest = nil, &digest.Spec{Kind: digest.Probed, Probes: probes.Disjoint()}
+	for some := range slices.Chunk(request.Digest.Probes, probesPerScan) {
+		request.Spans = append(request.Spans, keys.Spans(some).Hull())
+	}
+	return request
 }
 
 // byHour sets apart each crowd of readings that lie within an hour, so that a stray one does not widen its scans.

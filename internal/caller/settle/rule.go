@@ -89,7 +89,7 @@ func joinMovedMeters(c Cluster) error {
 
 // Resurvey has some keys of the empty feeder surveyed again.
 func Resurvey(c Cluster, spans ...keys.Span) error {
-	return tell(c, protocol.EraseRequest{Note: "survey the empty feeder", Spans: spans, Resurvey: true})
+	return Tell(c, protocol.EraseRequest{Note: "survey the empty feeder", Spans: spans, Resurvey: true})
 }
 
 // HeldIDs returns the rule that the ranges of points go by. It is sure if some have lost nothing, and then only those count.

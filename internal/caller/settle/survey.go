@@ -59,7 +59,7 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 }
 
 func yield(c Cluster, pairs []keys.Span) error {
-	return tell(c, protocol.EraseRequest{Spans: pairs, Yield: new(protocol.Claimant)})
+	return Tell(c, protocol.EraseRequest{Spans: pairs, Yield: new(protocol.Claimant)})
 }
 
 // emptyPart is some meters of the empty feeder, which end before until.

@@ -38,7 +38,6 @@ const (
 	bothSteps steps = iota
 	onlyGetTickets
 	onlyUseTickets
-	onlyWatch
 )
 
 // Erase brings a delete, a change of retention or a restore's mark to every range that holds some of its keys.
@@ -72,7 +71,6 @@ type erasePart struct {
 	since     whereabouts.Stamp
 	sinceIn   cluster.RangeID
 	ticket    protocol.Ticket
-	watch     protocol.Ticket
 	overtaken int
 	attempts  []eraseAttempt
 }
@@ -137,28 +135,6 @@ func (r *Writer) UseTickets(net route.Network, request protocol.EraseRequest, ti
 	return e
 }
 
-// WatchExchanges prepares an Erase that removes nothing. Its Tickets stand until one of a delete's exchanges is written, and have no ID before version 5.
-// With hold, such writes wait for a while. That is of random length, so that one of two deletes which write to each other's keys gets through.
-func (r *Writer) WatchExchanges(net route.Network, request protocol.EraseRequest, hold bool, patience time.Duration) *Erase {
-	if hold {
-		request.Hold = r.router.UpTo(protocol.MaxHold)
-	}
-	e := r.Erase(net, request, patience)
-	e.steps = onlyWatch
-	return e
-}
-
-// EraseWatched prepares the delete of those tickets' keys. It fails with ErrOvertaken if one no longer stands.
-func (r *Writer) EraseWatched(net route.Network, request protocol.EraseRequest, watches []Ticket, patience time.Duration) *Erase {
-	e := &Erase{Env: route.Env{Router: r.router, Net: net}, request: request, patience: patience}
-	for _, w := range watches {
-		if spans := keys.Spans(request.Spans).Within(keys.Spans(w.Spans).Hull()); len(spans) > 0 {
-			e.parts = append(e.parts, &erasePart{spans: spans, watch: w.ID})
-		}
-	}
-	return e
-}
-
 // Step takes in replies and makes the calls that are due.
 func (e *Erase) Step(now time.Duration) {
 	if e.done {
@@ -214,10 +190,6 @@ func (e *Erase) advance(p *erasePart) error {
 		p.Search.Close()
 		p.Search = nil
 	}
-	if e.steps == onlyWatch && e.request.Watch.Set(e.Router, true) != nil {
-		e.tickets, p.spans = append(e.tickets, Ticket{Spans: p.spans}), nil
-		return nil
-	}
 	to, ok := p.target(&e.Env, at.Route)
 	if !ok {
 		if p.failures > 0 && len(p.open) == 0 {
@@ -233,14 +205,7 @@ func (e *Erase) advance(p *erasePart) error {
 	request := e.request
 	request.Range, request.Relay, request.Since, request.Ticket = p.sinceIn, to.relay, p.since, p.ticket
 	if request.Method() == protocol.MethodTicket {
-		if request.Note = ""; e.steps != onlyWatch {
-			request.Hold = firstHold << min(p.overtaken, 1)
-		}
-	}
-	if p.watch != 0 {
-		if err := request.Watched.Set(e.Router, p.watch); err != nil {
-			return err
-		}
+		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
 	}
 	covered := request.Room(p.spans)
 	if request.Spans = p.spans[:covered]; request.Mark != nil {
@@ -265,7 +230,7 @@ func (e *Erase) cut(p *erasePart, end keys.Key) {
 	}
 	// Replies to the open attempts would be about other keys than the part now has.
 	e.hangUp(p)
-	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right, watch: p.watch})
+	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right})
 	if e.inOrder {
 		slices.SortFunc(e.parts, func(a, b *erasePart) int { return a.spans[0].Start.Compare(b.spans[0].Start) })
 	}
@@ -307,14 +272,11 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 			p.ticket, p.tried = result.Ticket, nil
 			return nil
 		}
-		if e.steps == onlyGetTickets || e.steps == onlyWatch {
+		if e.steps == onlyGetTickets {
 			e.tickets = append(e.tickets, Ticket{result.Ticket, p.spans[:a.spans]})
 		}
 		*p, e.progressAt = erasePart{spans: p.spans[a.spans:]}, e.Waited
 	case protocol.Overtaken:
-		if p.watch != 0 && call.Method == protocol.MethodTicket {
-			return ErrOvertaken
-		}
 		e.hangUp(p)
 		p.complaints.Note(call.Addr, route.FaultText(*fault))
 		p.ticket, p.overtaken = 0, p.overtaken+1

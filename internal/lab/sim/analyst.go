@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
@@ -117,6 +118,7 @@ func (a *analyst) Declarations(context.Context) (facts declared.Facts, _ query.E
 	if a.w.unique {
 		facts.IDs = declared.IDsUnique
 	}
+	facts.ExchangesMoved = !a.w.oldExchanges && format.Require(a.w, 6) == nil
 	return facts, query.Explanation{}
 }
 

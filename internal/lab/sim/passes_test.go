@@ -68,7 +68,7 @@ func (c passesCase) play(j *joiners, r refiling) {
 		j.mustWriteDays("20", meter, c.kept)
 		if c.exchanged {
 			e := declared.Exchange{Feeder: r.from, Meter: old.Meter, Channel: old.Channel + old.Meter, Time: time.Unix(0, -97*int64(dayLong)).Add(time.Hour), Final: 1073, Initial: 1072}
-			j.mustWriteBatch(func(points *batch.Builder) { e.Points(points.Add) })
+			j.mustDeclare(e)
 		}
 		more = a.interrupt(scans, func() {
 			if j.mustWriteDays(r.to, meter, c.moved); r.from != "" {

@@ -58,6 +58,8 @@ type world struct {
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
 	unique bool
+	// oldExchanges says that some may still lie beside their readings.
+	oldExchanges bool
 	// plainErasures leaves out the admin's deletes that race late calls, so that retention and the other deletes come more often.
 	plainErasures bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
 )
 
 // Retention is the one use of the time of day. It takes the word of a majority of the seats' clocks. As those can be wrong
@@ -155,7 +156,7 @@ func (s *seat) clockProblem() string {
 		return ""
 	}
 	// Even the briefest blackout loses the count since the last step. A second step is too little to call an admin for.
-	allowed := s.host.Tuning.Clocks.Slack + 2*retentionStep(period)
+	allowed := s.host.Tuning.Clocks.Slack + 2*protocol.RetentionStep(period)
 	clock, ok := s.agreedClock()
 	if counted := s.countedTime(); ok && time.Duration(clock-counted).Abs() > allowed {
 		return fmt.Sprintf("its nodes' clocks say %s, but retention has counted to %s; put the clocks right, or if they are, set the same period again with `meterline retention`",

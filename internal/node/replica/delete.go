@@ -19,7 +19,7 @@ import (
 // lead, and the second call is proposed only while it stands. Such writes wait briefly, or a meter that reports could never be deleted.
 // A ticket is handed over only once the earlier writes to its selection are applied, so a read that follows sees all that it will remove.
 //
-// A delete by feeder first looks at its exchanges, which can take longer than readings may wait. A watch is its ticket for that time.
+// A client of version 5 first looks at a feeder's exchanges, which can take longer than readings may wait. A watch is its ticket for that time.
 
 const (
 	// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 )
 
@@ -127,4 +128,10 @@ func (h *Host) RulesToCheck() (held []turns.Rule) {
 		}
 	}
 	return held
+}
+
+// LeadsRoot reports whether this machine leads the first range, and so does the jobs of the whole cluster.
+func (h *Host) LeadsRoot() bool {
+	s := h.seats[cluster.RootRange]
+	return s != nil && s.leader != nil
 }

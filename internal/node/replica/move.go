@@ -143,6 +143,12 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 			return false
 		}
 	}
+	// A meter's records change at once.
+	if keys.MeterRecords.Contains(at) {
+		if at = keys.First(keys.FirstID(at.Series)); !s.state.Descriptor.Span.Start.Less(at) {
+			return false
+		}
+	}
 	// The right half can elect no leader until a majority has applied the split. In a flood, a seat that commits
 	// do not wait for may be half a second behind, and one that they do wait for may still be replaying the log.
 	prompt := func(other cluster.Seat) bool {

@@ -16,7 +16,7 @@ import (
 
 // ordered reports whether it matters which of two writes to a key comes last. Entries of the directory and of settings are only ever added.
 func (w *Write) ordered() bool {
-	return (w.Kind.Stores() || w.Kind == whereabouts.ShutOut) && w.Readings
+	return (w.Kind.Stores() || w.Kind == whereabouts.ShutOut) && (w.Readings || w.Exchanges)
 }
 
 // commitToProposeOn returns the commit index, if the seat has applied all that earlier leaders committed and is not handing over.
@@ -44,7 +44,7 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 		return ordering.InThisEntry
 	}
 	seen := s.indexOf(w.Seen)
-	if seen > commit || s.precedesRestore(seen) {
+	if seen > commit || s.precedesRestore(seen) || s.refusesOldExchanges(w) {
 		return ordering.TurnedBack
 	}
 	if w.ordinary() && s.leader.deleting.proposal != 0 {

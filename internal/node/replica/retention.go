@@ -19,15 +19,10 @@ import (
 // ranges step first, and the setting's Until keeps every other range from passing them.
 
 const (
-	leastRetentionStep = time.Second
+	leastRetentionStep = protocol.LeastRetentionStep
 	// maxPhases bounds the times in a step at which ranges move, since the empty feeder's move at each.
 	maxPhases = 128
 )
-
-// retentionStep is how far the horizon moves at once. Each step costs a flush.
-func retentionStep(period time.Duration) time.Duration {
-	return min(max(period/100, leastRetentionStep), time.Hour)
-}
 
 func retain(setting protocol.Retention, now int64) *rangestate.Change {
 	period := int64(setting.Period)
@@ -93,7 +88,7 @@ func (d DueSteps) Until() (until int64) {
 // stepAt returns the time to step to if the clock says so much, and whether that is due.
 // Each range steps at a phase of its own, or all would flush together.
 func (s *seat) stepAt(clock int64) (to int64, due bool) {
-	step := retentionStep(time.Duration(s.state.Erased.Retention.Period))
+	step := protocol.RetentionStep(time.Duration(s.state.Erased.Retention.Period))
 	phases := int64(min(step/leastRetentionStep, maxPhases))
 	grain, phase := int64(step)/phases, int64(uint64(s.rangeID)%uint64(phases))
 	return clock / grain * grain, (clock/grain+phase)/phases > (s.believedTime()/grain+phase)/phases
@@ -147,7 +142,7 @@ const expiryPatience = 5 * time.Second
 
 func (s *seat) stepIsOverdue() bool {
 	period := time.Duration(s.state.Erased.Retention.Period)
-	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
+	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-protocol.RetentionStep(period) > s.host.Tuning.Clocks.Late
 }
 
 // unexpiredFrom is zero unless a step is stuck. Points before it have then expired, by the count and the clock alike, and no answer may have them.
@@ -158,7 +153,7 @@ func (s *seat) unexpiredFrom() int64 {
 		return 0
 	}
 	const patience = 3 // times the wait of reads, which outlasts an election in the first range
-	overdue := time.Duration(min(s.host.WallClock(), s.countedTime())-s.believedTime()) - retentionStep(period)
+	overdue := time.Duration(min(s.host.WallClock(), s.countedTime())-s.believedTime()) - protocol.RetentionStep(period)
 	if late := s.host.Tuning.Clocks.Late; overdue/patience > late {
 		return s.state.Erased.Retention.Horizon + int64(overdue-patience*late)
 	}
@@ -171,7 +166,7 @@ func (s *seat) hasOverduePoints(w *Write) bool { return s.wouldSaveBefore(w, s.u
 // writeAwaitsExpiry holds a write back as long as reads, if the step that they wait for would remove some of its points.
 func (s *seat) writeAwaitsExpiry(w *Write) bool {
 	period := time.Duration(s.state.Erased.Retention.Period)
-	return s.stepIsOverdue() && s.wouldSaveBefore(w, s.believe(s.host.WallClock())-int64(period+retentionStep(period))) && s.awaitsExpiry()
+	return s.stepIsOverdue() && s.wouldSaveBefore(w, s.believe(s.host.WallClock())-int64(period+protocol.RetentionStep(period))) && s.awaitsExpiry()
 }
 
 func (s *seat) wouldSaveBefore(w *Write, from int64) bool {

@@ -39,6 +39,8 @@ type Write struct {
 	Stored uint64
 	// Entries says that the batch is of directory entries, and Readings that it is of points.
 	Entries, Readings bool
+	// Exchanges says that it has some: under their meters, or with Readings beside those.
+	Exchanges bool
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
@@ -156,6 +158,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case s.leader == nil:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
 	case owes:
+	case s.refusesOldExchanges(w):
+		return refuse(protocol.Invalid, "exchanges are now stored under their meters; run the command again")
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
 	case len(w.Unregistered) > 0 && w.Readings && s.willSoonKnowMeters(w.Stored):
@@ -183,6 +187,11 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return s.unregistered(w.Unregistered), true
 	}
 	return protocol.WriteResult{}, false
+}
+
+// refusesOldExchanges ends those that lie beside their readings at version 6, so that their move races with none.
+func (s *seat) refusesOldExchanges(w *Write) bool {
+	return w.Exchanges && w.Readings && format.Require(s.host, 6) == nil
 }
 
 // willSoonKnowMeters reports whether a new leader's store had yet to be fed its log, or a new witness has yet to hear of a keeper

@@ -22,31 +22,6 @@ type Exchange struct {
 	Initial float64 `json:"initial"`
 }
 
-// An exchange is stored as two points: the final reading at its time, and the initial one a nanosecond later.
-// Both are NaN once it is withdrawn.
-
-// TimeOfPoint returns the time of the exchange that a stored point is of, and whether it is the initial reading.
-func TimeOfPoint(at int64) (exchange int64, initial bool) { return at &^ 1, at&1 != 0 }
-
-// Points gives the two that store it.
-func (e Exchange) Points(add func(series []byte, time int64, value float64)) {
-	series := keys.AppendSeries(nil, e.Feeder, e.Meter, keys.ExchangeChannel(e.Channel))
-	add(series, e.Time.UnixNano(), e.Final)
-	add(series, e.Time.UnixNano()+1, e.Initial)
-}
-
-// SpanOn returns the keys that those have on a feeder.
-func (e Exchange) SpanOn(feeder string) keys.Span {
-	series := keys.Series{Feeder: feeder, Meter: e.Meter, Channel: keys.ExchangeChannel(e.Channel)}.Key()
-	return keys.Span{Start: keys.Key{Series: series, Time: e.Time.UnixNano()}, End: keys.Key{Series: series, Time: e.Time.UnixNano() + 2}}
-}
-
-// Withdrawn returns what is stored in its place.
-func (e Exchange) Withdrawn() Exchange {
-	e.Final, e.Initial = math.NaN(), math.NaN()
-	return e
-}
-
 // Check says what is wrong with it.
 func (e Exchange) Check() error {
 	finite := func(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }

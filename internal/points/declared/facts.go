@@ -57,6 +57,10 @@ type Facts struct {
 	Channels []Channel `json:"channels,omitempty"`
 	// Unsure says that later declarations may be missing: they cannot be read now, or an accepted loss may have taken them.
 	Unsure bool `json:"unsure,omitzero"`
+	// Unread says that it is the former.
+	Unread bool `json:"-"`
+	// ExchangesMoved says that all are known to be stored under their meters, and none beside its readings.
+	ExchangesMoved bool `json:"-"`
 	// Version rises with every change.
 	Version int64 `json:"-"`
 }

@@ -2,11 +2,9 @@ package digest
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 
-	"meterline/internal/points/declared"
 	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -24,25 +22,7 @@ func compareExchanges(a, b Exchange) int {
 	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Time, b.Time))
 }
 
-// AppendExchanges takes a series' next rows from a digest of the kind ExchangePoints or Ends. A reading that was withdrawn, or is missing, is NaN.
-func AppendExchanges(list []Exchange, beside keys.Series, rows []Row) []Exchange {
-	beside.Channel = keys.Exchanged(beside.Channel)
-	series := beside.Key()
-	for _, row := range rows {
-		at, initial := declared.TimeOfPoint(row.Start)
-		if n := len(list); n == 0 || list[n-1].Time != at || list[n-1].Series != series {
-			list = append(list, Exchange{Series: series, Time: at, Final: math.NaN(), Initial: math.NaN()})
-		}
-		if last := &list[len(list)-1]; initial {
-			last.Initial = row.First
-		} else {
-			last.Final = row.First
-		}
-	}
-	return list
-}
-
-// Set takes a list that AppendExchanges has made.
+// Set takes a list in any order.
 func (e *Exchanges) Set(list []Exchange) {
 	e.List = slices.DeleteFunc(list, Exchange.Withdrawn)
 	slices.SortFunc(e.List, compareExchanges)

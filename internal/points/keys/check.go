@@ -15,8 +15,10 @@ func CheckSeries(series []byte) error {
 		return ErrMalformed
 	case series[0] == SpaceDirectory && len(channel) > 0:
 		return fmt.Errorf("%w: a directory entry has no channel", ErrMalformed)
+	case series[0] == SpaceExchanges && !IsExchangeChannel(channel):
+		return fmt.Errorf("%w: it is no channel of exchanges", ErrMalformed)
 	}
-	if series[0] == SpacePoints && IsExchangeChannel(channel) && len(channel) <= MaxChannelLength {
+	if series[0] != SpaceSettings && IsExchangeChannel(channel) && len(channel) <= MaxChannelLength {
 		channel = channel[len(exchangeMark):]
 	}
 	if err := CheckName("channel", channel, MaxChannelLength); err != nil {

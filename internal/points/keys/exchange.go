@@ -2,8 +2,20 @@ package keys
 
 import "strings"
 
-// A meter's exchanges on a channel are the points of a series beside it, so whatever covers the meter's keys covers
-// them too. Its channel is the same after a zero byte, which no name can have. Ordinary answers leave it out.
+// MeterRecords is the spaces of what admins declare of single meters. Each has keys that begin with a meter's id, lies between the
+// directory and the settings, and is never cut inside a meter. Unlike the directory, none can be made again from the points.
+var MeterRecords = Span{Start: Space(SpaceDirectory).End, End: Space(SpaceSettings).Start}
+
+// Exchanges returns the span of a meter's exchanges.
+func Exchanges(meter string) Span { return prefixSpan(AppendID([]byte{SpaceExchanges}, meter)) }
+
+// ExchangeSeries returns the key of the exchanges that were declared for a series.
+func ExchangeSeries(of Series) string {
+	return Exchanges(of.Meter).Start.Series + string(AppendID(nil, of.Feeder)) + ExchangeChannel(of.Channel)
+}
+
+// The channel of a series of exchanges is its register's after a zero byte, which no name can have. Ordinary answers leave it out.
+// Versions before 6 keep such a series among the points, beside its readings.
 const exchangeMark = "\x00"
 
 // ExchangeChannel returns the channel that holds another's exchanges.

@@ -194,6 +194,8 @@ func describeSeries(series string) string {
 		return "end"
 	case series[0] == SpaceDirectory:
 		words, labels = []string{"directory"}, []string{"meter", "feeder"}
+	case series[0] == SpaceExchanges:
+		words, labels = []string{"exchanges"}, []string{"meter", "feeder"}
 	case series[0] == SpaceSettings:
 		return fmt.Sprintf("settings %q", series[1:])
 	case series[0] == SpacePoints:

@@ -8,6 +8,8 @@ const (
 	// SpaceDirectory holds (meter, feeder) entries. Each is an ordinary series
 	// of one point, at time 0 with value 0.
 	SpaceDirectory = 0x10
+	// SpaceExchanges holds (meter, feeder, channel) series, whose channels are those of ExchangeChannel. Since version 6.
+	SpaceExchanges = 0x14
 	// SpaceSettings holds the cluster's settings. A series is a name, the empty id
 	// and a value, and its times are the versions that have that value.
 	SpaceSettings = 0x18
@@ -40,9 +42,9 @@ func (s Series) Key() string {
 }
 
 // Cut takes a series key apart without decoding it. For points the ids are
-// feeder and meter; for a directory entry they are meter and feeder.
+// feeder and meter; for a directory entry or an exchange they are meter and feeder.
 func Cut[T Text](series T) (first, second, channel T, ok bool) {
-	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory && series[0] != SpaceSettings {
+	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory && series[0] != SpaceSettings && series[0] != SpaceExchanges {
 		return first, second, channel, false
 	}
 	a := 1 + idSize(series[1:])
@@ -56,13 +58,13 @@ func Cut[T Text](series T) (first, second, channel T, ok bool) {
 // FirstID returns a well-formed key through its first id: the start of a feeder's points, or of a meter's entries.
 func FirstID[T Text](series T) T { return series[:1+idSize(series[1:])] }
 
-// ParseSeries decodes the key of a series or of a directory entry, whose channel is empty.
+// ParseSeries decodes the key of a series, of its exchanges, or of a directory entry, whose channel is empty.
 func ParseSeries[T Text](series T) (Series, error) {
 	feeder, meter, channel, ok := Cut(series)
 	if !ok {
 		return Series{}, ErrMalformed
 	}
-	if series[0] == SpaceDirectory {
+	if series[0] == SpaceDirectory || series[0] == SpaceExchanges {
 		feeder, meter = meter, feeder
 	}
 	// Each id has its own buffer: Go may make both calls before either conversion.

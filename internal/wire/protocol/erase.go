@@ -149,6 +149,14 @@ type Retention struct {
 	Witnessed bool
 }
 
+// LeastRetentionStep bounds RetentionStep.
+const LeastRetentionStep = time.Second
+
+// RetentionStep is how far a horizon moves at once. Each step costs a flush.
+func RetentionStep(period time.Duration) time.Duration {
+	return min(max(period/100, LeastRetentionStep), time.Hour)
+}
+
 // Within returns a time, or Until if that is earlier.
 func (r Retention) Within(at int64) int64 {
 	if r.Until == 0 {

@@ -90,6 +90,13 @@ func (m *Member) follow(node identity, reached format.Version) error {
 // Version is that of the pool's Member.
 func (p *Pool) Version() format.Version { return p.security.Member.Version() }
 
+// RaiseVersion is that of the pool's Member, if that is a client's.
+func (p *Pool) RaiseVersion(reached format.Version) {
+	if m := p.security.Member; m != nil && m.isClient() {
+		m.RaiseVersion(reached)
+	}
+}
+
 // olderClients counts the sessions of programs that speak less than this one.
 type olderClients struct {
 	mu       sync.Mutex

@@ -55,6 +55,13 @@ func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
 	c.put(name.Key(), times, values)
 }
 
+// LoadKey stores points under any key, such as a setting's.
+func (c *Cluster) LoadKey(series string, times []int64, values []float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.put(series, times, values)
+}
+
 // Send is Load, as a write that has been settled leaves it: a point that names a feeder replaces its copy with none, and one that names none makes no copy.
 func (c *Cluster) Send(name keys.Series, time int64, value float64) {
 	c.Load(name, []int64{time}, []float64{value})

@@ -16,8 +16,8 @@ func (s *State) Incomplete() keys.Spans {
 	return append(s.lost(), s.Unrestored...)
 }
 
-// MarkedSettings is the settings' part of a mark. It reaches to the end of their range, so that one span is left without it.
-var MarkedSettings = keys.Span{Start: settingsSpace.Start, End: keys.Space(keys.SpacePoints).Start}
+// MarkedSettings is the part of a mark that is of the settings and of meters' records. It reaches to the end of their range, so that one span is left without it.
+var MarkedSettings = keys.Span{Start: keys.Space(keys.SpaceExchanges).Start, End: keys.Space(keys.SpacePoints).Start}
 
 // lost leaves the settings out of an earlier release's mark. That release recorded neither forks nor
 // salvages, and its cluster has gone by the settings that were left.

@@ -3,20 +3,18 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
-	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 )
 
-// expiring has an exchange on the empty feeder, whose range has taken a step past it, and the readings on another, whose range has not.
+// expiring has an exchange for the empty feeder, whose range has taken a step past it, and the readings on another, whose range has not.
 // The increase is 4.25 with all of those, and 2 without the ones that are due to go.
 type expiring struct {
 	*analyst
@@ -33,7 +31,11 @@ func playExpiring(t *testing.T, shape func(*world), story func(expiring) error) 
 		j := w.newJoiners(declared.IDsUndeclared)
 		e := expiring{&analyst{w: w, client: w.newClient()}, j, j.point("", 1, 0).Series}
 		j.mustWriteRegister("20", 1)
-		j.moveExchange(exchangeOf(e.name), "20", "")
+		if format.Require(w, 6) == nil {
+			j.mustDeclareOn(1, "")
+		} else {
+			j.mustStoreOld(exchangeOf(e.name))
+		}
 		w.hireAdmin().settingIsDown = true // so that no range steps by itself
 		e.retain(keys.EmptyFeeder, time.Duration(w.timeOfDay(w.now))-100*time.Second)
 		wrong = story(e)
@@ -49,14 +51,9 @@ func (e expiring) retain(span keys.Span, period time.Duration) {
 }
 
 func (e expiring) checkIncreases(right ...float64) (wrong error) {
-	plans := everyPlan(e.name)
-	maps.DeleteFunc(plans, func(_ string, p plan.Plan) bool { return p.Source != plan.Increases })
-	one := plans["increase of a span"]
-	one.Select.Feeders = []plan.FeederSpan{{First: "20", Last: "20"}}
-	plans["increase of one feeder"] = one
-	for _, kind := range slices.Sorted(maps.Keys(plans)) {
+	for kind, p := range increasesOf(e.name, "20") {
 		e.interrupt(math.MaxInt, nil, func() error {
-			got, err := e.gist(plans[kind])
+			got, err := e.gist(p)
 			if !slices.Contains(right, got) {
 				wrong = errors.Join(wrong, fmt.Errorf("the %s is %v, and not one of %v", kind, got, right))
 			}
@@ -66,21 +63,24 @@ func (e expiring) checkIncreases(right ...float64) (wrong error) {
 	return wrong
 }
 
-func TestAnIncreaseUsesNoReadingWhoseExchangeMayHaveExpired(t *testing.T) {
-	must(t, playExpiring(t, calm, func(e expiring) error { return e.checkIncreases(2) }))
+func TestAnIncreaseUsesNoReadingWhoseOldExchangeMayHaveExpired(t *testing.T) {
+	must(t, playExpiring(t, calmBeforeUpgrade, func(e expiring) error { return e.checkIncreases(2) }))
+}
+
+func TestAnExchangeOutlastsAnyOneRangesStep(t *testing.T) {
+	must(t, playExpiring(t, calm, func(e expiring) error { return e.checkIncreases(2, 4.25) }))
 }
 
 func TestARangeThatHoldsAnEarlierRetentionHidesNoOthersReadings(t *testing.T) {
 	must(t, playExpiring(t, calm, func(e expiring) error {
-		e.joiners.mustDeclareOn(1, "20")
 		e.retain(keys.NamedFeeders, 0)
 		return e.checkIncreases(4.25)
 	}))
 }
 
-func TestKnownBugARetentionThatEndsBetweenStepsLeavesReadingsWithoutTheirExchange(t *testing.T) {
-	knownbug.Shows(t, playExpiring(t, calm, func(e expiring) error {
+func TestARetentionThatEndsBetweenStepsLeavesReadingsTheirExchange(t *testing.T) {
+	must(t, playExpiring(t, calm, func(e expiring) error {
 		e.retain(keys.Space(keys.SpacePoints), 0)
-		return e.checkIncreases(2, 4.25)
+		return e.checkIncreases(4.25)
 	}))
 }

@@ -27,7 +27,7 @@ func TestAnIncreaseOfMillionsOfMetersLeavesOutNewcomersOrIsMarked(t *testing.T) 
 	last, newcomer := keys.Series{Feeder: "7", Meter: "last"}, keys.Series{Feeder: "7", Meter: "new"}
 	for _, memory := range []int{0, DefaultHeldBytes} {
 		increase := &read.Request{Spans: []keys.Span{keys.Feeders("7", "9")}, Digest: &digest.Spec{Increase: true, Absences: true}}
-		s := exchangeSearch{outageSearch: &outageSearch{lookUp: lookUp{run: &run{host: &lender{left: memory}}}, increase: increase}, sought: make([]uint64, 1<<22, 1<<22+1)}
+		s := exchangeSearch{outageSearch: &outageSearch{lookUp: lookUp{run: &run{host: &lender{left: memory}}}, increase: increase}, newcomers: newcomers{make([]uint64, 1<<22, 1<<22+1)}}
 		if err := s.meet(last); err != nil {
 			t.Fatal(err)
 		}

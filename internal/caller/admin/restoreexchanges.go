@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meterline/internal/base/format"
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/exchange"
+	"meterline/internal/caller/write"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// planExchanges decides whether the restore stores exchanges under their meters. Before version 6 it refuses one that would need to.
+// The marks of a restore that was begun before that version keep the cluster's own from being moved, and then none is replaced by them.
+func (r *restore) planExchanges(ctx context.Context, marked bool) error {
+	moved, err := r.client.moveExchangesIfDue(ctx)
+	if refusal, ok := errors.AsType[*write.RestoreError](err); marked && ok && !refusal.Fenced {
+		moved, err = true, nil
+	}
+	if err != nil {
+		return err
+	} else if moved {
+		return r.task.OnlyReadings.Set(format.V6{}, true)
+	}
+	saved, err := r.savedDeclarations()
+	if err != nil || r.order.Follows != 0 { // a claim would not last for this, and its run has looked
+		return err
+	}
+	var parted []exchange.Record
+	switch {
+	case !r.manifest.ByMeter.IsZero():
+		parted, err = r.archive.Exchanges(ctx, r.manifest)
+	case saved.IDs != declared.IDsPerFeeder && (len(r.task.Only) > 0 || r.ids.JoinsLess(saved.IDs)):
+		parted, err = r.oldExchanges(ctx, r.scope(), saved.IDs)
+		parted = slices.DeleteFunc(parted, func(e exchange.Record) bool { return r.restores(e.Feeder) && !r.ids.JoinsLess(saved.IDs) })
+		if parted = slices.DeleteFunc(parted, func(e exchange.Record) bool { return !e.Live() }); err == nil && len(parted) > 0 {
+			parted, err = r.ofRestoredMeters(ctx, parted)
+		}
+	}
+	if at := slices.IndexFunc(parted, exchange.Record.Live); err == nil && at >= 0 {
+		return errOldExchange("this restore", &parted[at])
+	}
+	return err
+}
+
+// ofRestoredMeters returns those of some records whose meters have restored readings on another feeder.
+func (r *restore) ofRestoredMeters(ctx context.Context, records []exchange.Record) (met []exchange.Record, err error) {
+	scope, byMeter := r.scope().Disjoint(), map[string][]exchange.Record{}
+	for _, e := range records {
+		byMeter[e.Meter] = append(byMeter[e.Meter], e)
+	}
+	wanted := func(span keys.Span, _, _ int64) bool { return len(met) == 0 && len(scope.Near(span)) > 0 }
+	err = r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, _ []int64, _ []float64) error {
+		for _, e := range byMeter[name.Meter] {
+			if e.Feeder != name.Feeder && e.Channel == name.Channel && r.restores(name.Feeder) {
+				met = append(met, e)
+			}
+		}
+		return nil
+	})
+	return met, err
+}
+
+// readExchanges follows the check of the backup.
+func (r *restore) readExchanges(ctx context.Context) error {
+	saved, err := r.savedDeclarations()
+	switch {
+	case err != nil || r.task.OnlyReadings.IsZero():
+	case r.manifest.ByMeter.IsZero():
+		r.exchanges, err = r.oldExchanges(ctx, r.inScope(r.exchanged...), saved.IDs)
+	default:
+		r.exchanges, err = r.archive.Exchanges(ctx, r.manifest)
+	}
+	return err
+}
+
+// oldExchanges returns those that a backup from before version 6 has on some of the restored feeders, and on any others that may have had their meters.
+func (r *restore) oldExchanges(ctx context.Context, own keys.Spans, ids declared.IDs) ([]exchange.Record, error) {
+	records, err := r.archive.OldExchanges(ctx, r.manifest, own.Disjoint(), ids)
+	if err != nil || len(r.task.Only) == 0 || ids == declared.IDsPerFeeder {
+		return records, err
+	}
+	scope := r.scope().Disjoint()
+	_, lenders := scope.Divide(r.manifest.MayLend(scope))
+	lent, err := r.archive.OldExchanges(ctx, r.manifest, lenders, ids)
+	if errors.Is(err, backup.ErrDamaged) && !r.options.Partial {
+		return nil, fmt.Errorf("%w; that file may have exchanges of the restored meters, so ask for a partial restore, and then declare them again", err)
+	} else if errors.Is(err, backup.ErrDamaged) {
+		err = nil
+	}
+	return exchange.Merged(lent, records), err
+}
+
+// bringExchanges takes one of the two steps of an exchange.Restore.
+func (r *restore) bringExchanges(ctx context.Context, step func(exchange.Restore, []exchange.Record) error) error {
+	lost := slices.ContainsFunc(r.manifest.MeterParts(), func(part backup.Part) bool { return len(part.Lost) > 0 })
+	if lost {
+		if err := r.client.doubtDeclarations(ctx); err != nil {
+			return err
+		}
+	}
+	kept := slices.DeleteFunc(slices.Clone(r.exchanges), func(e exchange.Record) bool { return e.Time < r.horizon })
+	return step(exchange.Restore{Store: r.client.movedExchanges(ctx), IDs: r.ids, Restores: r.restores, Overwrite: r.options.Overwrite, Stands: func() error { return r.stands(ctx) }}, kept)
+}
+
+// stands fails if the run has been given up or taken over. It only looks, since any other step would turn back the write that asks.
+func (r *restore) stands(ctx context.Context) error {
+	look := *r
+	look.order.Step = restoring.Look
+	marks, err := look.tell(ctx, directory)
+	if err == nil && len(written(r.order.Holds)) > 0 && !marks.Admits(r.order.Run) {
+		return fmt.Errorf("%w: %w", backup.ErrInvalid, restoring.ErrOver)
+	}
+	return err
+}

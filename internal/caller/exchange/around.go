@@ -1,0 +1,212 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/settle"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// Place is an exchange's time in its register on one feeder.
+type Place struct {
+	Event
+	Feeder string
+}
+
+// Sides are the finite readings nearest to a place, nearest first. One at its very time is left out.
+type Sides struct {
+	Before, After []run.Reading
+	// Unseen says that some of the register's keys are down or lost.
+	Unseen bool
+}
+
+// perSide readings are kept, which is enough for a pace.
+const perSide = 3
+
+// reaches widen until a side has a step, so that few whole series are read.
+var reaches = [...]time.Duration{0, time.Hour, 32 * time.Hour, 1024 * time.Hour, math.MaxInt64}
+
+func (s Sides) both() bool { return len(s.Before) > 0 && len(s.After) > 0 }
+
+// Step returns the times of the two nearest readings. A side with none is open.
+func (s Sides) Step() (from, to int64) {
+	from, to = keys.MinTime, keys.MaxTime
+	if len(s.Before) > 0 {
+		from = s.Before[0].Time
+	}
+	if len(s.After) > 0 {
+		to = s.After[0].Time
+	}
+	return from, to
+}
+
+// steps gives the length and the change of those on either side.
+func (s Sides) steps(yield func(length, change float64) bool) {
+	for _, side := range [][]run.Reading{s.Before, s.After} {
+		for i := 1; i < len(side); i++ {
+			if !yield(math.Abs(float64(side[i].Time)-float64(side[i-1].Time)), math.Abs(side[i].Value-side[i-1].Value)) {
+				return
+			}
+		}
+	}
+}
+
+// pace is the fastest of those, for each nanosecond.
+func (s Sides) pace() (fastest float64) {
+	for length, change := range s.steps {
+		fastest = max(fastest, change/length)
+	}
+	return fastest
+}
+
+// usualStep is the longest that is no silence, if the steps on either side or one of some length are usual.
+func (s Sides) usualStep(length int64) float64 {
+	const silence = 2.5
+	longest := float64(length)
+	for length := range s.steps {
+		longest = max(longest, length)
+	}
+	return silence * longest
+}
+
+// isUnbroken reports whether its own step is no longer than that.
+func (s Sides) isUnbroken(length int64) bool {
+	from, to := s.Step()
+	return float64(to)-float64(from) <= s.usualStep(length)
+}
+
+// Around reads the sides of some places. It passes over what a restore has yet to write.
+func (s *Store) Around(places []Place) (map[Place]Sides, error) {
+	found := make(map[Place]Sides, len(places))
+	for _, p := range places {
+		found[p] = Sides{}
+	}
+	for i := 1; i < len(reaches); i++ {
+		if err := s.widen(found, reaches[i-1], reaches[i]); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// rings returns the times before and after a place that lie between two reaches, as far as it still wants readings there.
+func (s Sides) rings(p Place, inner, outer time.Duration) (before, after keys.Span) {
+	const enough = 2
+	series := p.register(p.Feeder).Key()
+	from, to := p.Time-int64(outer), p.Time+min(int64(outer), keys.MaxTime-p.Time)
+	if outer == math.MaxInt64 {
+		from = keys.MinTime
+	}
+	if len(s.Before) < enough && !s.Unseen {
+		before = keys.Span{Start: keys.Key{Series: series, Time: from}, End: keys.Key{Series: series, Time: p.Time - int64(inner)}}
+	}
+	if len(s.After) < enough && !s.Unseen {
+		after = keys.Span{Start: keys.Key{Series: series, Time: p.Time + max(int64(inner), 1)}, End: keys.Key{Series: series, Time: to}}
+	}
+	return before, after
+}
+
+// seeker is a place's part in one read.
+type seeker struct {
+	Place
+	before, after keys.Span
+	// earlier are the last readings within before, in time order.
+	earlier []run.Reading
+}
+
+func (s *Store) widen(found map[Place]Sides, inner, outer time.Duration) error {
+	var probes keys.Spans
+	seekers := map[keys.Series][]*seeker{}
+	for p, sides := range found {
+		if before, after := sides.rings(p, inner, outer); !before.Empty() || !after.Empty() {
+			register := p.register(p.Feeder)
+			probes, seekers[register] = append(probes, before, after), append(seekers[register], &seeker{Place: p, before: before, after: after})
+		}
+	}
+	if len(probes) == 0 {
+		return nil
+	}
+	request := settle.Probing(read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true, AsStored: true}, probes)
+	query := s.reader().Read(request, func(q *read.Query) bool {
+		for _, k := range seekers[q.Digested().Series] {
+			sides := found[k.Place]
+			for _, row := range q.Digested().Rows {
+				k.take(&sides, run.Reading{Time: row.Start, Value: row.First})
+			}
+			found[k.Place] = sides
+		}
+		return true
+	})
+	for register, all := range seekers {
+		unseen := slices.ContainsFunc(query.Gaps(), func(gap scan.Gap) bool { return (!gap.Lost || gap.WrittenOff()) && gap.Span.Overlaps(register.Span()) })
+		for _, k := range all {
+			sides := found[k.Place]
+			slices.Reverse(k.earlier)
+			sides.Before, sides.Unseen = append(sides.Before, k.earlier[:min(len(k.earlier), perSide-len(sides.Before))]...), unseen
+			found[k.Place] = sides
+		}
+	}
+	s.noteGaps(query)
+	return query.Err()
+}
+
+// take is for the register's readings, in time order.
+func (k *seeker) take(sides *Sides, r run.Reading) {
+	within := func(ring keys.Span) bool { return ring.Start.Time <= r.Time && r.Time < ring.End.Time }
+	switch {
+	case !run.Finite(r.Value):
+	case within(k.before):
+		if len(k.earlier) == perSide {
+			k.earlier = slices.Delete(k.earlier, 0, 1)
+		}
+		k.earlier = append(k.earlier, r)
+	case within(k.after) && len(sides.After) < perSide:
+		sides.After = append(sides.After, r)
+	}
+}
+
+// requireReached fails if any of its reads so far has passed over a range that is down.
+func (s *Store) requireReached() error {
+	if at := slices.IndexFunc(s.Gaps, func(gap scan.Gap) bool { return !gap.Lost }); at >= 0 {
+		return Unread(s.Gaps[at])
+	}
+	return nil
+}
+
+// Beside returns the readings next to some records, on those of their meters' feeders that are wanted and where they may count.
+// Each selection is one meter on one feeder, at one time.
+func (s *Store) Beside(records []Record, wanted func(feeder string) bool, perFeeder bool) (beside []keys.Selection, err error) {
+	meters, listed, err := s.meters(records)
+	var places []Place
+	for _, m := range meters {
+		for _, r := range m.Records {
+			for _, feeder := range listed[m.ID] {
+				if wanted(feeder) && (feeder == r.Feeder || r.Scope != Confined || !perFeeder) {
+					places = append(places, Place{r.Event, feeder})
+				}
+			}
+		}
+	}
+	for some := range slices.Chunk(places, recordsAtOnce) {
+		var found map[Place]Sides
+		if err == nil {
+			found, err = s.Around(some)
+		}
+		for _, p := range some {
+			for _, side := range [][]run.Reading{found[p].Before, found[p].After} {
+				if len(side) > 0 {
+					beside = append(beside, keys.Selection{Span: keys.Meter(p.Feeder, p.Meter), From: side[0].Time, To: side[0].Time + 1})
+				}
+			}
+		}
+	}
+	if err == nil {
+		err = s.requireReached()
+	}
+	return beside, err
+}

@@ -1,0 +1,207 @@
+package exchange
+
+import (
+	"errors"
+	"slices"
+
+	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/estimator"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+	"meterline/internal/wire/protocol"
+)
+
+// Delete is the exchanges' part of a delete. It follows that of the readings, so no increase has those without their exchange.
+type Delete struct {
+	*Store
+	Selection
+	IDs declared.IDs
+	// Feeders are the ascending keys of those that are deleted, or none for all.
+	Feeders keys.Spans
+	// Only, if set, spares the records that it does not pass.
+	Only func(Record) bool
+}
+
+func (d Delete) takes(feeder string) bool {
+	return len(d.Feeders) == 0 || len(d.Feeders.Near(keys.Feeders(feeder, feeder))) > 0
+}
+
+// Reach gives the records that it may remove, some at a time.
+func (d Delete) Reach(take func([]Record)) error {
+	return d.Each(d.Selection, func(some []Record) error {
+		meters, _, err := d.concerned(some)
+		for _, m := range meters {
+			take(m.Records)
+		}
+		return err
+	})
+}
+
+// Run removes the records that no feeder which it leaves still needs. It is safe to repeat.
+func (d Delete) Run() error {
+	return d.Each(d.Selection, func(some []Record) (err error) {
+		d := d
+		for range mostTries {
+			if err = d.remove(some); !errors.Is(err, write.ErrOvertaken) {
+				return err
+			}
+			d.Meters = selectionOf(some).Meters
+			if some, err = d.All(d.Selection); err != nil || len(some) == 0 {
+				return err
+			}
+		}
+		return errChanged
+	})
+}
+
+// spansOf covers the doomed among some records, and takes neighbours together. It names no more of a key than it must, since a range remembers its deletes.
+func (d Delete) spansOf(records []Record, doomed map[Place]bool) (spans keys.Spans) {
+	for i, r := range records {
+		span, meter := r.span(), keys.Exchanges(r.Meter)
+		first := i == 0 || records[i-1].Meter != r.Meter
+		if first {
+			span.Start = meter.Start
+		}
+		if i+1 == len(records) || records[i+1].Meter != r.Meter {
+			span.End = meter.End
+		}
+		switch {
+		case !doomed[r.place()]:
+		case i > 0 && doomed[records[i-1].place()] && (!first || len(d.Meters) == 0):
+			spans[len(spans)-1].End = span.End
+		default:
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// remove fails with ErrOvertaken if its spans hold any other records than it meant.
+func (d Delete) remove(records []Record) error {
+	doomed, err := d.doomed(records)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(d.spansOf(records, doomed), protocol.MaxEraseSpans) {
+		of := Selection{Channels: d.Channels, From: d.From, To: d.To, within: some}
+		if err := d.erase(of, "exchanges of deleted readings", func() error {
+			now, err := d.All(of)
+			if err == nil && slices.ContainsFunc(now, func(r Record) bool {
+				at, known := slices.BinarySearchFunc(records, r, Record.Compare)
+				return !known || !records[at].Equal(r)
+			}) {
+				return write.ErrOvertaken
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// erase asks confirm once a write to the keys would void the delete.
+func (s *Store) erase(of Selection, note string, confirm func() error) error {
+	request := protocol.EraseRequest{Note: note, Spans: of.within, From: wholeRecords(of.From), To: wholeRecords(of.To), Channels: of.Channels}
+	return settle.EraseIf(s.Cluster, request, confirm)
+}
+
+// Expire removes the records from before the earliest horizon of all ranges, which no reading can need. confirm must fail if the retention has changed since.
+func (s *Store) Expire(horizon int64, confirm func() error) error {
+	return s.erase(Selection{From: keys.MinTime, To: horizon, within: keys.Spans{Space}}, "expired exchanges", confirm)
+}
+
+// concerned returns the meters that have been on a deleted feeder, or have a record there, and the directory's feeders of those.
+func (d Delete) concerned(records []Record) (meters []*Meter, listed map[string][]string, err error) {
+	if len(d.Feeders) == 0 {
+		return ByMeter(records), nil, nil
+	}
+	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !d.takes(r.Feeder) && r.Scope == Confined && !r.MayTravel(d.IDs) })
+	meters, listed, err = d.meters(records)
+	return slices.DeleteFunc(meters, func(m *Meter) bool { return !slices.ContainsFunc(m.Feeders, d.takes) }), listed, err
+}
+
+func (d Delete) doomed(records []Record) (map[Place]bool, error) {
+	meters, listed, err := d.concerned(records)
+	if err != nil {
+		return nil, err
+	}
+	heirs, err := d.heirs(meters)
+	if err != nil {
+		return nil, err
+	}
+	var places []Place
+	for at, feeders := range heirs {
+		for _, feeder := range feeders {
+			places = append(places, Place{at.Event, feeder})
+		}
+	}
+	around, err := d.Around(places)
+	if err != nil {
+		return nil, err
+	}
+	doomed := map[Place]bool{}
+	for _, m := range meters {
+		for _, event := range m.byEvent(func(Record) bool { return true }) {
+			stays := false
+			for _, r := range event {
+				var sides []Sides
+				for _, feeder := range heirs[r.place()] {
+					sides = append(sides, around[Place{r.Event, feeder}])
+				}
+				// One that was declared for a feeder which is left goes only once that has lost all its readings.
+				goes := d.takes(r.Feeder) && !needed(r.Time, sides) || slices.Contains(listed[m.ID], r.Feeder) && !slices.ContainsFunc(sides, Sides.any)
+				if r.Scope != Replaced {
+					doomed[r.place()] = goes && (d.Only == nil || d.Only(r))
+					stays = stays || !doomed[r.place()]
+				}
+			}
+			for _, r := range event {
+				if r.Scope == Replaced {
+					doomed[r.place()] = !stays
+				}
+			}
+		}
+	}
+	return doomed, d.requireReached()
+}
+
+// heirs returns, for each record, the feeders that are left on which it holds, or may.
+func (d Delete) heirs(meters []*Meter) (map[Place][]string, error) {
+	heirs := map[Place][]string{}
+	for _, m := range meters {
+		for _, r := range m.Records {
+			for _, feeder := range m.Feeders {
+				if !d.takes(feeder) && r.bearsOn(feeder, d.IDs) {
+					heirs[r.place()] = append(heirs[r.place()], feeder)
+				}
+			}
+		}
+	}
+	fits, err := d.Fits(meters, d.IDs, func(_ *Meter, feeder string) bool { return !d.takes(feeder) })
+	for _, f := range fits {
+		if f.Verdict != Unplaced {
+			heirs[f.place()] = append(heirs[f.place()], f.On)
+		}
+	}
+	return heirs, err
+}
+
+func (s Sides) any() bool { return s.Unseen || len(s.Before)+len(s.After) > 0 }
+
+// needed reports whether some feeders' readings have a step at a time, or come so near that they may yet.
+func needed(at int64, feeders []Sides) bool {
+	var before, after bool
+	for _, s := range feeders {
+		near := func(side []run.Reading) bool {
+			return len(side) > 0 && float64(max(side[0].Time-at, at-side[0].Time)) <= max(float64(estimator.Margin), s.usualStep(0))
+		}
+		if s.Unseen || near(s.Before) || near(s.After) {
+			return true
+		}
+		before, after = before || len(s.Before) > 0, after || len(s.After) > 0
+	}
+	return before && after
+}

@@ -1,0 +1,196 @@
+package exchange
+
+import (
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/settle"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// Space is the keys of all exchanges.
+var Space = keys.Space(keys.SpaceExchanges)
+
+const (
+	// recordsAtOnce bounds those in memory, unless they are one meter's.
+	recordsAtOnce = 4096
+	// From manyMeters on, meters share scans, with up to metersPerScan in each.
+	manyMeters, metersPerScan = 8, 2048
+)
+
+// Selection is the exchanges of some meters and channels, with From <= time < To. An empty list stands for all.
+type Selection struct {
+	Meters, Channels []string
+	From, To         int64
+	// within, if set, narrows the keys.
+	within keys.Spans
+}
+
+// Within returns the exchanges of some channels that have a point in a selection of their keys.
+func Within(points keys.Selection, channels []string) Selection {
+	if points.From > 0 {
+		points.From -= points.From % grain
+	}
+	return Selection{Channels: channels, From: points.From, To: points.To, within: keys.Spans{points.Span}}
+}
+
+func (s Selection) request() read.Request {
+	spec := &digest.Spec{Kind: digest.ExchangePoints}
+	request := read.Request{
+		Spans: s.within, Channels: keys.ExchangeChannels(s.Channels), From: wholeRecords(s.From), To: wholeRecords(s.To), Digest: spec, Partial: true,
+	}
+	meters := slices.Compact(slices.SortedFunc(slices.Values(s.Meters), keys.CompareIDs))
+	for _, meter := range meters {
+		request.Spans = append(request.Spans, keys.Exchanges(meter))
+	}
+	if len(request.Spans) == 0 {
+		request.Spans = []keys.Span{Space}
+	}
+	return request
+}
+
+// Store reads and changes a cluster's exchanges.
+type Store struct {
+	// Reader is enough for reading, and is Cluster if it is not set.
+	Reader  settle.Reader
+	Cluster settle.Cluster
+	// Moved says that none is left beside its readings, where versions before 6 keep them.
+	Moved bool
+	// Gaps are the keys that its reads have found marked, or could not reach.
+	Gaps []scan.Gap
+}
+
+func (s *Store) reader() settle.Reader {
+	if s.Reader != nil {
+		return s.Reader
+	}
+	return s.Cluster
+}
+
+// Each gives the records that are stored under meters, in order, and some whole meters at a time. It passes over marks of loss.
+func (s *Store) Each(of Selection, take func([]Record) error) error {
+	request := of.request()
+	// Only nodes of version 6 can pick meters here.
+	if each := keys.Spans(request.Spans); s.Moved && len(of.Meters) >= manyMeters {
+		request.Spans, request.Digest.Listed = nil, true
+		for some := range slices.Chunk(each, metersPerScan) {
+			request.Spans = append(request.Spans, some.Hull())
+		}
+		for _, span := range each {
+			request.Digest.Meters = append(request.Digest.Meters, span.Start.Series)
+		}
+	}
+	return s.scan(request, func(found keys.Series) keys.Series {
+		found.Feeder, found.Meter = found.Meter, found.Feeder // a query gives the two ids in the order of the key
+		return found
+	}, take)
+}
+
+// All is Each for a few.
+func (s *Store) All(of Selection) (all []Record, err error) {
+	err = s.Each(of, func(some []Record) error {
+		all = append(all, some...)
+		return nil
+	})
+	return all, err
+}
+
+func (s *Store) scan(request read.Request, nameOf func(keys.Series) keys.Series, take func([]Record) error) (err error) {
+	var records []Record
+	query := s.reader().Read(request, func(q *read.Query) bool {
+		name := nameOf(q.Digested().Series)
+		if n := len(records); n >= recordsAtOnce && records[n-1].Meter != name.Meter {
+			s.noteGaps(q)
+			err, records = take(records), nil
+		}
+		for _, row := range q.Digested().Rows {
+			records = AppendPoint(records, name, row.Start, row.First)
+		}
+		return err == nil
+	})
+	if s.noteGaps(query); err == nil {
+		err = query.Err()
+	}
+	if err == nil && len(records) > 0 {
+		err = take(records)
+	}
+	if at := slices.IndexFunc(query.Gaps(), func(gap scan.Gap) bool { return !gap.Lost }); err == nil && at >= 0 {
+		err = Unread(query.Gaps()[at])
+	}
+	return err
+}
+
+func (s *Store) noteGaps(q *read.Query) {
+	for _, gap := range q.Gaps() {
+		if !slices.ContainsFunc(s.Gaps, func(known scan.Gap) bool { return known.Lost == gap.Lost && known.Span.Covers(gap.Span) }) {
+			s.Gaps = append(s.Gaps, gap)
+		}
+	}
+}
+
+// Unread is the ErrUnavailable of a read that has given all but the keys of its gaps.
+type Unread scan.Gap
+
+func (u Unread) Error() string {
+	return fmt.Sprintf("%s: cannot read %s: %s", route.ErrUnavailable, u.Span, u.Reason)
+}
+func (u Unread) Unwrap() error { return route.ErrUnavailable }
+
+// selectionOf covers all feeders' records of the same exchanges as some.
+func selectionOf(records []Record) Selection {
+	of := Selection{From: keys.MaxTime, To: keys.MinTime}
+	for _, r := range records {
+		of.Meters, of.From, of.To = append(of.Meters, r.Meter), min(of.From, r.Time), max(of.To, r.Time+1)
+	}
+	return of
+}
+
+// Meter is all that bears on where one id's exchanges hold.
+type Meter struct {
+	ID string
+	// Feeders are those that it has been on, and those of its records, in the order of their text.
+	Feeders []string
+	Records []Record
+}
+
+// ByMeter takes records in order.
+func ByMeter(records []Record) (meters []*Meter) {
+	for _, r := range records {
+		if n := len(meters); n == 0 || meters[n-1].ID != r.Meter {
+			meters = append(meters, &Meter{ID: r.Meter})
+		}
+		m := meters[len(meters)-1]
+		m.Records = append(m.Records, r)
+		m.AddFeeder(r.Feeder)
+	}
+	return meters
+}
+
+// AddFeeder reports whether the feeder is new to it.
+func (m *Meter) AddFeeder(feeder string) bool {
+	at, known := slices.BinarySearch(m.Feeders, feeder)
+	if !known {
+		m.Feeders = slices.Insert(m.Feeders, at, feeder)
+	}
+	return !known
+}
+
+// meters is ByMeter with the directory's feeders, which it also returns by themselves.
+func (s *Store) meters(records []Record) (meters []*Meter, listed map[string][]string, err error) {
+	meters = ByMeter(records)
+	ids := make([]string, len(meters))
+	for i, m := range meters {
+		ids[i] = m.ID
+	}
+	listed, err = (&settle.LookUp{Reader: s.reader()}).FeedersOfMeters(ids)
+	for _, m := range meters {
+		for _, feeder := range listed[m.ID] {
+			m.AddFeeder(feeder)
+		}
+	}
+	return meters, listed, err
+}

@@ -1,0 +1,181 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"meterline/internal/base/format"
+	"meterline/internal/caller/exchange"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/changes"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// An exchange changes the increase between the readings beside it, so a pull gives those again. It asks what has been declared before
+// it asks any range of points, and adds those readings to the ranges' records. Its cursor moves past the exchanges only at its end.
+
+// pulledExchanges is a pull's part in the keys of exchanges.
+type pulledExchanges struct {
+	// marks are those of the old cursor, and after what they become. A cursor from before version 6 has none.
+	marks, after []changes.Mark
+	asked        bool
+	// beside ascend by span.
+	beside []keys.Selection
+}
+
+// takeMarks removes its own from the front of a cursor's, and reports whether they are sound.
+func (x *pulledExchanges) takeMarks(old *changes.Cursor) bool {
+	n := 0
+	for n < len(old.Marks) && exchange.Space.Covers(old.Marks[n].Span) {
+		n++
+	}
+	x.marks, old.Marks = old.Marks[:n:n], old.Marks[n:]
+	return n == 0 || (&changes.Cursor{Marks: x.marks}).Tiles([]keys.Span{exchange.Space})
+}
+
+// askForExchanges returns selections that cover the exchanges which have been declared or withdrawn since the marks, and whether any may have been removed.
+func (p *Pull) askForExchanges() (written []keys.Selection, removed bool, err error) {
+	x := p.exchanges
+	marks := x.marks
+	if len(marks) == 0 {
+		marks = []changes.Mark{{Span: exchange.Space}}
+	}
+	err = p.ask(marks, func(old changes.Mark, report *changes.Report) error {
+		// A restore's marks on the directory say nothing of these keys, and whatever cannot be told can be read again.
+		forgotten := old.Index < report.Record.Since
+		report.Restored, report.Record.Since = 0, 0
+		after, err := report.After(p.cursor.Cluster, old)
+		if err != nil {
+			return err
+		}
+		all := keys.All(old.Span)
+		if p.cursor.Cluster, x.after = report.Cluster, append(x.after, after); old.Index == 0 || old.Unread || forgotten {
+			written, removed = append(written, all), removed || old.Index != 0
+		} else {
+			written, removed = append(written, report.Record.Reads(all)...), removed || len(report.Record.Deletions(all)) > 0
+		}
+		return nil
+	})
+	return written, removed, err
+}
+
+// findBesideExchanges comes before all else.
+func (p *Pull) findBesideExchanges() error {
+	x := p.exchanges
+	x.asked = true
+	// A client hears of the version when it first calls. An earlier program may yet be given the cursor, and would refuse such marks.
+	facts, _ := p.run.host.Declarations(p.run.ctx)
+	if len(x.marks) == 0 && !facts.ExchangesMoved && format.Require(p.run.host.Router(), 6) != nil {
+		return nil
+	}
+	written, _, err := p.askForExchanges()
+	first := !slices.ContainsFunc(p.ahead, func(m changes.Mark) bool { return !m.Unread })
+	if err != nil || first {
+		return err
+	}
+	feeders, store := spansOfMarks(p.ahead), exchange.Store{Reader: &p.run}
+	wanted := func(feeder string) bool { return len(feeders.Near(keys.Feeders(feeder, feeder))) > 0 }
+	for _, each := range written {
+		if err := store.Each(exchange.Within(each, p.within.Channels), func(some []exchange.Record) error {
+			beside, err := store.Beside(some, wanted, facts.IDs == declared.IDsPerFeeder)
+			x.beside = append(x.beside, beside...)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(x.beside, func(a, b keys.Selection) int {
+		return cmp.Or(a.Span.Start.Compare(b.Span.Start), cmp.Compare(a.From, b.From))
+	})
+	return nil
+}
+
+// addTo counts the readings beside exchanges as written, in the record of a span.
+func (x *pulledExchanges) addTo(record *changes.Record, span keys.Span) {
+	if x == nil {
+		return
+	}
+	at, _ := slices.BinarySearchFunc(x.beside, span.Start, func(s keys.Selection, key keys.Key) int { return s.Span.End.Compare(key) })
+	for _, s := range x.beside[at:] {
+		if !s.Span.Start.Less(span.End) {
+			break
+		}
+		record.Written = append(record.Written, changes.Box{First: s.Span.Start.Series, Last: s.Span.Start.Series, Oldest: s.From, Newest: s.To - 1})
+	}
+}
+
+// cursorMarks returns those of a reader who has had all of the pull, or only some.
+func (x *pulledExchanges) cursorMarks(whole bool) []changes.Mark {
+	switch {
+	case x == nil:
+		return nil
+	case whole:
+		return x.after
+	}
+	return x.marks
+}
+
+// A pull of the exchanges themselves has rows like any other. Each exchange is a point on each of two channels, whose names end so.
+const finalTag, initialTag = ",exchange=final", ",exchange=initial"
+
+// exchangeRows is what such a pull has yet to give.
+type exchangeRows struct {
+	feeders keys.Spans
+	records []exchange.Record
+	// gaveFinal says that the first record is half given. point is the current row.
+	gaveFinal bool
+	point     read.Columns
+}
+
+// findExchanges turns withdrawals into deletions. If any exchange has been removed, it has all deleted and given again.
+func (p *Pull) findExchanges() error {
+	p.exchanges.asked = true
+	if facts, _ := p.run.host.Declarations(p.run.ctx); !facts.ExchangesMoved && !facts.Unread {
+		return route.Invalid(format.NotYetError(6))
+	}
+	written, removed, err := p.askForExchanges()
+	if err != nil {
+		return err
+	}
+	rows, store := p.themselves, exchange.Store{Reader: &p.run}
+	if removed {
+		written = []keys.Selection{keys.All(exchange.Space)}
+		for _, span := range rows.feeders {
+			p.deletions = append(p.deletions, keys.Selection{Span: span, From: p.within.From, To: p.within.To})
+		}
+	}
+	for _, each := range written {
+		each.From, each.To = max(each.From, p.within.From), min(each.To, p.within.To)
+		if err := store.Each(exchange.Within(each, p.within.Channels), func(some []exchange.Record) error {
+			rows.records = append(rows.records, slices.DeleteFunc(some, func(r exchange.Record) bool { return len(rows.feeders.Near(keys.Feeders(r.Feeder, r.Feeder))) == 0 })...)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	rows.records = slices.DeleteFunc(exchange.Merged(nil, rows.records), func(r exchange.Record) bool {
+		gone := !r.Listed()
+		for _, tag := range []string{finalTag, initialTag} {
+			if series := (keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel + tag}); gone && !removed && len(p.exchanges.marks) > 0 {
+				p.deletions = append(p.deletions, keys.Selection{Span: series.Span(), From: r.Time, To: r.Time + 1})
+			}
+		}
+		return gone
+	})
+	return outcomeOf(nil, store.Gaps)
+}
+
+// next makes the next point, if there is one.
+func (x *exchangeRows) next() bool {
+	if x == nil || len(x.records) == 0 {
+		return false
+	}
+	r, tag, value := x.records[0], finalTag, x.records[0].Final
+	if x.gaveFinal = !x.gaveFinal; !x.gaveFinal {
+		x.records, tag, value = x.records[1:], initialTag, r.Initial
+	}
+	x.point = read.Columns{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel + tag, Times: []int64{r.Time}, Values: []float64{value}}
+	return true
+}

@@ -1,0 +1,46 @@
+# Exchanges by meter
+
+## The problem
+
+Up to e91e0900 an exchange lay beside its readings, under a feeder. Readings move between feeders, so each act that could part the two had to copy it first: a delete by feeder, a restore by feeder, a change of ids.
+Each copy raced with declarations and with other deletes, and each reader had to chase copies that moved while it read. [bugs/](bugs) has over twenty entries on that, and eleven tests still showed wrong answers. A pull of changes showed no exchange at all.
+
+## Options
+
+None of the losers was built, so these are arguments and not measurements.
+
+| where | for | against |
+|---|---|---|
+| Beside the readings, with more guards | No migration. | Each of the last fixes had bred another race. |
+| In the settings | Every increase reads those already. | One range, read whole, and up to a million exchanges. |
+| Inside the directory, among a meter's entries | One scan gives feeders and exchanges. | Every listing, filter and sift of the directory must skip them, on the path of writes too. A loss there is mended unasked, and backups leave it out. |
+| **A key space of its own, by meter** | Nothing else has to skip it. It has its own marks, record of changes and part in a backup. Other records of meters can lie beside it. | One more scan for an increase. |
+
+The last was chosen. A feeder's increase loses its look-up of other feeders' exchanges, which pays for that scan.
+
+## Decisions
+
+**Where it holds is worked out on reading.** Joined feeders share it, as before. On another named feeder the id may be a namesake's, and only the readings can tell.
+The first rule was pace alone: the two legs of the step add up to no more than ten times what the neighbouring steps allow. That fails for a meter that was idle, whose pace is zero, so a step also fits if the exchange leaves it less growth than it would have without.
+The readings are sought by number and not by time, so the verdict does not depend on the window.
+
+**Two tests conflicted.** One wanted a measured figure for a namesake with the very same values, and one wanted a half-refiled meter right or marked. The inputs are equal, so both get the mark. An admin ends it by deleting the old copy, or by withdrawing the exchange for that feeder.
+
+**A record remembers whether ids were per feeder.** The plan was that such ids confine every exchange to its feeder. But then declaring them would part an exchange from readings that had moved before, which used to be mended by copying.
+Testing every exchange against every namesake would cost the square of the feeders. So only those declared under other ids are tested.
+
+**A replaced record stays, as a marker.** Deleting it would take a second call, which no write is atomic with. A withdrawal would not do, since that shields its feeder from the exchange that replaced it.
+
+**Restores and the move write amendments.** A hold on the exchanges' keys would have refused declarations for the hours of a restore, and would have shown as a loss. An amendment lapses if its keys are written or deleted after its check, so a sender that is paused undoes nothing.
+
+**The move has one flag, set at its end.** Until then readers read the old keys and then the new, which misses none, since each is written before it is deleted. A flag at the start would have saved that double read, but a loss of the settings could take it and hide exchanges for good.
+Leaving the old keys in place, unused, would have spared the rewriting of files. But a meter with only an old exchange counts as known to its range, so the surveys would have had to look for them for ever.
+
+**A loss of exchanges doubts all declarations.** That marks more than it must. It needs no second kind of confirmation, and the exchanges share the settings' range until they outgrow it.
+
+**A pull gives the readings beside an exchange.** They are added to the ranges' records as boxes, so no point comes twice. Rewriting the readings at the declaration would have raced with their corrections.
+
+## Wrong guesses
+
+- That a client's version could decide where to read. It can be ten seconds old, and the move can end within that.
+- That a write outside the points was ordered like any other. Only readings were, so a late copy of a declaration could have undone its correction.
