@@ -64,7 +64,7 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 	facts, err := c.remote.DeclarationsBy(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
 		return setting.Get(ctx, c.remote.MarkedSetting(remote.DeclarationsSetting))
 	})
-	d.IDs, d.Feeders = facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
+	store.Declared, d.IDs, d.Feeders = facts.Channels, facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
 	return d, err
 }
 

@@ -89,7 +89,9 @@ func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchang
 		if err := c.placeExchanges(ctx, some, facts); err != nil {
 			return nil, err
 		}
-		planned, err := c.movedExchanges(ctx).Plan(some, facts.IDs)
+		store := c.movedExchanges(ctx)
+		store.Declared = facts.Channels
+		planned, err := store.Plan(some, facts.IDs)
 		if err != nil {
 			return nil, err
 		}

@@ -104,8 +104,14 @@ func (r *restore) bringExchanges(ctx context.Context, step func(exchange.Restore
 			return err
 		}
 	}
+	saved, err := r.savedDeclarations()
+	if err != nil {
+		return err
+	}
+	store := r.client.movedExchanges(ctx)
+	store.Declared = saved.Channels
 	kept := slices.DeleteFunc(slices.Clone(r.exchanges), func(e exchange.Record) bool { return e.Time < r.horizon })
-	return step(exchange.Restore{Store: r.client.movedExchanges(ctx), IDs: r.ids, Restores: r.restores, Overwrite: r.options.Overwrite, Stands: func() error { return r.stands(ctx) }}, kept)
+	return step(exchange.Restore{Store: store, IDs: r.ids, Restores: r.restores, Overwrite: r.options.Overwrite, Stands: func() error { return r.stands(ctx) }}, kept)
 }
 
 // stands fails if the run has been given up or taken over. It only looks, since any other step would turn back the write that asks.

@@ -8,6 +8,8 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
@@ -18,7 +20,7 @@ type Place struct {
 	Feeder string
 }
 
-// Sides are the finite readings nearest to a place, nearest first. One at its very time is left out.
+// Sides are the valid readings nearest to a place, nearest first. One at its very time is left out.
 type Sides struct {
 	Before, After []run.Reading
 	// Unseen says that some of the register's keys are down or lost.
@@ -132,11 +134,20 @@ func (s *Store) widen(found map[Place]Sides, inner, outer time.Duration) error {
 		return nil
 	}
 	request := settle.Probing(read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true, AsStored: true}, probes)
+	var bounds digest.Spec
+	var mask digest.Mask
+	bounds.Declare(declared.Facts{Channels: s.Declared}, nil)
 	query := s.reader().Read(request, func(q *read.Query) bool {
+		var values []float64
+		for _, row := range q.Digested().Rows {
+			values = append(values, row.First)
+		}
+		mask.Begin(&bounds, []byte(q.Digested().Series.Key()))
+		values = mask.Values(values)
 		for _, k := range seekers[q.Digested().Series] {
 			sides := found[k.Place]
-			for _, row := range q.Digested().Rows {
-				k.take(&sides, run.Reading{Time: row.Start, Value: row.First})
+			for i, row := range q.Digested().Rows {
+				k.take(&sides, run.Reading{Time: row.Start, Value: values[i]})
 			}
 			found[k.Place] = sides
 		}

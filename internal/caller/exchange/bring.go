@@ -146,7 +146,8 @@ func (r Restore) plan(saved, stored []Record, overwrite bool) []Record {
 				taken, rivals[each.place()] = true, append(rivals[each.place()], Fit{other, each.Feeder, Inherited})
 			}
 		}
-		if overwrite || !taken {
+		// A marker must not take the place of a record that none may follow.
+		if !taken || overwrite && each.Scope != Replaced {
 			due = append(due, each)
 		}
 	}

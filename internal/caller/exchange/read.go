@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -60,6 +61,8 @@ type Store struct {
 	Cluster settle.Cluster
 	// Moved says that none is left beside its readings, where versions before 6 keep them.
 	Moved bool
+	// Declared says which values of its channels are no readings.
+	Declared []declared.Channel
 	// Gaps are the keys that its reads have found marked, or could not reach.
 	Gaps []scan.Gap
 }

@@ -244,7 +244,7 @@ func (s *exchangeSearch) place(all []digest.Exchange, meters []*exchange.Meter, 
 	if err != nil {
 		return nil, err
 	}
-	fits, err := (&exchange.Store{Reader: s.run}).Fits(meters, spec.IDs, func(_ *exchange.Meter, feeder string) bool { return s.isAsked(feeder) })
+	fits, err := (&exchange.Store{Reader: s.run, Declared: s.run.facts.Channels}).Fits(meters, spec.IDs, func(_ *exchange.Meter, feeder string) bool { return s.isAsked(feeder) })
 	return s.appendFits(all, fits), err
 }
 

@@ -75,7 +75,7 @@ func (p *Pull) findBesideExchanges() error {
 	if err != nil || first {
 		return err
 	}
-	feeders, store := spansOfMarks(p.ahead), exchange.Store{Reader: &p.run}
+	feeders, store := spansOfMarks(p.ahead), exchange.Store{Reader: &p.run, Declared: facts.Channels}
 	wanted := func(feeder string) bool { return len(feeders.Near(keys.Feeders(feeder, feeder))) > 0 }
 	for _, each := range written {
 		if err := store.Each(exchange.Within(each, p.within.Channels), func(some []exchange.Record) error {

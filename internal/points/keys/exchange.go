@@ -4,7 +4,7 @@ import "strings"
 
 // MeterRecords is the spaces of what admins declare of single meters. Each has keys that begin with a meter's id, lies between the
 // directory and the settings, and is never cut inside a meter. Unlike the directory, none can be made again from the points.
-var MeterRecords = Span{Start: Space(SpaceDirectory).End, End: Space(SpaceSettings).Start}
+var MeterRecords = Span{Start: Space(SpaceDirectory + 1).Start, End: Space(SpaceSettings).Start}
 
 // Exchanges returns the span of a meter's exchanges.
 func Exchanges(meter string) Span { return prefixSpan(AppendID([]byte{SpaceExchanges}, meter)) }
