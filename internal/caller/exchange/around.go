@@ -142,7 +142,7 @@ func (s *Store) widen(found map[Place]Sides, inner, outer time.Duration) error {
 		for _, row := range q.Digested().Rows {
 			values = append(values, row.First)
 		}
-		mask.Begin(&bounds, []byte(q.Digested().Series.Key()))
+		mask.Begin(&bounds, []byte(q.Digested().Key()))
 		values = mask.Values(values)
 		for _, k := range seekers[q.Digested().Series] {
 			sides := found[k.Place]
