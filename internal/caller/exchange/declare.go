@@ -43,9 +43,15 @@ func (s *Store) Plan(wanted []Record, ids declared.IDs) (changes []Record, err e
 		if err != nil {
 			return nil, err
 		}
-		for _, r := range some {
-			if _, known := slices.BinarySearchFunc(stored, r, Record.Compare); !r.Live() && !known && len(rivals[r.place()]) == 0 {
+		for i, r := range some {
+			at, known := slices.BinarySearchFunc(stored, r, Record.Compare)
+			others := rivals[r.place()]
+			if !r.Live() && !known && len(others) == 0 {
 				return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", r.Meter, r.Channel, keys.TimeText(r.Time)))
+			}
+			// A correction holds wherever the record that it corrects did.
+			if known && stored[at].Scope == Open || slices.ContainsFunc(others, func(f Fit) bool { return f.Verdict == Inherited && f.Scope == Open }) {
+				some[i].Scope = Open
 			}
 		}
 		changes = append(changes, replacing(some, rivals)...)

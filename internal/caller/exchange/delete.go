@@ -99,6 +99,24 @@ func (d Delete) remove(records []Record) error {
 			return err
 		}
 	}
+	return d.announce(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || !r.Live() || !d.takes(r.Feeder) }))
+}
+
+// announce writes again, as they are, the records that outlast their own feeder's readings. That can end the mark of another feeder's step, which its pulls must tell.
+func (d Delete) announce(kept []Record) error {
+	if d.IDs == declared.IDsUnique {
+		return nil
+	}
+	for _, some := range Chunks(kept, recordsPerWrite) {
+		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) ([]Record, error) {
+			return slices.DeleteFunc(slices.Clone(stored), func(r Record) bool {
+				_, wanted := slices.BinarySearchFunc(some, r, Record.Compare)
+				return !wanted
+			}), nil
+		}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
