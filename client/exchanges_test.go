@@ -133,6 +133,9 @@ func TestAnExchangeThatMayBeANamesakesMarksItsStep(t *testing.T) {
 	if f.declareSwap("3", swap.Final+0.25); f.swapHoursOn("1").Estimated != 1 {
 		t.Error("a namesake's exchange has taken its place")
 	}
+	if own := f.swapHoursOn("3"); own.Sum != 12.25 || own.Estimated != 0 {
+		t.Errorf("the feeder that it was declared for gives %+v", own)
+	}
 	f.declareSwap("1", swap.Final)
 	if one, other := f.swapHoursOn("1"), f.swapHoursOn("2"); one.Sum != 12 || one.Estimated != 0 || other.Estimated != 1 {
 		t.Errorf("once its feeder is named, it gives %+v, and another with the very same readings %+v", one, other)

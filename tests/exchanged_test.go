@@ -90,6 +90,9 @@ func TestFoldersWithExchangesAndDebtsOpenWhole(t *testing.T) {
 				c.verifyMoved(former)
 			}
 			c.verifyExchanged()
+			if ids == "undeclared" { // its exchange is on feeder 7, with the same readings
+				check(t, c.say("query --feeder 14 --meter 4 --every 1d --to 2026-01-02 --increase --format json").is(0, `"estimated":1`))
+			}
 			before := c.say("declare exchanges").text
 			check(t, c.say("declare exchange --meter 1 --channel e.kwh --time 2026-01-01T12:30:00Z --withdraw").is(1, "upgrade finish"))
 			if ids != "per-feeder" {

@@ -41,6 +41,11 @@ func (m *Meter) byEvent(pass func(Record) bool) (events [][]Record) {
 // Joined returns the exchanges that hold on a feeder by the ids alone. One is Marked if its records differ, or it may be a namesake's.
 func (m *Meter) Joined(feeder string, ids declared.IDs) (holding []Record) {
 	for _, records := range m.byEvent(func(r Record) bool { return r.bearsOn(feeder, ids) }) {
+		// Among several named feeders, one with no feeder may be a namesake's, and gives way to a feeder's own.
+		own := slices.IndexFunc(records, func(r Record) bool { return r.Feeder == feeder && r.Live() })
+		if own >= 0 && ids == declared.IDsUndeclared && feeder != "" && len(m.Feeders) > 2 {
+			records = records[own : own+1]
+		}
 		unplaced := slices.ContainsFunc(records, func(r Record) bool { return r.Feeder == "" && r.Live() })
 		// Before version 6, naming its feeder withdrew an exchange from the empty one, which is no difference.
 		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Live() && !unplaced && (ids != declared.IDsUnique || r.Feeder == "") })

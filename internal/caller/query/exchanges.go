@@ -149,22 +149,44 @@ func (s *exchangeSearch) seek(meters []string) error {
 	return err
 }
 
-// seekOld reads the joined feeders of some meters that the increase leaves out.
+// seekOld reads the feeders of some meters that the increase leaves out. Those that may be a namesake's are not owed, so if one is down it only marks the figures.
 func (s *exchangeSearch) seekOld(meters []keys.Series) error {
 	feeders, err := s.directoryOf(meters)
-	var outside []string
+	if err != nil {
+		return err
+	}
+	var joined, others []string
 	for _, meter := range meters {
 		for _, feeder := range feeders[meter.Meter] {
-			if turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder) && !takesIn(s.increase, feeder) {
-				outside = append(outside, keys.Series{Feeder: feeder, Meter: meter.Meter}.Key())
+			switch key := (keys.Series{Feeder: feeder, Meter: meter.Meter}).Key(); {
+			case takesIn(s.increase, feeder):
+			case turns.Joined(s.increase.Digest.IDs, meter.Feeder, feeder):
+				joined = append(joined, key)
+			case len(feeders[meter.Meter]) <= read.MaxOtherFeeders:
+				others = append(others, key)
 			}
 		}
 	}
-	if err != nil || len(outside) == 0 {
-		return err
+	gaps, err := s.readOld(joined)
+	if s.increase.Partial {
+		s.leaveOut(gaps)
+	} else if err == nil && len(gaps) > 0 {
+		err = exchange.Unread(gaps[0])
 	}
-	slices.Sort(outside)
-	among, store := digest.SeriesSet{Keys: slices.Compact(outside)}, exchange.Store{Reader: s.run}
+	if err == nil {
+		gaps, err = s.readOld(others)
+		s.increase.Digest.Unsure = s.increase.Digest.Unsure || len(gaps) > 0
+	}
+	return err
+}
+
+// readOld takes the starts of some meters' keys.
+func (s *exchangeSearch) readOld(meters []string) (gaps []scan.Gap, err error) {
+	if len(meters) == 0 {
+		return nil, nil
+	}
+	slices.Sort(meters)
+	among, store := digest.SeriesSet{Keys: slices.Compact(meters)}, exchange.Store{Reader: s.run}
 	request := read.Request{Spans: read.SpansByFeeder(among.Keys), Channels: s.increase.Channels}
 	request.From, request.To = s.increase.Digest.Margins()
 	err = store.EachOld(request, s.increase.Digest.IDs, func(some []exchange.Record) error {
@@ -173,11 +195,10 @@ func (s *exchangeSearch) seekOld(meters []keys.Series) error {
 		})...)
 		return nil
 	})
-	if _, unread := errors.AsType[exchange.Unread](err); s.increase.Partial && (unread || err == nil) {
-		s.leaveOut(store.Gaps)
-		return nil
+	if _, unread := errors.AsType[exchange.Unread](err); unread {
+		err = nil
 	}
-	return outcomeOf(err, store.Gaps)
+	return store.Gaps, err
 }
 
 func (s *exchangeSearch) isAsked(feeder string) bool {
