@@ -158,6 +158,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case s.leader == nil:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
 	case owes:
+	case w.Exchanges && !w.Readings && format.Require(s.state, 6) != nil:
+		return refuse(protocol.Unavailable, "it has yet to log version 6")
 	case s.refusesOldExchanges(w):
 		return refuse(protocol.Invalid, "exchanges are now stored under their meters; run the command again")
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
