@@ -22,6 +22,8 @@ The last was chosen. A feeder's increase loses its look-up of other feeders' exc
 
 **Where it holds is worked out on reading.** Joined feeders share it, as before. On another named feeder the id may be a namesake's, and only the readings can tell.
 The first rule was pace alone: the two legs of the step add up to no more than ten times what the neighbouring steps allow. That fails for a meter that was idle, whose pace is zero, so a step also fits if the exchange leaves it less growth than it would have without.
+It was also too loose. A meter is usually silent around its exchange, so its own feeder did not contest it, and a daily namesake that read 50 and 60 took an exchange from 82 to 0: a measured 182 for 100.
+So a step inherits an exchange only if that halves its distance from the neighbours' median, or if it is within twice their pace and the declared feeder has no readings left. What lies between is marked.
 The readings are sought by number and not by time, so the verdict does not depend on the window.
 
 **Two tests conflicted.** One wanted a measured figure for a namesake with the very same values, and one wanted a half-refiled meter right or marked. The inputs are equal, so both get the mark. An admin ends it by deleting the old copy, or by withdrawing the exchange for that feeder.
@@ -43,4 +45,5 @@ Leaving the old keys in place, unused, would have spared the rewriting of files.
 ## Wrong guesses
 
 - That a client's version could decide where to read. It can be ten seconds old, and the move can end within that.
+- That a mark in the restore's range could confirm the restore before an amendment. Each mark turned that very write back, for ever.
 - That a write outside the points was ordered like any other. Only readings were, so a late copy of a declaration could have undone its correction.

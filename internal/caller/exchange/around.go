@@ -35,6 +35,8 @@ var reaches = [...]time.Duration{0, time.Hour, 32 * time.Hour, 1024 * time.Hour,
 
 func (s Sides) both() bool { return len(s.Before) > 0 && len(s.After) > 0 }
 
+func (s Sides) any() bool { return s.Unseen || len(s.Before)+len(s.After) > 0 }
+
 // Step returns the times of the two nearest readings. A side with none is open.
 func (s Sides) Step() (from, to int64) {
 	from, to = keys.MinTime, keys.MaxTime
@@ -47,23 +49,28 @@ func (s Sides) Step() (from, to int64) {
 	return from, to
 }
 
-// steps gives the length and the change of those on either side.
-func (s Sides) steps(yield func(length, change float64) bool) {
+// steps gives the length and the growth of those on either side.
+func (s Sides) steps(yield func(length, growth float64) bool) {
 	for _, side := range [][]run.Reading{s.Before, s.After} {
 		for i := 1; i < len(side); i++ {
-			if !yield(math.Abs(float64(side[i].Time)-float64(side[i-1].Time)), math.Abs(side[i].Value-side[i-1].Value)) {
+			length := float64(side[i].Time) - float64(side[i-1].Time)
+			if !yield(math.Abs(length), (side[i].Value-side[i-1].Value)*math.Copysign(1, length)) {
 				return
 			}
 		}
 	}
 }
 
-// pace is the fastest of those, for each nanosecond.
-func (s Sides) pace() (fastest float64) {
-	for length, change := range s.steps {
-		fastest = max(fastest, change/length)
+// pace returns the greatest size of their rates, for each nanosecond, and the median rate.
+func (s Sides) pace() (fastest, usual float64) {
+	var rates []float64
+	for length, growth := range s.steps {
+		rates, fastest = append(rates, growth/length), max(fastest, math.Abs(growth)/length)
 	}
-	return fastest
+	if slices.Sort(rates); len(rates) > 0 {
+		usual = (rates[(len(rates)-1)/2] + rates[len(rates)/2]) / 2
+	}
+	return fastest, usual
 }
 
 // usualStep is the longest that is no silence, if the steps on either side or one of some length are usual.

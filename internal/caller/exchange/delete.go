@@ -207,8 +207,6 @@ func (d Delete) heirs(meters []*Meter) (map[Place][]string, error) {
 	return heirs, err
 }
 
-func (s Sides) any() bool { return s.Unseen || len(s.Before)+len(s.After) > 0 }
-
 // needed reports whether some feeders' readings have a step at a time, or come so near that they may yet.
 func needed(at int64, feeders []Sides) bool {
 	var before, after bool

@@ -16,7 +16,7 @@ const (
 	Unfit Verdict = iota
 	// Unplaced: no step there has it yet, and nothing shows that one will.
 	Unplaced
-	// Contested: it fits, but its own feeder has a step there too, or readings could not be seen.
+	// Contested: it may be this feeder's or another's, or readings could not be seen.
 	Contested
 	// Twin is Contested with the very same readings on both feeders.
 	Twin
@@ -31,8 +31,20 @@ type Fit struct {
 	Verdict
 }
 
-// paceSlack is how many times its pace a meter may have run at, as in the estimator.
-const paceSlack = 10
+// closeness is how well an exchange goes with one feeder's readings.
+type closeness uint8
+
+const (
+	// apart: its readings are nowhere near those.
+	apart closeness = iota
+	// loose and tight: they lead on from those, at up to looseSlack or tightSlack times their pace. So would a namesake's that is slow, or young.
+	loose
+	tight
+	// explaining: the step is also far more like its neighbours with the exchange than without.
+	explaining
+)
+
+const looseSlack, tightSlack = 10, 2
 
 // Fits judges the Foreign records of some meters, on those of their feeders that are wanted. A record's own feeder is read only if it fits.
 func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool) (fits []Fit, err error) {
@@ -74,70 +86,82 @@ func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) error {
 		return err
 	}
 	places = places[:0]
-	for i := range fits {
-		f := &fits[i]
-		if f.Verdict = meters[i].fit(f, there[Place{f.Event, f.On}], ids); f.Verdict == Inherited {
+	near := make([]closeness, len(fits))
+	for i, f := range fits {
+		if near[i] = meters[i].closeness(f, there[Place{f.Event, f.On}], ids); near[i] != apart {
 			places = append(places, Place{f.Event, f.Feeder})
 		}
 	}
 	home, err := s.Around(places)
-	for i := range fits {
-		if f := &fits[i]; f.Verdict == Inherited {
-			f.Verdict = contest(there[Place{f.Event, f.On}], home[Place{f.Event, f.Feeder}])
-		}
+	for i, f := range fits {
+		fits[i].Verdict = verdict(near[i], there[Place{f.Event, f.On}], home[Place{f.Event, f.Feeder}])
 	}
 	return err
 }
 
-// fit goes by the feeder's own readings alone.
-func (m *Meter) fit(f *Fit, around Sides, ids declared.IDs) Verdict {
-	if around.Unseen {
-		return Contested
-	}
+// closeness goes by the feeder's own readings alone.
+func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs) closeness {
 	from, to := around.Step()
 	first, last := f.Record, f.Record
 	for _, r := range m.Records {
 		switch {
 		case !r.Live() || r.Channel != f.Channel || r.Time <= from || to <= r.Time:
 		case r.bearsOn(f.On, ids) && around.both():
-			return Unfit // the step has an exchange of its own
+			return apart // the step has an exchange of its own
 		case r.Feeder == f.Feeder && r.Time < first.Time:
 			first = r
 		case r.Feeder == f.Feeder && r.Time > last.Time:
 			last = r
 		}
 	}
-	// used is what the meter would have counted in the step, and took how long it had.
-	var used, took float64
+	// These are what the old meter and the new would have counted in the step, and how long they had.
+	var old, fitted, took float64
 	if before := around.Before; len(before) > 0 && !math.IsNaN(first.Final) {
-		used, took = math.Abs(first.Final-before[0].Value), float64(f.Time-before[0].Time)
+		old, took = first.Final-before[0].Value, float64(f.Time-before[0].Time)
 	}
 	if after := around.After; len(after) > 0 && !math.IsNaN(last.Initial) {
-		used, took = used+math.Abs(after[0].Value-last.Initial), took+float64(after[0].Time-f.Time)
+		fitted, took = after[0].Value-last.Initial, took+float64(after[0].Time-f.Time)
+	}
+	fastest, usual := around.pace()
+	moved := math.Abs(old) + math.Abs(fitted)
+	near := took > 0 && moved <= looseSlack*fastest*took
+	if around.both() {
+		step, expected := around.After[0].Value-around.Before[0].Value, usual*took
+		// A meter that was idle has no pace.
+		if (near || moved < math.Abs(step)) && 2*math.Abs(old+fitted-expected) < math.Abs(step-expected) {
+			return explaining
+		}
 	}
 	switch {
-	case took > 0 && used <= paceSlack*around.pace()*took:
-		return Inherited
-	case !around.both():
-		return Unplaced
-	case used < math.Abs(around.After[0].Value-around.Before[0].Value): // a meter that was idle has no pace
-		return Inherited
+	case !near:
+		return apart
+	case moved <= tightSlack*fastest*took:
+		return tight
 	}
-	return Unfit
+	return loose
 }
 
-// contest compares the readings that an exchange fits with those of the feeder that it was declared for.
-func contest(there, home Sides) Verdict {
+// verdict weighs that against the readings of the feeder that it was declared for. A meter is often silent around its exchange,
+// so while that feeder has any readings, only a step that the exchange explains inherits it.
+func verdict(c closeness, there, home Sides) Verdict {
 	from, to := there.Step()
 	switch {
-	case !there.both() && (home.Unseen || home.both()):
+	case there.Unseen:
+		return Contested
+	case !there.both() && (c == apart || home.any()):
 		return Unplaced
+	case !there.both():
+		return Inherited
+	case c == apart:
+		return Unfit
 	case home.Unseen:
 		return Contested
-	case !home.both() || !home.isUnbroken(to-from):
-		return Inherited
-	case there.Before[0] == home.Before[0] && there.After[0] == home.After[0]:
+	case home.both() && there.Before[0] == home.Before[0] && there.After[0] == home.After[0]:
 		return Twin
+	case c == explaining && (!home.both() || !home.isUnbroken(to-from)), c == tight && !home.any():
+		return Inherited
+	case c == loose && home.any():
+		return Unfit
 	}
 	return Contested
 }

@@ -20,39 +20,48 @@ func sides(before int, values ...float64) (s Sides) {
 	return s
 }
 
+func verdictOn(there, home Sides, records ...Record) Verdict {
+	return verdict((&Meter{Records: records}).closeness(Fit{Record: records[0], On: "14"}, there, declared.IDsUndeclared), there, home)
+}
+
+func exchangeOn7(at int64, final, initial float64) Record {
+	return Record{Event: Event{"1", "kwh", at}, Feeder: "7", Final: final, Initial: initial}
+}
+
+// Its own feeder has either lost all its readings, or has a meter that went silent long before the exchange.
 func TestWhichReadingsAnExchangeFits(t *testing.T) {
+	silent := Sides{Before: []run.Reading{{Time: 200, Value: 70}, {Time: 190, Value: 69}}}
 	for name, c := range map[string]struct {
-		final, initial float64
-		there          Sides
-		want           Verdict
+		final, initial  float64
+		there           Sides
+		deleted, silent Verdict
 	}{
-		"its own":                        {501.5, 0.5, sides(2, 500, 501, 1, 2), Inherited},
-		"a swap for a higher meter":      {501.5, 504.5, sides(2, 500, 501, 505, 506), Inherited},
-		"a swap for a little lower one":  {501.5, 501.25, sides(2, 500, 501, 502, 503), Inherited},
-		"corrected past it":              {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Inherited},
-		"a meter that was idle":          {501.5, 600, sides(2, 501, 501, 600, 600), Inherited},
-		"a net register":                 {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Inherited},
-		"only those before":              {501.5, 0.5, sides(2, 500, 501), Inherited},
-		"a namesake between the two":     {501.5, 0.5, sides(2, 200, 201, 202, 203), Unfit},
-		"a namesake beside the old":      {501.5, 0.5, sides(2, 500, 501, 502, 503), Unfit},
-		"an idle namesake":               {501.5, 504.5, sides(2, 501, 501, 501, 501), Unfit},
-		"a namesake that has yet to get": {501.5, 0.5, sides(2, 200, 201), Unplaced},
-		"no readings":                    {501.5, 0.5, Sides{}, Unplaced},
-		"readings that cannot be seen":   {501.5, 0.5, Sides{Unseen: true}, Contested},
+		"its own":                       {501.5, 0.5, sides(2, 500, 501, 1, 2), Inherited, Inherited},
+		"a swap for a higher meter":     {501.5, 504.5, sides(2, 500, 501, 505, 506), Inherited, Inherited},
+		"a swap for a little lower one": {501.5, 501.25, sides(2, 500, 501, 502, 503), Inherited, Contested},
+		"corrected past it":             {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Inherited, Inherited},
+		"a meter that was idle":         {501.5, 600, sides(2, 501, 501, 600, 600), Inherited, Inherited},
+		"a net register":                {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Inherited, Inherited},
+		"only those before":             {501.5, 0.5, sides(2, 500, 501), Inherited, Unplaced},
+		"a namesake between the two":    {501.5, 0.5, sides(2, 200, 201, 202, 203), Unfit, Unfit},
+		"a namesake beside the old":     {501.5, 0.5, sides(2, 500, 501, 502, 503), Unfit, Unfit},
+		"an idle namesake":              {501.5, 504.5, sides(2, 501, 501, 501, 501), Unfit, Unfit},
+		"a young namesake":              {82, 0, sides(2, 40, 50, 60, 70), Contested, Unfit},
+		"a namesake with no step yet":   {501.5, 0.5, sides(2, 200, 201), Unplaced, Unplaced},
+		"no readings":                   {501.5, 0.5, Sides{}, Unplaced, Unplaced},
+		"readings that cannot be seen":  {501.5, 0.5, Sides{Unseen: true}, Contested, Contested},
 	} {
-		f := Fit{Record: Record{Event: Event{"1", "kwh", 1000}, Feeder: "7", Final: c.final, Initial: c.initial}, On: "14"}
-		if got := (&Meter{Records: []Record{f.Record}}).fit(&f, c.there, declared.IDsUndeclared); got != c.want {
-			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
+		r := exchangeOn7(1000, c.final, c.initial)
+		if deleted, silent := verdictOn(c.there, Sides{}, r), verdictOn(c.there, silent, r); deleted != c.deleted || silent != c.silent {
+			t.Errorf("%s: the verdicts are %d and %d, and not %d and %d", name, deleted, silent, c.deleted, c.silent)
 		}
 	}
 }
 
 func TestTwoExchangesInOneStepFitTogether(t *testing.T) {
-	m := Meter{Records: []Record{{Event{"1", "kwh", 999}, "7", 501.5, 9000, Open}, {Event{"1", "kwh", 1001}, "7", 9000, 0.5, Open}}}
-	for _, r := range m.Records {
-		if got := m.fit(&Fit{Record: r, On: "14"}, sides(2, 500, 501, 1, 2), declared.IDsUndeclared); got != Inherited {
-			t.Errorf("%v has the verdict %d", r, got)
-		}
+	first, second, there := exchangeOn7(999, 501.5, 9000), exchangeOn7(1001, 9000, 0.5), sides(2, 500, 501, 1, 2)
+	if a, b := verdictOn(there, Sides{}, first, second), verdictOn(there, Sides{}, second, first); a != Inherited || b != Inherited {
+		t.Errorf("their verdicts are %d and %d", a, b)
 	}
 }
 
@@ -68,11 +77,10 @@ func TestAnExchangeIsContestedWhileItsOwnFeederHasItsStep(t *testing.T) {
 		"the same":          {there, Twin},
 		"others":            {sides(2, 500, 501.25, 1, 2), Contested},
 		"down":              {Sides{Unseen: true}, Contested},
-		"deleted":           {Sides{}, Inherited},
 		"left before":       {sides(2, 500, 501), Inherited},
 		"deleted around it": {gap, Inherited},
 	} {
-		if got := contest(there, c.home); got != c.want {
+		if got := verdictOn(there, c.home, exchangeOn7(1000, 501.5, 0.5)); got != c.want {
 			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
 		}
 	}
