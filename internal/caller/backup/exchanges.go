@@ -11,6 +11,10 @@ import (
 
 // Exchanges returns, in order, those that a backup has under meters.
 func (a *Archive) Exchanges(ctx context.Context, m *Manifest) ([]exchange.Record, error) {
+	// Damage is found also in a part that has none.
+	if err := sideBySide(ctx, m.MeterParts(), a.confirm); err != nil {
+		return nil, err
+	}
 	return a.exchangesIn(ctx, m.MeterParts(), func(keys.Span, int64, int64) bool { return true })
 }
 
