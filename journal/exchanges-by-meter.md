@@ -46,4 +46,5 @@ Leaving the old keys in place, unused, would have spared the rewriting of files.
 
 - That a client's version could decide where to read. It can be ten seconds old, and the move can end within that.
 - That a mark in the restore's range could confirm the restore before an amendment. Each mark turned that very write back, for ever.
+- That records which change at once are also read at once. A frame can end between two, and a reader then saw each replaced by the other. Such a meter is read again.
 - That a write outside the points was ordered like any other. Only readings were, so a late copy of a declaration could have undone its correction.

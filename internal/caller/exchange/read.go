@@ -76,6 +76,46 @@ func (s *Store) reader() settle.Reader {
 
 // Each gives the records that are stored under meters, in order, and some whole meters at a time. It passes over marks of loss.
 func (s *Store) Each(of Selection, take func([]Record) error) error {
+	return s.eachOnce(of, func(some []Record) (err error) {
+		if some, err = s.mendTorn(of, some); err != nil || len(some) == 0 {
+			return err
+		}
+		return take(some)
+	})
+}
+
+// mendTorn reads again, until they stay the same, the meters with an exchange that seems to be replaced by none.
+// A meter's records change at once, but a frame may end among them.
+func (s *Store) mendTorn(of Selection, records []Record) ([]Record, error) {
+	if of.within != nil || !slices.ContainsFunc(records, func(r Record) bool { return r.Scope == Replaced }) {
+		return records, nil
+	}
+	for range mostTries {
+		var torn, sound, again []Record
+		for _, m := range ByMeter(records) {
+			if slices.ContainsFunc(m.byEvent(func(Record) bool { return true }), func(event []Record) bool {
+				return !slices.ContainsFunc(event, func(r Record) bool { return r.Scope != Replaced })
+			}) {
+				torn = append(torn, m.Records...)
+			} else {
+				sound = append(sound, m.Records...)
+			}
+		}
+		if of.Meters = selectionOf(torn).Meters; len(torn) == 0 {
+			return records, nil
+		}
+		if err := s.eachOnce(of, func(some []Record) error {
+			again = append(again, some...)
+			return nil
+		}); err != nil || slices.EqualFunc(again, torn, Record.Equal) {
+			return records, err
+		}
+		records = Merged(sound, again)
+	}
+	return nil, errChanged
+}
+
+func (s *Store) eachOnce(of Selection, take func([]Record) error) error {
 	request := of.request()
 	// Only nodes of version 6 can pick meters here.
 	if each := keys.Spans(request.Spans); s.Moved && len(of.Meters) >= manyMeters {
