@@ -109,7 +109,7 @@ func TestAtVersion6NoExchangeIsLeftOrWrittenBesideItsReadings(t *testing.T) {
 			e.Feeder = "30"
 			addOld(&late, e)
 			if err := c.Write(&late, func(*write.Write) {}, passChecks); !errors.Is(err, route.ErrInvalid) {
-				return fmt.Errorf("a late write of an old exchange gives %v", err)
+				return fmt.Errorf("a late write of an old exchange gives %w", err)
 			}
 			all := read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime}
 			return (&exchanges.Store{Cluster: c}).EachOld(all, j.ids(), func(left []exchanges.Record) error { return fmt.Errorf("%v are left", left) })
