@@ -119,7 +119,9 @@ func (r *restore) stands(ctx context.Context) error {
 	look := *r
 	look.order.Step = restoring.Look
 	marks, err := look.tell(ctx, directory)
-	if err == nil && len(written(r.order.Holds)) > 0 && !marks.Admits(r.order.Run) {
+	// Any phase will do, since an earlier run may have sealed the directory alone.
+	own := slices.ContainsFunc(marks, func(m restoring.Mark) bool { return m.Run == r.order.Run })
+	if err == nil && len(written(r.order.Holds)) > 0 && !own {
 		return fmt.Errorf("%w: %w", backup.ErrInvalid, restoring.ErrOver)
 	}
 	return err
