@@ -131,12 +131,22 @@ func (s *Store) Expire(horizon int64, confirm func() error) error {
 	return s.erase(Selection{From: keys.MinTime, To: horizon, within: keys.Spans{Space}}, "expired exchanges", confirm)
 }
 
+// isBeyond reports whether a record keeps to a feeder that is left.
+func (d Delete) isBeyond(r Record) bool {
+	return !d.takes(r.Feeder) && r.Scope == Confined && !r.MayTravel(d.IDs)
+}
+
 // concerned returns the meters that have been on a deleted feeder, or have a record there, and the directory's feeders of those.
 func (d Delete) concerned(records []Record) (meters []*Meter, listed map[string][]string, err error) {
 	if len(d.Feeders) == 0 {
 		return ByMeter(records), nil, nil
 	}
-	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !d.takes(r.Feeder) && r.Scope == Confined && !r.MayTravel(d.IDs) })
+	// One that keeps to another feeder matters only in that it shuts out the others of its exchange.
+	reached := map[Event]bool{}
+	for _, r := range records {
+		reached[r.Event] = reached[r.Event] || !d.isBeyond(r)
+	}
+	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !reached[r.Event] })
 	meters, listed, err = d.meters(records)
 	return slices.DeleteFunc(meters, func(m *Meter) bool { return !slices.ContainsFunc(m.Feeders, d.takes) }), listed, err
 }
@@ -172,7 +182,7 @@ func (d Delete) doomed(records []Record) (map[Place]bool, error) {
 				// One that was declared for a feeder which is left goes only once that has lost all its readings.
 				goes := d.takes(r.Feeder) && !needed(r.Time, sides) || slices.Contains(listed[m.ID], r.Feeder) && !slices.ContainsFunc(sides, Sides.any)
 				if r.Scope != Replaced {
-					doomed[r.place()] = goes && (d.Only == nil || d.Only(r))
+					doomed[r.place()] = goes && !d.isBeyond(r) && (d.Only == nil || d.Only(r))
 					stays = stays || !doomed[r.place()]
 				}
 			}
