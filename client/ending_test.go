@@ -12,6 +12,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -73,6 +74,13 @@ func TestALongAnswerFailsForAMoveOrADeleteOnlyIfItHasNoPins(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Release e91e0900 spared an answer of points.
+func TestKnownBugAtVersion5ALongAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
+	f, answer := beginLongAnswer(t, withoutPins, plan.Plan{})
+	f.put("9", "bare", "kwh", 1, 1)
+	knownbug.Shows(t, answer.Drain())
 }
 
 func TestALongAnswerHasOnceAReadingThatIsRefiledTwiceAndLeavesNoPin(t *testing.T) {

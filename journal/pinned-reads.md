@@ -32,6 +32,9 @@ It does not ask whether that did harm. A suspect answer, or one that outgrows th
 **A pin copies its head's streams, and writes no file.** A checkpoint for each would flush every range of a fleet for every query. Past an eighth of the room for heads, a pin does checkpoint.
 It holds its view's files, also those that a purge has replaced. So it ends nine minutes after a delete whose bytes it keeps, and its scans name that delete.
 
+**An answer that loses its pins goes on without them,** and gets the one check from their indexes. At first it failed, so a slow export of an idle cluster did not outlast a rolling restart.
+Pinning only the lost range again is unsafe, even if that has had no stir: it may since have been sent a reading that was deleted from a range already read.
+
 ## The model
 
 `go test -v ./experiments/pins` plays seeded stories of one reading on three feeders and three keepers, with splits, lagging seats, lapsed holds, changes of leader, restarts and late calls.
@@ -69,6 +72,22 @@ A call for each keeper of each range takes 4.6 s a round, which no hold can last
 | No holds: find the meters that were stirred, and pin those again apart | Each scan would be cut at those meters, an export would need the directory, and a meter that moves all the time would still starve the query. |
 | Mark only ranges with no debt | One debt that cannot be paid would shut out its whole range. Counting a payment as a stir lets the pin show the debt instead. |
 | Pin a view whose head goes on taking writes | It would show the write that follows another range's delete. |
+
+## On real processes
+
+Five nodes and a gateway shared two busy cores, with 4,600 meters of 48 readings. Each query was of `all`, and was asked ten times while one meter a second moved. Every answer's sums were checked.
+Each cell has the failures and the median time, at e91e0900 and then with pins.
+
+| one meter a second | hourly increase by meter | export | total increase | SQL groups |
+|---|---|---|---|---|
+| None moves | 0, 0.62 s; 0, 1.59 s | 0, 0.35 s; 0, 0.37 s | 0, 0.32 s; 0, 0.50 s | 0, 0.12 s; 0, 0.15 s |
+| Gets its feeder | **7**, 0.72 s; 0, 1.61 s | 0, 0.33 s; 0, 0.35 s | 0, 0.64 s; 0, 0.57 s | 0, 0.12 s; 0, 0.14 s |
+| Is refiled | **4**, 0.86 s; 0, 0.96 s | **4**, 0.52 s; 0, 0.24 s | 0, 0.55 s; 0, 0.59 s | 0, 0.20 s; 0, 0.17 s |
+
+The times are of one run each, beside other work, and the newer program also has the column `covered`. How much of the slower increase is due to pins is not known. The slowest move took 0.4 s with pins, and 0.6 s without.
+
+`TestAFleetIsPinnedWhileMetersKeepMoving` has the real client and table of holds, on stub nodes, with 2,000 stirs and 500 changes of leader a second and one silent node.
+It pinned 20,000 ranges in two attempts and 5,142 calls, and 70,000 on 3,000 nodes in two and 18,000, while no move waited over 0.2 s. Whole simulated nodes have been tried with only 65 ranges.
 
 ## What went
 

@@ -38,7 +38,7 @@ func (p *Set) Renewal(r *route.Router, network route.Network) *Keeping {
 	return &Keeping{Env: route.Env{Router: r, Net: network}, pins: p}
 }
 
-// Release lets go of all the p. It waits only briefly for the nodes.
+// Release lets go of them all. It waits only briefly for the nodes.
 func (p *Set) Release(r *route.Router, network route.Network) *Keeping {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -30,6 +31,9 @@ type Set struct {
 	// ids has what each node calls its pins, and nodes all that may have any.
 	ids   map[string]protocol.PinID
 	nodes []string
+	// Forgoable says that its reader can check for itself what it reads without them. forgone is why it has had to.
+	Forgoable bool
+	forgone   string
 
 	mu sync.Mutex
 	// passed is the key before which no more will be read.
@@ -81,6 +85,33 @@ func (p *Set) Stamps(span keys.Span) (earliest, latest whereabouts.Stamp, err er
 		earliest, latest, span.Start = min(cmp.Or(earliest, s.earliest), s.earliest), max(latest, s.latest), s.route.Span.End
 	}
 	return earliest, latest, nil
+}
+
+// Forgo is for when some cannot be read. It reports whether all the keys are now to be read as they are.
+// To pin only those again would not do, since they may have a reading that has since been deleted from others.
+func (p *Set) Forgo(reason string) bool {
+	if p.Forgoable {
+		p.forgone = cmp.Or(p.forgone, reason)
+	}
+	return p.Forgoable
+}
+
+// Forgone returns why they were, or nothing. The set may be nil.
+func (p *Set) Forgone() string {
+	if p == nil {
+		return ""
+	}
+	return p.forgone
+}
+
+// Marks returns how far the ranges had come.
+func (p *Set) Marks() (marks []changes.Mark) {
+	for _, s := range p.stretches {
+		if len(s.route.Seats) > 0 {
+			marks = append(marks, changes.Mark{Span: s.route.Span, Index: s.earliest.Index()})
+		}
+	}
+	return marks
 }
 
 // Pass lets go of the ranges that end by a key. It does not wait for that.

@@ -42,6 +42,8 @@ func (s *source) outcome() error {
 	err := s.rows.Query.Err()
 	if err == nil && s.run.pins == nil {
 		err = s.check()
+	} else if err == nil && s.run.pins.Forgone() != "" {
+		err = s.checkForgone()
 	}
 	if isSuspect(err) && s.request.Partial && !s.mayStartOver() {
 		s.doubted = s.allAsGaps(err)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"meterline/internal/base/format"
@@ -81,7 +82,23 @@ func (r *run) unpin() {
 // pin has the source begin anew.
 func (s *source) pin() error {
 	s.reads, s.enough = 0, 0
-	return s.run.pin(s.request.Reach(), s.request.Partial, s.footprint)
+	err := s.run.pin(s.request.Reach(), s.request.Partial, s.footprint)
+	if err == nil {
+		s.run.pins.Forgoable = !s.request.Partial // which is better served by one gap
+	}
+	return err
+}
+
+// checkForgone is for an answer that has lost its pins and gone on without them.
+func (s *source) checkForgone() error {
+	pins := s.run.pins
+	s.run.unpin()
+	s.filing = &filing{run: s.run, within: s.request.Reach(), marks: pins.Marks()}
+	err := s.check()
+	if isSuspect(err) && s.streaming {
+		return fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, which had lost its pins: %s", route.ErrUnavailable, pins.Forgone())
+	}
+	return err
 }
 
 // footprint returns disjoint spans with all the points that can bear on the answer.
@@ -93,7 +110,8 @@ func (s *source) footprint() keys.Spans {
 	} else if len(s.near) > 0 {
 		spans, known = r.feedersOf(s.near, spans)
 	}
-	if known && len(request.Meters) == 0 && request.Digest != nil && request.Digest.Absences && !slices.Equal(spans, keys.Spans{allPoints}) {
+	// Even with ids per feeder, an exchange may be judged by the readings on the feeder that it was declared for.
+	if known && len(request.Meters) == 0 && request.Digest != nil && request.Digest.Increase && !slices.Equal(spans, keys.Spans{allPoints}) {
 		spans, known = r.withOtherFeeders(spans, request.Channels)
 	}
 	if !known {

@@ -56,6 +56,8 @@ type leg struct {
 	follows bool
 	// unchecked is set for a peek.
 	unchecked bool
+	// pinned says that its calls name pins.
+	pinned bool
 	// word, if set, takes what the range can say of the meter's other feeders.
 	word *Word
 	// start is where the leg began.
@@ -174,7 +176,10 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.gap = &Gap{Span: *span, Reason: known.reason}
 		l.hangUp()
 	case l.env.Impatient(l.since+grace) || grace == 0 && l.mustGiveWay():
-		if l.giveUp(); l.env.Outages != nil {
+		if l.giveUp(); l.pinned && l.env.Pins.Forgo(l.gap.Reason) {
+			l.gap = nil
+			l.env.StepAgain()
+		} else if l.env.Outages != nil {
 			l.env.Outages[at.Span] = outage{route: at.Route, reason: l.gap.Reason, until: l.env.Now + outageMemory}
 		}
 	// A query that has returned points waits on, so that they were not read for nothing.
@@ -198,6 +203,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 func (l *leg) place() (at route.Place, unpinned string) {
 	span, pins := &l.selection.Span, l.env.Pins
 	if !pins.Governs(span.Start) {
+		l.pinned = false
 		return l.env.Router.Lookup(span.Start), ""
 	}
 	next, unpinned := pins.Next(*span)
@@ -206,7 +212,16 @@ func (l *leg) place() (at route.Place, unpinned string) {
 		return at, ""
 	}
 	span.Start = span.Intersect(next.Span).Start
-	return route.PlaceOf(next), unpinned
+	if pins.Forgone() == "" {
+		l.pinned = true
+		return route.PlaceOf(next), unpinned
+	}
+	if l.pinned {
+		l.pinned, l.since, l.rounds, l.retryAt, l.tried, l.complaints = false, l.env.Waited, 0, 0, nil, nil
+	}
+	at = l.env.Router.Lookup(span.Start)
+	at.Span = at.Span.Intersect(next.Span)
+	return at, unpinned
 }
 
 // grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault but that it is behind, and answers others.
@@ -338,8 +353,8 @@ func (l *leg) call(at route.Place) {
 	if l.env.PassesSurvey && l.selection.Span.Overlaps(keys.EmptyFeeder) {
 		format.Put(&request.PassesSurvey, true)
 	}
-	if pins := l.env.Pins; pins.Governs(l.selection.Span.Start) {
-		_ = request.Pins.Set(format.V6{}, pins.On(addr)) // no earlier version has any
+	if l.pinned {
+		_ = request.Pins.Set(format.V6{}, l.env.Pins.On(addr)) // no earlier version has any
 	}
 	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.Route, asked: l.selection.Span})
@@ -456,7 +471,7 @@ func (l *leg) unheard() bool {
 }
 
 func (l *leg) locate() {
-	if l.env.Pins.Governs(l.selection.Span.Start) {
+	if l.pinned {
 		return // no other node has them
 	}
 	if l.search == nil {

@@ -164,14 +164,19 @@ func TestPinsOutlastASplitMovesAndTwoLostKeepers(t *testing.T) {
 	})
 }
 
-func TestAnAnswerFailsOnceAllItsPinsOfARangeAreLost(t *testing.T) {
+func TestAnAnswerThatHasLostItsPinsFailsOnlyIfAReadingHasMoved(t *testing.T) {
 	tellPinned(t, pins.Limits{}, func(w *world, s *pinnedStage) {
-		e := s.pauseBeforeFar()
+		still, overtaken := s.pauseBeforeFar(), s.pauseBeforeFar()
 		w.blackout()
 		w.heal()
-		if err := e.finish(); !errors.Is(err, route.ErrUnavailable) || !says(err, "has restarted") {
+		w.splitAt(s.ranges[len(s.ranges)-1], keys.Meter("49", "j5").Start)
+		still.require(s.point("", 8, 0), s.far)
+		s.mustDelete(s.point("", 8, 0))
+		s.mustWrite(s.point("49", 8, 0))
+		if err := overtaken.finish(); !errors.Is(err, route.ErrUnavailable) || !says(err, "has restarted") {
 			w.failf("the export ends with %v", err)
 		}
+		w.requireNoPins()
 	})
 }
 
@@ -473,6 +478,10 @@ var pinBugs = []plantedBug{
 	{
 		name: "check no pins", file: "caller/pin/evidence.go", old: "s.stir > s.mark",
 		new: "!BUG && s.stir > s.mark", story: "TestPinsThatAMoveComesBetweenAreTakenAgain",
+	},
+	{
+		name: "check no answer that has lost its pins", file: "caller/query/check.go", old: `s.run.pins.Forgone() != ""`,
+		new: `!BUG && s.run.pins.Forgone() != ""`, story: "TestAnAnswerThatHasLostItsPinsFailsOnlyIfAReadingHasMoved",
 	},
 	{
 		name: "take a debt for no stir", file: "node/replica/stirs.go", old: "len(state.Turns.Debts) != len(before.Debts)",
