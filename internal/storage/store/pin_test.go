@@ -99,6 +99,10 @@ func TestAPinNamesTheDeleteWhoseBytesOnlyItKeeps(t *testing.T) {
 			settle(t, r.engine)
 			erase(r, false)
 		}},
+		"a drop after a delete that spared the file": {after: func(r *rig) { erase(r, true) }, before: func(r *rig) {
+			r.delete(Deletion{Selection: keys.All(keys.Series{Feeder: "1", Meter: "49", Channel: "volts"}.Span()), At: deletedAt})
+			settle(t, r.engine)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Options{})

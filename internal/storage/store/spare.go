@@ -30,6 +30,7 @@ func (s *Store) spare(v *view, l *layer) bool {
 	spared.asOf = v.checkpoint
 	next.layers[at] = &spared
 	l.file.tainted.Store(false)
+	l.file.erasure.Store(nil)
 	s.change(next)
 	return true
 }
