@@ -16,7 +16,17 @@ None of the losers was built, so these are arguments and not measurements.
 | Inside the directory, among a meter's entries | One scan gives feeders and exchanges. | Every listing, filter and sift of the directory must skip them, on the path of writes too. A loss there is mended unasked, and backups leave it out. |
 | **A key space of its own, by meter** | Nothing else has to skip it. It has its own marks, record of changes and part in a backup. Other records of meters can lie beside it. | One more scan for an increase. |
 
-The last was chosen. A feeder's increase loses its look-up of other feeders' exchanges, which pays for that scan.
+The last was chosen. A feeder's increase loses its look-up of other feeders' exchanges, and gains that scan.
+
+One run, on five nodes that shared four busy cores, with 20,000 meters of 25 readings and an exchange each. The times are medians of a day's total increase over HTTP, and differences of a third are within the noise.
+
+| | a feeder of 100 meters | one meter | all |
+|---|---|---|---|
+| e91e0900 | 11.5 ms | 4.3 ms | 302 ms |
+| This program at version 5, which looks in both places | 18.3 ms | 5.8 ms | 482 ms |
+| At version 6 | 10.2 ms | 5.3 ms | 369 ms |
+
+The move was cut off by killing `upgrade finish` and then every node. It had ended by itself 3 s after their restart.
 
 ## Decisions
 

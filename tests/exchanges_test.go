@@ -211,8 +211,13 @@ func TestAfterALossOfExchangesFiguresAreEstimatedUntilAnAdminConfirms(t *testing
 	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
 	c.fileExchanged("14")
 	check(t, c.say("loss resent --all").is(0))
-	day, err := daysIncrease(t, c.db)
-	check(t, expect(err == nil && day.Estimated == 1, "the increase is %+v: %v", day, err))
+	other, dest := newCluster(t, setup{}).found(), t.TempDir()
+	c.backUp(dest)
+	check(t, other.command("restore", dest, "--feeder", "14").is(0))
+	for _, each := range []*cluster{c, other} {
+		day, err := daysIncrease(t, each.db)
+		check(t, expect(err == nil && day.Estimated == 1, "the increase is %+v: %v", day, err))
+	}
 	check(t, c.say("declare exchange --meter 2 --channel e.kwh --time 2026-01-01T12:30:00Z --final 5012.5 --initial 5020.5").is(0))
 	check(t, c.say("declare confirm").is(0))
 	c.wantIncrease(24, 0)

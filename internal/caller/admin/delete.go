@@ -44,9 +44,10 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	return c.deleteExchanges(ctx, &q, nil)
 }
 
-// spareOldExchanges takes out of a delete by feeder the keys in which it cannot look for those, so that they hold up no others.
+// spareOldExchanges takes out of a delete the keys in which it cannot look for those, so that they hold up no others.
 func (c *Client) spareOldExchanges(ctx context.Context, q *plan.Select, request *protocol.EraseRequest) (unread keys.Spans, err error) {
-	if len(q.Feeders) == 0 || len(request.Spans) == 0 { // any other leaves its meters no feeder
+	// A delete by meter leaves it no feeder, and so parts it from nothing.
+	if len(q.Feeders) == 0 && format.Require(c.remote.Router(), 6) != nil || len(request.Spans) == 0 {
 		return nil, nil
 	}
 	unread, err = c.moveOldExchanges(ctx, "a delete by feeder", read.Request{Spans: request.Spans, Channels: request.Channels, From: request.From, To: request.To})

@@ -91,15 +91,20 @@ func errOldExchange(act string, r *exchange.Record) error {
 }
 
 // moveOldExchanges comes before an act that would part a request's old exchanges from their meters' other feeders.
-// It returns the keys that it could not read.
+// From version 6 it moves them before any delete, since a move that is under way could bring one back. It returns the keys that it could not read.
 func (c *Client) moveOldExchanges(ctx context.Context, act string, of read.Request) (unread keys.Spans, err error) {
 	store, err := c.exchanges(ctx)
 	if err != nil || store.Moved {
 		return nil, err
 	}
 	var met *exchange.Record
+	due := format.Require(c.remote.Router(), 6) == nil
 	errMet := errors.New("one has been met")
 	err = store.EachOld(of, declared.IDsUndeclared, func(some []exchange.Record) error {
+		if due {
+			met = &some[0]
+			return errMet
+		}
 		meters := make([]string, len(some))
 		for i := range some {
 			meters[i] = some[i].Meter

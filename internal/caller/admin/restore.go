@@ -393,6 +393,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
+	if err := r.doubtExchanges(ctx); err != nil {
+		return BackupReport{}, err
+	}
 	if err := r.bringExchanges(ctx, exchange.Restore.Own); err != nil {
 		return BackupReport{}, err
 	}

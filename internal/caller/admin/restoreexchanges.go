@@ -9,8 +9,10 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/exchange"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -96,14 +98,24 @@ func (r *restore) oldExchanges(ctx context.Context, own keys.Spans, ids declared
 	return exchange.Merged(lent, records), err
 }
 
+// doubtExchanges passes on a backup's doubt of its exchanges, which come with any restore, though its settings may not.
+func (r *restore) doubtExchanges(ctx context.Context) error {
+	saved, err := r.savedDeclarations()
+	lost := slices.ContainsFunc(r.manifest.MeterParts(), func(part backup.Part) bool { return len(part.Lost) > 0 })
+	if err != nil || r.manifest.ByMeter.IsZero() || !saved.Unsure && !lost {
+		return err
+	}
+	return r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
+		doubt, err := declared.Lacking(read.History, declared.Facts{Unsure: true}, string(r.manifest.ID))
+		if err != nil || len(doubt) == 0 {
+			return "", err
+		}
+		return r.client.entryAfter(read, doubt[0])
+	})
+}
+
 // bringExchanges takes one of the two steps of an exchange.Restore.
 func (r *restore) bringExchanges(ctx context.Context, step func(exchange.Restore, []exchange.Record) error) error {
-	lost := slices.ContainsFunc(r.manifest.MeterParts(), func(part backup.Part) bool { return len(part.Lost) > 0 })
-	if lost {
-		if err := r.client.doubtDeclarations(ctx); err != nil {
-			return err
-		}
-	}
 	saved, err := r.savedDeclarations()
 	if err != nil {
 		return err

@@ -24,19 +24,28 @@ const MaxExchanges = 1_000_000
 // ErrManyExchanges refuses a listing of more.
 var ErrManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
 
+// maxOldReads bounds those of a listing before version 6.
+const maxOldReads = 16
+
 // EachExchange gives those that were declared for a request's series and times, by meter. It ends with a *PartialError if some may be lost.
 func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, take func(declared.Exchange) error) error {
-	store, feeders := exchange.Store{Reader: &run{host: host, ctx: ctx}, Moved: moved}, keys.Spans(of.Spans).Disjoint()
+	r := &run{host: host, ctx: ctx}
+	store, feeders := exchange.Store{Reader: r, Moved: moved}, keys.Spans(of.Spans).Disjoint()
 	var old []exchange.Record
-	if !moved {
+	// The earlier program's delete may copy one to a feeder that has been read, and take it from one that has not.
+	for reads := 0; !moved && (reads == 0 || r.deletions.Heard()); reads++ {
+		if reads == maxOldReads {
+			return fmt.Errorf("%w: deletes keep coming, and may move exchanges; ask again", route.ErrUnavailable)
+		}
+		old, r.deletions = nil, host.Router().WatchDeletions()
 		if err := store.EachOld(of, declared.IDsUndeclared, func(some []exchange.Record) error {
 			old = append(old, some...)
 			return nil
 		}); err != nil {
 			return err
 		}
-		old = exchange.Merged(old, nil)
 	}
+	old = exchange.Merged(old, nil)
 	give := func(records []exchange.Record) error {
 		for _, r := range records {
 			if r.Listed() && (len(feeders) == 0 || len(feeders.Near(keys.Feeders(r.Feeder, r.Feeder))) > 0) {
@@ -180,6 +189,25 @@ func (s *exchangeSearch) seekOld(meters []keys.Series) error {
 	return err
 }
 
+// seekOldAgain finds those that the earlier program's delete has copied to a feeder which had been read.
+func (s *exchangeSearch) seekOldAgain() error {
+	store, of := exchange.Store{Reader: s.run}, read.Request{Meters: s.increase.Meters, Spans: s.increase.Spans, Channels: s.increase.Channels}
+	of.From, of.To = s.increase.Digest.Margins()
+	var again []exchange.Record
+	err := store.EachOld(of, s.increase.Digest.IDs, func(some []exchange.Record) error {
+		if again = append(again, some...); len(again) > MaxExchanges {
+			return ErrManyExchanges
+		}
+		return nil
+	})
+	// The sum names the keys that are down.
+	if _, unread := errors.AsType[exchange.Unread](err); unread || errors.Is(err, ErrManyExchanges) {
+		err = nil
+	}
+	s.old = exchange.Merged(s.old, again)
+	return err
+}
+
 // readOld takes the starts of some meters' keys.
 func (s *exchangeSearch) readOld(meters []string) (gaps []scan.Gap, err error) {
 	if len(meters) == 0 {
@@ -209,6 +237,9 @@ func (s *exchangeSearch) isAsked(feeder string) bool {
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekMet()
+	if err == nil && !s.run.facts.ExchangesMoved && s.run.deletions.Heard() {
+		err = s.seekOldAgain()
+	}
 	if err == nil && !s.seeksAsItMeets() {
 		err = s.seek(s.increase.Meters)
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"meterline/internal/base/format"
@@ -132,8 +133,11 @@ type exchangeRows struct {
 // findExchanges turns withdrawals into deletions. If any exchange has been removed, it has all deleted and given again.
 func (p *Pull) findExchanges() error {
 	p.exchanges.asked = true
-	if facts, _ := p.run.host.Declarations(p.run.ctx); !facts.ExchangesMoved && !facts.Unread {
-		return route.Invalid(format.NotYetError(6))
+	facts, _ := p.run.host.Declarations(p.run.ctx)
+	if err := format.Require(p.run.host.Router(), 6); err != nil && !facts.Unread {
+		return route.Invalid(err)
+	} else if !facts.ExchangesMoved {
+		return fmt.Errorf("%w: it is not known that exchanges have been moved under their meters; see `meterline status`, and pull again", route.ErrUnavailable)
 	}
 	written, removed, err := p.askForExchanges()
 	if err != nil {
