@@ -9,6 +9,7 @@ import (
 	operating "meterline/internal/caller/admin"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/wire/protocol"
 )
@@ -86,4 +87,23 @@ func TestASlowDeleteLeavesNoReadingsWithoutTheirExchange(t *testing.T) {
 		o.delete(anyOne, 1, allHours)
 		o.audit()
 	})
+}
+
+func TestKnownBugAPullMissesAMarkThatAnotherFeederBrings(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	o, s := new(operator), swap{0, swapHours[1]}
+	o.run(t, 1, func() {
+		o.send(0, noFeeder, allHours)
+		o.declareFor(s, noFeeder)
+		o.send(0, 3, allHours)
+		o.audit()
+		step := cell{s.meter, 3, s.hour}
+		before := o.figures[step]
+		o.declareFor(swap{0, swapHours[0]}, 2)
+		if o.audit(); o.figures[step] != before && !o.ofFeeders[step.feeder].told[step] {
+			symptom = fmt.Errorf("the increase has gone from %+v to %+v, and no pull has given its readings", before, o.figures[step])
+		}
+	})
+	knownbug.Shows(t, symptom)
 }
