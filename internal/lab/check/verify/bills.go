@@ -101,8 +101,12 @@ func (b *billing) bills(r *history.Read, byFeeder bool) map[rowName]*bill {
 		}
 		m := meterBills{Query: r.Query, account: a, byFeeder: byFeeder, rows: map[rowName]*bill{}}
 		for _, p := range pieces(r.Call) {
-			// Only a declaration could tell an id on several feeders from several meters.
-			p.mayGuess = p.mayGuess || !p.sure || b.ids != history.Unique && len(a.feeders) > 1
+			// Only a declaration could tell an id on several feeders from several meters. Without one, each
+			// feeder also shares out the steps between its own readings, which may skip one of the meter's.
+			unjoined := b.ids != history.Unique && len(a.feeders) > 1
+			if p.mayGuess = p.mayGuess || !p.sure || unjoined; unjoined && byFeeder {
+				p.amount.high = history.MostPerStep * float64((p.to-p.from)/billingStep)
+			}
 			m.add(p)
 		}
 		for name, part := range m.rows {
