@@ -1,0 +1,86 @@
+# Checks of version 6
+
+A model that wrote none of the store made these runs, on two to four cores of a machine whose load was between 30 and 200.
+**No run lost a reading or gave a wrong figure. Many failed calls that were owed service.**
+
+## Bills in the fault run
+
+Version 6 adds `covered`, `--valid`, exchanges under their meter and pinned answers. The recorded runs reached none of that: they had no declared ids, no exchanges, and increases only of meters that never move.
+So `meterlab check` gained [`--billing`](../docs/internals/fault-run.md#bills).
+
+| option | |
+|---|---|
+| Add the calls to the usual load | Its checker takes a key for a feeder, meter, channel and time. With unique ids one write changes several keys, so every rule would have to change. |
+| Expect a fixed growth of each meter | It says nothing of corrections, of which feeder has a step, or of a call that is under way. |
+| **Give each meter one call at a time, repeated until it is acknowledged** | Chosen. A reading then has a known list of states, and a query may see those that its time overlaps. With unique ids, 99 rows in 100 had one right sum. |
+
+The cost is that no two calls race on one meter, but for abandoned ones. Most exchanges lie in a step that is plausible without them, so that losing one gives a wrong figure with no mark.
+
+`TestDoctoredBills` breaks each new rule. So did the real record of seed 622: with its exchanges taken out it has 208 `wrong-bill` and 40 `wrong-mark`, and with its deletes taken out 6 `misfiled` and 7 `wrong-bill`.
+
+**No short form runs with the tests.** One with 400 meters, four changes a second and `kill-one` failed `no-service` in four runs of four, each on one core. It had no wrong answer.
+
+## Runs
+
+"Early" is a draft of that change, before it was merged. Runs with bills had six nodes, and seed 613 seven.
+
+| commit | run | cores | result |
+|---|---|---|---|
+| 1786eca8 | Bills, unique, seed 1, `kill-one` | 1 | Starved, and was stopped. **Failed** 3,334 of 3,918 owed calls. One mark, the checker's fault (1). |
+| 1786eca8 | Bills, unique, seed 601, 2 faults, 150 ranges | 4 | **Failed** 216 of 1,440 |
+| 1786eca8 | Bills, unique, seed 602, 2 faults | 4 | **Failed** 19 of 1,183. Some long answers ended as refiled. One mark (2). |
+| Pins, early | Bills, unique, seed 603, the same faults | 4 | Passed, with 1,163 owed calls. Thirteen answers of all meters overlapped a refiling. |
+| Exchanges, early | Bills, undeclared, seed 604, 2 faults | 2 | **Failed** 3,665 of 5,258, nearly all by the recorder's fault (3). |
+| Exchanges, early | Bills, unique, seed 605, 2 faults | 2 | **Failed** 25 of 1,089 |
+| 1786eca8 | `meterlab check --erase --gateway`, seed 611, 6 faults | 2 | Passed: 9,560 writes and 25,665 reads |
+| 1786eca8 | `promisecheck --disks`, seed 612, 5 faults | 2 | **Failed** as `garbled`, since it wants twelve columns in a total's CSV, which now ends in `covered`. Later runs want thirteen. |
+| 2e389b2d | Bills, unique, seed 613, 7 faults | 2 | **Failed** 243 of 2,364 |
+| a099bc94 | Bills, undeclared, seed 621, `kill-two` | 4 | All 1,334 owed calls were served. Two `wrong-bill` were the checker's fault (4). |
+| a099bc94 | Bills, unique, seed 622, `kill-two`, beside the whole test suite | 4 | **Failed** 27 of 1,273 |
+
+The checker was changed after each of these:
+
+1. An exchange's declaration had ended as unknown, and its step was marked. The manual said so.
+2. A total overlapped a write that corrected a reading under a second feeder. It gave the right sum for the old value, and marked it, as for a clash. The manual speaks only of clashes from before the declaration,
+   so the checker now allows a mark that the manual does not name.
+3. With undeclared ids, an exchange with no feeder is refused once its meter has had two. The recorder repeated it for three minutes.
+4. A feeder that lacks one of its meter's readings shares one step over the gap, as the estimator's page says. The checker had bounded it by the meter's own steps.
+
+## The failed calls
+
+With unique ids they begin as switches add up. In seed 622 a feeder's increase took under 0.1 s at first, 1.3 s after 11 s, and timed out at 6 s from then until the load ended.
+With undeclared ids and the same load it took 0.1 s at most. In seed 613, 145 of 155 increases of a feeder failed, and a sixth of those by meter.
+
+My first guess was that such a query simply takes 6 s. It does not. These are hourly increases of 400 meters with unique ids, at rest, with five nodes on one busy core:
+
+| readings | query | a099bc94, s | e91e0900, s |
+|---|---|---|---|
+| No meter has moved | All meters | 0.13 | 0.12 |
+| Each has been switched once; twice | All meters | 0.66; 2.0 | 0.49; 0.84 |
+| The writes of seed 622 | All meters, three times | 2.6 to 2.9 | 1.8 to 2.0 |
+| The same | A feeder, twelve times | 0.06 to 0.42 | 0.07 to 0.73 |
+
+So switched meters cost about twenty times more in both programs, and the increase of all meters has grown dearer still. The runs ask for one every few seconds, on shared cores.
+Why a feeder's increase suffers most from that was not traced. A profile of the nodes of a starved run was flat, with a quarter in flushes and merges.
+
+## What is promised, and what the runs reached
+
+| promise | reached by |
+|---|---|
+| Durable on three nodes; whole, sorted answers; once seen, always seen; no write in a minority; partial only if marked; old and empty disks | Both recorders |
+| Corrections, abandoned calls, deletes, retention, summaries, last readings, followed feeders | Both |
+| Listings, backups, power cuts | `promisecheck` |
+| An unmarked figure is exact; `covered`; `--valid`; a declaration counts once it is acknowledged | Bills |
+| An exchange outlasts the refiling of its readings, and can be corrected and withdrawn | Bills |
+| With unique ids the last write sets every feeder, and feeders' increases add up to their meters' | Bills |
+| A long answer has each reading as at some moment, and does not fail for a refiling | Bills |
+
+No recorded run reached these:
+
+- Marks on straddled buckets, steps that reach far outside the window, counters, `net` registers and rollovers. Every meter is read each 15 minutes.
+- That a figure does not depend on the window, for slow or wandering meters with no declared interval.
+- Ids per feeder, a change of ids, and namesakes.
+- Exchanges over HTTP, and in backups, restores, pulls, the retention, a purge or an accepted loss. Their move in `upgrade finish`.
+- The limits of pins: the lease, the nine minutes, and the number for a token. Answers of more than 150 ranges.
+- Repair of old history. Ranges were copied, but held days at most.
+- Zones, wrong clocks, S3, imports, the console, and tokens' rights.
