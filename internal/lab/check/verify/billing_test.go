@@ -138,6 +138,8 @@ func TestDoctoredBills(t *testing.T) {
 		{"undeclared ids may be marked", "", func(s *story) { s.Billing = history.Undeclared; marked(s.loadTotal(30)) }},
 		{"but not wrong without a mark", WrongBill, func(s *story) { s.Billing = history.Undeclared; s.loadTotal(15).Summaries[0].Sum = 4 }},
 
+		{"nor too high on one feeder", WrongBill, func(s *story) { s.Billing = history.Undeclared; s.bill(30, "8", 4.5, 2) }},
+
 		{"filed as at some moment", "", func(s *story) {
 			s.export(12, billedRegister("7", 0, 6))
 			s.export(15, billedRegister("7", 0, 6), billedRegister("8", 0, 6))

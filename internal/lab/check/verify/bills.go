@@ -2,6 +2,7 @@ package verify
 
 import (
 	"math"
+	"slices"
 
 	"meterline/internal/lab/check/history"
 )
@@ -101,12 +102,8 @@ func (b *billing) bills(r *history.Read, byFeeder bool) map[rowName]*bill {
 		}
 		m := meterBills{Query: r.Query, account: a, byFeeder: byFeeder, rows: map[rowName]*bill{}}
 		for _, p := range pieces(r.Call) {
-			// Only a declaration could tell an id on several feeders from several meters. Without one, each
-			// feeder also shares out the steps between its own readings, which may skip one of the meter's.
-			unjoined := b.ids != history.Unique && len(a.feeders) > 1
-			if p.mayGuess = p.mayGuess || !p.sure || unjoined; unjoined && byFeeder {
-				p.amount.high = history.MostPerStep * float64((p.to-p.from)/billingStep)
-			}
+			// Only a declaration could tell an id on several feeders from several meters.
+			p.mayGuess = p.mayGuess || !p.sure || b.ids != history.Unique && len(a.feeders) > 1
 			m.add(p)
 		}
 		for name, part := range m.rows {
@@ -137,7 +134,10 @@ func (m *meterBills) add(p piece) {
 		if !selects(m.Query, s) {
 			continue
 		}
-		every := int64(m.Every)
+		p, every := p, int64(m.Every)
+		if m.byFeeder && slices.Contains(p.skippers, feeder) {
+			p.amount.high = history.MostPerStep * float64((p.to-p.from)/billingStep)
+		}
 		// A step's closing reading gives a row, and counts in it, even at the very start of a bucket.
 		for at := bucketOf(max(p.from, m.From), every); max(at, m.From) <= p.to && at < m.To && p.from < m.To; at += every {
 			m.addPart(entry(m.rows, nameRow(m.Query, s, at, m.byFeeder)), p, max(at, m.From), min(at+every, m.To))

@@ -20,6 +20,8 @@ type piece struct {
 	// feeders are those that it may belong to. If owned, it belongs to the one.
 	feeders []string
 	owned   bool
+	// skippers may lack one of its readings, and have others on both sides. With undeclared ids, each shares out its own longer step.
+	skippers []string
 	// mayGuess and mustGuess say whether it may, or must, be estimated.
 	mayGuess, mustGuess bool
 }
@@ -81,7 +83,9 @@ func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
 	for i := 1; i < len(readings); i++ {
 		from, to := readings[i-1], readings[i]
 		p := piece{from: from.time, to: to.time, amount: nothing(), sure: from.sure && to.sure, mustGuess: true}
-		p.feeders, p.owned = a.owners(to, ids)
+		if p.feeders, p.owned = a.owners(to, ids); ids != history.Unique {
+			p.skippers = slices.DeleteFunc(slices.Clone(a.feeders), func(feeder string) bool { return !skips(feeder, readings, i) })
+		}
 		exchanges := a.exchanges[to.time].during(read)
 		for _, e := range exchanges {
 			replaced := e.final - e.initial
@@ -105,6 +109,16 @@ func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
 		}
 	}
 	return pieces
+}
+
+// skips reports whether a feeder may have a longer step that spans the one which the ith reading closes.
+func skips(feeder string, readings []sighted, i int) bool {
+	has := func(f filing) bool { return slices.Contains(f.feeders, feeder) }
+	mayHave := func(s sighted) bool { return slices.ContainsFunc(s.filings, has) }
+	mayLack := func(s sighted) bool {
+		return !s.sure || slices.ContainsFunc(s.filings, func(f filing) bool { return !has(f) })
+	}
+	return (mayLack(readings[i-1]) || mayLack(readings[i])) && slices.ContainsFunc(readings[:i], mayHave) && slices.ContainsFunc(readings[i:], mayHave)
 }
 
 // owners are the feeders that a step may belong to. With unique ids that is the first of its closing reading.
