@@ -35,7 +35,7 @@ func (l *LookUp) drop(readings []Reading, confirm func([]Reading) error) error {
 	if err == nil && len(spans) > protocol.MaxEraseSpans {
 		spans, err = d.joined(spans)
 	}
-	// A query may have read a copy before it expired, and only a drop tells it of the move.
+	// A query may have read a copy before it expired. If it goes by the frames' stamps of moves, only a drop tells it.
 	for _, r := range readings {
 		if r.Time < l.Standing.Oldest {
 			spans = append(spans, spanOf(r.on("")))

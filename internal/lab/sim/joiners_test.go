@@ -111,6 +111,6 @@ var turnBugs = []plantedBug{
 	},
 	{
 		name: "pass over a copy that has expired", file: "caller/settle/drop.go", old: "if r.Time < l.Standing.Oldest {",
-		new: "if !BUG && r.Time < l.Standing.Oldest {", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
+		new: "if !BUG && r.Time < l.Standing.Oldest {", story: "TestACopyThatHasExpiredIsStillDropped",
 	},
 }

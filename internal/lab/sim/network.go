@@ -54,6 +54,9 @@ func (w *world) latency() time.Duration {
 // carry delivers a packet to whichever process is at its address when it arrives.
 func (w *world) carry(from *machine, packet node.Packet) {
 	to := w.byAddr[packet.Addr]
+	if to == nil { // a release's folders remember machines that had left its cluster
+		return
+	}
 	link := [2]*machine{from, to}
 	w.logWire(packet.Data, "%s sends %s a packet (bulk %t, sure %t)", from, to, packet.Bulk, packet.Sure)
 	if packet.Sure && !packet.Bulk {

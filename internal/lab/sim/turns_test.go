@@ -390,6 +390,25 @@ func TestOrdinaryWritesMakeNoQuerySuspectAndDeletesFailNone(t *testing.T) {
 	})
 }
 
+// Reads by meter, and all reads of release e91e0900, learn of a move only from the stamp that the drop leaves.
+func TestACopyThatHasExpiredIsStillDropped(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1))
+		c := w.hireAdmin().client
+		step := protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &protocol.Retention{Version: w.timeOfDay(w.now), Period: time.Minute}}
+		w.complain(w.finish(c, c.router.Erase(c, step, queryPatience)))
+		j.requireUnnamed(0)
+		dropped := false
+		w.holdsUpJobs = func(call *route.Call) bool {
+			dropped = dropped || call.Method == protocol.MethodDelete && routetest.Decode[protocol.EraseRequest](call.Request).Drop
+			return false
+		}
+		if j.mustWrite(j.point("20", 0, 0)); !dropped {
+			w.failf("the replacement is acknowledged, and the empty feeder has not heard of it")
+		}
+	})
+}
+
 func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
 	for name, replaced := range map[string]struct{ before, after bool }{"replaced before": {before: true}, "replaced after": {after: true}, "only expired": {}} {
 		t.Run(name, func(t *testing.T) {
