@@ -172,6 +172,9 @@ func TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile(t *testing.T) {
 		if w.complain(m.pullAround(func() { write("20") })); isIn(m.points, j.point("20", 0, 1)) == isIn(m.points, j.point("", 0, 1)) {
 			w.failf("the mirror lacks the reading, or has it twice")
 		}
+		if w.complain(m.catchUp()); !isIn(m.points, j.point("20", 0, 1)) || isIn(m.points, j.point("", 0, 1)) {
+			w.failf("the next pull has not given the reading its feeder")
+		}
 	})
 }
 
