@@ -540,3 +540,48 @@ Each was read by a model that did not write it.
 | Three of the client's, with long scans | As strict. They run on virtual time, since the model's one lock silenced all its nodes under the race detector. |
 | `TestConnectionLimitSparesPeers` | As strict. It lets its refused connections close, while three others still hold the limit. |
 | The model's roster, and three tests of `node forget` | As strict. Their nodes count their seats, as real ones do. |
+
+## Version 6
+
+A reviewer who wrote none of the changes read every line that tests, planted bugs and checkers have lost since e91e0900, commit by commit.
+The splits of `route` and `digest` were compared by their numbers, comparisons and assertions. Some of the client's tests that went with their mechanism were run again at version 5, which has neither pins nor exchanges under their meters.
+That found one wrong answer.
+
+### Weaker, and restored
+
+| test | what had gone | now |
+|---|---|---|
+| The two tests of an exchange that is handed on during a read | They went with the copying, but the earlier program still copies until `upgrade finish`. **A listing at version 5 then missed the exchange, with no error.** | Both are back, and the listing is mended. |
+| A long answer beside a reading that is refiled twice; a long increase or summary that may have a reading twice | They ran only with pins, or no longer required that a new meter fail nothing. | `client/unpinned_test.go` has them at version 5. |
+| `TestAPullLacksNoReadingThatLeavesTheEmptyFeederMeanwhile` | A pinned pull may give the reading with no feeder, so the test took either. | The next pull must give it its feeder. |
+
+### Weaker, and not restored
+
+| test | why |
+|---|---|
+| Long answers at version 5 | The one check is blunter than the twelve. A plain delete now fails one, as does a reading that gets its feeder on a channel or a feeder that was not asked for. Those answers end in an error, and none is wrong. |
+| `TestMetersThatKeepMovingHaveNoRangeReadMoreThanTwice`, `TestMetersThatMoveDuringAReadOfTheFleetChangeNoFigure` | A suspect answer is made again whole: 162 scans for 160, and two reads for one. The figures are as exact. |
+| The planted "give a reading again that moves during a query" | One story must catch it, where random storms did. Five planted bugs went with their code, and ten of pins are new. |
+| `TestVersion5LeavesANamedFeedersPollsTheirTurns` | It lost its two cases of the empty feeder. With no audit, those polls are slow once, which is a known bug. |
+| `TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns` | It no longer replays an audit, since nothing here makes one. |
+| `TestForgettingEveryMissingNodeAsksEachNodeOnce` | It allows exactly one more call, which tells a node that has just died from one that is cut off. |
+
+### As strict
+
+| test | why |
+|---|---|
+| The 15 cases that equal honest input, and the rare load, the battery and `avg` | All 18 are ordinary tests. Each keeps its input, and now requires the documented result, where a known bug took any symptom. |
+| Those of service at version 4 | That has gone. Their stories run across a full stop, and the two about exchanges have twins. |
+| The stories of exchanges beside deletes | They are still held up at every call, and now also require the figure and its mark. The bound on scans is the same. |
+| Restores that meet an exchange | A refusal became a result: the cluster's exchange, or its withdrawal, stands. Both are asserted. |
+| Storms' queries | Stricter. None may end in `ErrMoved` any more, and a whole pull may not fail beside a delete. |
+| `TestABatchOfManyMovesFinishesWhileItMakesProgress` | It has the known bug's seed, load and timeout. The run may last longer, and its twin bounds a batch that makes no progress. |
+| `covered`, `--valid`, Parquet's times, the console's extremes, the recipes | They follow documented changes, and are exact. |
+| `Change.Backup` in the record of version 5 | It has no gate, and needs none: e91e0900 skips a field that it does not know, and no fact rests on it. |
+
+### New checks that were corrected after they failed
+
+| check | verdict |
+|---|---|
+| `meterlab check --billing`, for a feeder that lacks one of an undeclared id's readings | The first correction lifted the bound of all such an id's rows, loads too. It now covers only the steps that the feeder may skip, and a doctored bill holds that. |
+| `TestExchangesBackupsAndRestoresFollowTheBooks` | Its six corrections were judged from their author's list, and not from the code. Two limit it: any figure may be marked while a fault is on, and a mirror is sometimes owed only some news of a meter. |
