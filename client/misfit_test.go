@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+)
+
+// fileSteady stores a register that counts 1 in each hour, and shows no trace of the swap.
+func (f randomFleet) fileSteady(feeder string, first float64) {
+	for hour := range 72 {
+		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{first + float64(hour)})
+	}
+}
+
+// wrongOnceAlone declares the swap for feeder 1, and removes the readings there. It fails if those of feeder 2 then give another figure than want, with no mark.
+func (f randomFleet) wrongOnceAlone(final, initial, want float64) error {
+	e := swap
+	e.Feeder, e.Final, e.Initial = "1", final, initial
+	must(f.t, f.client.DeclareExchanges(f.t.Context(), []client.Exchange{e}))
+	f.unfile("1", "1")
+	if got := f.swapHoursOn("2"); got.Estimated == 0 && got.Sum != want {
+		return fmt.Errorf("a measured %v for %v", got.Sum, want)
+	}
+	return nil
+}
+
+func TestKnownBugANamesakeTakesTheExchangeOfADeletedMeter(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSteady("1", 1000.125)
+	f.fileSteady("2", 1000)
+	knownbug.Shows(t, f.wrongOnceAlone(1036.875, 1036.125, 12))
+}
+
+func TestKnownBugARefiledStepThatLooksSoundLosesItsExchange(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSteady("1", 1000)
+	f.fileSteady("2", 1000)
+	knownbug.Shows(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+}
