@@ -98,6 +98,7 @@ The price is paid at version 5, which has the one check and no pins. There a lon
 
 ## Wrong guesses
 
+- `node leave` waited up to nine minutes for a stalled reader, since its pins kept files that the ranges asked about. That was first only documented, until `TestQueryOutlivesTheMoveAndCleanUpOfItsRanges` failed. A leaving node now gives its pins up once it has handed everything over.
 - A footprint with no keys gave an empty answer and no error, since a scan passes over what is not pinned. The simulator's test of every plan caught it.
 - The calls that let go of pins were cancelled with their query, and left pins on slow nodes. They now outlive it.
 - A read that waits for the empty feeder took a later frame's higher stamp for a new move. But stamps are of a frame's own keys, so it began again without end. The watch had hidden that. It now compares with what it has heard.

@@ -99,12 +99,14 @@ func TestQueryPastALimitIsAnErrorAndNeverACutAnswer(t *testing.T) {
 func TestAnswerThatFailsHalfWayBreaksTheConnection(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	c.fill(8)
-	c.settle() // until the ranges have split, the node can read all of them ahead
-	response, err := http.ReadResponse(bufio.NewReader(dial(t, c.nodes[0], getRequest("/v1/points?feeder=0..7"))), nil)
+	// Until the ranges have split, the node can read all of them ahead. If it kept them all, its own pins would give the whole answer.
+	spans := c.hold()
+	asked := without(c.nodes, spans[len(spans)-1].keepers...)[0]
+	response, err := http.ReadResponse(bufio.NewReader(dial(t, asked, getRequest("/v1/points?feeder=0..7"))), nil)
 	check(t, err)
 	defer response.Body.Close()
 	check(t, expect(response.StatusCode == http.StatusOK, "status %s", response.Status))
-	kill(c.nodes[1:]...)
+	kill(without(c.nodes, asked)...)
 	if size, err := io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Fatalf("the answer ended with %v after %d bytes", err, size)
 	}

@@ -173,6 +173,10 @@ func (n *Node) Leave() protocol.LeaveReply {
 		reply.Stores++
 		reply.Bytes += st.Status().Bytes
 	}
+	// A slow reader must not keep the machine on. Its answer has other keepers' pins, or else reads on without any.
+	if d.stage == leaving && reply.Seats == 0 && reply.Stores == 0 {
+		n.Pins.GiveUpAll("has given up the query's pins, since it is leaving the cluster; ask again")
+	}
 	// Holding nothing is not enough: a wiped node has seats that it has yet to
 	// hear of, and a range that has just dropped it may not have synced that.
 	status := n.Status()

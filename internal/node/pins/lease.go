@@ -51,11 +51,26 @@ func (t *Table) review() {
 				continue
 			}
 			if erasure := p.grant.Store.Delays(t.now); erasure != nil && t.now >= erasure.At+t.limits.Erasure {
-				p.grant.Store.Unpin()
-				p.grant, p.reason = nil, t.describe(erasure)
+				p.giveUp(t.describe(erasure))
 			}
 		}
 	}
+}
+
+// GiveUpAll ends every pin. Their scans are told the reason.
+func (t *Table) GiveUpAll(reason string) {
+	for _, s := range t.sets {
+		for i := range s.pins {
+			if p := &s.pins[i]; p.grant != nil {
+				p.giveUp(reason)
+			}
+		}
+	}
+}
+
+func (p *pin) giveUp(reason string) {
+	p.grant.Store.Unpin()
+	p.grant, p.reason = nil, reason
 }
 
 func (t *Table) describe(erasure *store.Erasure) string {
