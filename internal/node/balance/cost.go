@@ -159,6 +159,19 @@ func (r *Range) workPrice() float64 {
 	return min(max(used/counted, 0.125), 2)
 }
 
+// marginalPrice is workPrice for one machine, less what even the range's idlest one uses. That leaves out
+// the timers and monitors for which workPrice has its cap, so it can follow a machine that is many times slower.
+func (r *Range) marginalPrice(of *cluster.Machine) float64 {
+	const slowest = 16
+	idlest := math.Inf(1)
+	for i := range r.Members {
+		if m := &r.Members[i]; m.Running {
+			idlest = min(idlest, m.Machine.Load*float64(m.Machine.Cores))
+		}
+	}
+	return min(max(of.Load*float64(of.Cores)-idlest, 0)/max(of.Work, 1e-9), slowest)
+}
+
 func (r *Range) readWork() float64 {
 	work := 0.0
 	for i := range r.Members {

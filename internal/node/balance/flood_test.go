@@ -109,3 +109,23 @@ func TestTwoHalvesLeaveAFullLeaderForDifferentMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestOnSlowMachinesAHotRangeSplitsAndAMonitoredOneDoesNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		work   float64
+		splits bool
+	}{"slow": {0.005, true}, "monitored": {0.0005, false}} {
+		s := newScene(1, 1)
+		s.load(c.work)
+		for i := range s.machines {
+			s.machines[i].Load = 0.05
+		}
+		s.machines[0].Load = 0.17
+		for end := s.now + time.Minute; s.now < end && !slices.Contains(s.changes, "split"); s.run(end - s.now) {
+			s.changes = nil // moves for balance, which the scene ignores
+		}
+		if slices.Contains(s.changes, "split") != c.splits {
+			t.Errorf("%s: the leader began %q", name, s.changes)
+		}
+	}
+}

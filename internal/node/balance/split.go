@@ -116,7 +116,8 @@ func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
 	present := r.layout()
 	for i, p := range present {
 		work := r.burden(&present, i)[coresBusy] - apart.Seat(p.keeper, p.leader)*r.workPrice()
-		if work > hotShare*b.scale.means[coresBusy] && b.level(p.machine, coresBusy) > hotLevel {
+		counted := r.Writes.Seat(p.keeper, p.leader) - apart.Seat(p.keeper, p.leader) + r.Members[i].ReadLoad
+		if max(work, counted*r.marginalPrice(p.machine)) > hotShare*b.scale.means[coresBusy] && b.level(p.machine, coresBusy) > hotLevel {
 			return true
 		}
 	}
