@@ -49,6 +49,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		sock := newSocket(conn)
+		sock.provoked = l.server.shunned.held.Load() > 0
 		sock.onClose = sync.OnceFunc(func() {
 			open.Add(-1)
 			l.server.holders.remove(sock)

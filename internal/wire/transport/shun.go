@@ -29,6 +29,7 @@ import (
 const (
 	// The only brake on a sender who tries again at once is to keep its request for shunnedWait. But one who does not wait for answers
 	// then opens more connections, which is dearer. So each of those earns promptPerConnection answers at once, up to mostPrompt.
+	// A pool that was opened before any was held earns none, or its sender would spend them all in a tight loop.
 	// While handshakes pile up, few new connections get this far, and all answers are prompt.
 	shunnedWait, promptPerConnection, mostPrompt = time.Second, 1000, 100_000
 	// Held refusals are heldGap apart on each core, unless that would keep one for over longestHold.
@@ -169,7 +170,7 @@ func (c *webConn) sheds(start []byte) (shed bool, err error) {
 	if !plain {
 		return false, nil
 	}
-	has, prompt := c.server.shunned.has(flooder{c.sock.holding.addr, g.token, g.writes, g.byMeter}, !c.used)
+	has, prompt := c.server.shunned.has(flooder{c.sock.holding.addr, g.token, g.writes, g.byMeter}, !c.used && c.sock.provoked)
 	if !has {
 		return false, nil
 	}

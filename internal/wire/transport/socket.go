@@ -26,6 +26,8 @@ type socket struct {
 	turn    atomic.Pointer[handshake]
 	// plain spares it its server's TLS.
 	plain bool
+	// provoked means that refusals were being held when it came, so its sender may have opened it for want of a free one.
+	provoked bool
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding
