@@ -33,6 +33,9 @@ var withSockets = []string{
 	"meterline/internal/app/localcluster", "meterline/internal/lab/check/testbed",
 }
 
+// onPipes imports net only for its types and its pipes. Among the processes it would take every core from them.
+const onPipes = "meterline/internal/lab/sim"
+
 // listed is a package, as `go list` describes it.
 type listed struct {
 	ImportPath, Dir                    string
@@ -78,7 +81,7 @@ func (p listed) testsIn(path string) (tests []test, err error) {
 		return nil, err
 	}
 	imports := slices.Concat(p.Imports, p.TestImports, p.XTestImports)
-	sockets := slices.ContainsFunc(imports, func(name string) bool { return slices.Contains(withSockets, name) })
+	sockets := p.ImportPath != onPipes && slices.ContainsFunc(imports, func(name string) bool { return slices.Contains(withSockets, name) })
 	goroutines := startsGoroutines(file)
 	heeded := map[*ast.Comment]bool{}
 	for _, declaration := range file.Decls {

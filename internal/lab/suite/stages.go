@@ -42,7 +42,7 @@ func (s stage) atOnce() int { return max(1, runtime.GOMAXPROCS(0)/s.coresEach) }
 func (s stage) mayOverlap() bool { return !s.sparse && runtime.GOMAXPROCS(0) >= 24 }
 
 // Each share costs a run of the linker.
-const leastShare, mostShares = 16, 6
+const leastShare, mostShares = 16, 12
 
 // deal returns the tests of one package for each of its processes. Neighbours are often alike in cost, so they are parted.
 func (s stage) deal(names []string) [][]string {
