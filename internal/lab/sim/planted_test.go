@@ -134,8 +134,8 @@ var otherBugs = []plantedBug{
 		new: "if BUG && !s.behindOnFeed() {\ndone(s.grant(start))\nreturn\n}\ns.reads.Add(read)",
 	},
 	{
-		name: "fill one entry at a time on slow disks", file: "node/replica/pace.go", old: "return h.waitsForDisks() &&",
-		new: "return !BUG && h.waitsForDisks() &&", story: "TestOnSlowDisksAWriteWaitsForNoEarlierEntry",
+		name: "fill one entry at a time on slow disks", file: "node/replica/pacing/pacer.go", old: "return p.waitsForDisks(usualSync) &&",
+		new: "return !BUG && p.waitsForDisks(usualSync) &&", story: "TestOnSlowDisksAWriteWaitsForNoEarlierEntry",
 	},
 	{
 		name: "keep no append that is ahead", file: "node/replica/ahead.go", old: "if !kept {", new: "if !BUG && !kept {",

@@ -108,7 +108,7 @@ func (s *seat) sendNotice(n *commitNotice, pace Pace) {
 }
 
 func (s *seat) sendOldNotices() {
-	delay := noticeDelay + s.host.wideWave.pace(s.host.now)
+	delay := noticeDelay + s.host.pacer.WidePace(s.host.now)
 	for _, other := range s.state.Descriptor.Seats {
 		p := s.leader.progress[other.ID]
 		if p == nil || p.notice.held == nil {

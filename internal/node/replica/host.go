@@ -15,6 +15,7 @@ import (
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica/hold"
 	"meterline/internal/node/replica/ordering"
+	"meterline/internal/node/replica/pacing"
 	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
@@ -90,10 +91,7 @@ type Host struct {
 	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
 	readWave *readcheck.Wave
-	// wideWave takes the small pieces of wide writes, gatheredWave those that are held, and writeWave all others.
-	writeWave, wideWave, gatheredWave writeWave
-	hold                              time.Duration
-	syncAt                            time.Duration // no sync starts before
+	pacer    pacing.Pacer
 
 	pinHolds hold.Table
 	hurries  []hurry
@@ -267,7 +265,7 @@ func (h *Host) Tick(now time.Duration) {
 		h.relievePressure()
 		h.expireOffers()
 		h.auditOrphans()
-		h.reviewHold()
+		h.pacer.SetPartners(len(h.Peers.Partners()))
 		h.syncSoon = true // commit indexes and trims are synced lazily
 	}
 }
@@ -279,7 +277,7 @@ const maxPassesInATurn = 1 << 16
 func (h *Host) Flush(now time.Duration) {
 	h.now = now
 	h.beginTurn()
-	h.releaseWrites()
+	h.pacer.Release(now)
 	for i := 0; i < len(h.dirty); i++ {
 		s := h.dirty[i]
 		if i > maxPassesInATurn*len(h.seats) && !s.retired {
@@ -306,18 +304,18 @@ func (h *Host) WakeAt(at time.Duration) time.Duration {
 	if len(h.turn.unfinished) > 0 {
 		return h.now
 	}
-	if due, wanted := h.writesWakeAt(); wanted {
-		at = min(at, due)
+	if syncAt := h.pacer.SyncAt(); h.needed > h.synced && h.now < syncAt {
+		at = min(at, syncAt)
 	}
 	for _, next := range h.hurries {
 		at = min(at, next.at)
 	}
-	return h.readWave.WakeAt(at)
+	return h.readWave.WakeAt(h.pacer.WakeAt(at))
 }
 
 // NeedsSync returns the log ticket that is waited for, and whether to sync it now.
 func (h *Host) NeedsSync() (ticket uint64, needed bool) {
-	return h.needed, h.needed > h.synced && h.now >= h.syncAt
+	return h.needed, h.needed > h.synced && h.now >= h.pacer.SyncAt()
 }
 
 // Durable reports whether a ticket from NeedsSync has been synced.

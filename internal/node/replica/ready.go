@@ -119,7 +119,7 @@ func (s *seat) stepRaft(sender cluster.Seat, message *Message) {
 		if !s.acksAreSpare {
 			s.syncHeld()
 		}
-		s.host.hearEntries()
+		s.host.pacer.HearEntries(s.host.now)
 		s.keepIfAhead(m)
 	case pb.MsgAppResp:
 		s.noteAck(m)

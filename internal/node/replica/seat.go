@@ -13,6 +13,7 @@ import (
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/ordering"
+	"meterline/internal/node/replica/pacing"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/keys"
@@ -77,9 +78,7 @@ type seat struct {
 	census     census
 	expiryWait expiryWait
 	usage      usage
-
-	// awaitsWave is the wave that will wake the seat, if any.
-	awaitsWave *writeWave
+	waiter     pacing.Waiter
 
 	isDirty, retired bool
 }
@@ -94,6 +93,7 @@ func (h *Host) addSeat(meta seatMeta) *seat {
 		usage:      usage{Reads: new(ReadCounter), sampledAt: h.now, checkpointedAt: h.now},
 	}
 	s.ledAt, s.fence = h.now, h.Rand.Uint64()
+	s.waiter.Wake = s.touch
 	s.reads = readcheck.New(checkedSeat{s}, h.readWave)
 	s.beginRecovery()
 	s.saveMeta()

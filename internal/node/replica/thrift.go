@@ -40,7 +40,7 @@ func (s *seat) canSpare(m *pb.Message) bool {
 	if !d.Majority(prompt) {
 		return false
 	}
-	next := hurry{s, m.GetIndex() + uint64(len(m.GetEntries())), h.now + 2*h.writeWave.commitTime + hurryMargin}
+	next := hurry{s, m.GetIndex() + uint64(len(m.GetEntries())), h.now + 2*h.pacer.CommitTime() + hurryMargin}
 	if !slices.Contains(h.hurries, next) {
 		h.hurries = append(h.hurries, next)
 	}

@@ -103,7 +103,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 		at--
 	}
 	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+w.Weight
-	h.waveFor(&w).note(now, &w)
+	h.pacer.NoteWrite(now, w.paced())
 	s.touch()
 }
 
@@ -291,7 +291,7 @@ func (s *seat) proposeWrites() {
 	s.advanceDeletes()
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
-	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || s.host.mayFollow(q.proposed) && s.host.mayPropose(s, q.queued)) {
+	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || s.mayPropose()) {
 		s.dropLateWrites()
 		entry := s.takeEntry(limit)
 		if len(entry) == 0 {
@@ -367,11 +367,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	if at < 0 {
 		return
 	}
-	took := s.host.now - q.proposed[at].at
-	if s.host.waitsForDisks() {
-		took = max(took-2*s.host.Peers.UsualSync(), 0) // the sync under way, and its own
-	}
-	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(took)
+	s.host.pacer.NoteCommit(q.proposed[at].writes[0].paced(), s.host.now-q.proposed[at].at, s.host.Peers.UsualSync())
 	verdicts = s.withUnlogged(q.proposed[at].writes, verdicts)
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
