@@ -16,7 +16,7 @@ declare -A bugs=(
   [copy-outlives-delete]='storage/store/changes.go s/ || since.Deletion != v.lastDeletion//'
   [delete-first-feeder-only]='caller/admin/delete.go s/spans = append(spans, span)/&[:1]/'
   [expired-points-stored]='node/replica/erase.go s/points = points.From(retention.Horizon)//'
-  [expire-a-day-early]='node/replica/retention.go s/max(now, 0) - period/& + 24*3600e9/'
+  [expire-a-day-early]='node/replica/expiry/step.go s/max(now, 0) - period/& + 24*3600e9/'
 )
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT

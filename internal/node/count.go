@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"time"
 
-	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/storage/vfs"
 )
 
@@ -44,6 +44,6 @@ func (n *Node) resumeCount() {
 	stored, _ := vfs.ReadFile(n.disk, countFile) // without it points only expire later
 	var version, atBoot int64
 	if _, err := fmt.Sscan(string(stored), new(string), &version, &atBoot); err == nil && string(stored) == countLine(n.boot.ID, version, atBoot) {
-		n.Seats.NoteCount(n.now, replica.Count{Version: version, At: int64(time.Duration(atBoot)*time.Second + n.boot.Uptime + n.now)})
+		n.Seats.Clock.Note(n.now, expiry.Count{Version: version, At: int64(time.Duration(atBoot)*time.Second + n.boot.Uptime + n.now)})
 	}
 }

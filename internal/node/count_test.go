@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/expiry"
 )
 
 func TestRetentionCountsOnWhileOnlyTheProcessIsDown(t *testing.T) {
-	for boot, want := range map[string]replica.Count{"same": {Version: 7, At: int64(3 * time.Hour)}, "another": {}} {
+	for boot, want := range map[string]expiry.Count{"same": {Version: 7, At: int64(3 * time.Hour)}, "another": {}} {
 		disk := folderWithPoints(t, "ours")
 		open := func(boot Boot) *Node {
 			n, err := Open(Config{
@@ -25,12 +26,12 @@ func TestRetentionCountsOnWhileOnlyTheProcessIsDown(t *testing.T) {
 			return n
 		}
 		n := open(Boot{"same", time.Hour})
-		n.Seats.NoteCount(time.Second, replica.Count{Version: 7, At: int64(time.Hour)})
+		n.Seats.Clock.Note(time.Second, expiry.Count{Version: 7, At: int64(time.Hour)})
 		if err := errors.Join(n.SaveCount(n.Count(time.Minute)), n.Close()); err != nil {
 			t.Fatal(err)
 		}
 		n = open(Boot{boot, 3 * time.Hour})
-		if got, err := n.Seats.Count(time.Second), n.Close(); got != want || err != nil {
+		if got, err := n.Seats.Clock.Count(time.Second), n.Close(); got != want || err != nil {
 			t.Errorf("in %s run of the machine the count is %+v, want %+v: %v", boot, got, want, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/tree"
 	"meterline/internal/wire/protocol"
 )
@@ -41,7 +42,7 @@ type Envelope struct {
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting
-	Count    replica.Count
+	Count    expiry.Count
 }
 
 // Greeting is how nodes meet, join a cluster and found one.

@@ -45,7 +45,7 @@ var planBugs = []plantedBug{
 		new: "if !BUG && f.aheadOf != 0 {", story: "TestKeepersTellOfReadingsThatAreDatedAhead",
 	},
 	{
-		name: "go by slow seats in spite of witnesses", file: "node/replica/retention.go", old: "if setting.Witnessed {",
+		name: "go by slow seats in spite of witnesses", file: "node/replica/expiry/step.go", old: "if setting.Witnessed {",
 		new: "if !BUG && setting.Witnessed {", story: "TestOtherNodesClocksStandInForSeatsThatAreSlow",
 	},
 	{

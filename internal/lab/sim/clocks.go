@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/replica/rangestate"
 )
 
@@ -15,7 +16,7 @@ const (
 	slowestRate = 0.8
 )
 
-var unlimitedClocks = replica.ClockLimits{Slack: forever, Late: forever}
+var unlimitedClocks = expiry.Limits{Slack: forever, Late: forever}
 
 // timeOfDay runs about as fast as the times of the clients' readings.
 func (w *world) timeOfDay(at time.Duration) int64 {
@@ -41,7 +42,7 @@ func (a *admin) allowExpiry() {
 
 func (w *world) keepRealTime() {
 	s := &w.shape
-	s.interval, s.tuning.Clocks = 2*s.think, replica.ClockLimits{Slack: time.Second, Late: replica.DefaultTuning().Clocks.Late}
+	s.interval, s.tuning.Clocks = 2*s.think, expiry.Limits{Slack: time.Second, Late: replica.DefaultTuning().Clocks.Late}
 	s.clockRates = []float64{1, 1, slowestRate} // nothing can check a clock by a count that is fast too
 	for range 1 + len(s.faults)/8 {
 		s.faults = append(s.faults, misleadClocks)

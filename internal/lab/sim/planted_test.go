@@ -57,16 +57,16 @@ var otherBugs = []plantedBug{
 		new: "if BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\ns.engine.savedNames.Store(nil)\nstatus.Purging = 0\n}\nreturn status\n", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
-		name: "expire by the fastest clock", file: "node/replica/clocks.go", old: "slices.Sort(clocks)",
+		name: "expire by the fastest clock", file: "node/replica/expiry/clock.go", old: "slices.Sort(clocks)",
 		new: "slices.Sort(clocks)\nif BUG {\nreturn clocks[len(clocks)-1], true\n}", story: "TestTwoFastClocksRemoveNothingEarly",
 	},
 	{
-		name: "believe clocks that have jumped together", file: "node/replica/clocks.go", old: "time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack",
-		new: "!BUG && time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack", story: "TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly", seeds: erasingSeeds,
+		name: "believe clocks that have jumped together", file: "node/replica/expiry/range.go", old: "time.Duration(clock-counted) > r.Clock.limits.Slack",
+		new: "!BUG && time.Duration(clock-counted) > r.Clock.limits.Slack", story: "TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly", seeds: erasingSeeds,
 	},
 	{
-		name: "count on from the clocks' time at each step", file: "node/replica/clocks.go", old: "stored := s.believedTime() - held.Uncounted",
-		new: "stored := s.believedTime() - held.Uncounted\nif BUG {\nstored = s.believedTime()\n}", story: "TestClocksThatCreepAheadRemoveNothingEarly", seeds: erasingSeeds,
+		name: "count on from the clocks' time at each step", file: "node/replica/expiry/range.go", old: "stored := r.believed() - r.Held.Uncounted",
+		new: "stored := r.believed() - r.Held.Uncounted\nif BUG {\nstored = r.believed()\n}", story: "TestClocksThatCreepAheadRemoveNothingEarly", seeds: erasingSeeds,
 	},
 	{
 		name: "scan a head that has yet to be fed", file: "storage/store/scan.go", old: "through := s.caughtUp()",

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
 // inRealTime runs a story in which the time of day passes as the machines count it.
-func inRealTime(t *testing.T, limits replica.ClockLimits, story func(*world, *admin)) {
+func inRealTime(t *testing.T, limits expiry.Limits, story func(*world, *admin)) {
 	tellShaped(t, func(w *world) {
 		calm(w)
 		w.shape.clockRates, w.shape.tuning.Clocks = []float64{1}, limits
@@ -307,7 +308,7 @@ func TestARollingRestartLosesNoCountedTime(t *testing.T) {
 			w.runFor(5 * time.Second)
 		}
 		for _, m := range w.machines {
-			if lost := time.Duration(w.timeOfDay(w.now) - m.node.Seats.Count(m.clock()).At); lost < 0 || lost > 3*time.Second {
+			if lost := time.Duration(w.timeOfDay(w.now) - m.node.Seats.Clock.Count(m.clock()).At); lost < 0 || lost > 3*time.Second {
 				w.failf("%s has lost %v", m, lost)
 			}
 		}

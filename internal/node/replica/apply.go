@@ -170,7 +170,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 	})
 	half.install(right)
 	half.stirred = s.stirred
-	half.expiryWait.heldUntil = s.expiryWait.heldUntil // or all its keepers would wait again, together
+	half.expiryWait = s.expiryWait.ForHalf()
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()
 	}

@@ -22,7 +22,7 @@
 //	feed.go      committed entries into the store, and when a keeper is whole
 //	news.go      learning of descriptors: new seats, lost seats, tombstones
 //	erase.go     deletes, and a store that has missed one
-//	retention.go moving the horizon, by three clocks
+//	retention.go moving the horizon, when package expiry says so
 //	purge.go     taking deleted points out of the log's files
 //	departed.go  listing a node that has left, until its disk is clean
 //	salvage.go   choosing the store that a range goes on with, if none is whole

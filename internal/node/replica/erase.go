@@ -57,7 +57,8 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 	case slices.ContainsFunc(request.Spans, func(span keys.Span) bool { return !s.state.Descriptor.Span.Covers(span) }):
 		return s.result(nil, rangestate.Outside), true
 	case request.Retention != nil:
-		return s.judgeRetention(*request.Retention)
+		horizon, settled := s.retention().Judge(*request.Retention)
+		return protocol.WriteResult{Index: s.state.Stamp(), Horizon: horizon}, settled
 	case request.Mark != nil:
 		return s.judgeStep(request)
 	case request.Deletes() && !request.Drop:
@@ -74,7 +75,7 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	}
 	change := &rangestate.Change{Action: rangestate.StepRestore, Number: s.indexOf(request.Since), Selections: selectionsOf(request), Order: request.Mark}
 	if request.Retention != nil {
-		change = s.retentionChange(*request.Retention)
+		change = s.retention().Change(*request.Retention, s.clocks())
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
 	if change == nil || !s.proposeCommand(&command) {
@@ -123,7 +124,7 @@ func deletionsBy(change *rangestate.Change, now time.Duration) (deletions []stor
 // pointsOnward leaves out the directory and the settings, whose times mean nothing.
 var pointsOnward = keys.Span{Start: firstPoint, End: keys.Everything.End}
 
-func expiry(erased *rangestate.Erased) []store.Deletion {
+func expiredBy(erased *rangestate.Erased) []store.Deletion {
 	if erased.Retention.Period == 0 {
 		return nil
 	}
@@ -150,7 +151,7 @@ func (s *seat) skipTo(index uint64, span keys.Span) {
 		s.useStore(s.host.Stores.Create(s.rangeID, span))
 	}
 	s.store.SetEpoch(s.state.Forks.EpochAt(index))
-	s.store.Skip(index, span, append(expiry(erased), store.Deletion{Index: erased.Deleted})...)
+	s.store.Skip(index, span, append(expiredBy(erased), store.Deletion{Index: erased.Deleted})...)
 }
 
 // feedBatch gives the store the points of a saved batch that retention lets in. The writer is told of the rest.

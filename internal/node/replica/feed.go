@@ -62,7 +62,7 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 	if effect.Changed {
 		action := command.Change.Action
 		if note.deletes = action == rangestate.Delete || action == rangestate.Drop; action == rangestate.Retain {
-			note.expiry = expiry(&s.state.Erased)
+			note.expiry = expiredBy(&s.state.Erased)
 		}
 		if command.Change.Epoch != 0 {
 			note.narrowed = new(s.state.Descriptor.Span)

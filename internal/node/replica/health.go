@@ -176,7 +176,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	case short:
 		return "a seat is catching up after a restart; nothing need be done"
 	}
-	problem := cmp.Or(s.lagProblem(), s.clockProblem())
+	problem := cmp.Or(s.lagProblem(), s.retention().Problem(s.clocks()))
 	if stats.Unchecked = problem == "" && len(unverified) > 0; stats.Unchecked {
 		problem = fmt.Sprintf("the files of %s are being checked for damage, and count as no copy until then; nothing need be done", nodeNames(unverified))
 	}

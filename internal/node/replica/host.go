@@ -13,6 +13,7 @@ import (
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/replica/hold"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/pacing"
@@ -70,6 +71,7 @@ func (e DiskError) Unwrap() error { return e.Err }
 // Host is all of one machine's seats.
 type Host struct {
 	Config
+	Clock   *expiry.Clock
 	now     time.Duration
 	version format.Version
 
@@ -107,12 +109,7 @@ type Host struct {
 	logReads  logReads
 	expunging expunging
 	cleaning  cleaning
-	counter   counter
-	// clockOffsets has, by name, the time that each machine's clock had last reached, less this one's own time.
-	clockOffsets map[string]int64
-	// openedAt is the time of day at the start, less the machine's own time. No later setting of the clock moves it.
-	openedAt int64
-	odometer odometer
+	odometer  odometer
 
 	ticking []*seat // for its memory
 	// No seat sleeps before awakeUntil.
@@ -147,18 +144,17 @@ func (h *Host) Counts() Counts { return h.counts }
 // stores. No seat votes or answers until it has been cleared.
 func Open(config Config, now time.Duration) (*Host, error) {
 	h := &Host{
-		Config: config, now: now, openedAt: config.WallClock() - int64(now),
-		seats:        map[cluster.RangeID]*seat{},
-		tombstones:   map[cluster.RangeID]seatMeta{},
-		trails:       ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
-		readWave:     readcheck.NewWave(config.Peers, config.Rand),
-		logReads:     logReads{open: map[logPlace]bool{}},
-		orphans:      map[cluster.RangeID]*orphanAudit{},
-		cleaning:     cleaning{logThrough: map[cluster.RangeID]int64{}},
-		clockOffsets: map[string]int64{},
-		offersUntil:  map[cluster.RangeID]time.Duration{},
-		ordersUntil:  map[string]time.Duration{},
-		odometer:     openOdometer(config.Log),
+		Config: config, now: now, Clock: expiry.NewClock(now, config.WallClock, config.Tuning.Clocks),
+		seats:       map[cluster.RangeID]*seat{},
+		tombstones:  map[cluster.RangeID]seatMeta{},
+		trails:      ordering.Memory{MaxSeries: config.Tuning.RecentSeries, MaxBytes: int(config.Tuning.MaxUnsyncedBytes / 4)},
+		readWave:    readcheck.NewWave(config.Peers, config.Rand),
+		logReads:    logReads{open: map[logPlace]bool{}},
+		orphans:     map[cluster.RangeID]*orphanAudit{},
+		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
+		offersUntil: map[cluster.RangeID]time.Duration{},
+		ordersUntil: map[string]time.Duration{},
+		odometer:    openOdometer(config.Log),
 	}
 	for _, group := range h.Log.Groups() {
 		if len(group.Meta()) == 0 {

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Message Report Count Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
+//msgp:tuple Message Report Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
 //msgp:ignore Outgoing
 //msgp:limit arrays:16777216
 
@@ -144,10 +144,6 @@ type Report struct {
 	// Clock is the machine's time of day, in nanoseconds.
 	Clock int64
 }
-
-// Count is a time of day that has surely come, whatever the clocks say, if the admin's was right who set that Version of the retention.
-// With no Version, it is only the sender's time of day.
-type Count struct{ Version, At int64 }
 
 // Lack says that a keeper may be without any write in Span after log index Since.
 type Lack struct {

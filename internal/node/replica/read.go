@@ -130,7 +130,7 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 func (s *seat) grant(start keys.Key) ReadGrant {
 	grant := ReadGrant{
 		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
-		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.unexpiredFrom(), Stirred: s.stirred,
+		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.retention().UnexpiredFrom(), Stirred: s.stirred,
 	}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes
@@ -152,7 +152,7 @@ type gain struct {
 
 func (s *seat) tickReads() {
 	now, waiting := s.host.now, s.reads.Waiting()
-	s.tickExpiryWait()
+	s.tickExpiry()
 	if s.fed != s.gained.to {
 		s.gained = gain{s.fed, now}
 	}
@@ -209,7 +209,7 @@ func (c checkedSeat) Ask(other cluster.Seat, nonce uint64) {
 }
 
 func (c checkedSeat) Readable() (cluster.Position, bool) {
-	return c.seat.state.Applied, c.seat.serves() && !c.seat.behindOnFeed() && !c.seat.awaitsExpiry()
+	return c.seat.state.Applied, c.seat.serves() && !c.seat.behindOnFeed() && !c.seat.expiryWait.Holds(c.seat.retention())
 }
 
 func (c checkedSeat) Points(index uint64) (batches []batch.Batch, plain bool) {

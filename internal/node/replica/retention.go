@@ -6,64 +6,40 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
-// A range removes what has expired by a log entry that moves its horizon. The setting that it holds may have been
-// changed while it was away. So it takes the time first, then reads the setting, and steps only to that time.
-//
-// A copy on the empty feeder is hidden only while the reading that replaced it is stored. So that feeder's
-// ranges step first, and the setting's Until keeps every other range from passing them.
+// This is the seats' side of package expiry.
 
-const (
-	leastRetentionStep = protocol.LeastRetentionStep
-	// maxPhases bounds the times in a step at which ranges move, since the empty feeder's move at each.
-	maxPhases = 128
-)
-
-func retain(setting protocol.Retention, now int64) *rangestate.Change {
-	period := int64(setting.Period)
-	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
+// retention has no period while the seat has no state.
+func (s *seat) retention() expiry.Range {
+	r := expiry.Range{ID: s.rangeID, Clock: s.host.Clock, Now: s.host.now}
+	if s.state != nil {
+		r.Held = s.state.Erased.Retention
+	}
+	return r
 }
 
-// stepTo moves the horizon under the setting that the range holds.
-func (s *seat) stepTo(setting protocol.Retention, now int64) *rangestate.Change {
-	change := retain(setting, now)
-	change.Retention.Uncounted = max(now-s.countedTime(), 0)
-	return change
-}
-
-// judgeRetention settles a request that the range has followed. If that is its setting, it says how far it has come.
-func (s *seat) judgeRetention(setting protocol.Retention) (result protocol.WriteResult, settled bool) {
-	held := s.state.Erased.Retention
-	if result.Index = s.state.Stamp(); held.Version != setting.Version || held.Period == 0 {
-		return result, held.Version >= setting.Version
-	}
-	result.Horizon = &held.Horizon
-	return result, setting.Until == 0 || s.believedTime() >= setting.Until
-}
-
-// retentionChange steps under the setting that is held, or else adopts it. It returns nil until enough seats have reported.
-// Adopting goes no further than the version, which is the admin's time of day at the change: the setting may not have lasted, and the seats' clocks may be fast.
-func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
-	now, ok := s.agreedClock()
-	if !ok && setting.Period != 0 {
-		return nil
-	}
-	if setting.Witnessed { // it is no later than the admin's own clock, by which the points were counted
-		return retain(setting, setting.Within(setting.Version))
-	}
-	if s.state.Erased.Retention.Version != setting.Version {
-		if time.Duration(setting.Version-now) > s.host.Tuning.Clocks.Slack {
-			now = max(now, s.lastHeardClock())
+// clocks needs the lead.
+func (s *seat) clocks() expiry.Seats {
+	return expiry.Seats{Descriptor: &s.state.Descriptor, Self: s.id, Reported: func(other cluster.Seat) (int64, bool) {
+		if report := s.reportOf(other); report != nil {
+			return report.Clock, true
 		}
-		return retain(setting, setting.Within(min(now, setting.Version)))
+		return 0, false
+	}}
+}
+
+// FreshCount is the clock's count, with any setting that a range has adopted since the last tick.
+func (h *Host) FreshCount(now time.Duration) expiry.Count {
+	h.now = now
+	for _, s := range h.ordered {
+		s.retention().KeepCounting()
 	}
-	now, _ = s.trustedClock()
-	return s.stepTo(setting, setting.Within(now))
+	return h.Clock.Count(now)
 }
 
 // DueSteps has the time to step to, for each range led here whose horizon is to move.
@@ -85,15 +61,6 @@ func (d DueSteps) Until() (until int64) {
 	return until
 }
 
-// stepAt returns the time to step to if the clock says so much, and whether that is due.
-// Each range steps at a phase of its own, or all would flush together.
-func (s *seat) stepAt(clock int64) (to int64, due bool) {
-	step := protocol.RetentionStep(time.Duration(s.state.Erased.Retention.Period))
-	phases := int64(min(step/leastRetentionStep, maxPhases))
-	grain, phase := int64(step)/phases, int64(uint64(s.rangeID)%uint64(phases))
-	return clock / grain * grain, (clock/grain+phase)/phases > (s.believedTime()/grain+phase)/phases
-}
-
 // DueSteps is to be followed by a read of the setting, and then by NoteRetention.
 func (h *Host) DueSteps(now time.Duration) DueSteps {
 	h.now = now
@@ -102,8 +69,7 @@ func (h *Host) DueSteps(now time.Duration) DueSteps {
 		if s.leader == nil || s.state.Erased.Retention.Period == 0 || now < s.leader.erasing.expireAt {
 			continue
 		}
-		clock, ok := s.trustedClock()
-		if to, isDue := s.stepAt(clock); ok && isDue {
+		if to, isDue := s.retention().Due(s.clocks()); isDue {
 			due[s.rangeID] = dueStep{to, keys.EmptyFeeder.End.Less(s.state.Descriptor.Span.End)}
 		}
 	}
@@ -120,105 +86,52 @@ func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention, due 
 		}
 		held := s.state.Erased.Retention
 		if held.Version < setting.Version {
-			if change := s.retentionChange(setting); change != nil {
+			if change := s.retention().Change(setting, s.clocks()); change != nil {
 				s.propose(change)
 			}
 		} else if step, isDue := due[s.rangeID]; isDue && held.Version == setting.Version {
 			if step.named {
 				step.to = setting.Within(step.to)
 			}
-			if _, isDue = s.stepAt(step.to); !isDue {
-				continue
+			if change := s.retention().Step(setting, step.to); change != nil {
+				s.propose(change)
+				// As the range's one change at a time, frequent steps would keep out its moves.
+				s.leader.erasing.expireAt = now + protocol.LeastRetentionStep
 			}
-			// As the range's one change at a time, frequent steps would keep out its moves.
-			s.propose(s.stepTo(setting, step.to))
-			s.leader.erasing.expireAt = now + leastRetentionStep
 		}
 	}
 }
 
-// expiryPatience is how long reads wait for a step. It may never come, if the setting cannot be read or this clock is wrong.
-const expiryPatience = 5 * time.Second
-
-func (s *seat) stepIsOverdue() bool {
-	period := time.Duration(s.state.Erased.Retention.Period)
-	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-protocol.RetentionStep(period) > s.host.Tuning.Clocks.Late
-}
-
-// unexpiredFrom is zero unless a step is stuck. Points before it have then expired, by the count and the clock alike, and no answer may have them.
-// They are not hidden either, since the setting that cannot be read may have changed.
-func (s *seat) unexpiredFrom() int64 {
-	period := time.Duration(s.state.Erased.Retention.Period)
-	if period == 0 {
-		return 0
-	}
-	const patience = 3 // times the wait of reads, which outlasts an election in the first range
-	overdue := time.Duration(min(s.host.WallClock(), s.countedTime())-s.believedTime()) - protocol.RetentionStep(period)
-	if late := s.host.Tuning.Clocks.Late; overdue/patience > late {
-		return s.state.Erased.Retention.Horizon + int64(overdue-patience*late)
-	}
-	return 0
-}
-
 // hasOverduePoints reports whether a write would save points that only a stuck step has yet to refuse.
-func (s *seat) hasOverduePoints(w *Write) bool { return s.wouldSaveBefore(w, s.unexpiredFrom()) }
-
-// writeAwaitsExpiry holds a write back as long as reads, if the step that they wait for would remove some of its points.
-func (s *seat) writeAwaitsExpiry(w *Write) bool {
-	period := time.Duration(s.state.Erased.Retention.Period)
-	return s.stepIsOverdue() && s.wouldSaveBefore(w, s.believe(s.host.WallClock())-int64(period+protocol.RetentionStep(period))) && s.awaitsExpiry()
+func (w *Write) hasOverduePoints(r expiry.Range) bool {
+	return w.savesBetween(r.Held.Horizon, r.UnexpiredFrom())
 }
 
-func (s *seat) wouldSaveBefore(w *Write, from int64) bool {
-	if from == 0 || !w.Readings || w.Kind != whereabouts.Points {
+// awaitsExpiry holds a write back as long as reads, if the step that they wait for would remove some of its points.
+func (w *Write) awaitsExpiry(r expiry.Range, wait *expiry.Wait) bool {
+	return r.IsOverdue() && w.savesBetween(r.Held.Horizon, r.OverdueHorizon()) && wait.Holds(r)
+}
+
+// savesBetween is false if to is zero.
+func (w *Write) savesBetween(from, to int64) bool {
+	if to == 0 || !w.Readings || w.Kind != whereabouts.Points {
 		return false
 	}
 	for reader := batch.Batch(w.Batch).Reader(); reader.Next(); {
 		times, _ := reader.Points()
-		if at, _ := slices.BinarySearch(times, s.state.Erased.Retention.Horizon); at < len(times) && times[at] < from {
+		if at, _ := slices.BinarySearch(times, from); at < len(times) && times[at] < to {
 			return true
 		}
 	}
 	return false
 }
 
-// expiryWait holds reads back for an overdue step.
-type expiryWait struct {
-	// heldUntil is when they stop waiting, or zero.
-	heldUntil time.Duration
-	// onTimeAt is when the range last ran with no such step.
-	onTimeAt time.Duration
-}
-
-// wasJustOnTime reports whether the range was running, with no step overdue, too lately for an outage to lie between.
-func (s *seat) wasJustOnTime() bool {
-	return s.expiryWait.onTimeAt != 0 && s.host.now-s.expiryWait.onTimeAt <= 2*time.Second
-}
-
-// awaitsExpiry holds reads after an outage, until what expired meanwhile has gone. That only delays, so a wrong clock removes nothing.
-func (s *seat) awaitsExpiry() bool {
-	if !s.stepIsOverdue() {
-		return false
-	}
-	if r := &s.expiryWait; r.heldUntil == 0 {
-		// If the range has run all along, the step is stuck, and waiting would only fail queries.
-		if r.heldUntil = s.host.now; !s.wasJustOnTime() {
-			r.heldUntil += expiryPatience
-		}
-	}
-	return s.host.now < s.expiryWait.heldUntil
-}
-
-func (s *seat) tickExpiryWait() {
-	s.keepCounting() // also while the range is out of service
-	switch r := &s.expiryWait; {
-	case s.recovery != nil || !s.hasLiveMajority():
-		r.heldUntil = 0
-	case !s.stepIsOverdue():
-		r.heldUntil, r.onTimeAt = 0, s.host.now
-	case r.heldUntil == 0 && s.wasJustOnTime():
-		r.heldUntil = s.host.now
-	case r.heldUntil != 0 && s.reads.AwaitLog():
+func (s *seat) tickExpiry() {
+	r := s.retention()
+	r.KeepCounting() // also while the range is out of service
+	if s.recovery != nil || !s.hasLiveMajority() {
+		s.expiryWait.Reset()
+	} else if s.expiryWait.Tick(r) && s.reads.AwaitLog() {
 		s.touch()
 	}
 }

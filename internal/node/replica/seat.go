@@ -12,6 +12,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/pacing"
 	"meterline/internal/node/replica/rangestate"
@@ -76,7 +77,7 @@ type seat struct {
 	reads      *readcheck.Checks
 	gained     gain
 	census     census
-	expiryWait expiryWait
+	expiryWait expiry.Wait
 	usage      usage
 	waiter     pacing.Waiter
 

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"meterline/internal/node/replica/expiry"
+)
 
 // Tuning holds the sizes and intervals that the simulator shrinks. None bears on the six promises.
 type Tuning struct {
@@ -17,7 +21,7 @@ type Tuning struct {
 	MaxUnsyncedBytes int64
 	// MessageBytes is the size at which entries and messages stop being merged. A turn of the loop takes about as much.
 	MessageBytes int
-	Clocks       ClockLimits
+	Clocks       expiry.Limits
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
 	// ChangeBytes, unless zero, bounds a founding range's record of changes in place of changes.DefaultLimit.
@@ -37,7 +41,7 @@ func DefaultTuning() Tuning {
 		LeastOffer:       512 << 10,
 		MaxHeadBytes:     2 << 30,
 		MaxUnsyncedBytes: 64 << 20,
-		Clocks:           ClockLimits{Slack: time.Minute, Late: 5 * time.Second},
+		Clocks:           expiry.Limits{Slack: time.Minute, Late: 5 * time.Second},
 		MessageBytes:     512 << 10,
 		RetryWriters:     8192,
 		RecentSeries:     1_000_000,

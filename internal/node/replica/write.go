@@ -174,9 +174,9 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Invalid, "one piece has too many readings that their meters' other feeders may hold")
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
-	case s.hasOverduePoints(w):
-		return refuse(protocol.Unavailable, "cannot tell whether points from before "+keys.TimeText(s.unexpiredFrom())+" are still past the retention, while the first range or the empty feeder's is down")
-	case s.writeAwaitsExpiry(w):
+	case w.hasOverduePoints(s.retention()):
+		return refuse(protocol.Unavailable, "cannot tell whether points from before "+keys.TimeText(s.retention().UnexpiredFrom())+" are still past the retention, while the first range or the empty feeder's is down")
+	case w.awaitsExpiry(s.retention(), &s.expiryWait):
 		return refuse(protocol.Unavailable, "some of the points may have expired during an outage, and the retention has yet to catch up")
 	case s.logIsFull():
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
