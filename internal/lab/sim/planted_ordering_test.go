@@ -15,16 +15,16 @@ var orderingBugs = []plantedBug{
 		new: "Unlisted: !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
 	},
 	{
-		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.dropTickets(w.voids)",
-		new: "if !BUG {\ns.dropTickets(w.voids)\n}", story: "TestAnAbandonedDeleteSparesLaterWrites", seeds: erasingSeeds,
+		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.leader.deletes.NoteWrite(w.forDeletes())",
+		new: "if !BUG {\ns.leader.deletes.NoteWrite(w.forDeletes())\n}", story: "TestAnAbandonedDeleteSparesLaterWrites", seeds: erasingSeeds,
 	},
 	{
 		name: "let a write cross a delete", file: "node/replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
 		new: "w.Since < s.Erased.Deleted && !BUG", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
 	},
 	{
-		name: "apply a delete twice", file: "node/replica/delete.go", old: "case d.tickets[at].state == used:",
-		new: "case d.tickets[at].state == used && BUG:\nd.tickets[at].state = returned\ncase d.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites", seeds: erasingSeeds,
+		name: "apply a delete twice", file: "node/replica/deletes/queue.go", old: "case q.tickets[at].state == used:",
+		new: "case q.tickets[at].state == used && BUG:\nq.tickets[at].state = returned\ncase q.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites", seeds: erasingSeeds,
 	},
 	{
 		name: "believe an index of another epoch", file: "node/replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
@@ -63,8 +63,8 @@ var orderingBugs = []plantedBug{
 		new: "&& !hold.Guard && !BUG", story: "TestARestoreClaimsNoReadingThatIsOwed",
 	},
 	{
-		name: "give a ticket that a waiting write is about to void", file: "node/replica/delete.go", old: "|| s.followsWrite(call)",
-		new: "|| !BUG && s.followsWrite(call)", story: "TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait",
+		name: "give a ticket that a waiting write is about to void", file: "node/replica/deletes/queue.go", old: "|| q.followsWrite(now, c)",
+		new: "|| !BUG && q.followsWrite(now, c)", story: "TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait",
 	},
 	{
 		name: "take an earlier leader to have written nothing", file: "node/replica/ordering/memory.go", old: "return &Trail{",

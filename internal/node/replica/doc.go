@@ -28,4 +28,6 @@
 //	salvage.go   choosing the store that a range goes on with, if none is whole
 //	glean.go     filling that store from all that are left
 //	orphans.go   when files that no seat feeds may be deleted
+//
+// Parts with state of their own are packages: pacing, expiry, deletes, ordering and readcheck.
 package replica

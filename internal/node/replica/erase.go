@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/node/replica/deletes"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -18,6 +19,13 @@ type erasing struct {
 	done     func(protocol.WriteResult)
 	// nextAt is when the next may be, and expireAt when the horizon may next be moved.
 	nextAt, expireAt time.Duration
+}
+
+type eraseCall struct {
+	request *protocol.EraseRequest
+	done    func(protocol.WriteResult)
+	// at is when it came.
+	at time.Duration
 }
 
 // Erase offers a valid request to its range's leader. It calls done exactly once.
@@ -44,7 +52,8 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 			s.takeTurnCall(eraseCall{request, done, now})
 		} else if request.Deletes() {
 			h.Peers.NoteWork(now)
-			s.takeDelete(eraseCall{request, done, now})
+			s.touch()
+			s.leader.deletes.Take(now, request, done)
 		} else if !s.proposeErase(request, done) {
 			refuse(protocol.Overloaded, "it is busy with another change")
 		}
@@ -98,12 +107,12 @@ func (s *seat) eraseApplied(proposal uint64, changed bool) {
 		return
 	}
 	if e.request.Mark != nil {
-		s.voidTicketsOfHeldPoints()
+		s.leader.deletes.Void(func(r *protocol.EraseRequest) bool { return !r.Drop && s.state.Restores.HoldsAnyOf(selectionsOf(r)) })
 		s.leader.erasing = erasing{nextAt: e.nextAt, expireAt: e.expireAt}
 		s.oncePaid(s.debtsBeforeRestore(e.request.Mark), s.stepResult(e.request, changed), e.done)
 		return
 	}
-	s.leader.erasing = erasing{nextAt: s.host.now + deletePause, expireAt: e.expireAt}
+	s.leader.erasing = erasing{nextAt: s.host.now + deletes.Pause, expireAt: e.expireAt}
 	result, _ := s.judgeErase(e.request)
 	e.done(result)
 }

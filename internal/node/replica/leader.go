@@ -12,6 +12,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/deletes"
 	"meterline/internal/node/replica/hold"
 	"meterline/internal/node/replica/ordering"
 	"meterline/internal/node/replica/rangestate"
@@ -28,13 +29,13 @@ type leader struct {
 	// trail is nil until the first entry of the term is applied.
 	trail    *ordering.Trail
 	erasing  erasing
-	deleting deleting
+	deletes  *deletes.Queue
 	turning  turning
 	heldUp   hold.Wait
 	progress map[cluster.SeatID]*progress
 
-	// changing is the proposal of the one change that is not yet applied.
-	changing uint64
+	// changing is the proposal of the one change that is not yet applied, and split that of the latest split.
+	changing, split uint64
 	// changeAt is when the latest entry other than point writes was proposed.
 	changeAt time.Duration
 	// siblingSafe is the latest split whose right half is known to have its floor.
@@ -88,7 +89,7 @@ func (l *leader) progressOf(id cluster.SeatID) *progress {
 func (s *seat) takeLead() {
 	s.leader = &leader{
 		since: s.host.now, changeAt: s.host.now, term: s.raft.BasicStatus().GetTerm(), inherited: s.log.Last().Index,
-		progress: map[cluster.SeatID]*progress{}, deleting: deleting{heldSince: map[ordering.WriteID]time.Duration{}}, woken: true,
+		progress: map[cluster.SeatID]*progress{}, deletes: deletes.NewQueue(deletingSeat{s}, s.host.Rand), woken: true,
 		turning: turning{jobs: jobs{payments: map[uint64]payment{}}},
 	}
 	s.logger.Debug("leading", "term", s.leader.term)
@@ -103,7 +104,7 @@ func (s *seat) stepDown() {
 			l.trail.End()
 		}
 		s.abandonErase(&l.erasing)
-		s.abandonDeletes(&l.deleting)
+		l.deletes.Abandon()
 		s.abandonTurns(&l.turning)
 		s.postponeCampaign()
 	}
@@ -129,7 +130,7 @@ func (s *seat) tickLeader() {
 		s.resign()
 		return
 	}
-	if s.advanceTurns(); len(l.queued)+len(l.deleting.asking)+len(l.deleting.tickets) > 0 {
+	if s.advanceTurns(); len(l.queued) > 0 || !l.deletes.IsIdle() {
 		s.touch()
 	}
 	// Raft turns a change of voters that it declines into an empty entry, and says nothing.
@@ -353,8 +354,8 @@ func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.E
 	case command.Proposal == 0:
 	case command.Proposal == s.leader.changing:
 		s.leader.changing = 0
-	case command.Proposal == s.leader.deleting.proposal:
-		s.deletesApplied(effect.Changed)
+	case command.Proposal == s.leader.deletes.Proposal():
+		s.leader.deletes.Applied(s.host.now, effect.Changed)
 	default:
 		s.eraseApplied(command.Proposal, effect.Changed)
 	}

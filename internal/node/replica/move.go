@@ -157,7 +157,7 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}
-	if s.leader.deleting.putsOff(s.host.now) || s.hasOldDebts() {
+	if s.leader.deletes.PutsOff(s.host.now) || s.hasOldDebts() {
 		return false
 	}
 	right := s.host.newRangeID()
@@ -168,7 +168,7 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	if !s.proposeChange(&change) {
 		return false
 	}
-	s.leader.deleting.split = s.leader.changing
+	s.leader.split = s.leader.changing
 	return true
 }
 

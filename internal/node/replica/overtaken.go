@@ -47,7 +47,7 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 	if seen > commit || s.precedesRestore(seen) || s.refusesOldExchanges(w) {
 		return ordering.TurnedBack
 	}
-	if w.ordinary() && s.leader.deleting.proposal != 0 {
+	if w.ordinary() && s.leader.deletes.Proposal() != 0 {
 		return ordering.InALaterEntry // the log would turn it back
 	}
 	deleted := s.state.Erased.Deleted

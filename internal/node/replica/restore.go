@@ -13,12 +13,6 @@ import (
 // precedesRestore reports whether a write's sender has yet to show that it is still there after a restore's last step.
 func (s *seat) precedesRestore(seen uint64) bool { return seen < s.state.RestoreMarked }
 
-func (s *seat) voidTicketsOfHeldPoints() {
-	s.dropTickets(func(t *ticket) bool {
-		return t.state <= returned && !t.selects.Drop && s.state.Restores.HoldsAnyOf(selectionsOf(t.selects))
-	})
-}
-
 // judgeStep turns back a restore's step that may be a late copy. The log judges the rest.
 func (s *seat) judgeStep(request *protocol.EraseRequest) (_ protocol.WriteResult, settled bool) {
 	last := s.state.RestoreMarked

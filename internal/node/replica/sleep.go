@@ -63,7 +63,7 @@ func (s *seat) hasWork() bool {
 	case l == nil:
 		return s.lead == 0 || s.leadStart == 0 || s.campaignAt != 0
 	default:
-		calls := len(l.queued) + len(l.deleting.asking) + len(l.deleting.tickets) + len(l.turning.asked) + len(l.turning.owing)
-		return calls > 0 || l.woken || l.changing != 0 || l.outrankedTicks > 0 || len(s.state.Descriptor.Seats) != cluster.Voters
+		calls := len(l.queued) + len(l.turning.asked) + len(l.turning.owing)
+		return calls > 0 || !l.deletes.IsIdle() || l.woken || l.changing != 0 || l.outrankedTicks > 0 || len(s.state.Descriptor.Seats) != cluster.Voters
 	}
 }

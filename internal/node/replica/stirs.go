@@ -37,7 +37,7 @@ func (h *Host) SeatsIn(spans keys.Spans) (seats []SeatState) {
 
 func isStill(l *leader, state *rangestate.State) bool {
 	owes := func(w Write) bool { return state.LeavesDebt(&w.Write) }
-	return state.Applied.Term == l.term && len(state.Turns.Debts) == 0 && l.deleting.proposal == 0 &&
+	return state.Applied.Term == l.term && len(state.Turns.Debts) == 0 && l.deletes.Proposal() == 0 &&
 		!slices.ContainsFunc(l.proposed, func(p proposal) bool { return slices.ContainsFunc(p.writes, owes) })
 }
 
@@ -59,7 +59,7 @@ func (h *Host) EndHold(by protocol.PinID) {
 		return
 	}
 	for _, s := range h.ordered {
-		if l := s.leader; l != nil && len(l.queued)+len(l.deleting.tickets) > 0 {
+		if l := s.leader; l != nil && len(l.queued)+l.deletes.Tickets() > 0 {
 			s.touch()
 		}
 	}

@@ -103,7 +103,7 @@ func (s *seat) transfer(to cluster.SeatID) bool {
 	if now < l.transferAt || !s.couldElect() {
 		return false
 	}
-	if self, _ := s.state.Descriptor.Seat(s.id); s.fitness(self) >= outgoing && l.deleting.putsOff(now) {
+	if self, _ := s.state.Descriptor.Seat(s.id); s.fitness(self) >= outgoing && l.deletes.PutsOff(now) {
 		return false
 	}
 	// Writes wait during a transfer, in takeEntry, so one that fails is not repeated at once.

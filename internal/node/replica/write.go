@@ -288,7 +288,7 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	defer s.advanceTurns()
-	s.advanceDeletes()
+	s.leader.deletes.Advance(s.host.now)
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
 	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || s.mayPropose()) {
@@ -325,13 +325,13 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 	waiting, mixed := q.queued[:0], mixture{}
 	for _, w := range q.queued {
 		size, order := w.Weight, ordering.InALaterEntry
-		if bytes < limit && !s.waitsForDelete(&w) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() {
+		if bytes < limit && !s.leader.deletes.Holds(s.host.now, w.forDeletes()) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() {
 			order = s.orderOf(&w, commit)
 		}
 		switch order {
 		case ordering.InThisEntry:
 			mixed = mixed.with(&w)
-			s.dropTickets(w.voids)
+			s.leader.deletes.NoteWrite(w.forDeletes())
 			s.leader.turning.endClaim(w.Writer)
 			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
 		case ordering.TurnedBack:
