@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,17 +10,52 @@ import (
 	"testing"
 
 	"meterline/internal/app/localcluster"
+	"meterline/internal/base/format"
 )
+
+// thisRelease is named after the latest version that it speaks.
+var thisRelease = fmt.Sprintf("0.%d.0", format.Latest)
+
+// build runs a tool that may have much to compile, and so has no limit of time.
+func build(t *testing.T, dir string, argv ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	cmd.Dir = dir
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", argv, err, output)
+	}
+}
+
+// freshClone has only what is committed. A tree that is no checkout stands for itself.
+func freshClone(t *testing.T) string {
+	checkout, err := filepath.Abs("..")
+	check(t, err)
+	if _, err := os.Stat(filepath.Join(checkout, ".git")); err != nil {
+		return checkout
+	}
+	clone := t.TempDir()
+	build(t, clone, "git", "clone", "--quiet", "--depth", "1", "file://"+checkout, ".")
+	return clone
+}
+
+func TestTheReleaseHasOneNumber(t *testing.T) {
+	check(t, meterline(t, "version").is(0, "meterline "+thisRelease+" "))
+	for path, line := range map[string]string{
+		"CHANGELOG.md":                     "## " + thisRelease,
+		"deploy/helm/meterline/Chart.yaml": fmt.Sprintf("version: %s\nappVersion: %[1]q", thisRelease),
+	} {
+		text, err := os.ReadFile(filepath.Join("..", path))
+		check(t, err)
+		check(t, expect(strings.Contains(string(text), "\n"+line+"\n"), "%s lacks %q", path, line))
+	}
+}
 
 func TestInstalledProgramRunsTheDemoFromAnyFolder(t *testing.T) {
 	t.Parallel()
 	bin, folder := t.TempDir(), t.TempDir()
-	install := exec.Command("go", "install", "./cmd/meterline")
-	install.Dir, install.Env = "..", append(os.Environ(), "GOBIN="+bin)
-	if output, err := install.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	build(t, freshClone(t), "env", "GOBIN="+bin, "go", "install", "./cmd/meterline")
 	program, log := filepath.Join(bin, "meterline"), filepath.Join(bin, "up.log")
+	check(t, run(t, folder, program, "version").is(0, "meterline "+thisRelease+" "))
 	up, err := localcluster.StartProgram([]string{"/bin/sh", "-c", `cd "$1" && exec "$0" up --demo --port 0`, program, folder}, log)
 	check(t, err)
 	defer func() { check(t, up.Stop()) }()
@@ -42,4 +78,5 @@ func TestInstalledProgramRunsTheDemoFromAnyFolder(t *testing.T) {
 	if rows := strings.Count(history.text, "\n"); rows < 700_000 || rows > 777_601 {
 		t.Errorf("90 days of one meter came to %d rows", rows)
 	}
+	check(t, run(t, folder, program, "query", "--addr", string(addr), "--feeder", "14", "--last", "1h", "--format", "csv").is(0, "14,8812,power.kw,"))
 }

@@ -34,6 +34,7 @@ func administer(cmd *cobra.Command, request func(ctx context.Context, c *client.
 
 func initCommand() *cobra.Command {
 	var options client.InitOptions
+	var ifNew bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found the cluster, once",
@@ -44,21 +45,40 @@ func initCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
 	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
 	cmd.Flags().BoolVar(&options.SkipDirectory, "skip-directory", false, "make queries by meter cheaper; a moved meter's first write then needs its earlier feeders to be up")
+	cmd.Flags().BoolVar(&ifNew, "if-new", false, "succeed, and found nothing, if the nodes already belong to a cluster with the same tags")
 	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
 		dir, _ := cmd.Flags().GetString("credentials") // the flags exist
 		options.SharedCredentials = dir != "" && auth.HaveFounded(dir)
-		if err := c.Init(ctx, options); err != nil {
+		done, err := "the cluster is founded", c.Init(ctx, options)
+		if ifNew && errors.Is(err, client.ErrInvalid) {
+			done, err = "the cluster was already founded", checkFounded(ctx, c, options, err)
+			if err == nil && options.SharedCredentials {
+				return done, nil // and its token was named
+			}
+		}
+		if err != nil {
 			return "", err
 		}
 		if token, _ := cmd.Flags().GetString("token"); dir == "" && token == "" {
-			return "the cluster is founded", nil
+			return done, nil
 		}
-		return "the cluster is founded\n" + nameWriteToken(ctx, c, dir), nil
+		return done + "\n" + nameWriteToken(ctx, c, dir), nil
 	})
 }
 
-// nameWriteToken ties the write token to a cluster that has just been founded, or says how to.
+// checkFounded returns init's refusal, unless the nodes already have a cluster like the one that it would found.
+func checkFounded(ctx context.Context, c *client.Client, options client.InitOptions, refusal error) error {
+	switch info, err := c.Info(ctx); {
+	case err != nil || info.Cluster == "":
+		return refusal
+	case info.FeederTag != options.FeederTag || info.MeterTag != options.MeterTag:
+		return fmt.Errorf("cluster %s is already founded, with --feeder-tag %q and --meter-tag %q", info.Cluster, info.FeederTag, info.MeterTag)
+	}
+	return nil
+}
+
+// nameWriteToken ties the write token to the cluster, or says how to.
 func nameWriteToken(ctx context.Context, c *client.Client, credentials string) string {
 	info, err := c.Info(ctx)
 	path := auth.WriteTokenBeside(credentials)

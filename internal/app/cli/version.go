@@ -1,20 +1,37 @@
 package cli
 
 import (
+	_ "embed"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"meterline/internal/base/format"
 )
 
-// version is what the Go tool recorded: a tag, or a date and a commit.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+// release is a file of the source, so that every way of building gives the same number. deploy/release reads it too.
+//
+//go:embed release.txt
+var release string
+
+func version() string { return strings.TrimSpace(release) }
+
+// commit is empty unless the Go tool has recorded one.
+func commit() (hash string) {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return ""
 	}
-	return "(devel)"
+	for _, setting := range info.Settings {
+		if setting.Key == "vcs.revision" {
+			hash = setting.Value[:min(len(setting.Value), 8)] + hash
+		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+			hash += ", with changes"
+		}
+	}
+	return hash
 }
 
 func versionCommand() *cobra.Command {
@@ -23,8 +40,12 @@ func versionCommand() *cobra.Command {
 		Short: "Print this program's version",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			sayf(cmd.OutOrStdout(), "meterline %s %s %s/%s", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			sayf(cmd.OutOrStdout(), "it runs clusters of version %d through %d", format.Earliest, format.Latest)
+			out := cmd.OutOrStdout()
+			sayf(out, "meterline %s %s %s/%s", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			sayf(out, "it runs clusters of version %d through %d", format.Earliest, format.Latest)
+			if hash := commit(); hash != "" {
+				sayf(out, "it was built from commit %s", hash)
+			}
 		},
 	}
 }

@@ -1,0 +1,7 @@
+apiVersion: v2
+name: meterline
+description: A distributed store for meter readings
+type: application
+version: 0.6.0
+appVersion: "0.6.0"
+kubeVersion: ">=1.27.0-0"
