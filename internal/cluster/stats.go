@@ -70,7 +70,7 @@ type Settings struct {
 	FeederTag, MeterTag string
 	// GuardsBuckets is false if 0.1.0 founded the cluster, which then accepts every bucket until it is given a list.
 	GuardsBuckets bool
-	// GuardsOrgs is false if a release up to 5a2adf5 did. Then every org passes, and so does a write with no name.
+	// GuardsOrgs is false if a release up to 0.2.0 did. Then every org passes, and so does a write with no name.
 	GuardsOrgs bool
 	// SkipsDirectory has ranges say which other feeders their meters have been on, which spares most queries by
 	// meter one of their two scans. It is off because a meter's first write under a new feeder then fails while a range

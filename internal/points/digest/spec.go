@@ -108,7 +108,7 @@ type Spec struct {
 	Exchanges Exchanges
 	// Probes ascend, and each lies within one series.
 	Probes []keys.Span
-	// Extras has a keeper of release e91e0900 send what later ones always do: silences, vast areas, and word of an overflow in Steps.
+	// Extras has a keeper of release 0.5.0 send what later ones always do: silences, vast areas, and word of an overflow in Steps.
 	Extras format.Field[format.V5, Understood]
 	// Coverage asks for Load.Covered. It is set once for a whole query, or some loads would have it and others not.
 	Coverage format.Field[format.V6, Understood]
