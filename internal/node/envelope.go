@@ -10,7 +10,6 @@ import (
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica"
-	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/tree"
 	"meterline/internal/wire/protocol"
 )
@@ -42,7 +41,7 @@ type Envelope struct {
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting
-	Count    expiry.Count
+	Count    replica.Count
 }
 
 // Greeting is how nodes meet, join a cluster and found one.

@@ -9,8 +9,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Message Report Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
-//msgp:ignore Outgoing
+//msgp:tuple Message Report Count Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
+//msgp:ignore Outgoing Pace
 //msgp:limit arrays:16777216
 
 // Kind says what a Message is.
@@ -144,6 +144,9 @@ type Report struct {
 	// Clock is the machine's time of day, in nanoseconds.
 	Clock int64
 }
+
+// Count is an expiry.Count, as envelopes carry it.
+type Count struct{ Version, At int64 }
 
 // Lack says that a keeper may be without any write in Span after log index Since.
 type Lack struct {

@@ -21,6 +21,10 @@ type Limits struct {
 	Late time.Duration
 }
 
+// Count is a time of day that has surely come, whatever the clocks say, if the admin's was right who set that Version of the retention.
+// With no Version, it is only the sender's time of day.
+type Count struct{ Version, At int64 }
+
 // Clock is what one machine knows of the time of day. Its methods take the machine's own, monotonic time.
 type Clock struct {
 	limits Limits
