@@ -15,6 +15,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/chunk"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -304,6 +305,38 @@ func TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval(t *testing.T) {
 	}
 }
 
+// allowOnlyFlanks fails if an hour's total has feeder 1 added up beyond its margins, or a meter there sends over one block on either side.
+func (f *fake) allowOnlyFlanks(t *testing.T, q client.Query) (stop func()) {
+	from, to := q.From.Add(-4*time.Hour).UnixNano(), q.To.UnixNano()
+	var stopped atomic.Bool
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		scan := routetest.Decode[protocol.ScanRequest](c.request)
+		frames, err := f.honest(c)
+		if stopped.Load() || scan.ChangesSince != 0 || !scan.Selection.Span.Overlaps(keys.Feeders("1", "1")) {
+			return frames, err
+		}
+		if digest.KindOf(scan.Digest) == digest.Totals && scan.Selection.From < from {
+			t.Errorf("a total of %+v", scan.Selection)
+		}
+		earlier, later := 0, 0
+		for i := 0; i < len(frames) && scan.Digest == nil; i++ {
+			body, _ := new(protocol.ScanFrame).UnmarshalMsg(frames[i])
+			for records := chunk.NewReader(body); records.Next(); {
+				if first, last := records.Block().Times(); last < from {
+					earlier += records.Block().Count()
+				} else if first >= to {
+					later += records.Block().Count()
+				}
+			}
+		}
+		if max(earlier, later) > f.BlockPoints {
+			t.Errorf("a scan of %+v has %d readings before the margins, and %d after the window", scan.Selection, earlier, later)
+		}
+		return frames, err
+	})
+	return func() { stopped.Store(true) }
+}
+
 // One reading of each was misfiled, the day before the window or in it.
 func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
 	f, c := start(t, 5)
@@ -318,11 +351,7 @@ func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
 		f.Load(keys.Series{Feeder: []string{"", "2"}[meter/2%2], Meter: fmt.Sprint(meter), Channel: "kw"}, []int64{stray.UnixNano()}, []float64{1})
 	}
 	q := inHour(client.Query{All: true}, 49, true)
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if (scan.Digest == nil || scan.Digest.Kind == digest.Totals) && scan.Selection.Span.Overlaps(keys.Feeders("1", "1")) && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
-			t.Errorf("a scan of %+v", scan.Selection)
-		}
-	})
+	f.allowOnlyFlanks(t, q)
 	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count < 40 {
 		t.Errorf("got %+v", rows)
 	}

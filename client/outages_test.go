@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -52,30 +53,30 @@ func daysOf(query string, from, to int) client.SummaryQuery {
 	return q
 }
 
-func TestADayAtTheEdgeOfALongOutageIsInDoubt(t *testing.T) {
-	const sure, doubted, whole = "[12 by 1 12 by 1]", "[12 by 0 12 by 0]", "[24 by 1 24 by 1]"
+func TestADayAtTheEdgeOfALongOutageHasItsShare(t *testing.T) {
+	const half, doubted, whole, shared = "[12 by 1 12 by 1]", "[0 by 0? 0 by 0?]", "[24 by 1 24 by 1]", "[24 by 1? 24 by 1?]"
 	each := func(want string) map[string]string {
 		return map[string]string{"meter": want, "all": want, "1": want, "1 and 2": want}
 	}
 	early, late := stay{"1", 0, 10, 0}, stay{"1", 50, 60, 0}
 	for name, c := range map[string]struct {
 		stays []stay
-		// want has days 10 and 50, each asked for alone.
+		// want has days 10 and 50, each asked for alone. A question mark follows an estimate.
 		want map[string]string
 	}{
-		"an outage":               {[]stay{early, late}, each(doubted)},
-		"outages of years":        {[]stay{{"1", -800, -790, 0}, {"1", 10, 50, 0}, {"1", 900, 910, 0}}, each(doubted)},
-		"NaN meanwhile":           {[]stay{early, {"1", 11, 49, math.NaN()}, late}, each(doubted)},
-		"NaN on another feeder":   {[]stay{early, {"2", 11, 49, math.NaN()}, late}, each(doubted)},
-		"a namesake reports on":   {[]stay{early, {"3", 0, 60, 9000}, late}, map[string]string{"1": doubted, "all": "[36 by 1 36 by 1]"}},
-		"a namesake meanwhile":    {[]stay{early, {"3", 11, 49, 9000}, late}, map[string]string{"1": doubted}},
-		"back on another feeder":  {[]stay{early, {"2", 50, 60, 0}}, map[string]string{"meter": doubted, "all": doubted, "1 and 2": doubted, "1": "[12 by 1]"}},
-		"its first and last day":  {[]stay{{"1", 10, 50, 0}}, each(sure)},
-		"only NaN beyond them":    {[]stay{{"1", -9, 0, math.NaN()}, {"1", 10, 50, 0}, {"2", 70, 80, math.NaN()}}, each(sure)},
-		"a reading dated in 2184": {[]stay{{"1", 10, 50, 0}, {"1", 60_000, 60_000, 0}}, each(sure)},
-		"a stay elsewhere":        {[]stay{early, {"3", 10, 50, 0}, late}, map[string]string{"meter": whole, "all": whole, "1": sure, "1 and 2": sure}},
+		"an outage":               {[]stay{early, late}, each(shared)},
+		"outages of years":        {[]stay{{"1", -800, -790, 0}, {"1", 10, 50, 0}, {"1", 900, 910, 0}}, each(shared)},
+		"NaN meanwhile":           {[]stay{early, {"1", 11, 49, math.NaN()}, late}, each(shared)},
+		"NaN on another feeder":   {[]stay{early, {"2", 11, 49, math.NaN()}, late}, each(shared)},
+		"a namesake reports on":   {[]stay{early, {"3", 0, 60, 9000}, late}, map[string]string{"1": shared, "all": "[48 by 2? 48 by 2?]"}},
+		"a namesake meanwhile":    {[]stay{early, {"3", 11, 49, 9000}, late}, map[string]string{"1": shared}},
+		"back on another feeder":  {[]stay{early, {"2", 50, 60, 0}}, map[string]string{"meter": shared, "all": shared, "1 and 2": shared, "1": "[12 by 1]"}},
+		"its first and last day":  {[]stay{{"1", 10, 50, 0}}, each(half)},
+		"only NaN beyond them":    {[]stay{{"1", -9, 0, math.NaN()}, {"1", 10, 50, 0}, {"2", 70, 80, math.NaN()}}, each(half)},
+		"a reading dated in 2184": {[]stay{{"1", 10, 50, 0}, {"1", 60_000, 60_000, 0}}, each("[12 by 1 12 by 1?]")},
+		"a stay elsewhere":        {[]stay{early, {"3", 10, 50, 0}, late}, map[string]string{"meter": whole, "all": whole, "1": half, "1 and 2": half}},
 		"no feeder meanwhile":     {[]stay{{"1", 0, 9, 0}, {"", 10, 50, 0}, {"1", 70, 80, 0}}, map[string]string{"none": doubted}},
-		"no feeder at first":      {[]stay{{"", 10, 50, 0}, {"1", 70, 80, 0}}, map[string]string{"none": sure}},
+		"no feeder at first":      {[]stay{{"", 10, 50, 0}, {"1", 70, 80, 0}}, map[string]string{"none": half}},
 	} {
 		f, cl := start(t, 5)
 		f.BlockPoints, f.FrameBytes = 100, 1<<16
@@ -84,7 +85,7 @@ func TestADayAtTheEdgeOfALongOutageIsInDoubt(t *testing.T) {
 			var got []string
 			for _, day := range []int{10, 50} {
 				for _, row := range totalRows(t, cl, daysOf(query, day, day+1)) {
-					got = append(got, fmt.Sprintf("%.9g by %d", row.Sum, row.Count))
+					got = append(got, fmt.Sprintf("%.9g by %d%s", row.Sum, row.Count, strings.Repeat("?", min(int(row.Estimated), 1))))
 				}
 			}
 			if fmt.Sprint(got) != want {
@@ -142,7 +143,7 @@ func TestOnlyTheMetersThatComeBackAreInDoubtAmongThousands(t *testing.T) {
 		f.Load(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kwh"}, times[:n], values[:n])
 	}
 	for _, query := range []string{"all", "1 and 2"} {
-		if rows := totalRows(t, c, daysOf(query, 10, 11)); len(rows) != 1 || rows[0].Sum != meters || rows[0].Count != meters*2/3 {
+		if rows := totalRows(t, c, daysOf(query, 10, 11)); len(rows) != 1 || math.Abs(rows[0].Sum-(meters+23*meters/3)) > 1e-6 || rows[0].Count != meters*2/3 || rows[0].Estimated != meters/3 {
 			t.Errorf("%s: got %+v", query, rows)
 		}
 	}

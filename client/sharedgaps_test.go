@@ -9,13 +9,10 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
-	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
 // A few of their readings have no feeder, or every other one.
-func TestFastMetersThatSometimesLackAFeederAreReadOnlyToTheMargins(t *testing.T) {
+func TestFastMetersThatSometimesLackAFeederAreReadLittleBeyondTheMargins(t *testing.T) {
 	f, c := start(t, 5)
 	f.BlockPoints, f.FrameBytes = 360, 1<<20
 	var meters int64
@@ -29,11 +26,7 @@ func TestFastMetersThatSometimesLackAFeederAreReadOnlyToTheMargins(t *testing.T)
 	}
 	for hour := 47; hour < 52; hour++ {
 		q := inHour(client.Query{All: true}, hour, true)
-		stop := f.beforeScans(func(scan *protocol.ScanRequest) {
-			if scan.Digest == nil && scan.Selection.Span.Overlaps(keys.Feeders("1", "1")) && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
-				t.Errorf("hour %d has a scan of %+v", hour, scan.Selection)
-			}
-		})
+		stop := f.allowOnlyFlanks(t, q)
 		rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true})
 		if stop(); len(rows) != 1 || rows[0].Count != meters {
 			t.Errorf("hour %d has %+v", hour, rows)
@@ -112,7 +105,7 @@ func TestAStrayReadingBeforeADarkSpellHoldsAlikeInEveryWindow(t *testing.T) {
 	must(t, ask("1"))
 }
 
-func TestKnownBugAWanderersNumberOfEstimatesDependsOnTheWindow(t *testing.T) {
+func TestAWanderersNumberOfEstimatesIsTheSameInEveryWindow(t *testing.T) {
 	f, c := start(t, 5)
 	for feeder, minutes := range map[string][]int{
 		"":  {17588, 18278},
@@ -123,10 +116,10 @@ func TestKnownBugAWanderersNumberOfEstimatesDependsOnTheWindow(t *testing.T) {
 			f.put(feeder, "1", "kw", at, 5)
 		}
 	}
-	knownbug.Shows(t, differsAlone(t, c, 274, 298))
+	must(t, differsAlone(t, c, 274, 298))
 }
 
-func TestKnownBugAWanderersHourLacksItsMarkInOneWindow(t *testing.T) {
+func TestAWanderersHourHasItsMarkInEveryWindow(t *testing.T) {
 	ask := func(unnamed string) error {
 		f, c := start(t, 5)
 		for _, at := range []int{17721, 17781, 17961, 18501} {
@@ -138,5 +131,5 @@ func TestKnownBugAWanderersHourLacksItsMarkInOneWindow(t *testing.T) {
 		return differsAlone(t, c, 291, 297)
 	}
 	must(t, ask("2"))
-	knownbug.Shows(t, ask(""))
+	must(t, ask(""))
 }

@@ -11,7 +11,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -133,7 +132,7 @@ func TestAWandererThatIsSentAgainDuringATotalCountsOnce(t *testing.T) {
 }
 
 // Its turns end before the present, and its steady readings are dated two days ahead.
-func TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow(t *testing.T) {
+func TestReadingsDatedFarAheadDecideTurnsInEveryWindow(t *testing.T) {
 	f, c := start(t, 5)
 	end := time.Now().Truncate(time.Hour).Add(-2 * time.Hour)
 	for k := range 200 {
@@ -144,9 +143,7 @@ func TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow(t *testing.T)
 	count := func(to time.Time) int64 {
 		return totalRows(t, c, client.SummaryQuery{Query: client.Query{All: true, From: end.Add(-9 * time.Hour), To: to}, Every: time.Hour, Total: true})[6].Count
 	}
-	var symptom error
 	if short, long := count(end.Add(-2*time.Hour)), count(end.Add(3*oneDay)); short != long {
-		symptom = fmt.Errorf("one hour has a count of %d and of %d", short, long)
+		t.Errorf("one hour has a count of %d and of %d", short, long)
 	}
-	knownbug.Shows(t, symptom)
 }

@@ -89,6 +89,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Odd replies from S3](odd-replies-from-s3.md) | What may be concluded from one reply? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
+| | [Figures and windows](figures-and-windows.md) | What must be read on each side, so that a bucket is the same in every window? |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
 | | [Batches of moved meters](batches-of-moves.md) | How does a slow write get more time, and a stuck one none? |

@@ -14,3 +14,5 @@ The register of one that has any puts its first or last bucket in doubt, unless 
 **What remains.** The step is marked, not added: months that are in doubt still sum to less than their year. A meter whose first reading after an outage is written between the search and the scan was not marked in that one answer. It [now is](../estimates.md#between-an-increases-passes).
 
 **Test.** `TestADayAtTheEdgeOfALongOutageIsInDoubt`, `TestASureDayHasTheSameIncreaseInEveryWindow`.
+
+**Since then** [a total reads enough on each side](../figures-and-windows.md) that the window no longer decides this. The tests were renamed, and assert that.

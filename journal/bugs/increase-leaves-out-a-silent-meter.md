@@ -18,3 +18,5 @@ Each meter that is silent, or came to its feeder later, takes a look in the dire
 A small plan's steps are taken by the caller if there is a mark. Past 250,000 steps every figure is estimated, as it is if later times or those meters' directory entries are marked as lost.
 
 **Tests.** `TestADayThatLacksALongStepIsEstimatedInEveryWindow`, `TestOnlyAMeterThatIsLeftOutMarksItsFeeder`, `TestAPlansStepsHaveTheMetersThatAreLeftOut`.
+
+**Since then** [a total reads enough on each side](../figures-and-windows.md) that the window no longer decides this. The tests were renamed, and assert that.

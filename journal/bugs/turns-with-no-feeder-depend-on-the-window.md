@@ -17,3 +17,5 @@ The figure was that of a lone reading which fills a gap whose other end lies bey
 **What remains.** The one mark: `estimated` is 1 in a short window and 2 in a long one, with the same sum. Its cause is not known, and no fix was tried. `TestKnownBugAWanderersNumberOfEstimatesDependsOnTheWindow` shows it.
 
 **Tests.** `TestReadingsWithAndWithoutAFeederInTurnAreTheSameInEveryWindow` and `TestAStrayReadingBeforeADarkSpellHoldsAlikeInEveryWindow` failed before.
+
+**Since then** [a total reads enough on each side](../figures-and-windows.md) that the window no longer decides this. The tests were renamed, and assert that.

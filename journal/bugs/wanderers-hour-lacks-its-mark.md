@@ -10,3 +10,5 @@ It needs no fault. The finder met it in one bucket of 369 random windows.
 **Still open.** No fix was tried, for lack of time.
 
 **Test.** `TestKnownBugAWanderersHourLacksItsMarkInOneWindow` is expected to fail. Its control gives every reading a feeder.
+
+**Since then** [a total reads enough on each side](../figures-and-windows.md) that the window no longer decides this. The tests were renamed, and assert that.

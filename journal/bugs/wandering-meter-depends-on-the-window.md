@@ -27,3 +27,5 @@ Such a total may also need the directory, as does one of several feeders with a 
 Always seeking them would have each live total fetch ten days of every fast id that takes turns. `TestKnownBugReadingsDatedFarAheadDecideTurnsOnlyInALongWindow` shows that.
 
 **Tests.** `TestAWanderingMetersTotalIsTheSameInAShortWindow`, `TestWanderingMetersHaveTheSameLoadInEveryWindow` and `TestAFeederWithNoReadingInTheMarginsStillDecidesTurns` failed before.
+
+**Since then** [a total reads enough on each side](../figures-and-windows.md) that the window no longer decides this. The tests were renamed, and assert that.

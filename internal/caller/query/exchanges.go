@@ -108,7 +108,7 @@ func (s *exchangeSearch) take(d *read.Digested) {
 	}
 }
 
-// meet takes a series that has points in the margins.
+// meet takes a series that has points in the margins. One that is Far comes again, once its times are known.
 func (s *exchangeSearch) meet(series keys.Series) error {
 	if s.looksOutside() {
 		s.unsought = append(s.unsought, series)
@@ -142,7 +142,8 @@ func (s *exchangeSearch) seek(meters []string) error {
 		return nil
 	}
 	store, of := exchange.Store{Reader: s.run, Moved: s.run.facts.ExchangesMoved}, exchange.Selection{Meters: meters, Channels: s.increase.Channels}
-	of.From, of.To = spec.Margins()
+	times := s.increase.Far.Times(spec)
+	of.From, of.To = times.From, times.To
 	err := store.Each(of, func(some []exchange.Record) error {
 		if s.records = append(s.records, slices.DeleteFunc(some, func(r exchange.Record) bool {
 			return r.Scope == exchange.Confined && !r.MayTravel(spec.IDs) && !s.isAsked(r.Feeder)
@@ -208,6 +209,19 @@ func (s *exchangeSearch) seekOldAgain() error {
 	return err
 }
 
+// seekOldOfFar is for those that lie beyond the first read.
+func (s *exchangeSearch) seekOldOfFar() error {
+	var meters []string
+	for _, series := range s.increase.Far.Series {
+		if s.isAsked(series.Feeder) {
+			meters = append(meters, keyOfMeter(series))
+		}
+	}
+	gaps, err := s.readOld(meters)
+	s.increase.Digest.Unsure = s.increase.Digest.Unsure || len(gaps) > 0
+	return err
+}
+
 // readOld takes the starts of some meters' keys.
 func (s *exchangeSearch) readOld(meters []string) (gaps []scan.Gap, err error) {
 	if len(meters) == 0 {
@@ -216,7 +230,8 @@ func (s *exchangeSearch) readOld(meters []string) (gaps []scan.Gap, err error) {
 	slices.Sort(meters)
 	among, store := digest.SeriesSet{Keys: slices.Compact(meters)}, exchange.Store{Reader: s.run}
 	request := read.Request{Spans: read.SpansByFeeder(among.Keys), Channels: s.increase.Channels}
-	request.From, request.To = s.increase.Digest.Margins()
+	times := s.increase.Far.Times(s.increase.Digest)
+	request.From, request.To = times.From, times.To
 	err = store.EachOld(request, s.increase.Digest.IDs, func(some []exchange.Record) error {
 		s.old = append(s.old, slices.DeleteFunc(some, func(r exchange.Record) bool {
 			return s.isFull() || !among.Has(keys.Series{Feeder: r.Feeder, Meter: r.Meter}.Key())
@@ -242,6 +257,9 @@ func (s *exchangeSearch) finish() error {
 	}
 	if err == nil && !s.seeksAsItMeets() {
 		err = s.seek(s.increase.Meters)
+	}
+	if err == nil && !s.run.facts.ExchangesMoved {
+		err = s.seekOldOfFar()
 	}
 	if spec.Unsure = spec.Unsure || s.isFull(); err != nil {
 		return err

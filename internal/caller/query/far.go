@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"meterline/internal/caller/read"
-	"meterline/internal/caller/settle"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 )
 
 // MaxFar bounds the series that a total names as far. Past it, all are. One counts again for each farNameBytes of its names.
@@ -28,13 +28,10 @@ type farSearch struct {
 	unsure bool
 	// held counts the series that the search has at hand.
 	held int
-	// strays are the misfits of the last look that have few readings.
-	strays []keys.Series
-	// merges says that an id may be on several of the feeders that are added up. silent then has the series that may only have moved.
+	// merges says that an id may be on several of the feeders that are added up.
 	merges bool
-	silent []keys.Series
-	// lasting has those whose last hold may outlast the margins, and meet another feeder's reading.
-	lasting []keys.Series
+	// suspects then has the series of the last look on which their other feeders could bear.
+	suspects []keys.Series
 }
 
 // clockSlack is how far apart sound clocks may seem, with all that Host.Present allows for timers.
@@ -63,30 +60,16 @@ func (r *run) findFar(total *read.Request) error {
 		return nil
 	}
 	far, err := s.misfits(total.Meters, total.Spans, first)
-	strays, merges := s.strays, s.merges
+	suspects := inKeyOrder(s.suspects)
 	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
 		far, err = s.misfits(nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
 	}
-	sequels := near.to != keys.MaxTime
-	if err == nil && !s.unsure && merges && len(total.Meters) > 0 && sequels {
-		spec, from, to := total.Digest.Sequels()
-		err = s.read(total.Meters, total.Spans, stretch{from, to}, spec, func(part *read.Digested) { far.Series = s.hold(far.Series, part.Series) })
-	}
-	if err == nil && !s.unsure && merges {
-		strays = inKeyOrder(slices.Concat(strays, s.silent, s.lasting))
-		total.Far.Fitted = map[keys.Series]bool{}
-		for _, series := range slices.Concat(far.Series, strays) {
-			total.Far.Fitted[idOf(series)] = true
-		}
-		far.Series, err = s.withStrays(inKeyOrder(far.Series), strays, first, horizon)
-	}
-	if err == nil && !s.unsure && merges {
-		far.Series, err = s.withOtherFeeders(far.Series, horizon)
+	if err == nil && !s.unsure && s.merges {
+		err = s.addOtherFeeders(&far, slices.Concat(suspects, s.suspects), horizon)
 	}
 	if total.Far.All = s.unsure; !s.unsure {
-		total.Far.Series, total.Far.Runs, total.Far.Sequels = inKeyOrder(far.Series), far.Runs, sequels
-		total.Far.Turns = merges && total.Digest.Group == digest.AllTogether
+		total.Far.Series, total.Far.Runs, total.Far.Reach = inKeyOrder(far.Series), far.Runs, far.Reach
 	}
 	return err
 }
@@ -105,14 +88,12 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	// adjoins says that little lies between the series and the last misfit, and inRun that a run ends with that.
 	adjoins, inRun := false, false
 	endSeries := func() (misfit bool) {
-		silent := !edges.SilencesFit(spec, series.Key(), times.to)
-		if silent && s.merges {
-			s.silent = append(s.silent, series)
-		} else if s.merges && len(s.total.Meters) == 0 && !s.total.Digest.HasUniqueIDs() && series.Feeder != "" && edges.MayHaveSequel(spec, series.Key(), times.to) {
-			s.lasting = append(s.lasting, series)
+		if s.merges && !edges.FitMargins(spec, series.Key(), times.from, times.to) {
+			s.suspects = append(s.suspects, series)
+			s.unsure = s.unsure || len(s.suspects) > 2*MaxFar
 		}
-		s.unsure = s.unsure || max(len(s.silent), len(s.lasting)) > 2*MaxFar // each look may add it
-		if (!silent || s.merges) && edges.HoldsFit(spec, series.Key(), times.from, times.to) {
+		// Among other feeders, one that is silent may only have moved.
+		if (s.merges || edges.SilencesFit(spec, series.Key(), times.to)) && edges.HoldsFit(spec, series.Key(), times.from, times.to) {
 			return false
 		}
 		if adjoins && inRun {
@@ -120,13 +101,10 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 		} else if adjoins {
 			far.Runs = append(far.Runs, far.Series[len(far.Series)-1].Span().Hull(series.Span()))
 		}
-		if edges.AreFew(series.Feeder != "") || s.total.Digest.HasUniqueIDs() {
-			s.strays = append(s.strays, series)
-		}
 		far.Series, inRun = s.hold(far.Series, series), adjoins
 		return true
 	}
-	s.held, s.strays = 0, nil
+	s.held, s.suspects = 0, nil
 	err = s.read(meters, spans, times, spec, func(part *read.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
@@ -139,108 +117,101 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	return far, err
 }
 
-// withStrays adds those that take their interval from their id's other feeders, or are silent, if its readings on all of them do not fit the margins.
-func (s *farSearch) withStrays(found, strays []keys.Series, looks ...stretch) ([]keys.Series, error) {
-	strays = slices.DeleteFunc(strays, func(stray keys.Series) bool {
-		_, named := slices.BinarySearchFunc(found, stray, compareSeries)
-		return named
-	})
-	held, silent := s.held, inKeyOrder(s.silent)
-	for some := range slices.Chunk(strays, MetersPerLook) {
-		s.held = 0
-		lanes, err := s.onOtherFeeders(some)
-		if err != nil || s.unsure {
-			return nil, err
-		}
-		ids, seen := map[keys.Series]bool{}, map[keys.Series]bool{}
-		for _, lane := range slices.Concat(lanes, some) {
-			ids[idOf(lane)], seen[idOf(lane)] = seen[idOf(lane)], true
-		}
-		for _, stray := range some {
-			if _, is := slices.BinarySearchFunc(silent, stray, compareSeries); is {
-				ids[idOf(stray)] = true
-			}
-		}
-		lanes = inKeyOrder(append(lanes, some...))
-		for _, times := range looks {
-			lanes = slices.DeleteFunc(lanes, func(lane keys.Series) bool { return !ids[idOf(lane)] })
-			if ids, err = s.misfitsTogether(lanes, times); err != nil {
-				return nil, err
-			}
-		}
-		s.held = held
-		for _, stray := range some {
-			if ids[idOf(stray)] {
-				found = s.hold(found, stray)
-			}
-		}
-		held = s.held
+// addOtherFeeders judges the suspects' ids by their edges on all the total's feeders.
+func (s *farSearch) addOtherFeeders(far *read.Far, suspects []keys.Series, horizon stretch) error {
+	spec := digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
+	named := map[keys.Series]bool{}
+	for _, series := range far.Series {
+		named[series] = true
 	}
-	return found, nil
+	slices.SortFunc(suspects, func(a, b keys.Series) int { return compareSeries(idOf(a), idOf(b)) })
+	far.Reach = map[string]timeline.Period{}
+	for some := range slices.Chunk(suspects, MetersPerLook) {
+		lanes, err := s.onAllFeeders(some, named)
+		edges, ids := map[keys.Series]digest.Edges{}, map[keys.Series][]keys.Series{}
+		if err == nil && !s.unsure {
+			err = s.readSeries(lanes, horizon, spec, func(lane keys.Series, part *read.Digested) {
+				if edges[lane] == nil {
+					ids[idOf(lane)] = append(ids[idOf(lane)], lane)
+				}
+				edges[lane] = edges[lane].Join(part.Edges, spec.Window)
+			})
+		}
+		if err != nil || s.unsure {
+			return err
+		}
+		for _, lane := range lanes {
+			if own := ids[idOf(lane)]; len(own) > 0 && own[0] == lane {
+				s.judge(far, own, edges, named, horizon)
+			}
+		}
+	}
+	return nil
+}
+
+// judge names an id on all the feeders that have its readings, unless the total will read enough of it anyway.
+func (s *farSearch) judge(far *read.Far, lanes []keys.Series, edges map[keys.Series]digest.Edges, named map[keys.Series]bool, horizon stretch) {
+	spec, w := s.total.Digest, s.total.Digest.Window
+	var margins digest.Window
+	margins.From, margins.To = spec.Margins()
+	var nearest digest.Edges
+	inMargins, meter := 0, lanes[0].Meter
+	for _, lane := range lanes {
+		own := edges[lane]
+		if first, end := own.Inside(margins); first < end {
+			inMargins++
+		}
+		if last, holds := own.LastThatMayHold(w); holds && last < margins.From && len(lanes) > 1 {
+			reach := timeline.Period{From: last, To: w.To}
+			far.Reach[meter] = cmp.Or(far.Reach[meter], reach).With(reach)
+		}
+		nearest = append(nearest, own...)
+	}
+	slices.Sort(nearest)
+	nearest = nearest.Join(nil, w)
+	// One feeder may have all the readings that are near the window, while the others' hold no longer.
+	alone := slices.IndexFunc(lanes, func(lane keys.Series) bool { return slices.Equal(edges[lane], nearest) })
+	plain := alone >= 0 && nearest.SilencesFit(spec, lanes[0].Key(), horizon.to) && !slices.ContainsFunc(lanes, func(lane keys.Series) bool {
+		return !edges[lane].HoldsFit(spec, lane.Key(), horizon.from, horizon.to)
+	})
+	for _, lane := range lanes {
+		if !plain && inMargins < 2 && !named[lane] {
+			far.Series, named[lane] = s.hold(far.Series, lane), true
+		}
+	}
 }
 
 func idOf(series keys.Series) keys.Series {
 	return keys.Series{Meter: series.Meter, Channel: series.Channel}
 }
 
-// misfitsTogether takes series in key order, and returns the ids whose readings on all of them may not fit the margins.
-func (s *farSearch) misfitsTogether(lanes []keys.Series, times stretch) (ids map[keys.Series]bool, err error) {
-	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
-	edges := map[keys.Series]digest.Edges{}
-	err = s.readSeries(lanes, times, *spec, func(lane keys.Series, part *read.Digested) {
-		all := append(edges[idOf(lane)], part.Edges...)
-		slices.Sort(all)
-		edges[idOf(lane)] = slices.Compact(all).Join(nil, spec.Window)
-	})
-	ids = map[keys.Series]bool{}
-	for id, all := range edges {
-		ids[id] = !all.FitMargins(spec, id.Key(), times.from, times.to)
+// onAllFeeders returns, in key order, some series with the same channels of the same ids on their other feeders. It leaves out one that is named and has no other.
+func (s *farSearch) onAllFeeders(some []keys.Series, named map[keys.Series]bool) (lanes []keys.Series, err error) {
+	meters := make([]string, len(some))
+	for i := range some {
+		meters[i] = some[i].Meter
 	}
-	return ids, err
-}
-
-// withOtherFeeders adds the same channels of the same ids on the total's other feeders, where they have readings.
-func (s *farSearch) withOtherFeeders(found []keys.Series, times stretch) ([]keys.Series, error) {
-	others, err := s.onOtherFeeders(found)
-	if err != nil || s.unsure {
+	feeders, err := s.feedersOfMeters(slices.Compact(meters))
+	if s.unsure = err != nil; s.unsure && !s.total.Partial {
 		return nil, err
 	}
-	err = s.readSeries(others, times, digest.Spec{Kind: digest.Channels}, func(other keys.Series, _ *read.Digested) { found = append(found, other) })
-	return found, err
-}
-
-// onOtherFeeders returns, in key order, the same channels of the same ids on their other feeders in the directory.
-func (s *farSearch) onOtherFeeders(found []keys.Series) (others []keys.Series, err error) {
-	known, ids := map[keys.Series]bool{}, map[settle.Reading]bool{}
-	var readings []settle.Reading
-	for _, series := range found {
-		id := settle.Reading{Meter: series.Meter, Channel: series.Channel, Time: keys.MaxTime}
-		if known[series] = true; !ids[id] {
-			ids[id], readings = true, append(readings, id)
+	for i, own := range some {
+		if !named[own] || len(feeders[own.Meter]) > 1 {
+			lanes = append(lanes, own)
 		}
-	}
-	slices.SortFunc(readings, func(a, b settle.Reading) int { return keys.CompareIDs(a.Meter, b.Meter) })
-	for some := range slices.Chunk(readings, MetersPerLook) {
-		meters := make([]string, len(some))
-		for i, id := range some {
-			meters[i] = id.Meter
+		if i > 0 && idOf(some[i-1]) == idOf(own) {
+			continue
 		}
-		feeders, err := s.feedersOfMeters(meters)
-		if err != nil && !s.total.Partial {
-			return nil, err
-		}
-		for _, id := range some {
-			for _, feeder := range feeders[id.Meter] {
-				if other := (keys.Series{Feeder: feeder, Meter: id.Meter, Channel: id.Channel}); !known[other] {
-					others = s.hold(others, other)
-				}
+		for _, feeder := range feeders[own.Meter] {
+			if feeder != own.Feeder {
+				lanes = append(lanes, keys.Series{Feeder: feeder, Meter: own.Meter, Channel: own.Channel})
 			}
 		}
-		if s.unsure = s.unsure || err != nil; s.unsure {
+		if s.unsure = s.unsure || len(lanes) > 2*MaxFar; s.unsure {
 			return nil, nil
 		}
 	}
-	return inKeyOrder(others), nil
+	return inKeyOrder(lanes), nil
 }
 
 // asked returns the keys of ascending spans that the total takes in.

@@ -59,8 +59,6 @@ type fleet struct {
 	steps *steps
 	total read.Request
 	sums  sums
-	// unseen are marked once both reads have been added up.
-	unseen []digest.Unseen
 	// aside are left out of the sweep, and named are for the second read. Each is the start of a meter's keys under a feeder.
 	aside, named []string
 	namedBytes   int
@@ -71,8 +69,6 @@ func (f *fleet) sweep(total read.Request) (second read.Request, err error) {
 	total.Summand, total.Newcomer = true, nil // it follows a meter to any feeder
 	if f.total = total; total.Digest.Group == digest.EachMeter {
 		f.steps = f.source.steps
-	} else {
-		f.unseen, f.total.Unseen, total.Unseen = total.Unseen, nil, nil
 	}
 	if err = f.setAside(); err == nil {
 		err = f.readUnnamed()
@@ -93,13 +89,6 @@ func (f *fleet) setAside() (err error) {
 		}
 	}
 	feeders := map[string]int{}
-	// The second read marks these, so it must have all of their meters' rows.
-	var unseen []string
-	for _, u := range f.total.Unseen {
-		key := keys.Series{Feeder: u.Feeder, Meter: u.Meter}.Key()
-		unseen = append(unseen, key)
-		feeders[meterOf(key)]++
-	}
 	for _, key := range active {
 		feeders[meterOf(key)]++
 	}
@@ -109,9 +98,6 @@ func (f *fleet) setAside() (err error) {
 		} else if feeders[meterOf(key)] > 1 {
 			f.aside, f.named = append(f.aside, key), append(f.named, key)
 		}
-	}
-	if len(unseen) > 0 {
-		f.aside, f.named = union(f.aside, unseen), union(f.named, unseen)
 	}
 	return nil
 }
@@ -152,7 +138,7 @@ func (f *fleet) chargeAll() error {
 func (f *fleet) readUnnamed() error {
 	request := f.total
 	request.Digest, request.ManyFeeders, request.Known = new(*request.Digest), false, nil
-	request.Digest.Absences, request.Digest.Aside, request.Unseen = false, f.aside, nil
+	request.Digest.Absences, request.Digest.Aside = false, f.aside
 	rows := f.run.read(request)
 	defer rows.Close()
 	return f.takeAll(rows)
@@ -186,9 +172,6 @@ func union(lists ...[]string) []string {
 // finish adds the second read to the sweep, unless the steps take both as they come.
 func (f *fleet) finish() {
 	err := f.takeAll(f.rows)
-	if err == nil {
-		err = f.sums.markUnseen(f.total.Digest, f.unseen)
-	}
 	if f.rows.Close(); err != nil {
 		f.rows.Fail(err)
 	} else {

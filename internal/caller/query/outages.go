@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -23,8 +24,8 @@ const (
 	seriesPerLook = 4 * seriesPerScan
 )
 
-// outageSearch finds the registers with a step that reaches into an increase's window from beyond its margins.
-// Within the margins, such a register looks like one that has only just been fitted, or has been taken out.
+// outageSearch finds the registers that an increase must read beyond its margins.
+// Within those, one that has been dark looks like one that has only just been fitted, or has been taken out.
 type outageSearch struct {
 	lookUp
 	increase *read.Request
@@ -35,8 +36,8 @@ type outageSearch struct {
 	bytes   map[*digest.SeriesSet]int
 	// directoryDown spares a partial answer a second wait for it.
 	directoryDown bool
-	// suspects have yet to be looked into for unseen steps.
-	suspects []suspect
+	// suspects have yet to be looked into for their reach.
+	suspects []keys.Series
 }
 
 // openSeries says whether a series' first and last readings within the margins lie inside the window.
@@ -54,26 +55,15 @@ const (
 	beyondMargin
 )
 
-// sighting is a series' first and last reading in the nearest stretch that has any.
+// sighting is some of a series' readings, in no order. They include those nearest to the window.
 type sighting struct {
 	distance
-	first, last int64
+	times []int64
+	// hidden says that keys which could not be read may have others, at any distance.
+	hidden bool
 }
 
-// with takes the edges of the series' next part.
-func (s sighting) with(d distance, edges digest.Edges) sighting {
-	for _, at := range edges {
-		if s.last = at; s.distance == nowhere {
-			s.distance, s.first = d, at
-		}
-	}
-	return s
-}
-
-// hidden stands for readings that may be at any distance.
-var hidden = sighting{beyondMargin, keys.MaxTime, keys.MinTime}
-
-// findOutages sets the Outages, Unseen and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
+// findOutages sets the Far, Outages and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
 func (r *run) findOutages(increase *read.Request) error {
 	if increase.From >= increase.To {
 		return nil
@@ -81,9 +71,9 @@ func (r *run) findOutages(increase *read.Request) error {
 	s := outageSearch{lookUp: lookUp{run: r}, increase: increase, bytes: map[*digest.SeriesSet]int{}}
 	from, to := increase.Digest.Margins()
 	all := stretch{keys.MinTime, keys.MaxTime}
-	if to < all.to {
-		// A reading that is dated ahead is not taken to end an outage, unless the present is not known.
-		if _, now, err := r.host.Present(r.ctx); err == nil {
+	// A reading that is dated ahead is not taken to end an outage, unless the present is not known.
+	if _, now, err := r.host.Present(r.ctx); err == nil {
+		if _ = increase.Digest.Present.Set(r.host.Router(), digest.Time(now)); to < all.to { // until then, it does within the margins
 			all.to, s.aheadOf = now, max(now, to)
 		}
 	}
@@ -97,10 +87,6 @@ func (r *run) findOutages(increase *read.Request) error {
 	if err == nil {
 		err = s.scout()
 	}
-	if err == nil {
-		err = s.findUnseen()
-	}
-	orderUnseen(increase)
 	for set := range s.bytes {
 		slices.Sort(set.Keys)
 	}
@@ -112,7 +98,7 @@ func (s *outageSearch) scout() error {
 	r, spec := s.increase, s.increase.Digest
 	back, ahead := !s.earlier[1].empty(), !s.later[1].empty()
 	spec.Outages.SoughtBefore, spec.Outages.SoughtAfter = back, ahead
-	ends := &digest.Spec{Kind: digest.Ends, Window: spec.Window, Increase: true}
+	ends := &digest.Spec{Kind: digest.Ends, Window: spec.Window, Increase: true, Present: spec.Present}
 	switch {
 	case !back:
 		ends.Window.From = ends.Window.To
@@ -138,11 +124,12 @@ func (s *outageSearch) scout() error {
 	defer rows.Close()
 	var batch []openSeries
 	for more := rows.Next(); more; {
-		series, times := rows.Digested().Series, stretch{}
+		series, times, thin := rows.Digested().Series, stretch{}, false
 		for ; more && rows.Digested().Series == series; more = rows.Next() {
 			for _, at := range rows.Digested().Edges {
 				times = times.hull(stretch{at, at + 1})
 			}
+			thin = thin || rows.Digested().Thin
 			exchanges.take(rows.Digested())
 		}
 		if err := exchanges.meet(series); err != nil {
@@ -153,8 +140,8 @@ func (s *outageSearch) scout() error {
 		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
 			batch = append(batch, open)
 		}
-		if !times.empty() && (back && times.from >= r.To || ahead && times.to <= r.From) {
-			if err := s.suspect(suspect{Series: series}); err != nil {
+		if !times.empty() && (thin || back && times.from >= r.To || ahead && times.to <= r.From) {
+			if err := s.suspect(series); err != nil {
 				return err
 			}
 		}
@@ -165,17 +152,34 @@ func (s *outageSearch) scout() error {
 			batch = batch[:0]
 		}
 	}
-	exchanges.shutOutNewcomers(rows.Gaps())
-	if names.isWhole() {
-		r.Known = &read.Known{Meters: names.keys}
-	}
 	if err := s.endRead(rows); err != nil {
 		return err
 	}
-	if err := exchanges.finish(); err != nil || !rows.Ahead() {
+	if rows.Ahead() {
+		if err := s.listAhead(); err != nil {
+			return err
+		}
+	}
+	if err := s.findReaches(); err != nil {
 		return err
 	}
-	return s.listAhead()
+	r.Far.Series = inKeyOrder(r.Far.Series)
+	for _, series := range r.Far.Series {
+		if len(r.Spans) == 0 || takesIn(r, series.Feeder) { // it may have no point in the margins
+			if err := exchanges.meet(series); err != nil {
+				return err
+			}
+			names.add(series)
+		}
+	}
+	exchanges.shutOutNewcomers(rows.Gaps())
+	if names.isWhole() {
+		r.Known = &read.Known{Meters: union(names.keys)}
+	}
+	if err := s.findRuns(); err != nil {
+		return err
+	}
+	return exchanges.finish()
 }
 
 // listAhead finds the series with readings that the search has passed over for their dates.
@@ -193,6 +197,9 @@ func (s *outageSearch) listAhead() error {
 	for i := range lanes {
 		for _, lane := range inKeyOrder(append(lanes[i], found[i].Series)) {
 			s.add(&r.Digest.Outages.Ahead, lane)
+		}
+		if err == nil && !r.Digest.Present.IsZero() {
+			err = s.suspect(found[i].Series)
 		}
 	}
 	return err
@@ -214,7 +221,7 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 	if err != nil {
 		return err
 	}
-	var before, within, after []keys.Series
+	var before, after []keys.Series
 	begin, end := map[keys.Series]bool{}, map[keys.Series]bool{}
 	for i, open := range batch {
 		if open.begins {
@@ -231,56 +238,44 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 			if apart || open.ends {
 				after = append(after, lane)
 			}
-			if apart {
-				within = append(within, lane)
-			}
 		}
 	}
-	earlier, err := s.nearest(before, s.earlier, begin)
+	earlier, err := s.nearest(before, s.earlier, 1, begin)
 	if err != nil {
 		return err
 	}
-	later, err := s.nearest(after, s.later, end)
+	later, err := s.nearest(after, s.later, 1, end)
 	if err != nil {
 		return err
 	}
 	reachesBeyond := func(lane keys.Series) bool {
 		return earlier[lane].distance == beyondMargin || later[lane].distance == beyondMargin
 	}
-	within = slices.DeleteFunc(within, func(lane keys.Series) bool { return !reachesBeyond(lane) })
-	inside, err := s.nearest(within, []stretch{{s.increase.From, s.increase.To}}, nil)
-	if err != nil {
-		return err
-	}
 	found := &s.increase.Digest.Outages
 	for i, open := range batch {
 		unknown := len(lanes[i]) == 0
-		goesOn := func(side map[keys.Series]sighting) bool {
-			has := func(d distance) bool {
-				return slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane].distance == d && s.merged(open.Series, lane.Feeder) })
-			}
-			// A feeder that reports in the margin may have a namesake. Readings with no feeder are never a meter of their own.
-			return unknown || has(beyondMargin) && (open.Feeder != "" || !has(inMargin))
+		// Any other outage is read to its end.
+		isHidden := func(side map[keys.Series]sighting) bool {
+			return unknown || slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane].hidden && s.merged(open.Series, lane.Feeder) })
 		}
-		spans := func(lane keys.Series) bool {
-			hasStep := inside[lane].distance != nowhere || earlier[lane].distance != nowhere && later[lane].distance != nowhere
-			return reachesBeyond(lane) && hasStep && !s.merged(open.Series, lane.Feeder)
+		maySpan := func(lane keys.Series) bool {
+			return !s.merged(open.Series, lane.Feeder) && (earlier[lane].hidden || later[lane].hidden)
 		}
-		if open.begins && goesOn(earlier) {
+		if open.begins && isHidden(earlier) {
 			s.add(&found.Before, open.Series)
 		} else if open.begins {
 			s.addIfRoom(&found.Begun, open.Series)
 		}
-		if open.ends && goesOn(later) {
+		if open.ends && isHidden(later) {
 			s.add(&found.After, open.Series)
 		} else if open.ends {
 			s.addIfRoom(&found.Ended, open.Series)
 		}
-		if s.mayBeSpanned(open.Series) && (unknown || slices.ContainsFunc(lanes[i], spans)) {
+		if s.mayBeSpanned(open.Series) && (unknown || slices.ContainsFunc(lanes[i], maySpan)) {
 			s.add(&found.Around, open.Series)
 		}
-		if (open.begins || open.ends) && (unknown || slices.ContainsFunc(lanes[i], reachesBeyond)) {
-			if err := s.suspect(suspect{Series: open.Series}); err != nil {
+		if unknown || slices.ContainsFunc(lanes[i], reachesBeyond) {
+			if err := s.suspect(open.Series); err != nil {
 				return err
 			}
 		}
@@ -353,38 +348,39 @@ func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, e
 	return feeders, err
 }
 
-// nearest seeks a finite reading of each series in one stretch after another. Those in lackFirst are known to have none in the first.
-// Keys that cannot be read may hide one at any distance.
-func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, lackFirst map[keys.Series]bool) (map[keys.Series]sighting, error) {
+// nearest seeks finite readings of each series in one stretch after another, until it has enough. Those in lackFirst are known to have none in the first.
+func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough int, lackFirst map[keys.Series]bool) (map[keys.Series]sighting, error) {
 	found, d := map[keys.Series]sighting{}, inMargin
 	sought = inKeyOrder(sought)
 	for _, times := range stretches {
 		if times.empty() {
-			break
+			continue
 		}
 		asked := sought
 		if d == inMargin {
 			asked = slices.DeleteFunc(slices.Clone(sought), func(series keys.Series) bool { return lackFirst[series] })
 		}
 		for some := range slices.Chunk(asked, seriesPerLook) {
-			rows := s.run.readWhatIsLeft(s.edgesOf(some, times))
+			rows, edges := s.run.readWhatIsLeft(s.edgesOf(some, times)), make([]digest.Edges, len(some))
 			for rows.Next() {
 				if at, wanted := slices.BinarySearchFunc(some, rows.Digested().Series, compareSeries); wanted {
-					found[some[at]] = found[some[at]].with(d, rows.Digested().Edges)
+					edges[at] = edges[at].Join(rows.Digested().Edges, digest.Window{From: times.from, To: times.to})
 				}
 			}
 			if err := s.endRead(rows); err != nil {
 				return nil, err
 			}
-			for _, gap := range rows.Gaps() {
-				for _, series := range some {
-					if found[series].distance == nowhere && gap.Span.Overlaps(series.Span()) {
-						found[series] = hidden
-					}
+			for at, series := range some {
+				seen := found[series]
+				seen.hidden = seen.times == nil && edges[at] == nil && slices.ContainsFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Span.Overlaps(series.Span()) })
+				if seen.hidden {
+					found[series] = sighting{distance: beyondMargin, hidden: true}
+				} else if edges[at] != nil {
+					found[series] = sighting{distance: cmp.Or(seen.distance, d), times: append(seen.times, edges[at]...)}
 				}
 			}
 		}
-		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].distance != nowhere }), beyondMargin
+		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].hidden || len(found[series].times) >= enough }), beyondMargin
 	}
 	return found, nil
 }

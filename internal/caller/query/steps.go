@@ -49,8 +49,6 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 		return all, false
 	case p.Source == plan.Increases && !s.steps.FitLoadsOf(request.Digest):
 		return all, false
-	case len(request.Unseen) > 0 && s.source.fleet == nil:
-		return all, false // their rows are marked here, before any step
 	case !p.Select.HasManyFeeders():
 		return shared, true
 	case !s.steps.JudgesMeters():

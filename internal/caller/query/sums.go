@@ -35,22 +35,6 @@ func (s *sums) add(d *read.Digested) error {
 	return nil
 }
 
-// markUnseen is for once all has been added.
-func (s *sums) markUnseen(spec *digest.Spec, all []digest.Unseen) error {
-	groups := map[string][]digest.Unseen{}
-	for _, u := range all {
-		feeder := spec.Group.Of(u.Series).Feeder
-		groups[feeder] = append(groups[feeder], u)
-	}
-	for feeder, unseen := range groups {
-		sum := s.sumOf(feeder)
-		if sum.MarkUnseen(spec, unseen); sum.Len() > digest.MaxRows {
-			return read.ErrTotalTooLarge
-		}
-	}
-	return nil
-}
-
 // pieces takes them, in key order, as a request wants them.
 func (s *sums) pieces(r *read.Request) (all []piece) {
 	for _, feeder := range slices.SortedFunc(maps.Keys(s.of), keys.CompareIDs) {

@@ -16,8 +16,6 @@ type totals struct {
 	query   *read.Query
 	request *read.Request
 	spec    *digest.Spec
-	// unseen are those of the request that are not yet marked.
-	unseen []digest.Unseen
 	// part is the next to be added, if state is ready.
 	part  read.Part
 	state progress
@@ -27,10 +25,6 @@ type totals struct {
 	lanes      *lanes.Lanes
 	mask       digest.Mask
 	key        []byte
-	// ofLanes has their loads until it is known that enough was read. That is sure if toHorizon is set, and short has the meter's channels for which it was not.
-	ofLanes   digest.Total
-	toHorizon bool
-	short     []string
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -42,13 +36,8 @@ type totals struct {
 }
 
 func newTotals(q *read.Query, request *read.Request) *totals {
-	t := &totals{query: q, request: request, spec: q.Spec(), unseen: request.Unseen, state: waiting}
-	ofLanes := &t.total
-	if request.Far.Turns {
-		ofLanes = &t.ofLanes
-		q.OnMeterEnd(t.endMeter)
-	}
-	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, ofLanes, q.FollowsMeters())
+	t := &totals{query: q, request: request, spec: q.Spec(), state: waiting}
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, &t.total, q.FollowsMeters())
 	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t
@@ -64,12 +53,8 @@ func (t *totals) next(out *read.Digested) progress {
 		group := t.spec.Group.Of(t.part.Series)
 		if t.state == finished || t.leaves(group) {
 			t.endSeries()
-			t.markUnseen()
 			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
 			t.summed = finish(t.request, t.summed)
-			if t.query.Err() == nil && t.entersUnseen(group) {
-				continue
-			}
 		}
 		if t.ended = t.state == finished; !t.ended {
 			t.group, t.state = group, waiting
@@ -95,35 +80,6 @@ func finish(r *read.Request, all []digest.ChannelLoads) []digest.ChannelLoads {
 		all[i].Loads = r.Digest.Finish(all[i].Loads, r.PresentInDoubt)
 	}
 	return slices.DeleteFunc(all, func(c digest.ChannelLoads) bool { return len(c.Loads) == 0 })
-}
-
-// markUnseen takes those of the group that has ended.
-func (t *totals) markUnseen() {
-	n := 0
-	for n < len(t.unseen) && !t.leaves(t.spec.Group.Of(t.unseen[n].Series)) {
-		n++
-	}
-	if n > 0 {
-		t.total.MarkUnseen(t.spec, t.unseen[:n])
-		t.unseen = t.unseen[n:]
-		t.check()
-	}
-}
-
-// entersUnseen begins a group of which keepers have nothing, if one comes before that of the next part.
-func (t *totals) entersUnseen(next keys.Series) bool {
-	if len(t.unseen) == 0 {
-		return false
-	}
-	group := t.spec.Group.Of(t.unseen[0].Series)
-	if t.query.FollowsMeters() {
-		next.Feeder = group.Feeder
-	}
-	if t.state != finished && compareGroups(t.request, group, next) >= 0 {
-		return false
-	}
-	t.group = group
-	return true
 }
 
 // giveOut takes the next channel's loads, as far as they are under one feeder.
@@ -182,9 +138,6 @@ func (t *totals) add(p *read.Part) {
 		}
 		t.lanes.AddElsewhere(keys.Series{Feeder: p.Points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.Points.Times, t.readable(p))
 	default:
-		if t.toHorizon = p.ToHorizon; t.request.Far.Fitted[idOf(p.Series)] {
-			t.lanes.NoteFitted()
-		}
 		t.lanes.Add(p.Series, p.Points.Times, t.readable(p))
 	}
 	t.check()
@@ -197,25 +150,8 @@ func (t *totals) readable(p *read.Part) []float64 {
 	return t.mask.Values(p.Points.Values)
 }
 
-func (t *totals) endMeter() (short []string) {
-	t.endLanes()
-	short, t.short = t.short, nil
-	return short
-}
-
-func (t *totals) endLanes() []lanes.Stay {
-	stays, loads := t.lanes.Finish(), t.ofLanes.Take()
-	if t.request.Far.Turns && t.lanes.TakeShortSight() && !t.toHorizon {
-		t.short, loads = append(t.short, t.series.Channel), nil
-	}
-	for _, channel := range loads {
-		t.total.AddLoads([]byte(channel.Channel), channel.Loads)
-	}
-	return stays
-}
-
 func (t *totals) endSeries() {
-	stays := t.endLanes()
+	stays := t.lanes.Finish()
 	if len(stays) > 0 && t.spec.Group == digest.EachMeter {
 		if t.stays == nil {
 			t.stays = map[string][]lanes.Stay{}
@@ -231,7 +167,7 @@ func (t *totals) endSeries() {
 }
 
 func (t *totals) check() {
-	if max(t.total.Len(), t.ofLanes.Len()) > digest.MaxRows || t.integrator.Overflowed() {
+	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
 		t.query.Fail(read.ErrTotalTooLarge)
 	}
 	if err := t.lanes.Err(); err != nil {

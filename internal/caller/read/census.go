@@ -42,25 +42,55 @@ type census struct {
 	entries     keys.Span
 	// moved has the names, by meter, of those on several feeders whose reads have yet to begin.
 	moved []string
-	// inSequels says that the scan is for those of their series that are to be read to the horizon.
-	inSequels   bool
-	sequelBytes int
+	// shared is set while the scan is of the horizon, for the other feeders of these meters. Readings there may decide how their loads are told apart.
+	shared map[string]bool
 }
 
 func newCensus(q *Query, request *Request) *census {
+	c := &census{query: q, known: request.Known, yields: request.YieldsCensus}
+	c.list(q.selection)
+	return c
+}
+
+func (c *census) list(times keys.Selection) {
 	// What a partial answer has given up is not waited for again.
+	q := c.query
 	var gaps []keys.Span
 	for _, gap := range q.gaps {
 		if !gap.Lost && q.admits(gap.Span) {
 			gaps = append(gaps, gap.Span)
 		}
 	}
-	c, spec, spans := &census{query: q, known: request.Known, yields: request.YieldsCensus}, &digest.Spec{Kind: digest.Meters}, without(q.spans, keys.Union(gaps))
+	spec, spans := &digest.Spec{Kind: digest.Meters}, without(q.spans, keys.Union(gaps))
 	if c.known != nil {
 		spec, spans = onlyOf(spec, c.known.Meters), partsWith(c.known.narrow(spans), c.known.Meters)
 	}
-	c.scan = q.NewScan(q.selection, spec, spans...)
-	return c
+	c.cursor = cursor{scan: q.NewScan(times, spec, spans...)}
+}
+
+// listHorizon takes names that are by meter, and reports whether any needs it.
+func (c *census) listHorizon() (begun bool) {
+	q := c.query
+	if c.shared != nil || c.inDirectory || q.digest.Increase || q.far.All {
+		return false
+	}
+	for i := 1; i < len(c.names); i++ {
+		if meter := meterOf(c.names[i]); meter == meterOf(c.names[i-1]) {
+			if c.shared == nil {
+				c.shared = map[string]bool{}
+			}
+			c.shared[nameOf(c.names[i]).Meter] = true
+		}
+	}
+	if c.shared == nil {
+		return false
+	}
+	times := q.selection
+	times.From, times.To = q.digest.Horizon()
+	q.reached = q.reached.With(q.farTimes(""))
+	c.list(times)
+	c.scan.Step()
+	return true
 }
 
 func (c *census) listDirectory() {
@@ -76,17 +106,12 @@ func (c *census) step() {
 		switch state := c.nextPart(p); {
 		case state == scan.Waiting:
 			return
-		case state == scan.Finished && c.inSequels:
-			c.close()
-			c.inSequels = false
-		case c.inSequels:
-			c.noteSequel(p.Series)
 		case state == scan.Finished:
 			c.end()
 		case c.inDirectory:
 			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
-		case c.query.isNewcomer(p.Series):
-		case c.bytes < censusBytes || c.known != nil:
+		case c.query.isNewcomer(p.Series), c.shared != nil && !c.shared[p.Meter]:
+		case c.bytes < censusBytes || c.known != nil || c.shared != nil:
 			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
 		case c.yields:
 			c.query.Doom(ErrManyMeters)
@@ -143,13 +168,15 @@ func (c *census) end() {
 	if !c.inDirectory {
 		// The listing was of the margins, in which these may have no reading.
 		for _, series := range c.query.far.Series {
-			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); c.known == nil || c.known.has(name) {
+			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); c.query.admits(keys.Under(name)) && (c.known == nil || c.known.has(name)) {
 				c.count(name)
 			}
 		}
 	}
 	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
-	c.names = slices.Compact(c.names)
+	if c.names = slices.Compact(c.names); c.listHorizon() {
+		return
+	}
 	single := c.names[:0]
 	for len(c.names) > 0 {
 		n := sameMeter(c.names)
@@ -169,14 +196,7 @@ func (c *census) end() {
 		return
 	}
 	q.spreadTo(single...)
-	q.readAll(q.farInSpans.NewScan(&q.Group, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single)))
-	if len(c.moved) > 0 && q.far.Sequels {
-		spec, from, to := q.digest.Sequels()
-		moved := slices.Sorted(slices.Values(c.moved))
-		selection := keys.Selection{From: from, To: to, Channels: q.selection.Channels}
-		c.cursor, c.inSequels = cursor{scan: q.NewScan(selection, onlyOf(spec, moved), partsWith(spans, moved)...)}, true
-		c.scan.Step()
-	}
+	q.readAll(q.newFarScan(onlyOf(q.digest, single), partsWith(spans, single)))
 }
 
 // partsWith returns those of ascending spans that have some meters, each with few enough for one call.
@@ -197,15 +217,6 @@ func cutAmong(spans keys.Spans, meters []string) (parts []keys.Span) {
 		parts, from = append(parts, spans.Near(few).Within(few)...), few.End
 	}
 	return parts
-}
-
-func (c *census) noteSequel(series keys.Series) {
-	far := &c.query.farInMeters
-	if c.sequelBytes += 4*nameBytes + len(series.Meter) + len(series.Channel); c.sequelBytes > censusBytes/4 {
-		far.of, far.all = nil, true
-	} else {
-		far.of = withChannel(far.of, series)
-	}
 }
 
 func onlyOf(total *digest.Spec, meters []string) *digest.Spec {

@@ -142,7 +142,7 @@ func (c *cursor) nextPart(out *Part) scan.Progress {
 	case digest.Courses:
 		out.Course = record.Course()
 	case digest.Ends:
-		out.Edges, out.Rows = record.AppendEdges(out.Edges[:0]), out.Rows[:0]
+		out.Edges, out.Thin, out.Rows = record.AppendEdges(out.Edges[:0]), record.IsThin(), out.Rows[:0]
 		if len(out.Edges) == 0 {
 			out.Rows = record.AppendRows(out.Rows)
 		}

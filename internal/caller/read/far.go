@@ -6,32 +6,38 @@ import (
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 )
 
 // fewFar series of a feeder are read by themselves. For more, one scan of all that lies between costs less.
 const fewFar = 16
 
-// Far names the series that a total of loads reads to its horizon, and not only to its margins. It is always right to name more.
+// Far names the series that a total reads beyond its margins: a load to the horizon, and a register as far as its Reach. It is always right to name more.
 type Far struct {
-	// Series are in key order. An id that is on several of the feeders that are added up must be named on all of them.
+	// Series are in key order. An id that is on several of the feeders that are added up must be named on all of them, unless it is a load and two have readings in the margins.
 	Series []keys.Series
 	// Runs ascend. Each covers some of them, and few points of any others.
 	Runs keys.Spans
-	All  bool
-	// Sequels has a census add those of its moved meters that digest.Spec.Sequels names.
-	Sequels bool
-	// Turns has an id read again, to the horizon, if its feeders take turns, or share an interval, that the margins cannot judge. It is only for all meters together.
-	Turns bool
-	// Fitted has the ids, as series with no feeder, that are far or whose edges on all their feeders together fit the margins.
-	Fitted map[keys.Series]bool
+	// All is only for loads.
+	All bool
+	// Reach has the times in which all of a meter's readings are needed. For loads it has only ids on several feeders, and any that it lacks needs its margins.
+	Reach map[string]timeline.Period
 	// Gaps are what a partial answer met in looking for them. It names them too, and does not wait again for those that were down.
 	Gaps []scan.Gap
 }
 
-// Any reports whether there are any.
-func (f *Far) Any() bool { return f.All || len(f.Series) > 0 }
+// Times returns all that a total reads.
+func (f *Far) Times(spec *digest.Spec) (all timeline.Period) {
+	if all.From, all.To = spec.Margins(); !spec.Increase && (f.All || len(f.Series) > 0) {
+		all.From, all.To = spec.Horizon()
+	}
+	for _, reach := range f.Reach {
+		all = all.With(reach)
+	}
+	return all
+}
 
-// Spans returns their keys. With others, it may take in other series, to spare scans. On the empty feeder, those are only the ones in Runs.
+// Spans returns the keys of loads. With others, it may take in other series, to spare scans. On the empty feeder, those are only the ones in Runs.
 func (f *Far) Spans(others bool) (spans keys.Spans) {
 	for rest := f.Series; len(rest) > 0; {
 		feeder := rest[0].Feeder
@@ -56,66 +62,54 @@ func (f *Far) Spans(others bool) (spans keys.Spans) {
 	return spans
 }
 
-// farChannels has the ascending channels of each id that are far on any feeder. A read of a meter takes them as far on all, as it may have come to one since.
-type farChannels struct {
-	of map[string][]string
-	// all is for when they are too many to hold.
-	all bool
+// prepareFar follows the choice of a total's selection.
+func (q *Query) prepareFar() {
+	far := &q.far
+	q.reached, q.farChannels = far.Times(q.digest), make(map[string][]string, len(far.Series))
+	for _, series := range far.Series {
+		// A read of a meter takes a channel as far on all feeders, as it may have come to one since.
+		if at, found := slices.BinarySearch(q.farChannels[series.Meter], series.Channel); !found {
+			q.farChannels[series.Meter] = slices.Insert(q.farChannels[series.Meter], at, series.Channel)
+		}
+		if span := series.Span(); q.digest.Increase {
+			q.farInSpans.Add(append(keys.Spans{span}, far.Runs.Near(span)...).Hull(), q.farTimes(series.Meter))
+		}
+	}
+	if !q.digest.Increase {
+		for _, span := range far.Spans(true) {
+			q.farInSpans.Add(span, q.farTimes(""))
+		}
+	}
 }
 
-func newFarChannels(series []keys.Series) (far farChannels) {
-	for _, each := range series {
-		far.of = withChannel(far.of, each)
+func (q *Query) farTimes(meter string) (times timeline.Period) {
+	if times = q.far.Reach[meter]; !q.digest.Increase {
+		times.From, times.To = q.digest.Horizon()
 	}
-	return far
+	times.From = max(times.From, q.deletions.ExchangesFrom())
+	return times
 }
 
-func withChannel(of map[string][]string, series keys.Series) map[string][]string {
-	if of == nil {
-		of = map[string][]string{}
-	}
-	if at, found := slices.BinarySearch(of[series.Meter], series.Channel); !found {
-		of[series.Meter] = slices.Insert(of[series.Meter], at, series.Channel)
-	}
-	return of
+// newFarScan is for keys of which a total may read some beyond its margins.
+func (q *Query) newFarScan(spec *digest.Spec, spans []keys.Span) *scan.Scan {
+	return q.farInSpans.NewScan(&q.Group, q.selection, spec, false, spans)
 }
 
-func (f *farChannels) horizon(spec *digest.Spec, feeder, meter string) scan.Horizon {
-	channels := f.of[meter]
-	if f.all {
-		return scan.NewHorizon(spec, keys.Spans{keys.Meter(feeder, meter)})
+// horizonOn returns how far the meter is read on a feeder, for a digest or else as points.
+func (m *meterRead) horizonOn(feeder string, spec *digest.Spec) (h scan.Horizon) {
+	q := m.query
+	if spec == nil && digest.KindOf(q.digest) == digest.Totals && !q.digest.Increase {
+		// The readings that show whether feeders take turns may lie days away, and no keeper can tell.
+		since := q.selection.From
+		if reach, known := q.far.Reach[m.meter]; known {
+			since = reach.From
+		}
+		h.Add(keys.Meter(feeder, m.meter), q.farTimes(m.meter))
+		h.Flanks, q.reached = new(q.digest.Flanks(since)), q.reached.With(q.farTimes(m.meter))
+		return h
 	}
-	if len(channels) == 0 {
-		return scan.Horizon{}
+	for _, channel := range q.farChannels[m.meter] {
+		h.Add(keys.Series{Feeder: feeder, Meter: m.meter, Channel: channel}.Span(), q.farTimes(m.meter))
 	}
-	spans := make(keys.Spans, len(channels))
-	for i, channel := range channels {
-		spans[i] = keys.Series{Feeder: feeder, Meter: meter, Channel: channel}.Span()
-	}
-	return scan.NewHorizon(spec, spans)
-}
-
-// OnMeterEnd is for Far.Turns. ended is called after the parts of each meter that is read by itself.
-// It returns the channels that it has left out, since their margins did not do. Those come again later, as Part.ToHorizon.
-func (q *Query) OnMeterEnd(ended func() (channels []string)) { q.meterEnded = ended }
-
-// readFurther asks anew which feeders there are, as a census has only those with readings in the margins.
-func (q *Query) readFurther(first *meterRead, channels []string) {
-	if len(channels) == 0 {
-		return
-	}
-	m := (&meterRead{query: q, meter: first.meter, asPoints: true, further: channels}).begin()
-	for _, feeder := range first.feeders {
-		m.fetch(feeder)
-	}
-	q.reads, q.wentFurther = append(q.reads, m), true
-}
-
-func (m *meterRead) selection() keys.Selection {
-	selection := m.query.selection
-	if m.further != nil {
-		selection.From, selection.To = m.query.digest.Horizon()
-		selection.Channels = m.further
-	}
-	return selection
+	return h
 }

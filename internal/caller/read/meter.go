@@ -39,15 +39,10 @@ type meterRead struct {
 	// billed is as in a surveyRead. asPoints has even a lone feeder read as points.
 	billed   []string
 	asPoints bool
-	// further, if set, are the only channels that are read, and to the horizon.
-	further []string
 }
 
 func newMeterRead(query *Query, meter string) *meterRead {
-	return (&meterRead{query: query, meter: meter}).begin()
-}
-
-func (m *meterRead) begin() *meterRead {
+	m := &meterRead{query: query, meter: meter}
 	m.guess, m.began = m.query.reader.guess(m.meter), m.query.reader.deletions.Now()
 	for _, feeder := range m.guess.feeders {
 		m.fetch(feeder)
@@ -108,8 +103,8 @@ func (m *meterRead) spansOn(feeder string) []keys.Span {
 }
 
 func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
-	far := m.query.farInMeters.horizon(m.query.digest, feeder, m.meter)
-	s := far.NewScan(&m.query.Group, m.selection(), spec, m.query.short && spec == nil, m.spansOn(feeder))
+	far := m.horizonOn(feeder, spec)
+	s := far.NewScan(&m.query.Group, m.query.selection, spec, m.query.short && spec == nil, m.spansOn(feeder))
 	s.Listen(&m.word)
 	s.Admit = m.admitFrom(feeder)
 	c := &cursor{scan: s}
@@ -320,7 +315,7 @@ func (m *meterRead) nextPart(out *Part) scan.Progress {
 	if len(m.cursors) > 0 && m.cursors[0].scan.Digest == nil {
 		state := m.next(&out.Points)
 		out.Form, out.Series = PointsForm, keys.Series{Feeder: out.Points.Feeder, Meter: out.Points.Meter, Channel: out.Points.Channel}
-		out.Billed, out.ToHorizon = slices.Contains(m.billed, out.Feeder), m.further != nil
+		out.Billed = slices.Contains(m.billed, out.Feeder)
 		if out.Elsewhere, out.Crowded = slices.Contains(m.others, out.Feeder), m.crowded(); m.only != nil {
 			out.Feeder = *m.only
 		}

@@ -20,6 +20,8 @@ type Digested struct {
 	Edges digest.Edges
 	// Adjoins says that few points lie between it and the run before.
 	Adjoins bool
+	// Thin says that a register has too few readings in the margins to be judged by.
+	Thin bool
 	// Course is that of a part of the series too.
 	Course digest.Course
 }
@@ -33,8 +35,6 @@ type Part struct {
 	// In an increase, Elsewhere says that the points are on a feeder that was not asked for, and Crowded that such feeders are too many to read.
 	// Billed says that such a feeder's steps are in the answer already, and Forgotten that the part's own may be.
 	Elsewhere, Crowded, Billed, Forgotten bool
-	// ToHorizon says that the points have been asked for through OnMeterEnd.
-	ToHorizon bool
 }
 
 // Form says what a Part holds.
@@ -76,7 +76,7 @@ func (q *Query) prepareDigest(request *Request) {
 			q.selection.From, q.selection.To = q.digest.Horizon()
 		}
 		q.selection.From = max(q.selection.From, min(request.Deletions.ExchangesFrom(), q.selection.To-1))
-		q.farInSpans, q.farInMeters = scan.NewHorizon(q.digest, q.far.Spans(true)), newFarChannels(q.far.Series)
+		q.prepareFar()
 	}
 }
 

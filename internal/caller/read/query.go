@@ -10,6 +10,7 @@ import (
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 	"meterline/internal/wire/protocol"
 )
 
@@ -74,10 +75,8 @@ type Request struct {
 	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
 	ManyFeeders bool
-	// Far is for a total of loads.
+	// Far is for a total.
 	Far Far
-	// Unseen are marked in a total, and are in the order of its answer.
-	Unseen []digest.Unseen
 	// PresentInDoubt says that a clock which may be right is well ahead of a total's Now.
 	PresentInDoubt bool
 	// Summand says that a total's loads are to be added to others, and only then finished.
@@ -129,10 +128,9 @@ type Query struct {
 	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
 	far         Far
 	farInSpans  scan.Horizon
-	farInMeters farChannels
-	// meterEnded is that of OnMeterEnd, and wentFurther says that it has asked for more.
-	meterEnded  func() []string
-	wentFurther bool
+	farChannels map[string][]string
+	// reached has all the times that have been asked for.
+	reached timeline.Period
 	// census, if set, says which meters are read.
 	census *census
 	// followed is set if a copy might answer in place of the scans.
@@ -293,7 +291,7 @@ func (q *Query) readSpans(known *Known) {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans, known)
 	} else {
-		q.readAll(q.farInSpans.NewScan(&q.Group, q.selection, q.digest, false, q.cutForNames(spans)))
+		q.readAll(q.newFarScan(q.digest, q.cutForNames(spans)))
 	}
 }
 
@@ -432,13 +430,7 @@ func (q *Query) nextPart(out *Part) scan.Progress {
 			return state
 		}
 	}
-	state := q.eachMeter(func(m *meterRead) scan.Progress {
-		state := m.nextPart(out)
-		if state == scan.Finished && q.meterEnded != nil {
-			q.readFurther(m, q.meterEnded())
-		}
-		return state
-	})
+	state := q.eachMeter(func(m *meterRead) scan.Progress { return m.nextPart(out) })
 	if state == scan.Finished && q.census != nil && !q.census.entries.Empty() {
 		q.closeSpans()
 		q.all, q.survey = nil, nil // they hold the last part's names

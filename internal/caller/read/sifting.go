@@ -30,7 +30,7 @@ func newSifting(q *Query, meters []keys.Series) *sifting {
 	slices.Sort(wanted)
 	wanted = slices.Compact(wanted)
 	// The feeders between them may be down or marked.
-	found := q.NewScan(q.selection, (&digest.Spec{Kind: digest.Courses, Meters: wanted}).WithBoundsOf(q.digest), without(SpansByFeeder(wanted), q.holes)...)
+	found := q.newFarScan((&digest.Spec{Kind: digest.Courses, Meters: wanted}).WithBoundsOf(q.digest), without(SpansByFeeder(wanted), q.holes))
 	return &sifting{cursor: cursor{scan: found}, query: q, courses: map[keys.Series]map[string]digest.Course{}}
 }
 

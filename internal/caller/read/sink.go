@@ -2,6 +2,7 @@ package read
 
 import (
 	"meterline/internal/caller/scan"
+	"meterline/internal/points/digest"
 	"meterline/internal/wire/protocol"
 )
 
@@ -10,8 +11,8 @@ import (
 // Skip implements Sink.
 func (q *Query) Skip(gap scan.Gap) bool {
 	times := q.selection
-	if q.far.Any() || q.wentFurther {
-		times.From, times.To = q.digest.Horizon()
+	if digest.KindOf(q.digest) == digest.Totals {
+		times.From, times.To = q.reached.From, q.reached.To
 	}
 	if gap.Spares(times) {
 		return true

@@ -109,7 +109,7 @@ func newSurvey(q *Query, spans []keys.Span, known *Known) *survey {
 	if known != nil {
 		s.known, s.all = *known, known
 	} else {
-		s.listing = &cursor{scan: q.NewScan(q.selection, &digest.Spec{Kind: digest.Meters}, spans...)}
+		s.listing = &cursor{scan: q.newFarScan(&digest.Spec{Kind: digest.Meters}, spans)}
 	}
 	return s
 }
@@ -142,7 +142,7 @@ func (s *survey) step() {
 
 func (r *surveyRead) begin(q *Query) partReader {
 	if r.spec != nil {
-		return &cursor{scan: q.NewScan(q.selection, r.spec, r.spans...)}
+		return &cursor{scan: q.newFarScan(r.spec, r.spans)}
 	}
 	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others, billed: r.billed, asPoints: true}
 	if m.settle([]string{r.meter.Feeder}); r.sighting != nil {

@@ -55,6 +55,8 @@ type blocks struct {
 	tight, even bool
 	// exchanges says that the points which store those are wanted too.
 	exchanges bool
+	// trimmer, if set, narrows the times of each series.
+	trimmer *digest.Trimmer
 	Clipped
 }
 
@@ -71,7 +73,9 @@ func (b *blocks) advance() bool {
 		b.Series = series
 	} else if !bytes.Equal(series, b.Series) {
 		b.Series = series
-		b.From, b.To = b.selection.Window(series)
+		if b.From, b.To = b.selection.Window(series); b.trimmer != nil {
+			b.From, b.To = b.trimmer.Narrow(b.reader, b.From, b.To)
+		}
 	}
 	b.Block = b.reader.Block()
 	return true

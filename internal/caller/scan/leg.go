@@ -45,6 +45,7 @@ type leg struct {
 	// selection.Span is the keys not yet accepted.
 	selection keys.Selection
 	digest    *digest.Spec
+	flanks    *digest.Flanks
 	// brief says that the rest is likely to fit one small frame.
 	brief bool
 	// long says that a reply of the usual size has not been enough.
@@ -355,6 +356,9 @@ func (l *leg) call(at route.Place) {
 	}
 	if l.pinned {
 		_ = request.Pins.Set(format.V6{}, l.env.Pins.On(addr)) // no earlier version has any
+	}
+	if l.flanks != nil {
+		_ = request.Flanks.Set(l.env.Router, *l.flanks) // until then, the other blocks are passed over here
 	}
 	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.Route, asked: l.selection.Span})

@@ -42,6 +42,7 @@ type Scan struct {
 	listed    []keys.Selection
 	selection keys.Selection
 	horizon   Horizon
+	trimmer   *digest.Trimmer
 	// Only the first legsAhead+wider legs have calls or frames.
 	wider  int
 	Digest *digest.Spec
@@ -85,7 +86,7 @@ func (s *Scan) addLegs() {
 func (s *Scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 	selection.Span = span
 	return &leg{
-		env: s.Env, selection: s.horizon.widen(selection), digest: s.Digest, start: span.Start,
+		env: s.Env, selection: s.horizon.widen(selection), digest: s.Digest, flanks: s.horizon.Flanks, start: span.Start,
 		brief: s.brief, follows: keys.DirectorySpace.Contains(span.Start),
 	}
 }
@@ -180,7 +181,9 @@ func (s *Scan) open(f *Frame) {
 		s.Env.Sink.TakeEntries(f.entries)
 	} else {
 		s.Blocks = f.blocks()
-		s.Blocks.exchanges = s.Env.WithExchanges
+		if s.Blocks.exchanges = s.Env.WithExchanges; s.trimmer != nil {
+			s.Blocks.trimmer, s.Blocks.tight, s.Blocks.even = s.trimmer, false, false
+		}
 	}
 }
 

@@ -246,7 +246,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
 	b.edger.reset()
-	b.spec, b.stepper, b.totaler.stepper, b.aside, b.ender.found = nil, nil, nil, nil, false
+	b.spec, b.stepper, b.totaler.stepper, b.aside, b.ender.seen = nil, nil, nil, nil, ends{}
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.Spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)

@@ -50,7 +50,7 @@ func (e Edges) Inside(w Window) (first, end int) {
 
 // FitMargins reports whether the margins give the series its true holds, silences and turns in the window, whatever readings it has outside the times that were read.
 func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
-	return e.HoldsFit(s, series, from, to) && e.SilencesFit(s, series, to) && !e.MayHaveSequel(s, series, to)
+	return e.HoldsFit(s, series, from, to) && e.SilencesFit(s, series, to) && !e.mayHaveSequel(s, series, to)
 }
 
 // HoldsFit is FitMargins for the holds alone.
@@ -70,15 +70,15 @@ func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 		if i >= first+cadence.Reach && i < end-cadence.Lead {
 			i = end - cadence.Lead // the neighbours of those between are all in the window
 		}
-		if !e.FitsAt(i, nearFirst, nearEnd, e.UnseenAt(i, from, to), w) {
+		if !e.fitsAt(i, nearFirst, nearEnd, e.unseenAt(i, from, to), w) {
 			return false
 		}
 	}
 	return true
 }
 
-// UnseenAt returns how many near gaps of reading i may lie outside the times that were read.
-func (e Edges) UnseenAt(i int, from, to int64) (unseen int) {
+// unseenAt returns how many near gaps of reading i may lie outside the times that were read.
+func (e Edges) unseenAt(i int, from, to int64) (unseen int) {
 	if from > timeline.Before(e[i], cadence.Horizon) {
 		unseen += max(cadence.Reach-i, 0)
 	}
@@ -88,9 +88,9 @@ func (e Edges) UnseenAt(i int, from, to int64) (unseen int) {
 	return unseen
 }
 
-// FitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
+// fitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
 // It leaves aside what the further gaps show of pauses, as the margins have all of those.
-func (e Edges) FitsAt(i, first, end, unseen int, w Window) bool {
+func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
 	if max(i-cadence.Reach, 0) >= first && min(i+cadence.Lead+1, len(e)) <= end && (unseen == 0 || cadence.IsSurelyFollowed(e, i, unseen)) {
 		return true
 	}
@@ -126,19 +126,18 @@ func (e Edges) FitsAt(i, first, end, unseen int, w Window) bool {
 	return endBy(max(near.Longest, cadence.UsualHold(gaps), cadence.HoldFor(gaps[max(len(gaps)-cadence.LeastPauses, 0)]))) == w.From
 }
 
-// AreFew reports whether the series has so few readings that an id's other feeders could decide their holds.
-// A named feeder's are judged by themselves, unless one is lone.
-func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) < cadence.Context }
-
-// Sequels returns the digest that names the series which hold to the window's end, and have their next reading beyond the margins. It reads from <= t < to.
-// Where an id is on several feeders, only that reading shows that it has not moved.
-func (s *Spec) Sequels() (spec *Spec, from, to int64) {
-	from, _ = s.Margins()
-	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter, Rules: s.Rules}, max(from, timeline.Before(s.Window.To, cadence.LongestHold+cadence.Horizon)), timeline.After(s.Window.To, cadence.LongestHold)
+// LastThatMayHold returns the last reading before a window, and whether any hold could reach from there into it.
+func (e Edges) LastThatMayHold(w Window) (time int64, holds bool) {
+	first, _ := e.Inside(w)
+	if first == 0 {
+		return 0, false
+	}
+	return e[first-1], timeline.After(e[first-1], cadence.LongestHold) > w.From
 }
 
-// MayHaveSequel reports whether the series is such a one, or could be by its readings from to on. Its id may first report on another feeder.
-func (e Edges) MayHaveSequel(s *Spec, series string, to int64) bool {
+// mayHaveSequel reports whether the series holds to the window's end and has its next reading beyond the margins, or could by its readings from to on.
+// Where an id is on several feeders, only that reading shows that it has not moved.
+func (e Edges) mayHaveSequel(s *Spec, series string, to int64) bool {
 	_, nearTo := s.Margins()
 	_, end := e.Inside(s.Window)
 	if end == 0 || cadence.NextAfter(e, end-1) < nearTo || min(cadence.NextAfter(e, end-1), to) >= timeline.After(e[end-1], cadence.LongestHold+1) {
@@ -276,7 +275,7 @@ func (b *Builder) sendEdges(whole bool) error {
 	fits := func() bool {
 		switch b.spec.Group {
 		case EachMeter:
-			return !edges.MayHaveSequel(b.spec, string(b.series), sel.To)
+			return !edges.mayHaveSequel(b.spec, string(b.series), sel.To)
 		case EachFeeder:
 			return false
 		default:

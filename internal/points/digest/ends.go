@@ -2,64 +2,126 @@ package digest
 
 import (
 	"bytes"
+	"time"
 
+	"meterline/internal/points/cadence"
 	"meterline/internal/points/run"
 )
 
 // ender finds the times of a series' first and last finite readings, mostly from its blocks' headers.
 type ender struct {
-	found       bool
-	first, last int64
-	decoded     run.Points
+	seen    ends
+	decoded run.Points
 	// named is the start of the keys of the frame's last meter that has had a record.
 	named []byte
 }
 
+// ends outlines a series' readings so far.
+type ends struct {
+	found       bool
+	first, last int64
+	// before and after count those outside the window. Where a run was not decoded, they take it to be evenly spaced.
+	before, after int
+	// least and most are of the gaps, unless dense says that some were not seen.
+	least, most uint64
+	dense       bool
+}
+
+// A run whose readings are a sparseGap apart is decoded, since it is short.
+const sparseGap = uint64(2 * time.Hour)
+
 // addRun takes those points of the series' next run with from <= time < to.
-func (e *ender) addRun(r *run.Run, from, to int64) error {
-	if from <= r.First && r.Last < to && (r.Hours != nil || r.Block != nil && r.Block.HasOnlyDecimals()) {
-		e.extend(r.First, r.Last)
+func (e *ender) addRun(r *run.Run, w *Window, from, to int64) error {
+	s := &e.seen
+	switch plain := from <= r.First && r.Last < to && (r.Hours != nil || r.Block != nil && r.Block.HasOnlyDecimals()); {
+	case plain && r.First == r.Last:
+		s.add(r.First, w)
+		return nil
+	case plain && uint64(r.Last-r.First) < uint64(r.Count()-1)*sparseGap:
+		s.extendDensely(r, w)
 		return nil
 	}
 	e.decoded.Reset()
 	err := e.decoded.Append(r)
 	inside := e.decoded.Between(from, to)
 	for p := range run.FiniteRuns(inside.Times, inside.Values) {
-		e.extend(p.Times[0], p.Times[len(p.Times)-1])
+		if n := uint64(len(p.Times) - 1); uint64(p.Times[n]-p.Times[0]) < n*sparseGap {
+			s.extend(p.Times[0], p.Times[n])
+			first, end := Edges(p.Times).Inside(*w)
+			s.before, s.after, s.dense = s.before+first, s.after+len(p.Times)-end, true
+			continue
+		}
+		for _, at := range p.Times {
+			s.add(at, w)
+		}
 	}
 	return err
 }
 
-func (e *ender) extend(first, last int64) {
-	if !e.found {
-		e.found, e.first = true, first
+func (s *ends) extend(first, last int64) {
+	if !s.found {
+		s.found, s.first, s.least = true, first, ^uint64(0)
 	}
-	e.last = last
+	s.last = last
 }
 
-// addToEnds is Builder.Add for that kind. Any reading from the window's end on is as good as the last, so years may be skipped.
+func (s *ends) extendDensely(r *run.Run, w *Window) {
+	s.extend(r.First, r.Last)
+	s.before, s.after, s.dense = s.before+r.CountBetween(r.First, w.From), s.after+r.Count()-r.CountBetween(r.First, w.To), true
+}
+
+func (s *ends) add(at int64, w *Window) {
+	if s.found {
+		s.least, s.most = min(s.least, uint64(at-s.last)), max(s.most, uint64(at-s.last))
+	}
+	s.extend(at, at)
+	s.before, s.after = s.before+oneIf(at < w.From), s.after+oneIf(at >= w.To)
+}
+
+// isThin reports whether the margins have too few readings to judge the window's steps by. A steady daily register has enough.
+// A margin with none does not count, as that series is looked into anyway.
+func (b *Builder) isThin(s *ends) bool {
+	present, asked := b.spec.Present.Get()
+	least := cadence.Lead
+	if !s.dense && s.most <= s.least+s.least/2 {
+		least = cadence.Reach - 1
+	}
+	w := &b.spec.Window
+	return asked && (s.before < least && s.first <= w.From && b.from < w.From || s.after < least && s.last >= w.To && b.to <= int64(present))
+}
+
+// addToEnds is Builder.Add for that kind. A few readings from the window's end on are as good as the last, so years may be skipped.
 func (b *Builder) addToEnds(r *run.Run) (skipTo []byte, err error) {
-	if err := b.ender.addRun(r, b.from, b.to); err != nil || !b.ender.found || b.ender.last < b.spec.Window.To {
+	enough := 1
+	if present, asked := b.spec.Present.Get(); asked && b.to <= int64(present) {
+		enough = cadence.Lead
+	}
+	if err := b.ender.addRun(r, &b.spec.Window, b.from, b.to); err != nil || b.ender.seen.after < enough {
 		return nil, err
 	}
 	b.key = append(append(b.key[:0], r.Series...), 0)
 	return b.key, nil
 }
 
-// sendEnds leaves out those of a series that the frame has whole, if it is in none of Spec.Outages.
+// sendEnds leaves out those of a series that the frame has whole, if it is in none of Spec.Outages and is not thin.
 func (b *Builder) sendEnds(whole bool) {
-	e, w := &b.ender, &b.spec.Window
-	var room [16]byte
+	e, s, w := &b.ender, b.ender.seen, &b.spec.Window
+	var room [17]byte
 	var payload []byte
-	if e.found && (!whole || w.From < e.first || e.last < w.To || onEmptyFeeder(b.series)) {
-		payload = appendWords(room[:0], []int64{e.first, e.last}[:1+oneIf(e.first < e.last)])
+	if thin := b.isThin(&s); s.found && (thin || !whole || w.From < s.first || s.last < w.To || onEmptyFeeder(b.series)) {
+		if payload = appendWords(room[:0], []int64{s.first, s.last}[:1+oneIf(s.first < s.last)]); thin {
+			payload = append(payload, 1)
+		}
 	}
 	meter := Name(Meters, b.series)
 	for len(b.wanted) > 0 && b.wanted[0] < string(meter) {
 		b.wanted = b.wanted[1:]
 	}
 	wanted := b.spec.Group == EachMeter || len(b.wanted) > 0 && b.wanted[0] == string(meter)
-	if e.found = false; payload != nil || wanted && !bytes.Equal(meter, e.named) {
+	if e.seen = (ends{}); payload != nil || wanted && !bytes.Equal(meter, e.named) {
 		b.body, e.named = appendPayloadRecord(b.body, b.series, payload), append(e.named[:0], meter...)
 	}
 }
+
+// IsThin reports whether the current record's series is. The digest must be of the kind Ends.
+func (r *Reader) IsThin() bool { return r.Adjoins() }

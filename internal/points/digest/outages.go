@@ -12,7 +12,7 @@ import (
 	"meterline/internal/points/timeline"
 )
 
-// A step that reaches beyond the margins is not seen, so the bucket at its near end lacks its share. Spec.Outages says where that is so.
+// If a step reaches beyond what is read, the bucket at its near end lacks its share. Spec.Outages says where that may be so.
 
 // Outage is what Spec.Outages says of one register.
 type Outage struct {

@@ -86,9 +86,31 @@ func (r *Register) thinStandstills(s *Spreader) {
 
 // Book adds to s the steps that begin before a time, and drops the false readings among them.
 func (r *Register) Book(s *Spreader, until int64) {
-	if len(r.Readings.Times) > 0 {
-		r.bookBy(r.Declared.Account(r.Readings, r.booked, s.InOneBucket), s, until)
+	book := func(until int64) { r.bookBy(r.Declared.Account(r.Readings, r.booked, s.InOneBucket), s, until) }
+	if ahead := r.firstAhead(s.Spec); ahead > r.booked {
+		rest, outage := r.Readings.Cut(ahead, len(r.Readings.Times)), r.Outage
+		r.Readings, r.Outage.ahead = r.Readings.Cut(0, ahead), true
+		book(keys.MaxTime)
+		r.Readings, r.booked, r.afterGuess, r.Outage = rest, 0, false, outage
+		r.Outage.begun = false
 	}
+	if len(r.Readings.Times) > 0 {
+		book(until)
+	}
+}
+
+// firstAhead returns the reading that ends a step of over estimator.Margin across the present, or else zero.
+// Its date is likelier to be wrong than the clocks, so that step is not booked, and the buckets at its ends are estimated.
+func (r *Register) firstAhead(spec *Spec) int {
+	present, known := spec.Present.Get()
+	times := r.Readings.Times
+	if !known || len(times) == 0 || times[len(times)-1] <= int64(present) {
+		return 0
+	}
+	if i, _ := slices.BinarySearch(times, int64(present)+1); i > 0 && uint64(times[i]-times[i-1]) > estimator.Margin {
+		return i
+	}
+	return 0
 }
 
 func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {

@@ -124,6 +124,17 @@ func (s *Spec) MayFall(series keys.Series) bool {
 	return d.IsNet() || d.Resets != nil || len(d.Exchanges) > 0
 }
 
+// MayPass reports whether a series' register could read a value on its way from one reading to a later one.
+func (s *Spec) MayPass(series string, from, value, to float64) bool {
+	switch d := s.DeclarationOf(series); {
+	case d.IsNet() || d.Resets != nil:
+		return true
+	case to < from:
+		return from <= value || value <= to
+	}
+	return from <= value && value <= to
+}
+
 // HasUniqueIDs reports whether an id is declared to be one meter on all feeders.
 func (s *Spec) HasUniqueIDs() bool { return s.IDs == declared.IDsUnique }
 

@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -114,7 +114,12 @@ type Spec struct {
 	Coverage format.Field[format.V6, Understood]
 	// Valid makes NaN of any value that is declared to be no reading. It goes with each kind that judges readings.
 	Valid format.Field[format.V6, Bounds]
+	// Present is for an increase and its Ends, which then also gives the series that are thin.
+	Present format.Field[format.V6, Time]
 }
+
+// Time is nanoseconds since 1970, as the value of a format.Field.
+type Time int64
 
 // Understood is the value of a format.Field that need only be set.
 type Understood bool
@@ -164,7 +169,7 @@ type Exchanges struct {
 	LeftOutFrom string
 }
 
-// Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.
+// Outages names the series of an increase whose meters may have a step in the window that reaches beyond what is read.
 type Outages struct {
 	// The step leads to the first reading within the margins, or on from the last.
 	Before, After SeriesSet
@@ -213,6 +218,15 @@ type Window struct {
 	From, To int64
 	// Now ends the bucket that it lies in, and the hold of every reading before it.
 	Now int64
+}
+
+// Flanks narrows a scan of blocks. Of each series it needs the times From <= t < To, and so many finite Readings on each side of those.
+// So a fast series costs no more than a slow one, however far the scan must look. It is always right to give more.
+type Flanks struct {
+	From, To int64
+	Readings int
+	// Valid is as in a Spec.
+	Valid Bounds
 }
 
 // Buckets cuts time by a local clock. One of Seconds and Months is set.

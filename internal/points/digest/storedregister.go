@@ -87,7 +87,7 @@ func (r *storedRegister) finish(s *Spreader) error {
 				r.Readings.Reset()
 				rest = r.blocks
 			}
-		case r.Declared.SaysNothing():
+		case r.Declared.SaysNothing() && r.firstAhead(s.Spec) == 0:
 			r.bookBy(estimator.Account{Points: r.Readings}, s, keys.MaxTime)
 			return nil
 		default:

@@ -55,8 +55,12 @@ type Mask struct {
 
 // Begin moves on to a series.
 func (m *Mask) Begin(s *Spec, series []byte) {
-	m.bounded = false
-	if bounds, set := s.Valid.Get(); set {
+	bounds, _ := s.Valid.Get()
+	m.begin(bounds, series)
+}
+
+func (m *Mask) begin(bounds Bounds, series []byte) {
+	if m.bounded = false; len(bounds) > 0 {
 		b, found := inForce(bounds, string(series))
 		m.valid = declared.ValueRange{Low: b.Low, High: b.High}
 		m.bounded = found && m.valid != declared.Finite()

@@ -27,16 +27,19 @@ const likeLoads, unlikeLoads = 1.5, 2.5
 const leastTurns = 6
 
 func (l *Lanes) giveHold(i int) {
-	r := &l.readings[i]
+	r, w := &l.readings[i], &l.spec.Window
+	if r.Time >= w.To || cadence.NextAfter(r.lane.times, r.place-r.lane.spent) <= w.From {
+		r.lane.meter = nil
+		return // it adds nothing, and judging takes long
+	}
+	hold := l.holdOf(i)
 	m := l.freeMeter(r)
-	r.lane.meter, m.Hold = m, l.holdOf(i)
+	l.holds++
+	r.lane.meter, r.lane.end, m.Hold, m.turn = m, hold.End, hold, l.holds
 	next := int64(keys.MaxTime)
 	if n, _ := slices.BinarySearchFunc(l.readings[i:], r.Time+1, compareTime); i+n < len(l.readings) {
-		if next = l.readings[i+n].Time; l.readings[i+n].lane.feeder != "" {
-			l.needOwnGaps(r, next)
-		}
+		next = l.readings[i+n].Time
 	}
-	l.sight.settle(&l.spec.Window, r.Time, max(m.Uncut, next))
 	l.lend(m, func(s *digest.Spreader) {
 		s.AddHold(r.Time, r.Value, m.Hold)
 		s.MarkSilence(r.lane.declared.Interval, r.Time, m.Hold, next)
@@ -77,15 +80,12 @@ func (l *Lanes) holdOf(i int) cadence.Hold {
 	if !whole.Followed || r.shared || later[n].lane.feeder == "" {
 		return cut
 	}
-	if r.Time > l.spec.Window.To {
-		return cut // either way it adds nothing, and judging takes long
-	}
 	if l.inRhythm(i, likeLoads) {
 		turns, stays := l.turnsAround(i)
 		cut.Doubtful = turns >= leastTurns && stays == 0
 		return cut
 	}
-	if likely, surely := wanders(l.lookAround(i, rhythmReach, rhythmReach), timeline.Between(r.Time, end)); likely {
+	if likely, surely := wanders(l.around(i, rhythmReach, rhythmReach), timeline.Between(r.Time, end)); likely {
 		cut.Doubtful = !surely
 		return cut
 	}
@@ -127,7 +127,7 @@ func (l *Lanes) inheritedEnd(i int) int64 {
 		return keys.MinTime
 	}
 	inherited := int64(keys.MinTime)
-	if last := l.readings[i-1].lane.meter; last.End == l.readings[i].Time {
+	if last := l.readings[i-1].lane.meter; last != nil && last.End == l.readings[i].Time {
 		inherited = last.Uncut
 	}
 	for k := i - 1; k >= max(i-rhythmReach, 0); k-- {
@@ -156,9 +156,6 @@ func (l *Lanes) turnsAround(i int) (turns, stays int) {
 			turns++
 		}
 	}
-	if stays == 0 {
-		l.lookAround(i, rhythmReach, rhythmReach) // any one would decide
-	}
 	return turns, stays
 }
 
@@ -166,9 +163,6 @@ func (l *Lanes) fillsGap(i int) bool {
 	near := l.around(i, 1, 1)
 	if slices.ContainsFunc(near, lacksFeeder) {
 		return true
-	}
-	if len(near) == 2 {
-		l.lookAround(i, 1, 1) // the gap's other end would decide
 	}
 	return len(near) == 3 && l.inRhythm(i, likeLoads)
 }
@@ -199,7 +193,6 @@ func (l *Lanes) sharedHold(i int) cadence.Hold {
 	among := func(times []int64) cadence.Hold { return r.lane.declared.Hold(times, slices.Index(times, r.Time)) }
 	var room [cadence.Context + 1]int64
 	near := appendTimes(room[:0], l.around(i, cadence.Reach, cadence.Lead))
-	l.needSharedGaps(r, near)
 	if h := among(near); h.Followed && !h.Estimated {
 		return h
 	}
@@ -217,7 +210,7 @@ func appendTimes(times []int64, readings []laneReading) []int64 {
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.
 // Two meters that take turns exactly are so too, but each is over apart times nearer to its own values than to the other's.
 func (l *Lanes) inRhythm(i int, apart float64) bool {
-	near := l.lookAround(i, cadence.Reach, cadence.Lead)
+	near := l.around(i, cadence.Reach, cadence.Lead)
 	gaps, stay := make([]float64, 0, cadence.Context), math.Inf(1)
 	for k := 1; k < len(near); k++ {
 		gap := timeline.Between(near[k-1].Time, near[k].Time)
@@ -230,7 +223,7 @@ func (l *Lanes) inRhythm(i int, apart float64) bool {
 	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
 		return false
 	}
-	return stay <= even || areAlike(l.lookAround(i, rhythmReach, rhythmReach), apart)
+	return stay <= even || areAlike(l.around(i, rhythmReach, rhythmReach), apart)
 }
 
 // areAlike reports whether readings are at most apart times further from the next of another feeder than from their own feeder's next.
@@ -246,22 +239,28 @@ func areAlike(wide []laneReading, apart float64) bool {
 }
 
 // freeMeter returns the meter whose hold ends at the reading, or else one that has none then.
+// Which feeder a meter was on counts only within a bucket, so that nothing before the window decides how many meters a bucket has.
 func (l *Lanes) freeMeter(r *laneReading) *meter {
 	own := r.lane.meter
+	if r.lane.end < r.Time && (r.Time < l.spec.Window.From || r.lane.end <= l.spreader.BucketOf(r.Time).Start) {
+		own = nil
+	}
 	if own != nil && own.End == r.Time {
 		return own
 	}
-	var latest *meter
+	var best *meter
 	for _, m := range l.meters {
-		if m.End == r.Time && (!m.Followed || r.shared) {
-			return m
-		}
-		if m.End < r.Time && (latest == nil || m == own || latest != own && m.End > latest.End) {
-			latest = m
+		switch {
+		case m.End > r.Time || m.End == r.Time && m.Followed && !r.shared:
+		case best == nil || m.End > best.End || m.End == best.End && m.turn < best.turn:
+			best = m
 		}
 	}
-	if latest == nil {
+	switch {
+	case best == nil:
 		return l.newMeter()
+	case best.End < r.Time && own != nil && own.End < r.Time:
+		return own
 	}
-	return latest
+	return best
 }

@@ -34,6 +34,8 @@ type Lanes struct {
 	// readings is in time order, and has no copies unless it is for an increase. Those before done have been given to meters.
 	readings []laneReading
 	done     int
+	// holds counts those of loads that have been given out.
+	holds int
 	// added counts the readings since some were last given out, with copies.
 	added int
 	stays []Stay
@@ -45,8 +47,6 @@ type Lanes struct {
 	overlaps  overlaps
 	elsewhere digest.Elsewhere
 	outage    digest.Outage
-	sight     sight
-	fitted    bool
 
 	// Interrupted, if set, is asked for each lane and before any two are compared in full, which takes long if they are many. Its error ends the work.
 	Interrupted func() error
@@ -73,8 +73,9 @@ type lane struct {
 	feeder string
 	// track has copies too.
 	track
-	// meter has its latest reading.
+	// meter has its latest reading, which if it is a load's holds until end.
 	meter *meter
+	end   int64
 	// In an increase, unlike has the counters that are plainly other meters.
 	unlike   map[*lane]bool
 	declared estimator.Declaration
@@ -99,7 +100,9 @@ type meter struct {
 	// source is the lane of the register's last value, and doubts are the times at which its lanes are in doubt.
 	source *lane
 	doubts []timeline.Period
+	// Hold is that of a load's last reading, which is the turn-th that the id has given out.
 	cadence.Hold
+	turn int
 }
 
 // New returns Lanes for one series after another.
@@ -272,7 +275,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	}
 	clear(l.lanes)
 	l.overlaps.reset()
-	stays, l.outage, l.latest, l.series, l.fitted = l.stays, digest.Outage{}, nil, track{}, false
+	stays, l.outage, l.latest, l.series = l.stays, digest.Outage{}, nil, track{}
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, digest.Elsewhere{}
 	return stays
 }

@@ -53,6 +53,8 @@ type ScanRequest struct {
 	PassesSurvey format.Field[format.V5, Flag]
 	// Pins, from a PinReply of this node, has the scan read those, with no read check.
 	Pins format.Field[format.V6, PinID]
+	// Flanks lets a scan of blocks leave out those that are not needed.
+	Flanks format.Field[format.V6, digest.Flanks]
 }
 
 // View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.

@@ -738,10 +738,10 @@ type plainScanRequest ScanRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.PassesSurvey.IsZero() && z.Pins.IsZero() {
+	if z.PassesSurvey.IsZero() && z.Pins.IsZero() && z.Flanks.IsZero() {
 		return (*plainScanRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
+	return format.AppendExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins), format.SlotOf(&z.Flanks))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -749,13 +749,14 @@ func (z *ScanRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset ScanRequest
 	z.PassesSurvey = unset.PassesSurvey
 	z.Pins = unset.Pins
+	z.Flanks = unset.Flanks
 	if !format.IsExtended(b) {
 		return (*plainScanRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
+	return format.ReadExtended(b, (*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins), format.SlotOf(&z.Flanks))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() int {
-	return format.SizeExtended((*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins))
+	return format.SizeExtended((*plainScanRequest)(z), format.SlotOf(&z.PassesSurvey), format.SlotOf(&z.Pins), format.SlotOf(&z.Flanks))
 }

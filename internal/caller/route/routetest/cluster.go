@@ -212,7 +212,7 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		if scan.Digest != nil {
 			return bounded(digestFrames(scan, c.scanned(addr, scan)), scan)
 		}
-		return bounded(c.scanned(addr, scan), scan)
+		return bounded(trimmed(scan, c.scanned(addr, scan)), scan)
 	}
 	panic(fmt.Sprint("routetest: no model of method ", method))
 }

@@ -43,6 +43,19 @@ func digestFrames(request *protocol.ScanRequest, frames [][]byte) [][]byte {
 	return frames
 }
 
+// trimmed leaves out of frames of blocks what a keeper would.
+func trimmed(request *protocol.ScanRequest, frames [][]byte) [][]byte {
+	flanks, set := request.Flanks.Get()
+	for i, selection := 0, request.Selection; set && i < len(frames); i++ {
+		var head protocol.ScanFrame
+		body, _ := head.UnmarshalMsg(frames[i])
+		selection.Span = head.Covered
+		body, _ = (&digest.Trimmer{Flanks: flanks}).Trim(body, &selection) // the blocks were made just now
+		frames[i] = append(Encode(&head), body...)
+	}
+	return frames
+}
+
 // Summary is one row of a summary, a total or a listing.
 type Summary struct {
 	keys.Series

@@ -29,7 +29,7 @@ func Total(rows []Row, request read.Request, bucket Bucket) []Summary {
 	totals := map[place]*Summary{}
 	for _, readings := range readingsByID(rows, request) {
 		meters := map[int]map[int64]*share{}
-		for _, h := range holds(readings, len(request.Meters) > 0) {
+		for _, h := range holds(readings, len(request.Meters) > 0, bucket) {
 			marked := h.end
 			if h.Time < window.Now {
 				h.end = min(h.end, window.Now)
@@ -80,15 +80,22 @@ func Total(rows []Row, request read.Request, bucket Bucket) []Summary {
 	return all
 }
 
-// readingsByID returns the finite readings of each meter and channel, by time and then feeder.
+// readingsByID returns the finite readings of each meter and channel, by time and then feeder. Only a meter on several feeders is read beyond the margins unasked.
 func readingsByID(rows []Row, request read.Request) map[keys.Series][]Row {
 	meters := request.Meters
-	if request.From, request.To = request.Digest.Margins(); request.Far.All {
-		request.From, request.To = keys.MinTime, keys.MaxTime
+	request.Meters, request.From, request.To = nil, keys.MinTime, keys.MaxTime
+	rows = Answer(rows, request)
+	feeder, moved := map[string]string{}, map[string]bool{}
+	for _, row := range rows {
+		last, met := feeder[row.Meter]
+		feeder[row.Meter], moved[row.Meter] = row.Feeder, moved[row.Meter] || met && last != row.Feeder
 	}
-	request.Meters = nil
+	from, to := request.Digest.Margins()
+	rows = slices.DeleteFunc(rows, func(row Row) bool {
+		return !request.Far.All && !moved[row.Meter] && (row.Time < from || row.Time >= to)
+	})
 	ids := map[keys.Series][]Row{}
-	for _, row := range withoutCorrected(Answer(rows, request)) {
+	for _, row := range withoutCorrected(rows) {
 		if id := (keys.Series{Meter: row.Meter, Channel: row.Channel}); listed(meters, row.Meter) && !math.IsNaN(row.Value) && !math.IsInf(row.Value, 0) {
 			ids[id] = append(ids[id], row)
 		}
@@ -111,7 +118,7 @@ type hold struct {
 }
 
 // holds returns those of one id's readings that count, each with the time at which it stops and with its meter.
-func holds(readings []Row, byMeter bool) (all []hold) {
+func holds(readings []Row, byMeter bool, bucket Bucket) (all []hold) {
 	times := map[string][]int64{}
 	for _, r := range readings {
 		times[r.Feeder] = append(times[r.Feeder], r.Time)
@@ -185,7 +192,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 			}
 		}
 	}
-	giveToMeters(all)
+	giveToMeters(all, bucket)
 	return all
 }
 
@@ -274,16 +281,20 @@ func likeValues(wide []hold, apart float64) bool {
 	return across <= apart*along
 }
 
-// giveToMeters numbers the meters, so that no two readings of one hold at once.
-func giveToMeters(all []hold) {
-	var latest []hold
-	onFeeder := map[string]int{}
+// giveToMeters numbers the meters, so that no two readings of one hold at once. A feeder keeps its meter only within a bucket.
+func giveToMeters(all []hold, bucket Bucket) {
+	// latest has the place of each meter's last reading.
+	var latest []int
+	onFeeder := map[string]hold{}
 	for i := range all {
 		h := &all[i]
+		start, _ := bucket(h.Time)
 		last, seen := onFeeder[h.Feeder]
+		seen = seen && (last.end > start || last.end >= h.Time)
 		best, bestRank := len(latest), int64(math.MinInt64)
-		for meter, before := range latest {
-			rank, own := before.end, seen && meter == last
+		for meter, at := range latest {
+			before := all[at]
+			rank, own := before.end, seen && meter == last.meter
 			switch ends := before.end == h.Time; {
 			case ends && own:
 				rank = math.MaxInt64
@@ -294,15 +305,15 @@ func giveToMeters(all []hold) {
 			case own:
 				rank = math.MaxInt64 - 2
 			}
-			if rank > bestRank {
+			if rank > bestRank || rank == bestRank && at < latest[best] {
 				best, bestRank = meter, rank
 			}
 		}
 		if best == len(latest) {
-			latest = append(latest, hold{})
+			latest = append(latest, 0)
 		}
-		h.meter, onFeeder[h.Feeder] = best, best
-		latest[best] = *h
+		h.meter, latest[best] = best, i
+		onFeeder[h.Feeder] = *h
 	}
 }
 

@@ -63,7 +63,7 @@ func figuresOf(t *testing.T, c *client.Client, p *plan.Plan) map[dayOfGroup]figu
 	return figures
 }
 
-func TestADayThatLacksALongStepIsEstimatedInEveryWindow(t *testing.T) {
+func TestAMeasuredDayIsTheSameInEveryWindow(t *testing.T) {
 	const days = 60
 	for seed := range *totalSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -112,7 +112,7 @@ func TestADayThatLacksALongStepIsEstimatedInEveryWindow(t *testing.T) {
 	}
 }
 
-func TestOnlyAMeterThatIsLeftOutMarksItsFeeder(t *testing.T) {
+func TestOnlyAMeterThatIsDarkMarksItsFeeder(t *testing.T) {
 	early, late := stay{"1", 0, 10, 0}, stay{"1", 50, 60, 0}
 	for name, c := range map[string]struct {
 		ids   client.IDs
@@ -131,8 +131,8 @@ func TestOnlyAMeterThatIsLeftOutMarksItsFeeder(t *testing.T) {
 		"a stay elsewhere":            {client.IDsUndeclared, []stay{early, {"2", 10, 50, 0}, late}, 0, 0},
 		"a unique id's stay":          {client.IDsUnique, []stay{early, {"2", 10, 50, 0}, late}, 0, 0},
 		"no feeder meanwhile":         {client.IDsUndeclared, []stay{early, {"", 10, 50, 0}, late}, 1, 0},
-		"a namesake meanwhile":        {client.IDsUndeclared, []stay{early, {"2", 10, 50, 9000}, late}, 1, 1},
-		"a namesake that reads alike": {client.IDsUndeclared, []stay{early, {"2", 0, 60, 30}, late}, 1, 1},
+		"a namesake meanwhile":        {client.IDsUndeclared, []stay{early, {"2", 10, 50, 9000}, late}, 1, 2},
+		"a namesake that reads alike": {client.IDsUndeclared, []stay{early, {"2", 0, 60, 30}, late}, 1, 2},
 		"back on another feeder":      {client.IDsUnique, []stay{early, {"2", 50, 60, 0}}, 0, 1},
 		"back from another feeder":    {client.IDsUnique, []stay{{"2", 0, 10, 0}, late}, 1, 1},
 		"another meter with its id":   {client.IDsPerFeeder, []stay{{"2", 0, 10, 0}, late}, 0, 0},
@@ -143,20 +143,21 @@ func TestOnlyAMeterThatIsLeftOutMarksItsFeeder(t *testing.T) {
 		f.loadStays("7", c.stays...)
 		for query, want := range map[string]int{"feeder 1": c.own, "each feeder": c.own, "all": c.all} {
 			figures := figuresOf(t, cl, overDays(increasePlans[query], plan.Increases, 29, 32))
+			long := figuresOf(t, cl, overDays(increasePlans[query], plan.Increases, -1, 62))
 			for day := 29; day < 32; day++ {
 				row := dayOfGroup{day: day}
 				if query == "each feeder" {
 					row.feeder = "1"
 				}
-				if got := figures[row]; got.sum < 24 || got.estimated != want {
-					t.Errorf("%s, asked of %s: day %d is %+v", name, query, day, got)
+				if got := figures[row]; got.sum < 24 || got.estimated != want || long[row].estimated != want || math.Abs(got.sum-long[row].sum) > 1e-6 {
+					t.Errorf("%s, asked of %s: day %d is %+v, and %+v in a long window", name, query, day, got, long[row])
 				}
 			}
 		}
 	}
 }
 
-func TestAPlansStepsHaveTheMetersThatAreLeftOut(t *testing.T) {
+func TestAPlansStepsHaveTheMetersThatAreDark(t *testing.T) {
 	f, c := start(t, 5)
 	f.loadStays("6", stay{"1", 25, 35, 0})
 	f.loadStays("7", stay{"1", 9, 10, 0}, stay{"1", 50, 51, 0})
@@ -165,7 +166,7 @@ func TestAPlansStepsHaveTheMetersThatAreLeftOut(t *testing.T) {
 	for i := range 60 {
 		p := overDays(increasePlans[[]string{"all", "feeder 1", "1 and 2"}[i%3]], plan.Increases, 29, 32)
 		p.Per = plan.PerMeter
-		if got := figuresOf(t, c, p); len(got) != 9 || got[dayOfGroup{"1", "8", 30}] != (figure{12, 1}) {
+		if got := figuresOf(t, c, p); len(got) != 9 || got[dayOfGroup{"1", "8", 30}] != (figure{24, 1}) {
 			t.Fatalf("got %v", got)
 		}
 		naive.DrawSteps(r, p)
