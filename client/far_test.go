@@ -357,14 +357,12 @@ func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
 	}
 }
 
-// What a restore has yet to write of the day before could be a daily meter's readings.
-func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
-	f, c := start(t, 5)
-	f.putHours("1", 47, 48, 49)
-	held := keys.Selection{Span: keys.Feeders("1", "1"), From: minute(0).UnixNano(), To: minute(60 * 24).UnixNano()}
+// restoring has every scan of some times say that a restore has yet to write them.
+func (f *fake) restoring(held keys.Selection) {
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		frames, err := f.honest(c)
-		for i := 0; i < len(frames) && routetest.Decode[protocol.ScanRequest](c.request).Selection.From < held.To; i++ {
+		asked := routetest.Decode[protocol.ScanRequest](c.request).Selection
+		for i := 0; i < len(frames) && asked.From < held.To && held.From < asked.To; i++ {
 			var head protocol.ScanFrame
 			body, _ := head.UnmarshalMsg(frames[i])
 			head.Unfilled = &held
@@ -372,6 +370,13 @@ func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
 		}
 		return frames, err
 	})
+}
+
+// What a restore has yet to write of the day before could be a daily meter's readings.
+func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
+	f, c := start(t, 5)
+	f.putHours("1", 47, 48, 49)
+	f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: minute(0).UnixNano(), To: minute(60 * 24).UnixNano()})
 	q := client.SummaryQuery{Query: inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, 48, true), Every: time.Hour, Total: true}
 	for _, q.Partial = range []bool{false, true} {
 		answer := c.Summarize(t.Context(), q)

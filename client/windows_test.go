@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -208,13 +209,13 @@ func (s *district) differsOnDay(t *testing.T, c *client.Client, day time.Duratio
 }
 
 // A daily register uses twenty times as much on every tenth day.
-func TestKnownBugASteepRiseFindsItsPrecedentOnlyInALongWindow(t *testing.T) {
+func TestASteepRiseHasTheSameMarkInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for day := range 60 {
 		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(5000+day+19*(day/10)))
 	}
 	must(t, s.differsOnDay(t, c, 25))
-	knownbug.Shows(t, s.differsOnDay(t, c, 29))
+	must(t, s.differsOnDay(t, c, 29))
 }
 
 // It is dark for a month, and then reports for three days on another feeder before it comes back.
@@ -240,4 +241,86 @@ func TestAnExchangeCountsInAStepThatReachesFarOutsideTheWindow(t *testing.T) {
 			t.Errorf("query %d gives %+v", i, rows)
 		}
 	}
+}
+
+// addLeaper is a steady register that moves now and then, and may leap as it does or at any other time. No two leaps are within four days.
+func (s *district) addLeaper(meter string) {
+	step := oneOf(s, 15*time.Minute, time.Hour, 6*time.Hour, oneDay, 7*oneDay)
+	feeder, value, leapt := 1+s.IntN(3), 5000.0, s.begins
+	for i := range min(300, 400*oneDay/step) {
+		at, moves := s.begins.Add(step*i), s.IntN(40) == 0
+		if moves {
+			feeder = feeder%3 + 1
+		}
+		if (moves || s.IntN(30) == 0) && at.Sub(leapt) > 4*oneDay {
+			value, leapt = value+step.Hours()*oneOf(s, 5.0, 20, 20, 200), at
+			s.times = append(s.times, slices.Repeat([]time.Time{at}, 30)...)
+		}
+		s.add(fmt.Sprint(feeder), meter, at, value)
+		value += step.Hours()
+	}
+}
+
+func TestEachShortWindowHasTheSteepRisesOfALongOne(t *testing.T) {
+	eachDistrict(t, []time.Duration{500 * oneDay}, func(t *testing.T, s *district, c *client.Client) {
+		s.addLeaper("7")
+		s.split()
+		s.compareWindows(t, c, plan.Increases, oneOf(s, 6*time.Hour, oneDay))
+	})
+}
+
+// The register may have been dark from day 10 to day 50, and is asked for in between.
+func TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored(t *testing.T) {
+	early, late := stay{"1", 0, 10, 0}, stay{"1", 50, 60, 0}
+	for name, c := range map[string]struct {
+		stored, held stay
+		whole        bool
+	}{
+		"the reading before":      {late, early, false},
+		"the reading after":       {early, late, false},
+		"one just after its end":  {stay{"1", 33, 40, 0}, early, false},
+		"one just before it":      {stay{"1", 20, 27, 0}, late, false},
+		"a first one in it":       {stay{"1", 31, 40, 0}, early, false},
+		"only earlier ones":       {stay{"1", 20, 40, 0}, early, true},
+		"another feeder's before": {late, stay{"9", 0, 10, 0}, true},
+	} {
+		f, cl := start(t, 5)
+		f.loadStays("7", c.stored)
+		f.restoring(keys.Selection{Span: keys.Feeders(c.held.feeder, c.held.feeder), From: dayNumber(c.held.from).UnixNano(), To: dayNumber(c.held.to + 1).UnixNano()})
+		for query, p := range increasePlans {
+			for _, p.Select.Partial = range []bool{false, true} {
+				answer := cl.Run(t.Context(), overDays(p, plan.Increases, 29, 32))
+				for answer.Next() {
+				}
+				_, partial := errors.AsType[*client.PartialError](answer.Err())
+				if err := answer.Err(); (err == nil) != c.whole || !c.whole && partial != p.Select.Partial {
+					t.Errorf("%s, asked of %s with Partial %v: %v", name, query, p.Select.Partial, err)
+				}
+			}
+		}
+	}
+}
+
+// A daily register is replaced, and the new one's first day is like two of long ago.
+func TestKnownBugAFallIsBookedByAPaceThatOnlyALongWindowReads(t *testing.T) {
+	s, c := newDistrict(t, 0, 500*oneDay)
+	for day := range 60 {
+		value := 5000 + day + 7*min(day, 3)
+		if day >= 40 {
+			value = day - 30
+		}
+		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
+	}
+	must(t, s.differsOnDay(t, c, 25))
+	knownbug.Shows(t, s.differsOnDay(t, c, 39))
+}
+
+// An hourly register stands still, but for an hour and three minutes on every tenth day.
+func TestKnownBugAnIdleRegistersBurstIsInDoubtOnlyInAShortWindow(t *testing.T) {
+	s, c := newDistrict(t, 0, 500*oneDay)
+	for hour := range 60 * 24 {
+		s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+20*((hour+12)/240)+(hour+11)/240))
+	}
+	must(t, s.differsOnDay(t, c, 24))
+	knownbug.Shows(t, s.differsOnDay(t, c, 29))
 }

@@ -40,24 +40,24 @@ A weekly register can have both ends of each step in the margins and still too f
 A step of over four days across the present used to count in a window that had both its ends, and in no other. From version 6 it counts in none.
 Counting it everywhere would have marked a retired meter for ever, for one misdated reading.
 
-## Measured
+**A hidden end.** A restore may hold the reading at one end of a step. At first that marked every figure, but a register with no reading in the window then had no row to mark, and the answer looked whole.
+Giving it rows of zero needs the client's own marks again, so the increase fails, as a total does.
 
-MEASURED
+## Steep rises
+
+The pace came from 128 changes on each side, at any distance, while a short window reads four days. So a daily register's steep rise was in doubt alone, and measured among a hundred days. Where it lay between two feeders, its figure was 0 or 1,206.
+
+| option | |
+|---|---|
+| Read further for each register with a step that is not plain use | Every counter that is reset has one. A step between two feeders is seen by no keeper, so it needs a second read. |
+| Bound every pace by time | It would also change what falls are booked as, which long windows get right. |
+| **A rise that is too steep by what every window reads stays so** | Chosen. Short windows keep their figures, and long ones gain their marks. It changes frozen figures, which the changelog says. |
 
 ## What remains
 
-- The estimator takes a register's pace from up to 128 changes on each side, at any distance. A steady daily or hourly register is read for only four days. So a steep rise with an earlier like is in doubt only in a short window.
-  Bounding the pace by time would change frozen figures. Reading 128 more of every register would make plain increases dearer. Keepers could name just those whose window has a step that is not plain use.
+- A fall is still judged by the pace of all that is read. It is marked in every window, but its estimate can differ.
+  So can the mark of a rise whose only precedents are jumps themselves, at the edge of its sight.
+  A register that stands still for days is left out of the rule, since it put a sound pump in doubt in every window. So it still is in a short one.
 - Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes.
 - A step that a meter spends on another feeder, all through the window, is not followed to its ends. Otherwise two polls with no feeder, a year apart, would have every window between read a year of each meter.
   A long window marks the old feeder for all of that step if the stay was a small part of it.
-
-## Switched meters and long totals
-
-Neither is built. Both need the same thing: a series' inside from the keeper, and a few readings on each side.
-
-- **`Flanks` is the contract**: some times in full, and so many readings beyond each end. A keeper may always give more. Today it scans the horizon and drops blocks.
-  With the files' tables of names it can go straight to the last files before those times, and the first after. No caller changes. The selection could then be all time, and registers would need neither the search for their nearest readings nor the scan from the window to the present.
-- **A switched meter** is now read by itself, with a scan for each feeder. A keeper already sends a cut series as a `Part`: its middle as shares, and 257 readings at each end.
-  Send a stay in that form, for all the moved meters of a feeder in one `Listed` scan with flanks, and have the client join the ends. That is sound now that nothing before a bucket decides its meters. Points are needed only where stays overlap.
-- **A long total** can take stored figures for each even hour, and unpack the flanks of each uneven one.

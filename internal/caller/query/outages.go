@@ -59,9 +59,11 @@ const (
 type sighting struct {
 	distance
 	times []int64
-	// hidden says that keys which could not be read may have others, at any distance.
-	hidden bool
+	// hiddenBy is set if keys that could not be read may have others, at any distance.
+	hiddenBy *scan.Gap
 }
+
+func (s sighting) isHidden() bool { return s.hiddenBy != nil }
 
 // findOutages sets the Far, Outages and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
 func (r *run) findOutages(increase *read.Request) error {
@@ -256,10 +258,10 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 		unknown := len(lanes[i]) == 0
 		// Any other outage is read to its end.
 		isHidden := func(side map[keys.Series]sighting) bool {
-			return unknown || slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane].hidden && s.merged(open.Series, lane.Feeder) })
+			return unknown || slices.ContainsFunc(lanes[i], func(lane keys.Series) bool { return side[lane].isHidden() && s.merged(open.Series, lane.Feeder) })
 		}
 		maySpan := func(lane keys.Series) bool {
-			return !s.merged(open.Series, lane.Feeder) && (earlier[lane].hidden || later[lane].hidden)
+			return !s.merged(open.Series, lane.Feeder) && (earlier[lane].isHidden() || later[lane].isHidden())
 		}
 		if open.begins && isHidden(earlier) {
 			s.add(&found.Before, open.Series)
@@ -372,15 +374,15 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough
 			}
 			for at, series := range some {
 				seen := found[series]
-				seen.hidden = seen.times == nil && edges[at] == nil && slices.ContainsFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Span.Overlaps(series.Span()) })
-				if seen.hidden {
-					found[series] = sighting{distance: beyondMargin, hidden: true}
+				gap := slices.IndexFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Span.Overlaps(series.Span()) })
+				if gap >= 0 && seen.times == nil && edges[at] == nil {
+					found[series] = sighting{distance: beyondMargin, hiddenBy: &rows.Gaps()[gap]}
 				} else if edges[at] != nil {
 					found[series] = sighting{distance: cmp.Or(seen.distance, d), times: append(seen.times, edges[at]...)}
 				}
 			}
 		}
-		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].hidden || len(found[series].times) >= enough }), beyondMargin
+		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].isHidden() || len(found[series].times) >= enough }), beyondMargin
 	}
 	return found, nil
 }
@@ -406,6 +408,17 @@ func (s *outageSearch) endRead(rows *Reader) error {
 		return err
 	}
 	s.leaveOut(rows.Gaps())
+	return nil
+}
+
+// lackRows is for marked keys that may hide an end of a step. Its buckets then have no rows, and so none that could be marked.
+func (s *outageSearch) lackRows(gap scan.Gap) error {
+	if !s.increase.Partial {
+		return gap.AsError()
+	}
+	if gap.Lost { // endRead has named any other
+		s.increase.Doubted = scan.AddGap(slices.Clip(s.increase.Doubted), gap, true)
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/estimator"
@@ -63,8 +64,9 @@ func (s *outageSearch) scoutBeyond() error {
 		}
 	}
 	err := s.endRead(rows)
-	// Later times that are marked as lost may hide any meter's return.
-	r.Digest.Unsure = r.Digest.Unsure || !r.Partial && len(rows.Gaps()) > 0
+	for _, gap := range rows.Gaps() {
+		err = cmp.Or(err, s.lackRows(gap)) // it may hide any meter's return
+	}
 	return err
 }
 
@@ -121,7 +123,7 @@ func (s *outageSearch) registerOf(series keys.Series) keys.Series {
 // readingsAround returns each register's readings that are near an end of the window on their feeder. They are in time order, and then in that in which feeders count.
 func (s *outageSearch) readingsAround(suspects []keys.Series) (map[keys.Series][]filed, error) {
 	lanes, err := s.withAllFeeders(slices.Clone(suspects))
-	readings, r := map[keys.Series][]filed{}, s.increase
+	readings, hidden, r := map[keys.Series][]filed{}, map[keys.Series][]hiddenSide{}, s.increase
 	later := s.later
 	if s.aheadOf != 0 && !r.Digest.Present.IsZero() {
 		later = append(slices.Clip(later), stretch{s.aheadOf, keys.MaxTime})
@@ -134,17 +136,46 @@ func (s *outageSearch) readingsAround(suspects []keys.Series) (map[keys.Series][
 		if err == nil {
 			found, err = s.nearest(slices.Clone(lanes), stretches, cadence.Lead, nil)
 		}
-		for lane, seen := range found {
-			r.Digest.Unsure = r.Digest.Unsure || seen.hidden && !r.Partial
+		for _, lane := range lanes {
+			seen, register := found[lane], s.registerOf(lane)
+			if seen.isHidden() {
+				r.Digest.Unsure, hidden[register] = r.Digest.Unsure || !r.Partial, append(hidden[register], hiddenSide{lane.Feeder, i == 2, seen.hiddenBy})
+			}
 			for _, time := range seen.times {
-				readings[s.registerOf(lane)] = append(readings[s.registerOf(lane)], filed{lane, time})
+				readings[register] = append(readings[register], filed{lane, time})
 			}
 		}
 	}
-	for _, own := range readings {
+	for register, own := range readings {
 		slices.SortFunc(own, compareFiled)
+		readings[register] = slices.Compact(own)
+	}
+	for _, own := range suspects {
+		err = cmp.Or(err, s.requireEnds(own, readings[s.registerOf(own)], hidden[s.registerOf(own)]))
 	}
 	return readings, err
+}
+
+// hiddenSide is a feeder whose readings before the window's end, or after it, may be in a gap.
+type hiddenSide struct {
+	feeder string
+	later  bool
+	gap    *scan.Gap
+}
+
+// requireEnds takes a series whose step over an end of the window may lead to a hidden reading.
+func (s *outageSearch) requireEnds(own keys.Series, readings []filed, hidden []hiddenSide) error {
+	for _, side := range hidden {
+		closes := func(f filed) bool {
+			return s.merged(own, f.lane.Feeder) && (side.later && f.time >= s.increase.To || !side.later && f.time <= s.increase.From)
+		}
+		if s.merged(own, side.feeder) && !slices.ContainsFunc(readings, closes) {
+			if err := s.lackRows(*side.gap); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func compareFiled(a, b filed) int {
