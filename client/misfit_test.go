@@ -29,18 +29,43 @@ func (f randomFleet) wrongOnceAlone(final, initial, want float64) error {
 	return nil
 }
 
-func TestKnownBugANamesakeTakesTheExchangeOfADeletedMeter(t *testing.T) {
+func TestANamesakeDoesNotTakeTheExchangeOfADeletedMeter(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	f.fileSteady("1", 1000.125)
 	f.fileSteady("2", 1000)
-	knownbug.Shows(t, f.wrongOnceAlone(1036.875, 1036.125, 12))
+	must(t, f.wrongOnceAlone(1036.875, 1036.125, 12))
+
+	none := swap
+	none.Feeder = "2"
+	must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{none}))
+	f.expectSwapHours("2", 12)
 }
 
-func TestKnownBugARefiledStepThatLooksSoundLosesItsExchange(t *testing.T) {
+func TestARefiledStepThatLooksSoundKeepsItsExchange(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	f.fileSteady("1", 1000)
 	f.fileSteady("2", 1000)
-	knownbug.Shows(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+	must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+	if got := f.swapHoursOn("2"); got.Sum != 32 {
+		t.Errorf("the increase is %+v", got)
+	}
+}
+
+func TestAStepThatIsRefiledWithOtherValuesIsMarkedIfItLooksSound(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSteady("1", 1000.125)
+	f.fileSteady("2", 1000)
+	must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+}
+
+// A refiling that corrects the readings gives the very same points.
+func TestKnownBugANamesakeTakesAnExchangeThatExplainsItsOwnBurst(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSteady("1", 1000.125)
+	f.fileSwapped("2", 0, 72)
+	knownbug.Shows(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
 }

@@ -10,8 +10,8 @@ Exchanges were tried before they were merged, so at forerunners of a099bc94. Pin
 | trial | result | now |
 |---|---|---|
 | A sound namesake, beside a meter that is silent around its exchange | A measured 182 for 100 | Mended, and tried again |
-| A namesake whose step the exchange nearly fits, once the exchanged meter is deleted | A measured 9.9 for 9 | [Open](../docs/known-issues.md#wrong-answers) |
-| Refiling a step that looks sound, but has an exchange with a burst of use | A measured 2.7 for 8.7, and the delete takes the exchange | Open |
+| A namesake whose step the exchange nearly fits, once the exchanged meter is deleted | A measured 9.9 for 9 | [Marked](exchanges-by-meter.md#decisions) |
+| Refiling a step that looks sound, but has an exchange with a burst of use | A measured 2.7 for 8.7, and the delete takes the exchange | Mended |
 | A slow export of an idle cluster, across a rolling restart | Failed | Mended, and tried again. A pull still fails. |
 | An export and a pull at version 5, while two meters a second get their feeder | 4 of 4 each failed. None did at e91e0900, or at version 6. | Open |
 | A delete that spared a file, and then a pin | The answer's error named that delete, though it had been purged. Any later merge of the file would have ended an answer. | Mended |

@@ -73,6 +73,28 @@ func (s Sides) pace() (fastest, usual float64) {
 	return fastest, usual
 }
 
+func (s Sides) falls() bool {
+	for _, growth := range s.steps {
+		if growth < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// contradict reports whether two feeders' readings cannot be one register's: they differ at one time, or fall where it only rises.
+func (s Sides) contradict(other Sides, mayFall bool) bool {
+	rises := !mayFall && !s.falls() && !other.falls()
+	clash := func(these, those []run.Reading) bool {
+		return slices.ContainsFunc(these, func(a run.Reading) bool {
+			return slices.ContainsFunc(those, func(b run.Reading) bool {
+				return a.Value != b.Value && (a.Time == b.Time || rises && (a.Time < b.Time) != (a.Value < b.Value))
+			})
+		})
+	}
+	return clash(s.Before, other.Before) || clash(s.After, other.After)
+}
+
 // usualStep is the longest that is no silence, if the steps on either side or one of some length are usual.
 func (s Sides) usualStep(length int64) float64 {
 	const silence = 2.5

@@ -49,6 +49,9 @@ func (s *Store) Plan(wanted []Record, ids declared.IDs) (changes []Record, err e
 			if !r.Live() && !known && len(others) == 0 {
 				return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", r.Meter, r.Channel, keys.TimeText(r.Time)))
 			}
+			if known {
+				some[i].Prints = stored[at].Prints
+			}
 			// A correction holds wherever the record that it corrects did.
 			if known && stored[at].Scope == Open || slices.ContainsFunc(others, func(f Fit) bool { return f.Verdict == Inherited && f.Scope == Open }) {
 				some[i].Scope = Open
@@ -116,6 +119,9 @@ func (s *Store) rivalsOf(records, stored []Record, ids declared.IDs) (map[Place]
 // Write stores the result of Plan. It reports whether any of it may have been saved, and is safe to repeat.
 func (s *Store) Write(changes []Record) (touched bool, err error) {
 	for _, some := range Chunks(changes, recordsPerWrite) {
+		if err := s.takePrints(some); err != nil {
+			return touched, fmt.Errorf("%w: reading the registers: %w", route.ErrRefused, err)
+		}
 		if err := s.Cluster.Write(pointsOf(some), func(*write.Write) {}, nil); err != nil {
 			return touched || !errors.Is(err, route.ErrRefused), err
 		}

@@ -35,16 +35,18 @@ type Fit struct {
 type closeness uint8
 
 const (
-	// apart: its readings are nowhere near those.
+	// apart: the register cannot have passed through its readings.
 	apart closeness = iota
-	// loose and tight: they lead on from those, at up to looseSlack or tightSlack times their pace. So would a namesake's that is slow, or young.
-	loose
-	tight
+	// possible: it can have. So can a namesake's.
+	possible
 	// explaining: the step is also far more like its neighbours with the exchange than without.
 	explaining
+	// printed: the register has a reading that the exchange was declared beside.
+	printed
 )
 
-const looseSlack, tightSlack = 10, 2
+// slack is how many times their pace an exchange that explains a step may ask of the readings.
+const slack = 10
 
 // Fits judges the Foreign records of some meters, on those of their feeders that are wanted. A record's own feeder is read only if it fits.
 func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool) (fits []Fit, err error) {
@@ -88,19 +90,26 @@ func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) error {
 	places = places[:0]
 	near := make([]closeness, len(fits))
 	for i, f := range fits {
-		if near[i] = meters[i].closeness(f, there[Place{f.Event, f.On}], ids); near[i] != apart {
+		if near[i] = meters[i].closeness(f, there[Place{f.Event, f.On}], ids, s.mayFall(f.Channel)); near[i] != apart {
 			places = append(places, Place{f.Event, f.Feeder})
 		}
 	}
 	home, err := s.Around(places)
 	for i, f := range fits {
-		fits[i].Verdict = verdict(near[i], there[Place{f.Event, f.On}], home[Place{f.Event, f.Feeder}])
+		fits[i].Verdict = verdict(near[i], there[Place{f.Event, f.On}], home[Place{f.Event, f.Feeder}], s.mayFall(f.Channel))
 	}
 	return err
 }
 
+// mayFall reports whether a channel's sound registers are declared to do so, for any meter.
+func (s *Store) mayFall(channel string) bool {
+	return slices.ContainsFunc(s.Declared, func(c declared.Channel) bool {
+		return c.Name == channel && (c.Kind == declared.Net || c.Kind == declared.Counter || c.Top > 0)
+	})
+}
+
 // closeness goes by the feeder's own readings alone.
-func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs) closeness {
+func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) closeness {
 	from, to := around.Step()
 	first, last := f.Record, f.Record
 	for _, r := range m.Records {
@@ -124,7 +133,10 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs) closeness {
 	}
 	fastest, usual := around.pace()
 	moved := math.Abs(old) + math.Abs(fitted)
-	near := took > 0 && moved <= looseSlack*fastest*took
+	near := took > 0 && moved <= slack*fastest*took
+	if around.both() && f.Prints.match(around) {
+		return printed
+	}
 	if around.both() {
 		step, expected := around.After[0].Value-around.Before[0].Value, usual*took
 		// A meter that was idle has no pace.
@@ -132,19 +144,19 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs) closeness {
 			return explaining
 		}
 	}
-	switch {
-	case !near:
-		return apart
-	case moved <= tightSlack*fastest*took:
-		return tight
+	// Use has no upper bound, so only a leg that runs backwards rules a step out.
+	if near || around.both() && (min(old, fitted) >= 0 || mayFall || around.falls()) {
+		return possible
 	}
-	return loose
+	return apart
 }
 
-// verdict weighs that against the readings of the feeder that it was declared for. A meter is often silent around its exchange,
-// so while that feeder has any readings, only a step that the exchange explains inherits it.
-func verdict(c closeness, there, home Sides) Verdict {
+// verdict weighs that against the readings of the feeder that it was declared for. Only a step that has its prints, or that it explains, inherits it.
+// Any other that it may be of is marked, unless those readings show a second meter.
+func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 	from, to := there.Step()
+	hasStep := home.both() && home.isUnbroken(to-from)
+	namesakes := there.contradict(home, mayFall)
 	switch {
 	case there.Unseen:
 		return Contested
@@ -158,9 +170,9 @@ func verdict(c closeness, there, home Sides) Verdict {
 		return Contested
 	case home.both() && there.Before[0] == home.Before[0] && there.After[0] == home.After[0]:
 		return Twin
-	case c == explaining && (!home.both() || !home.isUnbroken(to-from)), c == tight && !home.any():
+	case !hasStep && (c == printed || c == explaining && !namesakes):
 		return Inherited
-	case c == loose && home.any():
+	case c == possible && namesakes:
 		return Unfit
 	}
 	return Contested

@@ -21,7 +21,7 @@ func sides(before int, values ...float64) (s Sides) {
 }
 
 func verdictOn(there, home Sides, records ...Record) Verdict {
-	return verdict((&Meter{Records: records}).closeness(Fit{Record: records[0], On: "14"}, there, declared.IDsUndeclared), there, home)
+	return verdict((&Meter{Records: records}).closeness(Fit{Record: records[0], On: "14"}, there, declared.IDsUndeclared, false), there, home, false)
 }
 
 func exchangeOn7(at int64, final, initial float64) Record {
@@ -38,13 +38,16 @@ func TestWhichReadingsAnExchangeFits(t *testing.T) {
 	}{
 		"its own":                       {501.5, 0.5, sides(2, 500, 501, 1, 2), Inherited, Inherited},
 		"a swap for a higher meter":     {501.5, 504.5, sides(2, 500, 501, 505, 506), Inherited, Inherited},
-		"a swap for a little lower one": {501.5, 501.25, sides(2, 500, 501, 502, 503), Inherited, Contested},
+		"a swap for a little lower one": {501.5, 501.25, sides(2, 500, 501, 502, 503), Contested, Contested},
 		"corrected past it":             {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Inherited, Inherited},
 		"a meter that was idle":         {501.5, 600, sides(2, 501, 501, 600, 600), Inherited, Inherited},
 		"a net register":                {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Inherited, Inherited},
 		"only those before":             {501.5, 0.5, sides(2, 500, 501), Inherited, Unplaced},
-		"a namesake between the two":    {501.5, 0.5, sides(2, 200, 201, 202, 203), Unfit, Unfit},
-		"a namesake beside the old":     {501.5, 0.5, sides(2, 500, 501, 502, 503), Unfit, Unfit},
+		"a burst of use, or a namesake": {501.5, 0.5, sides(2, 200, 201, 202, 203), Contested, Contested},
+		"a namesake beside the old":     {501.5, 0.5, sides(2, 500, 501, 502, 503), Contested, Contested},
+		"a namesake above the old":      {501.5, 0.5, sides(2, 600, 601, 602, 603), Unfit, Unfit},
+		"a namesake below the new":      {501.5, 400, sides(2, 200, 201, 202, 203), Unfit, Unfit},
+		"a net register's burst":        {480, 520, sides(2, 500, 499, 498, 497), Contested, Contested},
 		"an idle namesake":              {501.5, 504.5, sides(2, 501, 501, 501, 501), Unfit, Unfit},
 		"a young namesake":              {82, 0, sides(2, 40, 50, 60, 70), Contested, Unfit},
 		"a namesake with no step yet":   {501.5, 0.5, sides(2, 200, 201), Unplaced, Unplaced},
@@ -81,6 +84,25 @@ func TestAnExchangeIsContestedWhileItsOwnFeederHasItsStep(t *testing.T) {
 		"deleted around it": {gap, Inherited},
 	} {
 		if got := verdictOn(there, c.home, exchangeOn7(1000, 501.5, 0.5)); got != c.want {
+			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestItsOwnFeedersReadingsShowANamesake(t *testing.T) {
+	left := func(at int64, value float64) Sides { return Sides{Before: []run.Reading{{Time: at, Value: value}}} }
+	for name, c := range map[string]struct {
+		there, home Sides
+		want        Verdict
+	}{
+		"another value at one time":    {sides(2, 200, 201, 202, 203), sides(2, 500, 501, 1, 2), Unfit},
+		"a higher one before":          {sides(2, 200, 201, 202, 203), left(200, 420), Unfit},
+		"a lower one after":            {sides(2, 500, 501, 502, 503), Sides{After: []run.Reading{{Time: 2000, Value: 100}}}, Unfit},
+		"the same one before":          {sides(2, 200, 201, 202, 203), left(985, 200), Contested},
+		"the same step":                {sides(2, 200, 201, 202, 203), sides(2, 200, 201, 202, 203), Twin},
+		"a step that it would explain": {sides(2, 500, 501, 1, 2), left(985, 490), Contested},
+	} {
+		if got := verdictOn(c.there, c.home, exchangeOn7(1000, 501.5, 0.5)); got != c.want {
 			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
 		}
 	}

@@ -65,6 +65,8 @@ type Store struct {
 	Declared []declared.Channel
 	// Gaps are the keys that its reads have found marked, or could not reach.
 	Gaps []scan.Gap
+	// cut has the meters with a record whose points came in two runs.
+	cut map[string]bool
 }
 
 func (s *Store) reader() settle.Reader {
@@ -84,16 +86,16 @@ func (s *Store) Each(of Selection, take func([]Record) error) error {
 	})
 }
 
-// mendTorn reads again, until they stay the same, the meters with an exchange that seems to be replaced by none.
+// mendTorn reads again, until they stay the same, the meters with a record that was cut, or an exchange that seems to be replaced by none.
 // A meter's records change at once, but a frame may end among them.
 func (s *Store) mendTorn(of Selection, records []Record) ([]Record, error) {
-	if of.within != nil || !slices.ContainsFunc(records, func(r Record) bool { return r.Scope == Replaced }) {
+	if of.within != nil || !slices.ContainsFunc(records, func(r Record) bool { return r.Scope == Replaced || s.cut[r.Meter] }) {
 		return records, nil
 	}
 	for range mostTries {
 		var torn, sound, again []Record
 		for _, m := range ByMeter(records) {
-			if slices.ContainsFunc(m.byEvent(func(Record) bool { return true }), func(event []Record) bool {
+			if s.cut[m.ID] || slices.ContainsFunc(m.byEvent(func(Record) bool { return true }), func(event []Record) bool {
 				return !slices.ContainsFunc(event, func(r Record) bool { return r.Scope != Replaced })
 			}) {
 				torn = append(torn, m.Records...)
@@ -149,6 +151,12 @@ func (s *Store) scan(request read.Request, nameOf func(keys.Series) keys.Series,
 		if n := len(records); n >= recordsAtOnce && records[n-1].Meter != name.Meter {
 			s.noteGaps(q)
 			err, records = take(records), nil
+		}
+		if rows := q.Digested().Rows; len(rows) > 0 && rows[0].Start%grain != 0 {
+			if s.cut == nil {
+				s.cut = map[string]bool{}
+			}
+			s.cut[name.Meter] = true
 		}
 		for _, row := range q.Digested().Rows {
 			records = AppendPoint(records, name, row.Start, row.First)

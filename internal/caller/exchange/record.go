@@ -20,13 +20,14 @@ type Event struct {
 	Time           int64
 }
 
-// Record is an exchange as it was declared for one feeder. It is stored as three points, a nanosecond apart: Final, Initial and Scope.
+// Record is an exchange as it was declared for one feeder. It is stored as three points, a nanosecond apart: Final, Initial, and Scope with Prints.
 type Record struct {
 	Event
 	Feeder string
 	// Both are NaN once it is withdrawn. Final alone is NaN if the step is to be marked.
 	Final, Initial float64
 	Scope          Scope
+	Prints         Prints
 }
 
 // Scope says whether a record can hold on other feeders than its own. The numbers are stored.
@@ -52,7 +53,7 @@ func ScopeUnder(ids declared.IDs) Scope {
 
 // RecordOf takes a checked exchange.
 func RecordOf(e declared.Exchange, ids declared.IDs) Record {
-	return Record{Event{e.Meter, e.Channel, e.Time.UnixNano()}, e.Feeder, e.Final, e.Initial, ScopeUnder(ids)}
+	return Record{Event: Event{e.Meter, e.Channel, e.Time.UnixNano()}, Feeder: e.Feeder, Final: e.Final, Initial: e.Initial, Scope: ScopeUnder(ids)}
 }
 
 // Listed reports whether users are shown it, which takes both readings.
@@ -120,6 +121,7 @@ func (r Record) Equal(other Record) bool {
 
 const (
 	pointsPerRecord = 3
+	scopeBits       = 2
 	// Exchanges are at whole multiples of grain.
 	grain = int64(time.Millisecond)
 )
@@ -127,7 +129,7 @@ const (
 // AddTo adds the points that store it.
 func (r Record) AddTo(points *batch.Builder) {
 	series := []byte(r.key().Series)
-	for i, value := range [pointsPerRecord]float64{r.Final, r.Initial, float64(r.Scope)} {
+	for i, value := range [pointsPerRecord]float64{r.Final, r.Initial, float64(uint64(r.Prints)<<scopeBits | uint64(r.Scope))} {
 		points.Add(series, r.Time+int64(i), value)
 	}
 }
@@ -144,7 +146,7 @@ func AppendPoint(records []Record, name keys.Series, at int64, value float64) []
 	case 1:
 		last.Initial = value
 	default:
-		last.Scope = Scope(value)
+		last.Scope, last.Prints = Scope(uint64(value)%(1<<scopeBits)), Prints(uint64(value)>>scopeBits)
 	}
 	return records
 }
