@@ -51,7 +51,7 @@ The pace came from 128 changes on each side, at any distance, while a short wind
 |---|---|
 | Read further for each register with a step that is not plain use | Every counter that is reset has one. A step between two feeders is seen by no keeper, so it needs a second read. |
 | Bound every pace by time | It would also change what falls are booked as, which long windows get right. |
-| **A rise that is too steep by what every window reads stays so** | Chosen. Short windows keep their figures, and long ones gain their marks. It changes frozen figures, which the changelog says. |
+| A rise that is too steep by what every window reads stays so | Built, and taken out. It put sound pumps and daily car chargers in doubt in long windows too. |
 
 ## What remains
 

@@ -153,7 +153,7 @@ func (a *Account) fallsWildly(l *Levels, k int, habit Pace) bool {
 		return false
 	}
 	from, to := l.change(k)
-	usual := l.atLeastUsual(Pace{}, k, max(k-usualReach, 0), min(k+usualReach+1, len(l.rises)), timeline.Between(from.Time, to.Time)).expected(from, to)
+	usual := l.atLeastUsual(Pace{}, k, timeline.Between(from.Time, to.Time)).expected(from, to)
 	if !v.Doubtful {
 		usual = max(usual, habit.expected(from, to))
 	}

@@ -12,8 +12,6 @@ import (
 const (
 	// paceReach is how many changes on each side of a step show the pace, and usualReach how many show the usual rise.
 	paceReach, usualReach = 128, 16
-	// leastSight is how many steps on each side of one are read, however long they are.
-	leastSight = cadence.Reach - 2
 	// No step is judged as shorter than shortestStep, since a load may be anything for a moment.
 	shortestStep = float64(5 * time.Minute)
 )
@@ -161,35 +159,10 @@ func (l *Levels) withRises(f fastest, first, end int, length float64) fastest {
 
 // Pace is that of the fastest rise near change k that does not stand alone: another is as fast, or it adjoins the change.
 // So one jump does not make the next look slow. The search ends once the change is no more than so many times the pace.
-//
-// A precedent that only a long window reads must not excuse a steep rise. So one that is too steep by the changes in its sight keeps their pace.
 func (l *Levels) Pace(k int, enough float64) Pace {
 	if l.rises == nil {
 		l.findRises()
 	}
-	if k+1 < l.Len() && l.rises[k].size > 0 {
-		first, end, telling := l.sightOf(k)
-		if p := l.paceAmong(k, first, end, HeavyPace); telling && p.Likeliest(l.change(k)).Doubtful {
-			return p
-		}
-	}
-	return l.paceAmong(k, 0, len(l.rises), enough)
-}
-
-// sightOf returns the changes around k that are read for any window which has a part of it.
-// They tell nothing if they are few and the register mostly stands still, as that of an idle pump does.
-func (l *Levels) sightOf(k int) (first, end int, telling bool) {
-	from, to := l.change(k)
-	reach := Margin - min(uint64(to.Time-from.Time), Margin/2)
-	earliest, _ := slices.BinarySearch(l.Times, timeline.Before(from.Time, reach))
-	beyond, _ := slices.BinarySearch(l.Times, timeline.After(to.Time, reach))
-	earliest, latest := max(min(earliest, l.Last(k)-leastSight), 0), min(max(beyond-1, l.First(k+1)+leastSight), len(l.Times)-1)
-	first, end = l.Of(earliest), l.Of(latest)
-	return first, end, end-first >= min(cadence.Context, (latest-earliest)/2)
-}
-
-// paceAmong goes by the changes from first up to end.
-func (l *Levels) paceAmong(k, first, end int, enough float64) Pace {
 	var from, to run.Reading
 	if k+1 < l.Len() {
 		from, to = l.change(k)
@@ -202,16 +175,16 @@ func (l *Levels) paceAmong(k, first, end int, enough float64) Pace {
 		}
 	}
 	p, mayEnd := Pace{alone: len(l.Times) == 2}, enough > 0 && growth > 0
-	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (first <= k-away || k+away < end); away++ {
+	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (away <= k || k+away+1 < l.Len()); away++ {
 		if !mayEnd {
 			away = max(away, paceReach)
 		}
-		f = l.withRises(l.withRises(f, max(k-away, first), k-p.sight, length), k+p.sight+1, min(k+away+1, end), length)
+		f = l.withRises(l.withRises(f, k-away, k-p.sight, length), k+p.sight+1, k+away+1, length)
 		if p.step, p.Rate, p.sight = f.steps.second, f.rates.second, away; mayEnd && growth <= enough*p.expected(from, to) {
 			return p
 		}
 	}
-	return l.atLeastUsual(p, k, max(k-usualReach, first), min(k+usualReach+1, end), length)
+	return l.atLeastUsual(p, k, length)
 }
 
 // waits returns the mean rate of the rises that gave change k its pace, and the most nanoseconds that one of them took.
@@ -253,12 +226,12 @@ func (l *Levels) LikeTheLast(k int, enough float64) bool {
 	return (l.Values[i+1]-l.Values[i])*timeline.Between(l.Times[i-1], l.Times[i]) <= enough*(l.Values[i]-l.Values[i-1])*max(timeline.Between(l.Times[i], l.Times[i+1]), shortestStep)
 }
 
-// atLeastUsual raises the pace of change k to what a quarter of the nearest rises reach, which go from first up to end. That serves where all are near a fall, as in a register that is reset often.
-func (l *Levels) atLeastUsual(p Pace, k, first, end int, length float64) Pace {
+// atLeastUsual raises the pace of change k to what a quarter of the nearest rises reach. That serves where all are near a fall, as in a register that is reset often.
+func (l *Levels) atLeastUsual(p Pace, k int, length float64) Pace {
 	// Only those above the pace can raise it, and they are seldom enough to need sorting.
 	var room [2][2 * usualReach]float64
 	steps, rates, n := room[0][:0], room[1][:0], 0
-	for near := first; near < end; near++ {
+	for near := max(k-usualReach, 0); near < min(k+usualReach+1, len(l.rises)); near++ {
 		r := &l.rises[near]
 		if r.size == 0 || near == k {
 			continue

@@ -8,15 +8,15 @@ import (
 	"meterline/internal/points/timeline"
 )
 
-// plainPaceOf is the definition of a change's pace, given how far the search went and which changes count.
-func plainPaceOf(l *Levels, k, sight int, counts func(near int) bool) (step, rate float64) {
+// plainPaceOf is the definition of a change's pace, given how far the search went.
+func plainPaceOf(l *Levels, k, sight int) (step, rate float64) {
 	from, to := l.change(k)
 	length := timeline.Between(from.Time, to.Time)
 	figure := func(shown func(size, took, stood float64) float64) float64 {
 		trusted, nearest, adjoining := []float64{0, 0}, []float64{}, 0.0
 		for near := max(k-max(sight, usualReach), 0); near <= k+max(sight, usualReach) && near+1 < l.Len(); near++ {
 			from, to := l.change(near)
-			if near == k || !counts(near) || to.Value < from.Value || from.Value == 0 {
+			if near == k || to.Value < from.Value || from.Value == 0 {
 				continue
 			}
 			x, away := shown(to.Value-from.Value, timeline.Between(from.Time, to.Time), timeline.Between(l.Times[l.First(near)], to.Time)), max(near-k, k-near)
@@ -46,22 +46,7 @@ func TestAPaceIsWhatItsDefinitionGives(t *testing.T) {
 				continue
 			}
 			got := l.Pace(k, 0)
-			from, to := l.change(k)
-			reach := max(4*24*3600e9-(to.Time-from.Time), 2*24*3600e9)
-			inSight := func(i int) bool {
-				return max(i-l.Last(k), l.Last(k)-i) <= 2 || from.Time-reach <= l.Times[i] && l.Times[i+1] < to.Time+reach
-			}
-			steps, changes := 0, 0
-			for i := range len(l.Times) - 1 {
-				if inSight(i) {
-					steps, changes = steps+1, changes+oneIf(l.Values[i] != l.Values[i+1])
-				}
-			}
-			step, rate := plainPaceOf(l, k, max(got.sight, paceReach), func(near int) bool { return inSight(l.Last(near)) })
-			if steep := (Pace{step: step, Rate: rate, alone: len(l.Times) == 2}).Likeliest(from, to).Doubtful; !steep || l.Falls(k) || from.Value == 0 || changes < min(9, steps/2) {
-				step, rate = plainPaceOf(l, k, max(got.sight, paceReach), func(int) bool { return true })
-			}
-			if got.step != step || got.Rate != rate {
+			if step, rate := plainPaceOf(l, k, max(got.sight, paceReach)); got.step != step || got.Rate != rate {
 				t.Fatalf("change %d has %+v, not %v and %v, in %v", k, got, step, rate, l.Points)
 			}
 		}

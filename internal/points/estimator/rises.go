@@ -9,7 +9,7 @@ import (
 )
 
 // Nearly every change of a register is use, which findStops would show by working out its pace. This file shows the same for
-// many at once. The pace of a change is at least the second fastest of those within paceReach and in its sight. So if three of some neighbouring
+// many at once. The pace of a change is at least the second fastest of those within paceReach. So if three of some neighbouring
 // changes are fast enough for the steepest of them all, each has two others that vouch for it.
 
 const (
@@ -24,7 +24,7 @@ func (l *Levels) plainUntil(k, last int, enough float64) (end, tried int) {
 	steepest := 0.0
 	for end = k; end < min(k+paceReach, last) && !l.suspect[end]; end++ {
 		from, to := l.change(end)
-		if from.Value == 0 || to.Value < from.Value || uint64(to.Time-l.Times[l.Last(k)]) >= Margin {
+		if from.Value == 0 || to.Value < from.Value {
 			break
 		}
 		steepest = steeper(steepest, to.Value-from.Value, from.Time, to.Time)
@@ -64,20 +64,10 @@ func onlyRises(p run.Points) bool {
 	if last < vouchers || p.Values[0] <= 0 {
 		return false
 	}
-	for next := 0; next < last; {
+	for next := 0; next < last; next += paceReach {
 		// The last stretch reaches back, or it might have too few changes.
-		first, end := next, min(next+paceReach, last)
-		if uint64(p.Times[end]-p.Times[first]) >= Margin {
-			n, _ := slices.BinarySearch(p.Times[first:end], timeline.After(p.Times[first], Margin))
-			end = first + n - 1
-		} else if end == last {
-			n, _ := slices.BinarySearch(p.Times, timeline.Before(p.Times[last], Margin-1))
-			first = max(n, last-paceReach)
-		}
-		if next = end; end-first < vouchers {
-			return false
-		}
-		stretch := p.Cut(first, end+1)
+		first := max(min(next, last-paceReach), 0)
+		stretch := p.Cut(first, min(first+paceReach, last)+1)
 		rise := greatestRise(stretch.Values)
 		if math.Signbit(rise) {
 			return false
