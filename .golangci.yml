@@ -12,5 +12,8 @@ linters:
       # The assembly generator's dot imports let it read as assembly.
       - path: kernel/gen/
         text: dot-imports
+      # Its functions have C names.
+      - path: cmd/libmeterline/
+        text: var-naming
 formatters:
   enable: [gofmt]

@@ -96,13 +96,7 @@ func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *
 func (w *arrowWriter) writeColumns(s keys.Series, columns []numbers) error {
 	for from := 0; from < len(columns[0].integers); {
 		n := min(len(columns[0].integers)-from, arrowBatchRows-w.rows)
-		for i, column := range columns {
-			if dst := arrow.GetBytes(w.numbers[i][w.rows:]); column.floats != nil {
-				copy(dst, arrow.GetBytes(column.floats[from:from+n]))
-			} else {
-				copy(dst, arrow.GetBytes(column.integers[from:from+n]))
-			}
-		}
+		copyNumbers(columns, from, n, func(i int) []uint64 { return w.numbers[i][w.rows:] })
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
 			w.dictionaries[i].extend(name, n)
 		}
@@ -114,6 +108,24 @@ func (w *arrowWriter) writeColumns(s keys.Series, columns []numbers) error {
 		}
 	}
 	return nil
+}
+
+// copyNumbers copies n rows of each column.
+func copyNumbers(columns []numbers, from, n int, to func(column int) []uint64) {
+	for i, column := range columns {
+		if dst := arrow.GetBytes(to(i)); column.floats != nil {
+			copy(dst, arrow.GetBytes(column.floats[from:from+n]))
+		} else {
+			copy(dst, arrow.GetBytes(column.integers[from:from+n]))
+		}
+	}
+}
+
+func fillRuns(numbers []int32, runs []compress.Run) {
+	for _, r := range runs {
+		fill(numbers[:r.Count], r.Value)
+		numbers = numbers[r.Count:]
+	}
 }
 
 func fill[T any](s []T, v T) {

@@ -126,11 +126,7 @@ func (b *arrowBatch) addRuns(count int, runs ...compress.Run) {
 		return
 	}
 	body := slices.Grow(b.body, 4*count)[:len(b.body)+4*count]
-	numbers := arrow.GetData[int32](body[len(b.body):])
-	for _, r := range runs {
-		fill(numbers[:r.Count], r.Value)
-		numbers = numbers[r.Count:]
-	}
+	fillRuns(arrow.GetData[int32](body[len(b.body):]), runs)
 	b.add(body)
 }
 

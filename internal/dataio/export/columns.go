@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"meterline/client"
 	"meterline/internal/points/keys"
 )
 
@@ -49,6 +50,17 @@ var (
 	}}
 	totalLayout = layout{numbers: append(slices.Clip(summaryLayout.numbers), numberColumn{"covered", floatKind})}
 )
+
+// layoutOf takes nil for points.
+func layoutOf(summary *client.SummaryQuery) layout {
+	switch {
+	case summary == nil:
+		return pointLayout
+	case summary.Total || summary.ByFeeder || summary.Increase:
+		return totalLayout
+	}
+	return summaryLayout
+}
 
 // A columnWriter writes a binary format.
 type columnWriter interface {

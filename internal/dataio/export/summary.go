@@ -32,9 +32,9 @@ const (
 // CopySummaries is Copy for the answer to q.
 func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer Summaries) (rows int64, err error) {
 	defer answer.Close()
-	total, binary, text := q.Total || q.ByFeeder || q.Increase, summaryLayout, withNames(summaryColumns...)
+	total, binary, text := q.Total || q.ByFeeder || q.Increase, layoutOf(q), withNames(summaryColumns...)
 	if total {
-		binary, text = totalLayout, append(text, column{"covered", 7})
+		text = append(text, column{"covered", 7})
 	}
 	if format.Binary() {
 		return copySummaryColumns(newColumnWriter(out, format, binary, q.Partial), binary, answer)
