@@ -14,9 +14,11 @@ type crew struct {
 	tasks   chan func()
 	idle    atomic.Int64
 	members sync.WaitGroup
+	// alarm is for the goroutine that hands out the tasks.
+	alarm alarm
 }
 
-func newCrew() *crew { return &crew{tasks: make(chan func())} }
+func newCrew() *crew { return &crew{tasks: make(chan func()), alarm: newAlarm()} }
 
 func (c *crew) run(task func()) {
 	select {
@@ -42,5 +44,6 @@ func (c *crew) next() func() {
 // dismiss waits for the tasks under way.
 func (c *crew) dismiss() {
 	close(c.tasks)
+	c.alarm.close()
 	c.members.Wait()
 }

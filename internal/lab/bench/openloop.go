@@ -178,16 +178,12 @@ func (s *schedule) sendFeed(ctx context.Context, feed *workload.Feed, from time.
 
 // dispatch waits until a request is due, and starts it.
 func (s *schedule) dispatch(ctx context.Context, requests *crew, period *report.Period, due time.Duration, request func()) {
-	// Go's timers may be a millisecond late, which is more than a small query takes.
-	coarse := 2 * time.Millisecond
-	if runtime.GOMAXPROCS(0) == 1 {
-		coarse = 0 // A nap would hold the only thread that can take in answers.
-	}
+	const coarse = 2 * time.Millisecond
 	if wait := due - s.elapsed(); wait > coarse && ctxtime.Sleep(ctx, wait-coarse) != nil {
 		return
 	}
 	for wait := due - s.elapsed(); wait > 0; wait = due - s.elapsed() {
-		nap(wait)
+		requests.alarm.sleep(wait)
 	}
 	if s.outstanding.Load() >= maxOutstanding {
 		s.recorder.Dropped()
