@@ -90,6 +90,21 @@ func TestOutageWithTwoNodesKilled(t *testing.T) {
 	}
 }
 
+func TestOutageWithASwitch(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Mix, c.Meters, c.Rate, c.Duration = "switch", 40, 30, 3*time.Second
+	r, err := Run(t.Context(), c, quiet)
+	sound(t, r, err)
+	kinds := map[string]bool{}
+	for _, row := range r.Periods[len(r.Periods)-1].Rows {
+		kinds[row.Kind] = row.Points > 0
+	}
+	if !kinds["outage-total-10m"] || !kinds["outage-increase-1h"] || !kinds["outage-district-5m"] || r.Audit.Points < r.PointsWritten {
+		t.Errorf("these had points: %v; %d were written, and %d read back", kinds, r.PointsWritten, r.Audit.Points)
+	}
+}
+
 func TestAgedStore(t *testing.T) {
 	t.Parallel()
 	c := smallRun(t)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/points/meters"
 )
 
 // Config describes a run. The flags of Command explain its fields.
@@ -117,6 +118,12 @@ func (c *Config) resolve() (workload.Mix, error) {
 	if c.Cold {
 		c.Warmup = 0
 	}
+	if c.Switch = mix.Switch; c.Switch {
+		c.SwitchAfter = c.burstFrom()
+	}
+	if mix.Reduces() {
+		c.Channels = meters.Channels // the register is the last
+	}
 	return mix, errors.Join(
 		c.Validate(), c.checkPace(), c.checkCombination(mix),
 		oneOf("--read-via", c.ReadVia, readers...), oneOf("--write-via", c.WriteVia, writers...),
@@ -167,6 +174,10 @@ func (c *Config) checkCombination(mix workload.Mix) error {
 		return errors.New("a build that is driven only over HTTP takes no --fault, --pin, --cold, --hot-feeder, --zones or --dir")
 	case c.Peer != "" && (c.Gateway != "" || len(c.HTTPAddrs) > 0):
 		return errors.New("--gateway and --http-addr do not go with --peer")
+	case c.Peer != "" && slices.ContainsFunc(mix.Kinds(), func(kind *workload.Kind) bool { return kind.District || kind.How != workload.Raw }):
+		return errors.New("--peer takes no totals, increases or districts")
+	case c.Switch && c.HTTPOnly:
+		return errors.New("--mix switch needs a build that this program's client can reach")
 	case !(c.CheckShare >= 0 && c.CheckShare <= 1):
 		return errors.New("--check-share must be 0 to 1")
 	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Clients < 1 || c.Warmup < 0:

@@ -102,6 +102,11 @@ func (r *run) provideHistory(ctx context.Context, load func(context.Context) err
 	if err := r.mark(ctx, begunMark, r.dataset.Epoch); err != nil {
 		return err
 	}
+	if r.config.Switch {
+		if _, err := persist(ctx, func(ctx context.Context) error { return r.store.direct.DeclareIDs(ctx, client.IDsUnique) }); err != nil {
+			return fmt.Errorf("declaring the ids: %w", err)
+		}
+	}
 	if err := load(ctx); err != nil {
 		return fmt.Errorf("loading history: %w", err)
 	}

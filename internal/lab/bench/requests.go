@@ -18,7 +18,7 @@ func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bo
 	var o report.Outcome
 	var err error
 	if check {
-		answer := r.checker.Begin(q)
+		answer := r.checker.Gather(q)
 		defer answer.Release()
 		err = r.store.reader.Query(ctx, q, answer)
 		o = report.Outcome{Wait: time.Since(due), Points: answer.Points(), Wrong: errors.Is(err, target.ErrGarbled)}
@@ -37,13 +37,33 @@ func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bo
 	return o
 }
 
+// askSums is ask for a total or an increase.
+func (r *run) askSums(ctx context.Context, q workload.Query, how workload.Reduction, due time.Time, check bool) report.Outcome {
+	began := sinceLaunch()
+	figures, err := r.store.reader.(target.Reducer).Figures(ctx, q, how)
+	o := report.Outcome{Wait: time.Since(due), Points: int64(len(figures)), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: !check}
+	if err == nil && check {
+		err = r.checker.CheckLiveSums(q, how, began, figures)
+		o.Wrong = err != nil
+	}
+	if err != nil {
+		o.Err = fmt.Errorf("%v: %w", q, err)
+	}
+	return o
+}
+
 // query runs and records one timed query, and reports whether it was served.
 func (r *run) query(ctx context.Context, period *report.Period, due time.Duration, kind *workload.Kind, q workload.Query) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	// Only answers about a feeder's live readings are costly to check.
 	check := !q.ByFeeder || kind.Window == 0 || rand.Float64() < r.config.CheckShare
-	o := r.ask(ctx, q, r.start.Add(due), check)
+	var o report.Outcome
+	if kind.How == workload.Raw {
+		o = r.ask(ctx, q, r.start.Add(due), check)
+	} else {
+		o = r.askSums(ctx, q, kind.How, r.start.Add(due), check)
+	}
 	o.Period, o.Kind, o.Due = period, kind.Name, due
 	r.recorder.Record(o)
 	return o.Err == nil

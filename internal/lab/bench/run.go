@@ -254,6 +254,7 @@ func (r *run) describe() []string {
 	note(c.Years > 0, "before that history came %d years, thinned to two minutes a month", c.Years)
 	note(c.NewPercent > 0, "%d%% of the meters were new", c.NewPercent)
 	note(c.Resend > 0, "failed batches were sent again for %v; write-resent has those that were, and an error is a batch given up", c.Resend)
+	note(c.Switch, "ids were unique, and a fifth of the stricken meters switched feeder, with %d days of history", workload.SwitchedDays)
 	note(c.Cold, "cold page cache")
 	note(c.Aged, "the history was written in time order")
 	note(c.Cache > 0, "the store's files left the page cache whenever it had read %d bytes", c.Cache)

@@ -39,6 +39,12 @@ type Config struct {
 	HeadEnd HeadEnd
 }
 
+// Switch has a share of the meters whose homes are the feeders First <= f < End come to those at one slot, from a neighbour.
+type Switch struct {
+	First, End, Percent int
+	At                  Slot
+}
+
 // Fleet is a set of meters on feeders, both counted from zero. It takes about
 // 1 MB for 40 million meters, and is safe for concurrent use.
 type Fleet struct {
@@ -48,8 +54,9 @@ type Fleet struct {
 	// starts[f] is the first meter whose home is feeder f. The last entry is the fleet's size.
 	starts []int32
 	// pages[i>>pageBits] is a feeder at or before the home of meter i.
-	pages []int32
-	names []string
+	pages    []int32
+	names    []string
+	switched Switch
 }
 
 // New lays out a fleet.
@@ -100,8 +107,10 @@ type Meter struct {
 	// Most meters never moved, and then the two are equal.
 	Home, Former int
 	Moved        Slot
-	Clock        Clock
-	HeadEnd      HeadEnd
+	// Switched says that it moves in the Switch.
+	Switched bool
+	Clock    Clock
+	HeadEnd  HeadEnd
 
 	seed uint64
 }
@@ -126,7 +135,18 @@ func (f *Fleet) Meter(i int) (m Meter) {
 		u := fraction(uint64(d))
 		m.Moved = f.now + SlotsPerHour - Slot(float64(90*SlotsPerDay)*u*u*u)
 	}
+	if s := &f.switched; s.First <= home && home < s.End && f.Feeders() > 1 && int(hash(seed, 0)%100) < s.Percent {
+		if m.Former, m.Moved, m.Switched = home+1, s.At, true; home > 0 && m.Former == s.End {
+			m.Former = home - 1
+		}
+	}
 	return m
+}
+
+// WithSwitch returns the same fleet, but for that.
+func (f Fleet) WithSwitch(s Switch) *Fleet {
+	f.switched = s
+	return &f
 }
 
 // number shuffles the meters. Each step is a bijection on numberBits bits.

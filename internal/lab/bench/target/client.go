@@ -26,7 +26,7 @@ func clientQuery(q workload.Query) client.Query {
 		request.From, request.To = request.From.Add(q.Slide-meters.Interval), request.To.Add(q.Slide)
 	}
 	if id := strconv.FormatUint(uint64(q.ID), 10); q.ByFeeder {
-		request.Feeders = []client.FeederSpan{{First: id, Last: id}}
+		request.Feeders = []client.FeederSpan{{First: id, Last: strconv.FormatUint(uint64(q.ID)+uint64(q.More), 10)}}
 	} else {
 		request.Meters = []string{id}
 	}

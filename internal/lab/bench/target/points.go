@@ -27,6 +27,8 @@ func (p Points) path(q workload.Query, how workload.Reduction) string {
 	selection := fmt.Sprintf("%s=%d", subject(q), q.ID)
 	if how == workload.FleetMax {
 		selection = "all=true"
+	} else if q.More > 0 {
+		selection += fmt.Sprint("..", int(q.ID)+q.More)
 	}
 	selection += "&from=" + stamp(q.From) + "&to=" + stamp(q.To) + "&format=" + p.Format
 	switch how {

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"context"
 	"io"
+	"math/rand/v2"
 	"strings"
 
 	"meterline/client"
@@ -16,8 +17,18 @@ type Way interface {
 	Reader
 	// Take receives a whole answer and returns its rows or, over HTTP, its bytes, which it does not parse.
 	Take(context.Context, workload.Query, workload.Reduction) (size int64, err error)
+	Reducer
+}
+
+// A Reducer has the store work figures out.
+type Reducer interface {
 	// Figures returns the main figure of each row of a reduced answer.
 	Figures(context.Context, workload.Query, workload.Reduction) ([]float64, error)
+}
+
+// Figures implements Reducer, if each of the readers does.
+func (r Readers) Figures(ctx context.Context, q workload.Query, how workload.Reduction) ([]float64, error) {
+	return r[rand.IntN(len(r))].(Reducer).Figures(ctx, q, how)
 }
 
 // Take implements Way.

@@ -84,7 +84,7 @@ func (a *Answer) Release() { a.checker.answers.Put(a) }
 func (c *Checker) horizon(q workload.Query) meters.Slot {
 	if c.backlog != nil && q.ByFeeder {
 		if from, to := c.backlog.Slots(); q.From < to && c.Reused {
-			return max(q.From, c.dataset.SamplesEnd())
+			return max(q.From, c.dataset.EarlierEnd())
 		} else if q.From < to {
 			return from
 		}

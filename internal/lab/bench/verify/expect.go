@@ -65,6 +65,8 @@ func (a *Answer) expectSettled(s stay) digest {
 	d := a.checker.dataset
 	start, to := d.HistoryStart(s.meter, s.m.Home), min(s.to, a.horizonOf(s.m.Number))
 	total := a.expectUnbroken(s, max(s.from, start), to)
+	earlierFrom, earlierTo := d.Earlier(s.meter, s.m)
+	total = total.plus(a.generate(s.m, s.series.Channel, max(s.from, earlierFrom), min(to, earlierTo)))
 	for first, end := range d.Samples(s.from, min(start, to)) {
 		total = total.plus(a.generate(s.m, s.series.Channel, first, end))
 	}

@@ -17,7 +17,7 @@ func (c *Checker) CheckReduced(q workload.Query, how workload.Reduction, got []f
 	want, tolerance := c.reduce(q, how), 1e-6
 	switch {
 	case how.AddsMeters():
-		tolerance = 0.03
+		tolerance = sumTolerance
 	case how == workload.FleetMax && len(got) > 0 && len(want) > 0:
 		if !c.Lenient && len(got) != len(want) {
 			break
@@ -57,12 +57,10 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 		case workload.FleetMax:
 			rows = append(rows, slices.Max(values))
 		case workload.Increase:
-			for i, at := range times[1:] {
-				sums[at/bucket] += max(0, values[i+1]-values[i]) // No store books a fall, as under solar panels.
-			}
+			addSteps(sums, bucket, times, values)
 		default:
 			if how == workload.Total && !c.Lenient {
-				addHolds(sums, q, times, values)
+				addHoldsUntil(sums, q.From.Start(), q.To.Start(), times, values)
 				return
 			}
 			for len(times) > 0 {
@@ -97,15 +95,24 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 
 const longestHold = meters.Interval * 5 / 2
 
-// addHolds adds a meter's load to each bucket of a total, in which a reading holds until the next.
-func addHolds(sums map[int64]float64, q workload.Query, times []int64, values []float64) {
+const sumTolerance = 0.03
+
+// addSteps adds a register's growth to each bucket of an increase.
+func addSteps(sums map[int64]float64, bucket int64, times []int64, values []float64) {
+	for i, at := range times[1:] {
+		sums[at/bucket] += max(0, values[i+1]-values[i]) // No store books a fall, as under solar panels.
+	}
+}
+
+// addHoldsUntil adds a meter's load to each bucket of a total, in which a reading holds until the next.
+func addHoldsUntil(sums map[int64]float64, start, until int64, times []int64, values []float64) {
 	bucket := int64(workload.Total.Bucket())
 	for i, at := range times {
-		end := min(at+int64(longestHold), q.To.Start())
+		end := min(at+int64(longestHold), until)
 		if i+1 < len(times) {
 			end = min(end, times[i+1])
 		}
-		for from := max(at, q.From.Start()); from < end; {
+		for from := max(at, start); from < end; {
 			to := min(end, (from/bucket+1)*bucket)
 			sums[from/bucket] += values[i] * float64(to-from) / float64(bucket)
 			from = to

@@ -56,6 +56,9 @@ type Shape struct {
 	Outage bool `json:"outage"`
 	// StrickenPercent of the feeders are stricken, or with zero the usual 2%.
 	StrickenPercent int `json:"stricken_percent,omitempty"`
+	// Switch has some of the stricken meters change feeder, SwitchAfter the epoch. Their ids are declared unique.
+	Switch      bool          `json:"switch,omitempty"`
+	SwitchAfter time.Duration `json:"switch_after_ns,omitempty"`
 	// NoFeeder means that readings are written with no feeder, and so can be asked for only by meter.
 	NoFeeder bool `json:"no_feeder,omitempty"`
 	// Shards is the number of drivers. Each owns every Shards-th feeder.
@@ -77,6 +80,8 @@ func (s Shape) Validate() error {
 		return errors.New("up to 60% of the feeders can be stricken")
 	case s.Years < 0 || s.Years > 10 || s.Years > 0 && s.Aged:
 		return errors.New("there are 0 to 10 thinned years, and none on an aged store")
+	case s.Switch && (s.Aged || s.Years > 0 || s.NoFeeder):
+		return errors.New("meters that switch need feeders, and a store that is neither aged nor has thinned years")
 	case s.NewPercent < 0 || s.NewPercent > 100:
 		return errors.New("0 to 100% of the meters can be new")
 	case s.Shards < 1:
@@ -143,6 +148,9 @@ func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
 	}
 	d.strickenFirst = feeders / 3
 	d.strickenEnd = d.strickenFirst + (feeders*cmp.Or(shape.StrickenPercent, usualStrickenPercent)+99)/100
+	if shape.Switch {
+		d.Fleet = fleet.WithSwitch(meters.Switch{First: d.strickenFirst, End: d.strickenEnd, Percent: switchedPercent, At: epoch + slots(shape.SwitchAfter)})
+	}
 	for feeder := shard; feeder < feeders; feeder += shape.Shards {
 		first, end := fleet.Members(feeder)
 		d.ownedBefore = append(d.ownedBefore, d.Owned()+end-first)

@@ -61,6 +61,9 @@ func NewBacklog(d *Dataset, batchMeters, rounds int) *Feed {
 		dataset: d, first: d.firstPosition(d.strickenFirst), end: d.firstPosition(d.strickenEnd),
 		backlog: true, origin: d.RecentStart(),
 	}
+	if d.Switch {
+		rounds = min(rounds, int(missedSlots/backlogDepth))
+	}
 	return f.plan(max(1, batchMeters/backlogDepth), rounds)
 }
 

@@ -26,20 +26,25 @@ func (d *Dataset) History(batchPoints int) iter.Seq[[]Stretch] {
 		var batch []Stretch
 		full := meters.Slot(max(1, batchPoints/d.Channels))
 		room := full
+		add := func(s Stretch) (goOn bool) {
+			for s.From < s.To {
+				to := min(s.From+room, s.To)
+				batch = append(batch, Stretch{s.Meter, s.From, to})
+				if room, s.From = room-(to-s.From), to; room == 0 {
+					if !yield(batch) {
+						return false
+					}
+					batch, room = nil, full
+				}
+			}
+			return true
+		}
 		feeders := len(d.ownedBefore) - 1
 		for i := range feeders {
 			home := d.Shard + (i+feeders*d.Shard/d.Shards)%feeders*d.Shards
 			for meter, end := d.Fleet.Members(home); meter < end; meter++ {
-				for from := d.HistoryStart(meter, home); from < d.Epoch; {
-					to := min(from+room, d.Epoch)
-					batch = append(batch, Stretch{meter, from, to})
-					room, from = room-(to-from), to
-					if room == 0 {
-						if !yield(batch) {
-							return
-						}
-						batch, room = nil, full
-					}
+				if stretches := d.historyOf(meter, home); !add(stretches[0]) || !add(stretches[1]) {
+					return
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"meterline/internal/points/meters"
@@ -17,6 +18,10 @@ type Kind struct {
 	Today bool
 	// Stricken kinds ask only about the feeders of the outage.
 	Stricken bool
+	// District widens a feeder to its district.
+	District bool
+	// How is Raw, Total or Increase. The window of the last two begins with a bucket.
+	How Reduction
 }
 
 const minute = meters.SlotsPerHour / 60
@@ -32,6 +37,10 @@ var (
 	outageMeter         = &Kind{Name: "outage-meter-15m", Window: 15 * minute, Stricken: true}
 	outageFeederMinutes = &Kind{Name: "outage-feeder-5m", ByFeeder: true, Window: 5 * minute, Stricken: true}
 	outageFeederHour    = &Kind{Name: "outage-feeder-1h", ByFeeder: true, Window: meters.SlotsPerHour, Stricken: true}
+
+	outageDistrict = &Kind{Name: "outage-district-5m", ByFeeder: true, Window: 5 * minute, Stricken: true, District: true}
+	outageTotal    = &Kind{Name: "outage-total-10m", ByFeeder: true, Window: 10 * minute, Stricken: true, How: Total}
+	outageIncrease = &Kind{Name: "outage-increase-1h", ByFeeder: true, Window: meters.SlotsPerHour, Stricken: true, How: Increase}
 )
 
 // Share is a kind's part of a stream of queries. A stream's percentages sum to 100.
@@ -45,6 +54,8 @@ type Mix struct {
 	Steady []Share
 	// Burst, if there is one, joins Steady at BurstFactor times its rate.
 	Burst []Share
+	// Switch needs a Shape with that.
+	Switch bool
 }
 
 // BurstFactor is the rate of a burst over the steady rate.
@@ -54,13 +65,14 @@ var (
 	headline = []Share{{meterQuarter, 50}, {feederPastHour, 50}}
 	daily    = []Share{{meterHour, 35}, {meterDay, 25}, {meterQuarter, 10}, {feederMinutes, 20}, {feederPastHour, 10}}
 	outage   = []Share{{outageMeter, 70}, {outageFeederMinutes, 28}, {outageFeederHour, 2}}
+	switched = []Share{{outageMeter, 70}, {outageFeederMinutes, 24}, {outageFeederHour, 2}, {outageDistrict, 1}, {outageTotal, 2}, {outageIncrease, 1}}
 )
 
-func allKinds() []*Kind { return append(Mix{daily, outage}.Kinds(), feederToday) }
+func allKinds() []*Kind { return append(Mix{Steady: daily, Burst: switched}.Kinds(), feederToday) }
 
 // MixNames lists what ParseMix accepts.
 func MixNames() string {
-	names := []string{"headline", "daily", "outage"}
+	names := []string{"headline", "daily", "outage", "switch"}
 	for _, kind := range allKinds() {
 		names = append(names, kind.Name)
 	}
@@ -75,7 +87,9 @@ func ParseMix(name string) (Mix, error) {
 	case "daily":
 		return Mix{Steady: daily}, nil
 	case "outage":
-		return Mix{daily, outage}, nil
+		return Mix{Steady: daily, Burst: outage}, nil
+	case "switch":
+		return Mix{Steady: daily, Burst: switched, Switch: true}, nil
 	}
 	for _, kind := range allKinds() {
 		if kind.Name == name {
@@ -94,6 +108,11 @@ func (m Mix) Kinds() []*Kind {
 		}
 	}
 	return kinds
+}
+
+// Reduces reports whether the mix has totals or increases.
+func (m Mix) Reduces() bool {
+	return slices.ContainsFunc(m.Kinds(), func(kind *Kind) bool { return kind.How != Raw })
 }
 
 // HasOutage reports whether the mix needs stricken feeders.

@@ -16,6 +16,8 @@ type Query struct {
 	Index    int
 	ID       uint32
 	From, To meters.Slot
+	// More is how many of the next feeders it has too.
+	More int
 	// Slide, unless zero, makes the window that is sent move with the clock, as that of a real
 	// "last five minutes" does. It is then one slot longer, and ends Slide after To.
 	Slide time.Duration
@@ -167,9 +169,14 @@ func (p *Picker) Pick(r *rand.Rand, shares []Share, at time.Duration, newest met
 		return kind, d.agedHour(index), true
 	case kind.Window == 0:
 		return kind, d.pastHour(index, r.IntN(d.PastHours)), d.Asks(index)
+	case kind.How != Raw:
+		return kind, FeederQuery(index, from-from%slots(kind.How.Bucket()), to), d.Asks(index)
 	case kind.ByFeeder:
 		if q = FeederQuery(index, from, to); kind.Stricken {
 			q.Slide = at%meters.Interval + 1
+		}
+		if kind.District {
+			q = d.district(q)
 		}
 		return kind, q, d.Asks(index)
 	}
