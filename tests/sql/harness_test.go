@@ -3,6 +3,7 @@ package sql
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -109,6 +110,9 @@ func fillCluster(ctx context.Context, rows [][]any) error {
 	return c.Write(ctx, points)
 }
 
+//go:embed testdata/functions.sql
+var functions string
+
 func fillPostgres(ctx context.Context, server string, rows [][]any) (drop func(), err error) {
 	admin, err := pgx.Connect(ctx, server)
 	if err != nil {
@@ -130,6 +134,9 @@ func fillPostgres(ctx context.Context, server string, rows [][]any) (drop func()
 	}
 	if err == nil {
 		_, err = db.Exec(ctx, "CREATE TABLE latest AS SELECT DISTINCT ON (1, 2, 3) * FROM readings ORDER BY 1, 2, 3, time DESC")
+	}
+	if err == nil {
+		_, err = db.Exec(ctx, functions)
 	}
 	return func() { _, _ = admin.Exec(ctx, "DROP DATABASE "+name+" WITH (FORCE)") }, err
 }

@@ -24,7 +24,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"COPY readings from stdin":                                    "COPY FROM",
 		"COPY readings to 'file'":                                     "anything but STDOUT",
 		"vacuum":                                                      "VACUUM",
-		"select * from readings join latest on true":                  "JOIN of readings",
+		"select * from readings natural join latest":                  "NATURAL JOIN",
 		"select (select r.value from latest limit 1) from readings r": "correlated subquery",
 		"select ntile(4) over () from readings":                       "ntile with those arguments as a window function",
 		"select meter from readings group by rollup (meter)":          "ROLLUP",

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/read"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -61,6 +62,14 @@ func (a *Answer) Rows() *plan.Rows {
 		a.rows.SetBuckets(d.Series, d.Rows, d.Loads)
 	}
 	return &a.rows
+}
+
+// Shared has the starts of the keys of all meters that are on several of the feeders of a plan that NamesShared, or else all. It is final once Next has returned true.
+func (a *Answer) Shared() *digest.SeriesSet {
+	if relied := a.source.relied; relied != nil && !relied.crowded {
+		return &relied.SeriesSet
+	}
+	return &digest.SeriesSet{All: true}
 }
 
 // Columns is Rows for readings that take no further step. It costs nothing.

@@ -80,6 +80,7 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 	}
 	addHints(&request, time.Unix(0, a.run.host.TimeOfDay()))
 	a.source = source{run: &a.run, request: request, near: p.Select.Near, enough: enoughOf(p), charged: a.source.charged, listsCharged: a.source.listsCharged}
+	a.source.namesShared = p.NamesShared
 	if rest != nil {
 		a.source.steps = &steps{plan: p, steps: rest, source: &a.source}
 	}

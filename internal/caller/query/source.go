@@ -44,6 +44,8 @@ type source struct {
 	// near is plan.Select.Near, and enough that of enoughOf.
 	near   []string
 	enough int
+	// namesShared is plan.Plan.NamesShared.
+	namesShared bool
 	// fleet, if set, makes a total, of which rows is then only the last read.
 	fleet *fleet
 	// undeclared says that it goes by declarations that are Unsure, and has yet to try for better ones.
@@ -152,6 +154,9 @@ func (s *source) nextRequest() (request read.Request, err error) {
 	}
 	if err = s.noteFiling(&request); err == nil && s.search != nil {
 		err = s.complete(&request)
+	}
+	if err == nil && s.namesShared {
+		s.rely(&request)
 	}
 	if err == nil && s.steps != nil {
 		s.steps.begin(&request)

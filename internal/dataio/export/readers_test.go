@@ -50,9 +50,9 @@ func TestUsersProgramsRejectAFailedCSV(t *testing.T) {
 	for name, fields := range map[string][]Field{"text": {text}, "number": {number}, "three": {text, number, {"c", TextKind}}} {
 		for length, word := range map[string]string{"short": "x", "long": strings.Repeat("x", 1000)} { // readers guess a format from the first rows
 			var out bytes.Buffer
-			w, cells := NewResult(&out, CSV, fields, time.UTC), []Cell{{Text: word}, {Int: 7}, {Text: word}}
+			w, cells := NewResult(&out, CSV, fields, time.UTC), []Column{{Texts: []string{word}}, {Ints: []int64{7}}, {Texts: []string{word}}}
 			for out.Len() == 0 {
-				if err := w.Write(cells[:len(fields)]); err != nil {
+				if err := w.Write(1, cells[:len(fields)]); err != nil {
 					t.Fatal(err)
 				}
 			}

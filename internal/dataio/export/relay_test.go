@@ -16,7 +16,7 @@ func TestARelayedAnswerIsWholeOrEndsAsAFailedOne(t *testing.T) {
 		var whole, out bytes.Buffer
 		w := NewResult(&whole, format, []Field{{"a,b", TextKind}, {"n", IntegerKind}}, time.UTC)
 		for range 3 {
-			if err := w.Write([]Cell{{Text: "two\n\"lines"}, {Int: 1234}}); err != nil {
+			if err := w.Write(1, []Column{{Texts: []string{"two\n\"lines"}}, {Ints: []int64{1234}}}); err != nil {
 				t.Fatal(err)
 			}
 		}

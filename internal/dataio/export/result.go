@@ -38,10 +38,54 @@ type Cell struct {
 	Text  string
 }
 
+// Column is some rows of a Field. Each slice is empty, or has that part of each row's Cell.
+type Column struct {
+	// Constant says that the first row stands for all.
+	Constant bool
+	Nulls    []bool
+	Ints     []int64
+	Floats   []float64
+	Texts    []string
+}
+
+func (c *Column) entry(row int) int {
+	if c.Constant {
+		return 0
+	}
+	return row
+}
+
+func (c *Column) isNull(row int) bool { return len(c.Nulls) > 0 && c.Nulls[c.entry(row)] }
+
+func (c *Column) cell(row int) (cell Cell) {
+	row, cell.Null = c.entry(row), c.isNull(row)
+	if len(c.Ints) > 0 {
+		cell.Int = c.Ints[row]
+	}
+	if len(c.Floats) > 0 {
+		cell.Float = c.Floats[row]
+	}
+	if len(c.Texts) > 0 {
+		cell.Text = c.Texts[row]
+	}
+	return cell
+}
+
+// bytes is about what so many rows take in a binary format.
+func (c *Column) bytes(rows int) (bytes int) {
+	for _, text := range c.Texts {
+		bytes += len(text)
+	}
+	if c.Constant {
+		bytes *= rows
+	}
+	return bytes + 8*rows
+}
+
 // Result writes rows of any columns. It is never partial.
 type Result interface {
-	// Write adds a row. It does not keep the slice.
-	Write([]Cell) error
+	// Write adds so many rows. It does not keep the slices.
+	Write(rows int, columns []Column) error
 	Ender
 }
 
@@ -68,7 +112,7 @@ func NewResult(out io.Writer, format Format, fields []Field, zone *time.Location
 	if format != Table {
 		zone = time.UTC
 	}
-	return &textResult{newSheet(out, format, "rows", columns), fields, zone}
+	return &textResult{sheet: newSheet(out, format, "rows", columns), fields: fields, zone: zone, constants: make([][]byte, len(fields))}
 }
 
 // withDistinctNames numbers those that come again, for the formats whose readers go by name.
@@ -87,28 +131,45 @@ type textResult struct {
 	*sheet
 	fields []Field
 	zone   *time.Location
+	clock  timeText
+	// constants has the text of each column that is constant in the present rows.
+	constants [][]byte
 }
 
-func (w *textResult) Write(cells []Cell) error {
-	row := w.beginRow()
-	for i, c := range cells {
-		switch kind := w.fields[i].Kind; {
-		case c.Null:
-			row = w.appendNothing(row, i)
-		case kind == TextKind:
-			row = w.appendName(row, i, c.Text)
-		case kind == FloatKind || kind == DecimalKind && !(math.Abs(c.Float) <= math.MaxFloat64):
-			row = w.appendNumber(row, i, c.Float)
-		default:
-			row = append(row, w.before[i]...)
-			row = w.pad(w.appendPlain(row, kind, c), i, len(row))
+func (w *textResult) Write(rows int, columns []Column) error {
+	for at := range rows {
+		row := w.beginRow()
+		for i := range columns {
+			if c := &columns[i]; !c.Constant {
+				row = w.appendCell(row, i, c.cell(at))
+				continue
+			} else if at == 0 {
+				w.constants[i] = w.appendCell(w.constants[i][:0], i, c.cell(0))
+			}
+			row = append(row, w.constants[i]...)
+		}
+		if err := w.endRow(row); err != nil {
+			return err
 		}
 	}
-	return w.endRow(row)
+	return nil
+}
+
+func (w *textResult) appendCell(row []byte, column int, c Cell) []byte {
+	switch kind := w.fields[column].Kind; {
+	case c.Null:
+		return w.appendNothing(row, column)
+	case kind == TextKind:
+		return w.appendName(row, column, c.Text)
+	case kind == FloatKind || kind == DecimalKind && !(math.Abs(c.Float) <= math.MaxFloat64):
+		return w.appendNumber(row, column, c.Float)
+	default:
+		row = append(row, w.before[column]...)
+		return w.pad(w.appendPlain(row, kind, c), column, len(row))
+	}
 }
 
 func (w *textResult) appendPlain(row []byte, kind Kind, c Cell) []byte {
-	at, layout, quote := time.UnixMicro(c.Int).UTC(), time.DateOnly, ""
 	switch kind {
 	case IntegerKind:
 		return strconv.AppendInt(row, c.Int, 10)
@@ -116,16 +177,23 @@ func (w *textResult) appendPlain(row []byte, kind Kind, c Cell) []byte {
 		return strconv.AppendBool(row, c.Int != 0)
 	case DecimalKind:
 		return append(row, c.Text...)
-	case InstantKind:
-		at, layout = at.In(w.zone), time.RFC3339Nano
-	case LocalKind:
-		layout = "2006-01-02T15:04:05.999999"
 	}
 	if w.format == JSON {
-		quote = `"`
+		return append(w.appendTime(append(row, '"'), kind, c), '"')
 	}
-	if c.Text != "" {
-		return append(row, quote+c.Text+quote...)
+	return w.appendTime(row, kind, c)
+}
+
+func (w *textResult) appendTime(row []byte, kind Kind, c Cell) []byte {
+	switch {
+	case c.Text != "":
+		return append(row, c.Text...)
+	case kind == DateKind:
+		return time.UnixMicro(c.Int).UTC().AppendFormat(row, time.DateOnly)
+	case kind == LocalKind:
+		return time.UnixMicro(c.Int).UTC().AppendFormat(row, "2006-01-02T15:04:05.999999")
+	case w.zone == time.UTC && c.Int*1000/1000 == c.Int:
+		return w.clock.append(row, c.Int*1000)
 	}
-	return append(at.AppendFormat(append(row, quote...), layout), quote...)
+	return time.UnixMicro(c.Int).In(w.zone).AppendFormat(row, time.RFC3339Nano)
 }

@@ -20,13 +20,6 @@ const (
 	resultBatchBytes, resultGroupBytes = 1 << 20, 32 << 20
 )
 
-func bytesOf(cells []Cell) (bytes int) {
-	for i := range cells {
-		bytes += 8 + len(cells[i].Text)
-	}
-	return bytes
-}
-
 type arrowResult struct {
 	out    *buffer
 	stream *ipc.Writer
@@ -54,31 +47,53 @@ func newArrowResult(out io.Writer, format Format, fields []Field) *arrowResult {
 	return w
 }
 
-func (w *arrowResult) Write(cells []Cell) error {
-	for i, c := range cells {
-		if c.Null {
-			w.batch.Field(i).AppendNull()
-			continue
-		}
-		switch column := w.batch.Field(i).(type) {
+func (w *arrowResult) Write(rows int, columns []Column) error {
+	for i := range columns {
+		c := &columns[i]
+		switch builder := w.batch.Field(i).(type) {
 		case *array.StringBuilder:
-			column.Append(c.Text)
+			appendEach(builder, c, rows, func(at int) string { return c.Texts[at] })
 		case *array.Int64Builder:
-			column.Append(c.Int)
-		case *array.BooleanBuilder:
-			column.Append(c.Int != 0)
+			appendAll(builder, c, rows, c.Ints)
 		case *array.Float64Builder:
-			column.Append(c.Float)
+			appendAll(builder, c, rows, c.Floats)
 		case *array.TimestampBuilder:
-			column.Append(arrow.Timestamp(c.Int))
+			appendAll(builder, c, rows, arrow.GetData[arrow.Timestamp](arrow.GetBytes(c.Ints)))
+		case *array.BooleanBuilder:
+			appendEach(builder, c, rows, func(at int) bool { return c.Ints[at] != 0 })
 		case *array.Date32Builder:
-			column.Append(arrow.Date32(c.Int / microsPerDay))
+			appendEach(builder, c, rows, func(at int) arrow.Date32 { return arrow.Date32(c.Ints[at] / microsPerDay) })
 		}
+		w.bytes += c.bytes(rows)
 	}
-	if w.bytes += bytesOf(cells); w.bytes < resultBatchBytes {
+	if w.bytes < resultBatchBytes {
 		return nil
 	}
 	return w.writeBatch()
+}
+
+type builderOf[T any] interface {
+	Append(T)
+	AppendNull()
+	AppendValues(values []T, valid []bool)
+}
+
+func appendEach[T any](b builderOf[T], c *Column, rows int, entry func(at int) T) {
+	for row := range rows {
+		if c.isNull(row) {
+			b.AppendNull()
+		} else {
+			b.Append(entry(c.entry(row)))
+		}
+	}
+}
+
+func appendAll[T any](b builderOf[T], c *Column, rows int, entries []T) {
+	if c.Constant || len(c.Nulls) > 0 {
+		appendEach(b, c, rows, func(at int) T { return entries[at] })
+	} else {
+		b.AppendValues(entries, nil)
+	}
 }
 
 func (w *arrowResult) writeBatch() error {
@@ -121,32 +136,50 @@ func newParquetResult(out io.Writer, fields []Field) *parquetResult {
 			floats = append(floats, f.Name)
 		}
 	}
-	w := &parquetResult{parquetWriter: parquetWriter{out: newBuffer(out), cells: make([]parquet.Value, len(fields))}, fields: fields}
+	w := &parquetResult{parquetWriter: parquetWriter{out: newBuffer(out)}, fields: fields}
 	w.open(parquet.NewSchema("row", root), floats)
 	return w
 }
 
-func (w *parquetResult) Write(cells []Cell) error {
-	for i, c := range cells {
-		v := parquet.Int64Value(c.Int)
-		switch w.fields[i].Kind {
-		case TextKind:
-			v = parquet.ByteArrayValue([]byte(c.Text))
-		case BoolKind:
-			v = parquet.BooleanValue(c.Int != 0)
-		case FloatKind, DecimalKind:
-			v = parquet.DoubleValue(c.Float)
-		case DateKind:
-			v = parquet.Int32Value(int32(c.Int / microsPerDay))
+func (w *parquetResult) Write(rows int, columns []Column) error {
+	w.cells = slices.Grow(w.cells[:0], rows)[:rows]
+	for i, writer := range w.file.ColumnWriters() {
+		c := &columns[i]
+		w.setCells(c, i, w.cells[:c.entry(rows-1)+1])
+		if c.Constant {
+			fill(w.cells, w.cells[0])
 		}
-		if w.cells[i] = v.Level(0, 1, i); c.Null {
-			w.cells[i] = parquet.NullValue().Level(0, 0, i)
+		if _, err := writer.WriteRowValues(w.cells); err != nil {
+			return err
 		}
+		w.bytes += c.bytes(rows)
 	}
-	_, err := w.file.WriteRows([]parquet.Row{w.cells})
-	if w.bytes += bytesOf(cells); err != nil || w.bytes < resultGroupBytes {
-		return err
+	if w.bytes < resultGroupBytes {
+		return nil
 	}
 	w.bytes = 0
 	return w.file.Flush()
+}
+
+func (w *parquetResult) setCells(c *Column, column int, cells []parquet.Value) {
+	kind := w.fields[column].Kind
+	for i := range cells {
+		switch kind {
+		case TextKind:
+			cells[i] = parquet.ByteArrayValue([]byte(c.Texts[i])).Level(0, 1, column)
+		case BoolKind:
+			cells[i] = parquet.BooleanValue(c.Ints[i] != 0).Level(0, 1, column)
+		case FloatKind, DecimalKind:
+			cells[i] = parquet.DoubleValue(c.Floats[i]).Level(0, 1, column)
+		case DateKind:
+			cells[i] = parquet.Int32Value(int32(c.Ints[i]/microsPerDay)).Level(0, 1, column)
+		default:
+			cells[i] = parquet.Int64Value(c.Ints[i]).Level(0, 1, column)
+		}
+	}
+	for i, null := range c.Nulls {
+		if null {
+			cells[i] = parquet.NullValue().Level(0, 0, column)
+		}
+	}
 }

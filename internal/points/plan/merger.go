@@ -112,6 +112,9 @@ func (m *Merger) AddEntries(payload []byte) error {
 				m.out = append(m.out, whole[:len(whole)-len(e.rest)]...)
 			}
 		default:
+			if m.inOrder && m.Top.K == 0 {
+				m.leave() // a stretch that a frame has cut ends before these, and its rows keep their place
+			}
 			if m.readKeepersRows(e); !e.bad {
 				m.addRows(len(m.stages), series, m.times, m.figures, false)
 			}

@@ -27,6 +27,8 @@ type Plan struct {
 	Top    Top
 	// Enough, unless zero, lets the answer end anywhere after so many rows. It may then need fewer ranges.
 	Enough int
+	// NamesShared has the answer tell which meters are on several of the selected feeders. It is for Readings and Latest.
+	NamesShared bool
 	// Strict makes it an error if the steps overflow or underflow, as in SQL.
 	Strict bool
 	// MaxBytes bounds the groups and rows that the caller holds at once. Zero means DefaultMaxBytes.

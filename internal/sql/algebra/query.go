@@ -32,18 +32,23 @@ type (
 	// Remote is the rows of a plan: feeder, meter, channel, time, and then its figures.
 	Remote struct{ Plan *plan.Plan }
 	// Table is rows that are at hand.
-	Table []Row
+	Table struct {
+		Columns []value.Column
+		Rows    []Row
+	}
 	// Values is rows of expressions.
 	Values [][]*Expr
 	// Unnest is the elements of an array.
 	Unnest struct{ Array *Expr }
 	// Series is the values from First to Last. Next computes one from a row of the one before, and Step.
 	Series struct{ First, Last, Step, Next *Expr }
-	// Join is the pairs of rows for which On holds. An Outer one keeps all of the left.
+	// Join is the pairs of rows for which On holds. A side that it keeps also gives the rows that are in none.
 	Join struct {
-		Left, Right *Query
-		On          *Expr
-		Outer       bool
+		Left, Right           *Query
+		On                    *Expr
+		KeepsLeft, KeepsRight bool
+		// Once it is prepared, these are what On had as equal on the two sides, each of its own side's rows.
+		LeftKeys, RightKeys []*Expr
 	}
 	// Append is the rows of each query in turn.
 	Append []*Query
@@ -87,8 +92,8 @@ type (
 	Number struct{ Window *Expr }
 	// Sort orders the rows.
 	Sort []SortKey
-	// Unique keeps the first of the consecutive rows that sort alike.
-	Unique Sort
+	// Unique keeps, of the rows that have the same Keys, the one that comes first by Order.
+	Unique struct{ Keys, Order Sort }
 	// Limit skips some rows, and keeps some. Either number may be NULL.
 	Limit struct{ Offset, Count *Expr }
 )

@@ -94,6 +94,10 @@ type link struct {
 type column struct {
 	value.Column
 	table string
+	// merged is set on one that USING has replaced. It can then be named only with its table.
+	merged bool
+	// before, unless zero, is how far before it lies the one that has replaced it with the same values. GROUP BY takes them for one.
+	before int
 }
 
 // commonTable is one of a WITH. It is analyzed anew for each use, with the ones before it.
@@ -114,7 +118,10 @@ func (s *scope) sibling() *scope {
 func (s *scope) matches(names []string) (found []*expr) {
 	name := names[len(names)-1]
 	for i, c := range s.columns {
-		if (name == "" || c.Name == name) && (len(names) == 1 || c.table == names[len(names)-2]) {
+		if (name == "" || c.Name == name) && (len(names) == 1 && !c.merged || len(names) > 1 && c.table == names[len(names)-2]) {
+			for s.columns[i].before > 0 {
+				i -= s.columns[i].before
+			}
 			found = append(found, algebra.NewColumn(i, c.Column))
 		}
 	}

@@ -282,10 +282,11 @@ func (b *block) sort() {
 	for i, key := range b.order {
 		b.order[i].Type = b.outputs[key.Index].Type
 	}
+	if leading > 0 {
+		b.add(algebra.Unique{Keys: b.order[:leading], Order: b.order[leading:]})
+		b.order = b.order[:leading]
+	}
 	if len(b.order) > 0 {
 		b.add(b.order)
-	}
-	if leading > 0 {
-		b.add(algebra.Unique(b.order[:leading]))
 	}
 }

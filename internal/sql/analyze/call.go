@@ -20,6 +20,10 @@ func (a *analyzer) call(name string, args ...*expr) *expr {
 	if name == "||" && slices.ContainsFunc(args, isText) && !slices.ContainsFunc(typesOf(args), value.Type.IsArray) {
 		args = a.castAll(args, value.Text)
 	}
+	if _, picks := builtin.PickSign(name); picks && len(args) == 2 {
+		args = algebra.Map(args, a.anything)
+		return algebra.Apply(builtin.Pick(name, args[0].Type, args[1].Type), args...)
+	}
 	f := builtin.Resolve(name, typesOf(args)...)
 	cast := make([]*expr, len(args))
 	for i, arg := range args {

@@ -15,12 +15,11 @@ import (
 // from returns the rows of a FROM clause, and puts their columns in scope.
 func (s *scope) from(items []node) *algebra.Query {
 	if len(items) == 0 {
-		return &algebra.Query{Source: algebra.Table{nil}}
+		return &algebra.Query{Source: algebra.Table{Rows: []algebra.Row{nil}}}
 	}
-	scans := s.scans
 	q, columns := s.fromItem(items[0])
 	for _, item := range items[1:] {
-		q, columns = s.join(q, columns, item, node{}, scans)
+		q, columns = s.join(q, columns, item, node{})
 	}
 	s.columns = columns
 	return q
@@ -40,9 +39,8 @@ func (s *scope) fromItem(n node) (*algebra.Query, []column) {
 		name, _ = nameOf(call)
 		q = s.tableFunction(call, cmp.Or(n.Get("alias").Text("aliasname"), name))
 	case "JoinExpr":
-		scans := s.scans
 		left, columns := s.fromItem(n.Get("larg"))
-		return s.join(left, columns, n.Get("rarg"), n, scans)
+		return s.join(left, columns, n.Get("rarg"), n)
 	default:
 		panic(sqlerr.Unsupported("%s in FROM", n.Words()))
 	}
@@ -52,7 +50,7 @@ func (s *scope) fromItem(n node) (*algebra.Query, []column) {
 func (s *scope) named(q *algebra.Query, table string, alias node) []column {
 	s.spend(len(q.Columns))
 	rename(q, alias.Names("colnames"))
-	return algebra.Map(q.Columns, func(c value.Column) column { return column{c, cmp.Or(alias.Text("aliasname"), table)} })
+	return algebra.Map(q.Columns, func(c value.Column) column { return column{Column: c, table: cmp.Or(alias.Text("aliasname"), table)} })
 }
 
 func rename(q *algebra.Query, names []string) {
@@ -62,28 +60,6 @@ func rename(q *algebra.Query, names []string) {
 	for i, name := range names {
 		q.Columns[i].Name = name
 	}
-}
-
-// join is for the catalogue: it tries every pair of rows. scans is the count from before the left side.
-func (s *scope) join(left *algebra.Query, columns []column, item, how node, scans int) (*algebra.Query, []column) {
-	right, more := s.fromItem(item)
-	if s.scans > scans {
-		panic(sqlerr.New(sqlerr.NotSupported, "a JOIN of readings is not supported; join them in PostgreSQL, through postgres_fdw"))
-	}
-	refuse(how, "isNatural", "NATURAL JOIN", "usingClause", "JOIN with USING", "alias", "an alias for a JOIN")
-	kind := strings.TrimPrefix(how.Text("jointype"), "JOIN_")
-	if kind == "RIGHT" || kind == "FULL" {
-		panic(sqlerr.Unsupported("%s JOIN", kind))
-	}
-	both, on := s.sibling(), algebra.Truth(true)
-	both.columns = slices.Concat(columns, more)
-	if checkWidth(len(both.columns)); how.Has("quals") {
-		on = s.expect(both.plain(how.Get("quals"), "JOIN conditions"), value.Bool, "JOIN/ON")
-	}
-	return &algebra.Query{
-		Source:  algebra.Join{Left: left, Right: right, On: on, Outer: kind == "LEFT"},
-		Columns: slices.Concat(left.Columns, right.Columns),
-	}, both.columns
 }
 
 func (s *scope) table(n node) *algebra.Query {
@@ -110,7 +86,7 @@ func (s *scope) table(n node) *algebra.Query {
 	case table == nil:
 		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" does not exist`, strings.TrimPrefix(schema+"."+name, ".")))
 	case !table.InCluster():
-		return &algebra.Query{Source: algebra.Table(table.Rows), Columns: slices.Clone(table.Columns)}
+		return &algebra.Query{Source: algebra.Table{Columns: table.Columns, Rows: table.Rows}, Columns: slices.Clone(table.Columns)}
 	case name == "latest":
 		return s.scan(algebra.Scan{Of: plan.Latest})
 	}

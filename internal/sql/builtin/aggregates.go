@@ -51,6 +51,7 @@ func (l library) addAggregates() {
 	l.addSums()
 	l.addSpreads()
 	l.addLists()
+	l.addPicks()
 }
 
 func (l library) addSums() {
@@ -66,7 +67,7 @@ func (l library) addSums() {
 		sum := &folding{convert: value.Cast(t.of, t.sum), step: l.operator("+", t.sum, t.sum)}
 		l.aggregate("sum", types{t.of}, t.sum, sum.start)
 		if t.mean == value.Float8 {
-			l.aggregate("avg", types{t.of}, t.mean, func() Accumulator { return new(floatMean) })
+			l.aggregate("avg", types{t.of}, t.mean, func() Accumulator { return &Spread{mean: true} })
 			continue
 		}
 		over, asDivisor := l.operator("/", t.mean, t.count), value.Cast(value.Int8, t.count)
@@ -114,7 +115,7 @@ func (f *fold) Result() value.Value {
 }
 
 func (l library) addSpreads() {
-	for names, kind := range map[string]spread{
+	for names, kind := range map[string]Spread{
 		"var_pop": {}, "variance var_samp": {lost: 1}, "stddev_pop": {root: true}, "stddev stddev_samp": {lost: 1, root: true},
 	} {
 		l.aggregate(names, types{value.Float8}, value.Float8, func() Accumulator { return new(kind) })
@@ -124,37 +125,43 @@ func (l library) addSpreads() {
 	}
 }
 
-// spread is a variance by Youngs and Cramer's method, as in PostgreSQL. A sample's has lost a degree of freedom.
-type spread struct {
+// Spread is a variance by Youngs and Cramer's method, as in PostgreSQL. A sample's has lost a degree of freedom.
+// A mean adds up the squares too, as PostgreSQL's does, and so fails where they overflow.
+type Spread struct {
 	count, sum, squares, lost float64
-	root                      bool
+	root, mean                bool
 }
 
-func (s *spread) Add(args []value.Value) {
-	x := args[0].Float()
-	mayBeInfinite := infinite(s.sum) || infinite(x)
-	s.count, s.sum = s.count+1, value.Float8.Real(s.sum+x, mayBeInfinite, true).Float()
-	apart := float64(x*s.count) - s.sum
-	s.squares = value.Float8.Real(s.squares+apart*apart/(s.count*max(s.count-1, 1)), mayBeInfinite, true).Float()
+// Add implements Accumulator.
+func (s *Spread) Add(args []value.Value) { s.AddFloat(args[0].Float()) }
+
+// AddFloat takes one row's value.
+func (s *Spread) AddFloat(x float64) {
+	count, sum := s.count+1, s.sum+x
+	apart := float64(x*count) - sum
+	squares := s.squares + apart*apart/(count*(count-1))
+	if s.count == 0 {
+		squares = apart * apart
+	}
+	if !(squares <= math.MaxFloat64) {
+		mayBeInfinite := infinite(s.sum) || infinite(x)
+		value.Float8.Real(sum, mayBeInfinite, true)
+		value.Float8.Real(squares, mayBeInfinite, true)
+	}
+	s.count, s.sum, s.squares = count, sum, squares
 }
 
-func (s *spread) Result() value.Value {
-	if s.count <= s.lost {
+// Result implements Accumulator.
+func (s *Spread) Result() value.Value {
+	switch {
+	case s.count <= s.lost:
 		return value.Null
-	} else if s.root {
+	case s.mean:
+		return value.OfFloat(s.sum / s.count)
+	case s.root:
 		return value.OfFloat(math.Sqrt(s.squares / (s.count - s.lost)))
 	}
 	return value.OfFloat(s.squares / (s.count - s.lost))
-}
-
-// floatMean adds up the squares too, as PostgreSQL does, and so fails where they overflow.
-type floatMean struct{ spread }
-
-func (m *floatMean) Result() value.Value {
-	if m.count == 0 {
-		return value.Null
-	}
-	return value.OfFloat(m.sum / m.count)
 }
 
 // list keeps the arguments of all rows, end to end. Of the first few, which are the same in each, it keeps one row's.

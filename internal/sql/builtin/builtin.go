@@ -82,6 +82,7 @@ var all = sync.OnceValue(func() library {
 	l.addNumerics()
 	l.addTimeArithmetic()
 	l.addCalendar()
+	l.addTimeBuckets()
 	l.addFields()
 	l.addTemplates()
 	l.addStrings()

@@ -11,19 +11,26 @@ const (
 	IsNull = "ISNULL"
 )
 
+// comparisons says whether each holds for less, equal and greater.
+var comparisons = map[string][3]bool{
+	"=": {false, true, false}, "<>": {true, false, true}, "<": {true, false, false},
+	"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
+}
+
+// Comparison returns whether an operator holds for less, equal and greater, if it is one.
+func Comparison(name string) (holds [3]bool, is bool) {
+	holds, is = comparisons[name]
+	return holds, is
+}
+
 func (l library) addComparisons() {
-	// Whether each holds for less, equal and greater.
-	operators := map[string][3]bool{
-		"=": {false, true, false}, "<>": {true, false, true}, "<": {true, false, false},
-		"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
-	}
 	for _, t := range (types{
 		value.Text, value.TimestampTZ, value.Float8, value.Int8, value.Int4, value.Int2, value.Float4, value.Numeric, value.Bool,
 		value.Name, value.Char, value.OID, value.Date, value.Time, value.Timestamp, value.Interval,
 		value.Text.Array(), value.Int4.Array(), value.Float8.Array(), value.OID.Array(),
 	}) {
 		order := t.Order()
-		for name, holds := range operators {
+		for name, holds := range comparisons {
 			compare := func(_ *value.Env, v []value.Value) value.Value { return value.OfBool(holds[order(v[0], v[1])+1]) }
 			for _, pair := range operands(t) {
 				l.add(name, pair, value.Bool, compare)

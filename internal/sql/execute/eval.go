@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/builtin"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
@@ -11,6 +12,7 @@ import (
 // MaxRowBytes bounds a row, an ARRAY[...] and the arguments of a call.
 const MaxRowBytes = 32 << 20
 
+// eval computes one row. It is for constants, single rows and rare expressions, and is what the tests hold batches to.
 func (r *Run) eval(e *expr, in row) value.Value {
 	switch e.Kind {
 	case algebra.Constant:
@@ -73,7 +75,7 @@ func (r *Run) push(list []*expr, in row) (base, bytes int) {
 	base = len(r.stack)
 	for _, e := range list {
 		v := r.eval(e, in)
-		size := len(v.Text) + value.Bytes(v.Elements()...)
+		size := sizeOf(v)
 		if bytes += size; bytes > MaxRowBytes {
 			panic(sqlerr.New(sqlerr.PastLimit, "a row is larger than the limit of %d MiB", MaxRowBytes>>20))
 		}
@@ -86,18 +88,29 @@ func (r *Run) push(list []*expr, in row) (base, bytes int) {
 }
 
 func (r *Run) call(e *expr, in row) value.Value {
-	base, bytes := r.push(e.Args, in)
-	result := value.Null
-	if args := r.stack[base:]; e.Func.TakesNull || !hasNull(args) {
-		result = e.Func.Eval(r.Env, args)
-	}
+	base, _ := r.push(e.Args, in)
+	result := r.apply(e.Func, r.stack[base:])
 	r.stack = slices.Delete(r.stack, base, len(r.stack))
-	made := len(result.Text) + value.Bytes(result.Elements()...)
-	if r.Env.Budget.Step(made); made > 0 && made < bytes { // it may be a part, which would keep the whole in memory uncounted
+	return result
+}
+
+func (r *Run) apply(f *builtin.Func, args row) value.Value {
+	if !f.TakesNull && hasNull(args) {
+		return value.Null
+	}
+	result, given := f.Eval(r.Env, args), 0
+	for i := range args {
+		given += sizeOf(args[i])
+	}
+	made := sizeOf(result)
+	if r.Env.Budget.Step(given + made); made > 0 && made < given { // it may be a part, which would keep the whole in memory uncounted
 		return result.Clone()
 	}
 	return result
 }
+
+// sizeOf returns the bytes of a text or an array.
+func sizeOf(v value.Value) int { return len(v.Text) + value.Bytes(v.Elements()...) }
 
 func hasNull(values []value.Value) bool {
 	for i := range values {
@@ -170,14 +183,20 @@ func (r *Run) subquery(e *expr, in row) value.Value {
 		memory.close()
 	}()
 	var values []value.Value
-	for found := range r.rows(e.Query) {
+	used := only(0)
+	if e.Kind == algebra.Exists {
+		used = columns{}
+	}
+	for found := range r.open(e.Query, demand{used: used}).batches {
 		if e.Kind == algebra.Exists {
 			return value.OfBool(true)
-		} else if e.Kind == algebra.Scalar && len(values) > 0 {
+		} else if e.Kind == algebra.Scalar && len(values)+found.Len > 1 {
 			panic(sqlerr.New(sqlerr.Cardinality, "more than one row returned by a subquery used as an expression"))
 		}
-		memory.add(value.Bytes(found[0]))
-		values = append(values, found[0])
+		for row := range found.Len {
+			values = append(values, found.Columns[0].At(row))
+			memory.add(value.Bytes(values[len(values)-1]))
+		}
 	}
 	switch e.Kind {
 	case algebra.Exists:

@@ -13,7 +13,7 @@ import (
 func (r *Run) Explain(q *algebra.Query, analyze bool) []string {
 	began := time.Now()
 	q = r.prepare(q)
-	lines := describe(q)
+	lines := r.describe(q)
 	for _, line := range lines {
 		r.Env.Budget.Hold(len(line))
 	}
@@ -21,19 +21,19 @@ func (r *Run) Explain(q *algebra.Query, analyze bool) []string {
 		return lines
 	}
 	count := 0
-	for range r.rows(q) {
-		count++
+	for b := range r.open(q, demand{used: everyColumn}).batches {
+		count += b.Len
 	}
 	return append(lines, fmt.Sprintf("Received: %d bytes in %d calls", r.read.Bytes, r.read.Scans),
 		fmt.Sprintf("Rows: %d", count), fmt.Sprintf("Execution Time: %.3f ms", time.Since(began).Seconds()*1000))
 }
 
-func describe(q *algebra.Query) (lines []string) {
+func (r *Run) describe(q *algebra.Query) (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, "Gateway: "+fmt.Sprintf(format, args...)) }
 	nest := func(what string, parts ...*algebra.Query) {
 		say("%s", what)
 		for _, part := range parts {
-			for i, line := range describe(part) {
+			for i, line := range r.describe(part) {
 				lines = append(lines, [...]string{"  -> ", "     "}[min(i, 1)]+line)
 			}
 		}
@@ -43,7 +43,11 @@ func describe(q *algebra.Query) (lines []string) {
 	case algebra.Remote:
 		lines = algebra.Map(pushdown.Describe(source.Plan), func(line string) string { return "Keepers: " + line })
 	case algebra.Join:
-		nest("join on "+source.On.String(), source.Left, source.Right)
+		j, how := r.joining(source), "hold the first, and read the second"
+		if j.ofMeters != nil {
+			how = "take the first in lots, and read the second for their meters"
+		}
+		nest(fmt.Sprintf("join where %s = %s and %s: %s", list(j.held.keys), list(j.passing.keys), source.On, how), j.held.query, j.passing.query)
 	case algebra.Common:
 		nest("read once, and hold for each use", source.Query)
 	case algebra.Append:

@@ -17,7 +17,14 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		ready.Source, ready.Steps = common.Query.Source, slices.Concat(common.Query.Steps, q.Steps)
 		return r.prepare(&ready)
 	}
-	ready.Steps = algebra.Map(q.Steps, func(step algebra.Step) algebra.Step { return step.Map(r.fold) })
+	if join, ok := q.Source.(algebra.Join); ok {
+		ready.Source, ready.Steps = r.prepareJoin(join, q.Steps)
+	}
+	ready.Steps = algebra.Map(ready.Steps, func(step algebra.Step) algebra.Step { return step.Map(r.fold) })
+	ready.Steps = slices.DeleteFunc(ready.Steps, func(step algebra.Step) bool {
+		filter, ok := step.(algebra.Filter)
+		return ok && len(filter.Condition.Conjuncts()) == 0
+	})
 	switch source := q.Source.(type) {
 	case algebra.Common:
 		ready.Source = algebra.Common{Query: r.prepare(source.Query), With: source.With}
@@ -30,8 +37,6 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		ready.Source = algebra.Unnest{Array: r.fold(source.Array)}
 	case algebra.Series:
 		ready.Source = algebra.Series{First: r.fold(source.First), Last: r.fold(source.Last), Step: r.fold(source.Step), Next: source.Next}
-	case algebra.Join:
-		ready.Source = algebra.Join{Left: r.prepare(source.Left), Right: r.prepare(source.Right), On: r.fold(source.On), Outer: source.Outer}
 	case algebra.Append:
 		ready.Source = algebra.Append(algebra.Map(source, r.prepare))
 	}

@@ -6,48 +6,190 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
 // An answer of more than fewRows may have readAheadBytes of frames on their way. A total holds up to totalBytes.
 const fewRows, readAheadBytes, totalBytes = 32 << 10, 8 << 20, 64 << 20
 
-func (r *Run) remote(p *plan.Plan) rows {
-	return func(yield func(row) bool) {
-		if p.Source.Figures() > 1 && !r.totalled {
-			r.totalled = true
-			r.Env.Budget.Charge(totalBytes)
+// remote gives a plan's rows in the stretches that are asked for, if it can.
+func (r *Run) remote(p *plan.Plan, d demand) stream {
+	if p.Top.Ties {
+		return stream{batches: r.topOrAll(p, d.used)}
+	}
+	feeder, meter, oneFeeder := d.apart.has(algebra.FeederColumn), d.apart.has(algebra.MeterColumn), !p.Select.HasManyFeeders()
+	switch {
+	case meter && len(p.Select.Meters) > 0 && !p.HasSteps():
+		return stream{r.stretched(p, d.used, plan.Meter), cutBy(algebra.MeterColumn)}
+	case meter && oneFeeder && p.KeepsTogether(plan.Feeder|plan.Meter):
+		return stream{r.stretched(p, d.used, plan.Meter), cutBy(algebra.MeterColumn)}
+	case meter && feeder && p.KeepsTogether(plan.Feeder|plan.Meter):
+		return stream{r.stretched(p, d.used, plan.Feeder|plan.Meter), cutBy(algebra.FeederColumn, algebra.MeterColumn)}
+	// It takes a look through all of the directory, which a few feeders' groups are not worth.
+	case meter && p.Source <= plan.Latest && (p.Select.All || p.Source == plan.Readings && len(p.Groups) == 0) && p.KeepsTogether(plan.Feeder|plan.Meter):
+		return stream{r.meterByMeter(p, d.used), cutBy(algebra.MeterColumn)}
+	case feeder && p.KeepsTogether(plan.Feeder):
+		return stream{r.stretched(p, d.used, plan.Feeder), cutBy(algebra.FeederColumn)}
+	}
+	return stream{batches: r.stretched(p, d.used, 0)}
+}
+
+func cutBy(listed ...int) func(columns) bool {
+	return func(c columns) bool { return c.covers(only(listed...)) }
+}
+
+// stretched begins a stretch whenever some names change.
+func (r *Run) stretched(p *plan.Plan, used columns, by plan.Keys) batches {
+	return func(yield func(*batch) bool) {
+		out := r.receiver(p, used)
+		r.run(p, func(_ Answer, rows *plan.Rows) bool { return out.give(rows, by, yield) })
+	}
+}
+
+// metersPerRead bounds the ids of a selection that is made here.
+const metersPerRead = 4096
+
+// meterByMeter gives each meter a stretch, although a feeder's rows come together. It passes over the meters
+// that are on several feeders, and then reads those by themselves. If the directory cannot name them, all rows are one stretch.
+func (r *Run) meterByMeter(p *plan.Plan, used columns) batches {
+	return func(yield func(*batch) bool) {
+		memory, out, sweep := account{run: r}, r.receiver(p, used), *p
+		defer memory.close()
+		var aside []string
+		sweep.NamesShared = true
+		wanted := r.run(&sweep, func(answer Answer, rows *plan.Rows) bool {
+			switch shared := answer.Shared(); {
+			case shared.All:
+				return out.give(rows, 0, yield)
+			case len(shared.Keys) == 0 || !shared.Has((plan.Feeder | plan.Meter).Of(rows.Series).Key()):
+				return out.give(rows, plan.Meter, yield)
+			case len(aside) == 0 || aside[len(aside)-1] != rows.Meter:
+				memory.add(sliceBytes + len(rows.Meter))
+				aside = append(aside, rows.Meter)
+			}
+			return true
+		})
+		slices.Sort(aside)
+		const metersPerStretch = 64
+		by, count := plan.Meter, metersPerRead
+		if p.HasSteps() {
+			by, count = 0, metersPerStretch
 		}
-		answer := r.Engine(r.Context, p)
-		defer func() {
-			r.read.Add(answer.Explain())
-			answer.Close()
-		}()
-		var out row
-		for nullable := len(p.Groups) > 0 || p.Source.Figures() > 1; answer.Next(); {
-			batch := answer.Rows()
-			out = append(out[:0], value.OfText(batch.Feeder), value.OfText(batch.Meter), value.OfText(batch.Channel))
-			out = append(out, make(row, 1+len(batch.Figures))...)
-			for i, nanoseconds := range batch.Times {
-				out[algebra.TimeColumn].Int = value.FloorDiv(nanoseconds, 1000)
-				for f, column := range batch.Figures {
-					if out[algebra.FirstFigure+f] = value.OfFloat(column[i]); nullable && plan.IsNull(column[i]) {
-						out[algebra.FirstFigure+f] = value.Null
-					}
-				}
-				if r.received++; r.received == fewRows {
-					r.Env.Budget.Charge(readAheadBytes)
-				}
-				if r.tick(); !yield(out) {
-					r.endEarly(answer)
-					return
-				}
+		for meters := range slices.Chunk(slices.Compact(aside), count) {
+			out := r.receiver(p, used)
+			wanted = wanted && r.run(p.OfMeters(meters), func(_ Answer, rows *plan.Rows) bool { return out.give(rows, by, yield) })
+		}
+	}
+}
+
+// run passes on a plan's rows, and reports whether all were wanted.
+func (r *Run) run(p *plan.Plan, take func(Answer, *plan.Rows) bool) bool {
+	if p.Source.Figures() > 1 && !r.totalled {
+		r.totalled = true
+		r.Env.Budget.Charge(totalBytes)
+	}
+	answer := r.Engine(r.Context, p)
+	defer func() {
+		r.read.Add(answer.Explain())
+		answer.Close()
+	}()
+	for answer.Next() {
+		rows := answer.Rows()
+		if r.received < fewRows && r.received+len(rows.Times) >= fewRows {
+			r.Env.Budget.Charge(readAheadBytes)
+		}
+		r.received += len(rows.Times)
+		if r.Env.Budget.Step(8 * len(rows.Times)); len(rows.Times) > 0 && !take(answer, rows) {
+			r.endEarly(answer)
+			return false
+		}
+	}
+	r.checkWhole(answer)
+	return true
+}
+
+// receiver makes batches of a plan's rows. Their names are constants, and their figures are not copied.
+type receiver struct {
+	run      *Run
+	used     columns
+	nullable bool
+	last     keys.Series
+	vectors  []vector.Vector
+	out      batch
+}
+
+func (r *Run) receiver(p *plan.Plan, used columns) *receiver {
+	return &receiver{run: r, used: used, nullable: len(p.Groups) > 0 || p.Source.Figures() > 1}
+}
+
+func (c *receiver) give(rows *plan.Rows, by plan.Keys, yield func(*batch) bool) bool {
+	if c.vectors == nil {
+		c.vectors = make([]vector.Vector, algebra.FirstFigure+len(rows.Figures))
+		c.out.Columns = make([]*vector.Vector, len(c.vectors))
+		for i := range c.vectors {
+			if c.used.has(i) {
+				c.out.Columns[i] = &c.vectors[i]
 			}
 		}
-		r.checkWhole(answer)
+	}
+	if names := by.Of(rows.Series); c.out.Stretch == 0 || names != c.last {
+		c.out.Stretch, c.last = c.run.newStretch(), names
+	}
+	for i, name := range [...]string{rows.Feeder, rows.Meter, rows.Channel} {
+		if v := c.out.Columns[i]; v != nil {
+			v.Set(vector.Texts, value.OfText(name))
+		}
+	}
+	for from := 0; from < len(rows.Times); from += c.out.Len {
+		c.out.Len = min(len(rows.Times)-from, vector.MaxRows)
+		if v := c.out.Columns[algebra.TimeColumn]; v != nil {
+			v.Words = vector.Sized(v.Words, c.out.Len)
+			toMicros(v.Words, rows.Times[from:])
+		}
+		for i, v := range c.out.Columns[algebra.FirstFigure:] {
+			if v != nil {
+				c.setFigures(v, rows.Figures[i][from:][:c.out.Len])
+			}
+		}
+		if !yield(&c.out) {
+			return false
+		}
+	}
+	return true
+}
+
+func toMicros(micros, nanos []int64) {
+	for i, t := range nanos[:len(micros)] {
+		micros[i] = value.FloorDiv(t, 1000)
+	}
+}
+
+func (c *receiver) setFigures(v *vector.Vector, figures []float64) {
+	if v.Words, v.Nulls = vector.Bits(figures), v.Nulls[:0]; c.nullable && slices.ContainsFunc(figures, plan.IsNull) {
+		for _, figure := range figures {
+			v.Nulls = append(v.Nulls, plan.IsNull(figure))
+		}
+	}
+}
+
+// topOrAll leaves all rows to the sort that follows, if too many have the same first key. That keeps only what its limit reaches.
+func (r *Run) topOrAll(p *plan.Plan, used columns) batches {
+	return func(yield func(*batch) bool) {
+		given := false
+		failure := sqlerr.Try(func() { r.stretched(p, used, 0)(func(b *batch) bool { given = true; return yield(b) }) })
+		if failure == nil {
+			return
+		} else if given || !errors.Is(failure, plan.ErrManyTies) {
+			panic(failure)
+		}
+		all := *p
+		all.Top = plan.Top{}
+		r.stretched(&all, used, 0)(yield)
 	}
 }
 

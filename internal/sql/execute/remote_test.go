@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/budget"
 	"meterline/internal/sql/sqlerr"
@@ -20,12 +21,13 @@ func (*overtaken) Rows() *plan.Rows           { return &plan.Rows{Times: []int64
 func (a *overtaken) Err() error               { return a.err }
 func (*overtaken) Explain() query.Explanation { return query.Explanation{} }
 func (a *overtaken) End()                     { a.err = read.ErrMoved }
+func (*overtaken) Shared() *digest.SeriesSet  { return nil }
 func (*overtaken) Close()                     {}
 
 func TestAStepThatWantsNoMoreRowsStillHasThemChecked(t *testing.T) {
 	r := &Run{Context: t.Context(), Env: &value.Env{Budget: budget.New(t.Context())}, Engine: func(context.Context, *plan.Plan) Answer { return new(overtaken) }}
 	failure := sqlerr.Try(func() {
-		for range r.remote(new(plan.Plan)) {
+		for range r.remote(new(plan.Plan), demand{}).batches {
 			break
 		}
 	})

@@ -1,23 +1,30 @@
-// Package execute runs a query. The cluster's engine does all that package pushdown can hand it, and the rest is done here, a row at a time.
+// Package execute runs a query. The cluster's engine does all that package pushdown can hand it, and the rest is done here, on batches of columns.
+//
+// Each step lends its batches to the next. A step that holds rows, such as a grouping, tells its source which columns it keeps them
+// apart by. If the source can give its rows in stretches that differ in those, such as a meter at a time, the step holds only one stretch.
 package execute
 
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
-// MaxGroups bounds those that a statement holds.
+// MaxGroups bounds those that a step holds at once.
 const MaxGroups = 1_000_000
 
 // Answer is a *query.Answer.
 type Answer interface {
 	Next() bool
 	Rows() *plan.Rows
+	Shared() *digest.SeriesSet
 	Err() error
 	Explain() query.Explanation
 	End()
@@ -28,10 +35,11 @@ type Answer interface {
 type Engine func(context.Context, *plan.Plan) Answer
 
 type (
-	expr = algebra.Expr
-	row  = algebra.Row
-	// rows lends each row until it is asked for the next.
-	rows = iter.Seq[row]
+	expr  = algebra.Expr
+	row   = algebra.Row
+	batch = vector.Batch
+	// batches lends each batch until it is asked for the next. None is empty.
+	batches = iter.Seq[*batch]
 )
 
 // Run is one execution of a statement. Its Env is its own, with the budget of its Context.
@@ -45,69 +53,83 @@ type Run struct {
 	// outer has the current row of each query around the one that is running.
 	outer []row
 	// members has long constant arrays as sets.
-	members        map[*expr]map[string]bool
-	held           map[*algebra.With][]row
-	key            []byte
-	made, received int
-	totalled       bool
-	read           query.Explanation
+	members map[*expr]map[string]bool
+	held    map[*algebra.With]*store
+	key     []byte
+	// stretches counts those that have begun.
+	made, received, stretches int
+	totalled                  bool
+	read                      query.Explanation
 }
 
-// Rows runs a query. It lends each row until it is asked for the next.
-func (r *Run) Rows(q *algebra.Query) iter.Seq[algebra.Row] { return r.rows(r.prepare(q)) }
+// Batches runs a query. It lends each batch until it is asked for the next.
+func (r *Run) Batches(q *algebra.Query) iter.Seq[*vector.Batch] {
+	return r.open(r.prepare(q), demand{used: everyColumn}).batches
+}
 
-func (r *Run) rows(q *algebra.Query) rows {
-	in := r.source(limitedSource(q))
-	for i, step := range q.Steps {
-		switch step := step.(type) {
-		case algebra.Filter:
-			in = r.filter(in, step.Condition)
-		case algebra.Project:
-			in = r.project(in, step)
-		case algebra.Group:
-			in = r.paced(r.group(in, step))
-		case algebra.Number:
-			in = r.paced(r.number(in, step.Window))
-		case algebra.Sort:
-			in = r.paced(r.sort(in, step, q.Steps[i+1:]))
-		case algebra.Unique:
-			in = unique(in, algebra.Sort(step))
-		case algebra.Limit:
-			in = r.limit(in, step)
+// demand is what a step asks of its input.
+type demand struct {
+	used columns
+	// apart are the columns by which stretches would help it.
+	apart columns
+}
+
+// stream is the rows of a source or a step.
+type stream struct {
+	batches
+	// cut, if set, reports whether rows that are alike in some columns always lie in one stretch.
+	cut func(columns) bool
+}
+
+func (s stream) isCutBy(c columns) bool { return s.cut != nil && s.cut(c) }
+
+// open readies a prepared query. Nothing is read until its batches are asked for.
+func (r *Run) open(q *algebra.Query, d demand) stream {
+	demands := make([]demand, len(q.Steps))
+	for i, step := range slices.Backward(q.Steps) {
+		demands[i] = d
+		keys, holds := keysOf(step)
+		if d = (demand{usedBy(step, d.used), sourcesOf(step, d.apart)}); holds {
+			d.apart = keys
 		}
+	}
+	in := r.source(limitedSource(q), d)
+	for i, step := range q.Steps {
+		in = r.step(in, step, demands[i].used, q.Steps[i+1:])
 	}
 	return in
 }
 
+func (r *Run) step(in stream, step algebra.Step, used columns, later []algebra.Step) (out stream) {
+	keys, holds := keysOf(step)
+	streams := holds && in.isCutBy(keys)
+	if in.cut != nil && (streams || !holds) {
+		out.cut = func(c columns) bool { return in.cut(sourcesOf(step, c)) }
+	}
+	switch step := step.(type) {
+	case algebra.Filter:
+		out.batches = r.filter(in.batches, step.Condition, used)
+	case algebra.Project:
+		out.batches = r.project(in.batches, used.pick(step))
+	case algebra.Group:
+		out.batches = r.hold(in.batches, streams, func() holder { return r.grouping(step) })
+	case algebra.Number:
+		out.batches = r.hold(in.batches, streams, func() holder { return r.windowing(step.Window, used) })
+	case algebra.Sort:
+		out.batches = r.hold(in.batches, false, func() holder { return r.sorting(step, later) })
+	case algebra.Unique:
+		out.batches = r.hold(in.batches, streams, func() holder { return r.choosing(step) })
+	case algebra.Limit:
+		out.batches = r.limit(in.batches, step)
+	}
+	return out
+}
+
+// newStretch returns a number that no stretch has had.
+func (r *Run) newStretch() int {
+	r.stretches++
+	return r.stretches
+}
+
 // tick is for each loop to call whose steps cost about the same.
 func (r *Run) tick() { r.Env.Budget.Step(0) }
-
-// account is the memory that one step holds.
-type account struct {
-	run *Run
-	// widest is the part of bytes that is for the row which it is computing.
-	bytes, widest int
-}
-
-func (a *account) add(bytes int) {
-	a.bytes += bytes
-	a.run.Env.Budget.Hold(bytes)
-}
-
-const sliceBytes = 32
-
-// keep returns a copy of a row.
-func (a *account) keep(lent row) row {
-	a.add(sliceBytes + value.Bytes(lent...))
-	return append(make(row, 0, len(lent)), lent...)
-}
-
-// paced counts each row that a step gives from memory as work.
-func (r *Run) paced(in rows) rows {
-	return each(in, func(lent row) row {
-		r.Env.Budget.Step(value.Bytes(lent...))
-		return lent
-	})
-}
-
-func (a *account) close() { a.add(-a.bytes) }

@@ -1,139 +1,152 @@
 package execute
 
 import (
-	"errors"
 	"fmt"
-	"iter"
-	"slices"
 
-	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
-// MaxMadeRows bounds the rows of a statement that do not come from the cluster: those of series, and the pairs that joins try.
+// MaxMadeRows bounds the rows of a statement that do not come from the cluster: those of series, and the pairs that joins of such rows try.
 const MaxMadeRows = 10_000_000
 
-func (r *Run) source(source algebra.Source) rows {
+func (r *Run) source(source algebra.Source, d demand) stream {
 	switch source := source.(type) {
 	case algebra.Remote:
-		if source.Plan.Top.Ties {
-			return r.topOrAll(source.Plan)
-		}
-		return r.remote(source.Plan)
-	case algebra.Table:
-		return r.paced(slices.Values(source))
-	case algebra.Values:
-		return func(yield func(row) bool) {
-			memory := account{run: r}
-			defer memory.close()
-			each(slices.Values(source), func(list []*expr) row { return memory.evalAll(nil, list, nil) })(yield)
-		}
-	case algebra.Unnest:
-		return func(yield func(row) bool) {
-			memory := account{run: r}
-			defer memory.close()
-			array := memory.keep(row{r.eval(source.Array, nil)})[0]
-			r.paced(slices.Chunk(array.Elements(), 1))(yield)
-		}
-	case algebra.Common:
-		return func(yield func(row) bool) { r.paced(slices.Values(r.heldRows(source)))(yield) }
-	case algebra.Series:
-		return r.series(source)
+		return r.remote(source.Plan, d)
 	case algebra.Join:
-		return r.join(source)
+		return r.join(source, d)
+	}
+	return stream{batches: func(yield func(*batch) bool) { r.local(source, d.used, yield) }}
+}
+
+func (r *Run) local(source algebra.Source, used columns, yield func(*batch) bool) {
+	memory := account{run: r}
+	defer memory.close()
+	switch source := source.(type) {
+	case algebra.Table:
+		if len(source.Rows) > 0 {
+			r.Env.Budget.Step(8 * len(source.Rows) * len(source.Columns))
+			yield(vector.Of(typesOfColumns(source.Columns), source.Rows))
+		}
+	case algebra.Values:
+		out := r.maker(typesOf(source[0]), yield)
+		defer out.close()
+		for _, list := range source {
+			if !out.add(memory.evalAll(nil, list, nil)) {
+				return
+			}
+		}
+		out.flush()
+	case algebra.Unnest:
+		array := memory.keep(row{r.eval(source.Array, nil)})[0]
+		out := r.maker([]value.Type{source.Array.Type.Element()}, yield)
+		defer out.close()
+		for i := range array.Elements() {
+			if !out.add(array.Elements()[i : i+1]) {
+				return
+			}
+		}
+		out.flush()
+	case algebra.Series:
+		r.series(source, yield)
+	case algebra.Common:
+		r.heldRows(source).Parts()(yield)
 	case algebra.Append:
-		return func(yield func(row) bool) {
-			for _, q := range source {
-				for out := range r.rows(q) {
-					if !yield(out) {
-						return
-					}
+		for _, q := range source {
+			for b := range r.open(q, demand{used: used}).batches {
+				if !yield(trim(new(batch), b, used)) { // the sides must agree on which columns they give
+					return
 				}
 			}
 		}
+	default:
+		panic(fmt.Sprintf("a %T was not prepared", source))
 	}
-	panic(fmt.Sprintf("a %T was not prepared", source))
+}
+
+func typesOfColumns(list []value.Column) []value.Type {
+	return algebra.Map(list, func(c value.Column) value.Type { return c.Type })
+}
+
+// maker makes batches of single rows.
+type maker struct {
+	account
+	out   batch
+	yield func(*batch) bool
+}
+
+func (r *Run) maker(types []value.Type, yield func(*batch) bool) *maker {
+	return &maker{account{run: r}, *vector.Of(types, nil), yield}
+}
+
+// add and flush report whether more rows are wanted.
+func (m *maker) add(lent row) bool {
+	for i, column := range m.out.Columns {
+		column.Add(lent[i])
+	}
+	bytes := value.Bytes(lent...)
+	m.account.add(bytes)
+	m.run.Env.Budget.Step(bytes)
+	m.out.Len++
+	return m.out.Len < vector.MaxRows && m.bytes < ripeBytes || m.flush()
+}
+
+func (m *maker) flush() bool {
+	if m.out.Len > 0 && !m.yield(&m.out) {
+		return false
+	}
+	for _, column := range m.out.Columns {
+		column.Reset(column.Form)
+	}
+	m.out.Len = 0
+	m.close()
+	return true
 }
 
 // heldRows reads a WITH at its first use, and keeps its rows until the statement ends.
-func (r *Run) heldRows(common algebra.Common) []row {
+func (r *Run) heldRows(common algebra.Common) *store {
 	all, read := r.held[common.With]
 	if !read {
-		all = slices.Collect(each(r.rows(common.Query), (&account{run: r}).keep))
+		all = r.store()
+		for b := range r.open(common.Query, demand{used: everyColumn}).batches {
+			all.add(b)
+		}
 		if r.held == nil {
-			r.held = map[*algebra.With][]row{}
+			r.held = map[*algebra.With]*store{}
 		}
 		r.held[common.With] = all
 	}
 	return all
 }
 
-// topOrAll leaves all rows to the sort that follows, if too many have the same first key. That keeps only what its limit reaches.
-func (r *Run) topOrAll(p *plan.Plan) rows {
-	return func(yield func(row) bool) {
-		given := false
-		failure := sqlerr.Try(func() { each(r.remote(p), func(lent row) row { given = true; return lent })(yield) })
-		if failure == nil {
-			return
-		} else if given || !errors.Is(failure, plan.ErrManyTies) {
-			panic(failure)
-		}
-		all := *p
-		all.Top = plan.Top{}
-		r.remote(&all)(yield)
-	}
-}
-
-func each[T any](in iter.Seq[T], compute func(T) row) rows {
-	return func(yield func(row) bool) { in(func(item T) bool { return yield(compute(item)) }) }
-}
-
-func (r *Run) countMade() {
-	if r.made++; r.made > MaxMadeRows {
+func (r *Run) countMade(rows int) {
+	if r.made += rows; r.made > MaxMadeRows {
 		panic(sqlerr.New(sqlerr.PastLimit, "the statement's series and joins make more than the limit of %d rows", MaxMadeRows))
 	}
-	r.tick()
 }
 
-func (r *Run) series(s algebra.Series) rows {
-	return func(yield func(row) bool) {
-		state := r.evalAll(nil, []*expr{s.First, s.Step, s.Last}, nil)
-		if hasNull(state) {
+func (r *Run) series(s algebra.Series, yield func(*batch) bool) {
+	state := r.evalAll(nil, []*expr{s.First, s.Step, s.Last}, nil)
+	if hasNull(state) {
+		return
+	}
+	order, direction := s.First.Type.Order(), s.Step.Type.Order()(state[1], value.Value{})
+	if direction == 0 {
+		panic(sqlerr.New(sqlerr.BadParameter, "step size cannot equal zero"))
+	}
+	out := r.maker([]value.Type{s.First.Type}, yield)
+	defer out.close()
+	for order(state[0], state[2]) != direction {
+		if !out.add(state[:1]) {
 			return
+		} else if order(state[0], state[2]) == 0 {
+			break
 		}
-		order, direction := s.First.Type.Order(), s.Step.Type.Order()(state[1], value.Value{})
-		if direction == 0 {
-			panic(sqlerr.New(sqlerr.BadParameter, "step size cannot equal zero"))
-		}
-		for order(state[0], state[2]) != direction && yield(state[:1:1]) && order(state[0], state[2]) != 0 {
-			r.countMade()
-			state[0] = r.eval(s.Next, state)
-		}
+		r.countMade(1)
+		state[0] = r.eval(s.Next, state)
 	}
-}
-
-func (r *Run) join(j algebra.Join) rows {
-	return func(yield func(row) bool) {
-		memory := account{run: r}
-		defer memory.close()
-		rights, nulls := slices.Collect(each(r.rows(j.Right), memory.keep)), slices.Repeat(row{value.Null}, len(j.Right.Columns))
-		var pair row
-		for left := range r.rows(j.Left) {
-			pair = append(pair[:0], left...)
-			alone := j.Outer
-			for _, right := range rights {
-				r.countMade()
-				if pair = append(pair[:len(left)], right...); r.eval(j.On, pair).True() {
-					if alone = false; !yield(pair) {
-						return
-					}
-				}
-			}
-			if alone && !yield(append(pair[:len(left)], nulls...)) {
-				return
-			}
-		}
-	}
+	out.flush()
 }

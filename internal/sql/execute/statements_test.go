@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/analyze"
 	"meterline/internal/sql/budget"
@@ -27,6 +28,7 @@ func (a *oneReading) Rows() *plan.Rows {
 func (*oneReading) Err() error                 { return nil }
 func (*oneReading) Explain() query.Explanation { return query.Explanation{} }
 func (*oneReading) End()                       {}
+func (*oneReading) Shared() *digest.SeriesSet  { return new(digest.SeriesSet) }
 func (*oneReading) Close()                     {}
 
 // countRows runs a statement on a cluster whose one reading is corrected after each read.
@@ -38,8 +40,8 @@ func countRows(t *testing.T, text string) (count, reads int) {
 	}}
 	if failure := sqlerr.Try(func() {
 		q, _ := analyze.Select(syntax.Parse(t.Context(), env.Budget, text)[0].Node, nil, env)
-		for range r.Rows(q) {
-			count++
+		for b := range r.Batches(q) {
+			count += b.Len
 		}
 	}); failure != nil {
 		t.Fatalf("%s: %v", text, failure)

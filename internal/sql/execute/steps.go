@@ -2,41 +2,54 @@ package execute
 
 import (
 	"math"
-	"slices"
 
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/sqlerr"
-	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
-func (r *Run) filter(in rows, condition *expr) rows {
-	return func(yield func(row) bool) {
-		in(func(lent row) bool { return !r.eval(condition, lent).True() || yield(lent) })
+// trim makes dst the columns of a batch that are used.
+func trim(dst, b *batch, used columns) *batch {
+	*dst = batch{Len: b.Len, Columns: append(dst.Columns[:0], b.Columns...), Stretch: b.Stretch}
+	for i := range dst.Columns {
+		if !used.has(i) {
+			dst.Columns[i] = nil
+		}
 	}
+	return dst
 }
 
-func (r *Run) project(in rows, list []*expr) rows {
-	out := make(row, len(list))
-	repeats := func(i int) bool { return slices.ContainsFunc(list[:i], list[i].Equal) }
-	for i, e := range list {
-		if e.Kind != algebra.Column || e.Up > 0 || repeats(i) {
-			return func(yield func(row) bool) {
-				memory := account{run: r}
-				defer memory.close()
-				in(func(lent row) bool { return yield(memory.evalAll(out[:0], list, lent)) })
+func (r *Run) filter(in batches, condition *expr, used columns) batches {
+	return func(yield func(*batch) bool) {
+		s := sieve{computer: r.computer(condition)}
+		defer s.close()
+		var trimmed batch
+		var out vector.Buffer
+		pass := func(part *batch, _ int, rows []int32) bool {
+			if part = trim(&trimmed, part, used); rows != nil {
+				part = out.Gather(part, rows)
 			}
+			return yield(part)
 		}
+		in(func(b *batch) bool { return s.each(b, pass) })
 	}
-	return each(in, func(lent row) row { // a choice of columns, which makes no row larger
-		for i, e := range list {
-			out[i] = lent[e.Index]
-		}
-		return out
-	})
 }
 
-func (r *Run) limit(in rows, l algebra.Limit) rows {
-	return func(yield func(row) bool) {
+func (r *Run) project(in batches, list []*expr) batches {
+	return func(yield func(*batch) bool) {
+		c := r.computer(list...)
+		defer c.close()
+		var out batch
+		pass := func(part *batch, _ int, results []*vector.Vector) bool {
+			out = batch{Len: part.Len, Columns: results, Stretch: part.Stretch}
+			return yield(&out)
+		}
+		in(func(b *batch) bool { return c.each(b, pass) })
+	}
+}
+
+func (r *Run) limit(in batches, l algebra.Limit) batches {
+	return func(yield func(*batch) bool) {
 		skip, count := r.eval(l.Offset, nil).Int, r.eval(l.Count, nil)
 		switch {
 		case skip < 0:
@@ -48,67 +61,13 @@ func (r *Run) limit(in rows, l algebra.Limit) rows {
 		case count.Int == 0:
 			return
 		}
-		for lent := range in {
-			if skip > 0 {
-				skip--
-			} else if count.Int--; !yield(lent) || count.Int == 0 {
+		var view vector.View
+		for b := range in {
+			from := min(skip, int64(b.Len))
+			rows := min(int64(b.Len)-from, count.Int)
+			skip, count.Int = skip-from, count.Int-rows
+			if rows > 0 && (!yield(view.Slice(b, int(from), int(from+rows))) || count.Int == 0) {
 				return
-			}
-		}
-	}
-}
-
-// sorter returns a sort that can be cancelled.
-func (r *Run) sorter(keys algebra.Sort) func([]row) {
-	order := keys.Order()
-	return func(list []row) {
-		meanBytes := r.Env.Budget.Held() / max(len(list), 1)
-		compare := func(a, b row) int {
-			r.Env.Budget.Step(meanBytes)
-			return order(a, b)
-		}
-		if !slices.IsSortedFunc(list, compare) { // the functions of one window must see its ties in one order
-			slices.SortFunc(list, compare)
-		}
-	}
-}
-
-// sort keeps only as many rows as the later steps reach.
-func (r *Run) sort(in rows, keys algebra.Sort, later []algebra.Step) rows {
-	const slack = 256
-	return func(yield func(row) bool) {
-		memory := account{run: r}
-		defer memory.close()
-		reach, limited := algebra.Reach(later)
-		sort, order := r.sorter(keys), keys.Order()
-		var kept []row
-		var beaten row
-		for lent := range in {
-			if beaten != nil && order(lent, beaten) >= 0 {
-				continue
-			}
-			if kept = append(kept, memory.keep(lent)); limited && len(kept) > 2*reach+slack {
-				sort(kept)
-				for _, dropped := range kept[reach:] {
-					memory.add(-sliceBytes - value.Bytes(dropped...))
-				}
-				kept, beaten = kept[:reach], kept[reach]
-			}
-		}
-		sort(kept)
-		slices.Values(kept)(yield)
-	}
-}
-
-func unique(in rows, keys algebra.Sort) rows {
-	return func(yield func(row) bool) {
-		var last row
-		order := keys.Order()
-		for lent := range in {
-			if last == nil || order(last, lent) != 0 {
-				if last = append(last[:0], lent...); !yield(lent) {
-					return
-				}
 			}
 		}
 	}

@@ -151,6 +151,7 @@ func (c *conn) bind(ctx context.Context, m *pgproto3.Bind) {
 
 func (c *conn) execute(ctx context.Context, portal *session.Portal, limit int64) {
 	c.columns, c.binary, c.copying = portal.Columns, portal.Binary, nil
+	defer func() { c.encoding = encoding{} }() // the next statement may have other types and settings
 	switch tag := c.session.Execute(ctx, portal, limit, &c.output); tag {
 	case session.Suspended:
 		c.send(&pgproto3.PortalSuspended{})

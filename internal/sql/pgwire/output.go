@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"encoding/binary"
 	"net"
 	"slices"
 	"strings"
@@ -34,6 +33,7 @@ type output struct {
 	copying *session.CopyFormat
 	// lead is the header of a binary COPY, which clients expect in one message with what follows it.
 	lead []byte
+	encoding
 }
 
 func (o *output) send(message pgproto3.BackendMessage) {
@@ -109,24 +109,6 @@ func (o *output) describe(columns []value.Column, inBinary []bool) {
 		fields[i].Format = int16(value.OfBool(is).Int)
 	}
 	o.send(&pgproto3.RowDescription{Fields: fields})
-}
-
-// Row encodes in place, since the library's messages would have each field copied twice.
-func (o *output) Row(row algebra.Row, b *budget.Budget) {
-	start, data := len(o.data), append(o.data, 'D', 0, 0, 0, 0)
-	if o.copying != nil {
-		data[start] = 'd'
-		data, o.lead = o.copying.AppendRow(append(data, o.lead...), o.columns, row, o.env), nil
-	} else {
-		data = binary.BigEndian.AppendUint16(data, uint16(len(o.columns)))
-		for i := range o.columns {
-			data = o.columns[i].Type.AppendField(data, row[i], i < len(o.binary) && o.binary[i], o.env)
-		}
-	}
-	binary.BigEndian.PutUint32(data[start+1:], uint32(len(data)-start-1))
-	if o.data = data; len(data) >= flushBytes {
-		o.flushRows(b)
-	}
 }
 
 func (o *output) BeginCopy(columns []value.Column, format session.CopyFormat) {

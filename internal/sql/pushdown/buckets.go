@@ -76,6 +76,8 @@ func (p *pusher) bucketCall(e, inner *expr) (g grain, exact bool) {
 	case e.Calls("date_bin") && inner == e.Args[1] && (isTime(inner) || zone == time.UTC) && !value.Endless(e.Args[2].Value.Int):
 		stride := builtin.Stride(e.Args[0].Value.Span())
 		return fixed(stride, e.Args[2].Value.Int), stride <= century
+	case e.Calls("time_bucket") && inner == e.Args[1] && (isTime(inner) || zone == time.UTC):
+		return p.timeBuckets(builtin.TimeBuckets(e.Func.Args, algebra.Map(e.Args, func(arg *expr) value.Value { return arg.Value })))
 	case e.Calls("date_trunc") && inner == e.Args[1]:
 		if len(e.Args) == 3 {
 			zone = value.ZoneOrAbbreviation(e.Args[2].Value.Text)
@@ -91,6 +93,24 @@ func (p *pusher) bucketCall(e, inner *expr) (g grain, exact bool) {
 		}
 	}
 	return g, false
+}
+
+// timeBuckets returns the longest unit of a calendar that no bucket begins within, unless they have a fixed length.
+func (p *pusher) timeBuckets(b builtin.Buckets) (g grain, exact bool) {
+	if b.Months == 0 && b.Zone == time.UTC {
+		return fixed(b.Width, b.Origin), b.Width <= century
+	}
+	if b.Months > 0 && value.FloorMod(b.Origin, value.Day) == 0 && value.Civil(b.Origin).Day() == 1 {
+		g, exact = p.calendar("month", b.Zone, false)
+		return g, exact && b.Months == 1
+	}
+	for _, word := range []string{"day", "hour", "minute"} {
+		if _, unit := value.Unit(word); gcd(b.Width, b.Origin)%builtin.Stride(unit) == 0 {
+			g, exact = p.calendar(word, b.Zone, false)
+			return g, exact && b.Width == builtin.Stride(unit)
+		}
+	}
+	return finest, false
 }
 
 func (p *pusher) fieldGrain(field string, zone *time.Location) grain {

@@ -46,6 +46,9 @@ func (p *pusher) group(step algebra.Group) (finish []algebra.Step, pushed bool) 
 	if slices.ContainsFunc(used, hasFigure) || needed.grain != told.grain && needed.grain.width > 0 && needed.grain.width < value.Minute {
 		return nil, false
 	}
+	if needed.grain == finest && needed.names|plan.Feeder == plan.Series {
+		return nil, false // each group would be one reading
+	}
 	s := &split{pusher: p, counts: map[int]bool{}, single: needed == told}
 	if !s.single || len(besides) > 0 || len(step.Keys) == 0 {
 		s.merge = &algebra.Group{Keys: step.Keys}

@@ -55,7 +55,7 @@ func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location) (algebra
 		left = append(left, algebra.Project(p.columns))
 	}
 	if left = append(left, steps...); !p.selectNames() {
-		return algebra.Table(nil), left
+		return algebra.Table{}, left
 	}
 	return algebra.Remote{Plan: &p.Plan}, left
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 	"meterline/internal/sql/session"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
 // Engine runs plans on a client's cluster.
@@ -38,7 +40,7 @@ func Write(ctx context.Context, engine execute.Engine, text string, out io.Write
 			}
 			portal := s.Bind("", statement, nil)
 			if last && len(portal.Columns) > 0 {
-				w.columns, w.cells = portal.Columns, make([]export.Cell, len(portal.Columns))
+				w.columns, w.given, w.converted = portal.Columns, make([]export.Column, len(portal.Columns)), make([]export.Column, len(portal.Columns))
 				w.table = export.NewResult(out, format, algebra.Map(portal.Columns, fieldOf), s.Env.Zone)
 			} else if last || portal.Columns != nil {
 				panic(sqlerr.New(sqlerr.NotSupported, "the last statement, and no other, must return rows"))
@@ -90,18 +92,40 @@ type writer struct {
 	binary  bool
 	columns []value.Column
 	table   export.Result
-	cells   []export.Cell
-	rows    int64
+	// given are the columns of the present rows. Those that cannot share a vector's memory use that of converted.
+	given, converted []export.Column
+	rows             int64
 }
 
-func (w *writer) Row(row algebra.Row, _ *budget.Budget) {
+func (w *writer) Rows(rows *vector.Batch, _ *budget.Budget) {
 	for i, c := range w.columns {
-		w.cells[i] = w.cellOf(c.Type, row[i])
+		w.given[i] = w.columnOf(c.Type, rows.Columns[i], rows.Len, &w.converted[i])
 	}
-	if err := w.table.Write(w.cells); err != nil {
+	if err := w.table.Write(rows.Len, w.given); err != nil {
 		panic(sqlerr.From(sqlerr.Unavailable, err))
 	}
-	w.rows++
+	w.rows += int64(rows.Len)
+}
+
+func (w *writer) columnOf(t value.Type, v *vector.Vector, rows int, room *export.Column) export.Column {
+	same := export.Column{Constant: v.Constant, Nulls: v.Nulls}
+	switch kind := kindOf(t); {
+	case v.Form == vector.Texts:
+		same.Texts = v.Texts
+		return same
+	case t == value.Float8 && !slices.ContainsFunc(vector.Floats(v.Words), math.IsNaN):
+		same.Floats = vector.Floats(v.Words)
+		return same
+	case v.Form == vector.Words && kind != export.FloatKind && kind != export.TextKind && !slices.ContainsFunc(v.Words, value.Endless):
+		same.Ints = v.Words
+		return same
+	}
+	*room = export.Column{Constant: v.Constant, Nulls: v.Nulls, Ints: room.Ints[:0], Floats: room.Floats[:0], Texts: room.Texts[:0]}
+	for row := range v.Entry(rows-1) + 1 {
+		cell := w.cellOf(t, v.At(row))
+		room.Ints, room.Floats, room.Texts = append(room.Ints, cell.Int), append(room.Floats, cell.Float), append(room.Texts, cell.Text)
+	}
+	return *room
 }
 
 // cellOf refuses a value that the format could only turn into another.

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
 // The tags that Execute gives for a portal that has more rows, and for the empty statement.
@@ -30,7 +31,7 @@ func (s *Session) Execute(ctx context.Context, p *Portal, limit int64, out Outpu
 	case "":
 		return Empty
 	case "SelectStmt", "ExplainStmt", "VariableShowStmt":
-		if count := s.fetch(ctx, p, limit, out.Row); !p.finished {
+		if count := s.fetch(ctx, p, limit, out.Rows); !p.finished {
 			return Suspended
 		} else if n.Kind == "SelectStmt" {
 			return fmt.Sprint("SELECT ", count)
@@ -70,7 +71,7 @@ func (s *Session) command(ctx context.Context, p *Portal, limit int64, out Outpu
 	switch n := p.node; n.Kind {
 	case "CopyStmt":
 		out.BeginCopy(p.query.Columns, copyFormat(n))
-		count := s.fetch(ctx, p, 0, out.Row)
+		count := s.fetch(ctx, p, 0, out.Rows)
 		out.EndCopy()
 		return fmt.Sprint("COPY ", count)
 	case "DeclareCursorStmt":
@@ -95,7 +96,7 @@ func (s *Session) command(ctx context.Context, p *Portal, limit int64, out Outpu
 func (s *Session) evaluate(ctx context.Context, text string, list []syntax.Node, types ...value.Type) (values algebra.Row) {
 	p := &Prepared{text: text}
 	s.analyzing(ctx, text, func(_ context.Context, env *value.Env) { p.query = analyze.Arguments(list, types, env) })
-	s.fetch(ctx, &Portal{Prepared: p}, 0, func(row algebra.Row, _ *budget.Budget) { values = slices.Clone(row) })
+	s.fetch(ctx, &Portal{Prepared: p}, 0, func(rows *vector.Batch, _ *budget.Budget) { values = rows.Row(nil, 0) })
 	return values
 }
 
@@ -120,11 +121,11 @@ func (s *Session) fetchStatement(ctx context.Context, n syntax.Node, limit int64
 	case n.Text("direction") != "FETCH_FORWARD" || count <= 0 || cursor.node.Kind != "SelectStmt":
 		panic(sqlerr.Unsupported("moving a cursor other than forward through a SELECT"))
 	case n.Has("ismove"):
-		return fmt.Sprint("MOVE ", s.fetch(ctx, cursor, count%math.MaxInt32, func(algebra.Row, *budget.Budget) {}))
+		return fmt.Sprint("MOVE ", s.fetch(ctx, cursor, count%math.MaxInt32, func(*vector.Batch, *budget.Budget) {}))
 	case limit > 0 && limit < count:
 		panic(sqlerr.Unsupported("taking a FETCH in parts"))
 	}
-	return fmt.Sprint("FETCH ", s.fetch(ctx, cursor, count%math.MaxInt32, out.Row)) // the greatest count is ALL
+	return fmt.Sprint("FETCH ", s.fetch(ctx, cursor, count%math.MaxInt32, out.Rows)) // the greatest count is ALL
 }
 
 // drop runs CLOSE, DEALLOCATE or DISCARD.

@@ -3,17 +3,16 @@ package session
 import (
 	"context"
 	"iter"
-	"slices"
 
-	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/budget"
 	"meterline/internal/sql/execute"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
-// sink takes a row, which is only lent.
-type sink func(algebra.Row, *budget.Budget)
+// sink takes some rows, which are only lent.
+type sink func(*vector.Batch, *budget.Budget)
 
 // cursor is a query that is taken in parts. It has a goroutine of its own, so that it ends with its context even while its client is idle.
 type cursor struct {
@@ -34,9 +33,9 @@ type fetch struct {
 
 // fetch passes on a portal's next rows: at most limit, unless that is zero.
 func (s *Session) fetch(ctx context.Context, p *Portal, limit int64, take sink) (count int64) {
-	counted := func(row algebra.Row, b *budget.Budget) {
-		take(row, b)
-		count++
+	counted := func(rows *vector.Batch, b *budget.Budget) {
+		take(rows, b)
+		count += int64(rows.Len)
 	}
 	switch s.fixEnv(p); {
 	case p.finished:
@@ -69,11 +68,17 @@ func (config *Config) open(ctx context.Context, p *Portal) *cursor {
 	go func() {
 		defer close(c.ended)
 		wanted := <-c.fetches
-		c.failure = config.produce(ctx, p, func(row algebra.Row, b *budget.Budget) {
-			wanted.take(row, b)
-			if wanted.rows--; wanted.rows == 0 {
-				c.filled <- struct{}{}
-				wanted = budget.Await(b, c.fetches)
+		var view vector.View
+		c.failure = config.produce(ctx, p, func(rows *vector.Batch, b *budget.Budget) {
+			for from, to := 0, 0; to < rows.Len; from = to {
+				if to = rows.Len; wanted.rows > 0 {
+					to = from + int(min(int64(to-from), wanted.rows))
+				}
+				wanted.take(view.Slice(rows, from, to), b)
+				if wanted.rows -= int64(to - from); wanted.rows == 0 {
+					c.filled <- struct{}{}
+					wanted = budget.Await(b, c.fetches)
+				}
 			}
 		})
 	}()
@@ -103,25 +108,37 @@ func (s *Session) Reading() bool {
 func (config *Config) produce(ctx context.Context, p *Portal, take sink) *sqlerr.Error {
 	return config.Admit.run(ctx, p.text, *p.env, func(ctx context.Context, env *value.Env) {
 		const copies = 4 // a row's text may be escaped, and grows in a buffer
+		var view vector.View
 		widest := 0
-		for row := range p.rows(&execute.Run{Context: ctx, Engine: config.Engine, Env: env, Parameters: p.arguments}) {
-			if bytes := value.Bytes(row...); bytes > widest {
+		for rows := range p.rows(&execute.Run{Context: ctx, Engine: config.Engine, Env: env, Parameters: p.arguments}) {
+			bytes := 0
+			for _, column := range rows.Columns {
+				bytes += column.Widest()
+			}
+			if bytes > widest {
 				env.Budget.Hold(copies * (bytes - widest))
 				widest = bytes
 			}
-			env.Budget.Check()
-			take(row, env.Budget)
+			// The rows leave about pieceBytes at a time, so that wide ones too stop promptly.
+			const pieceBytes = 1 << 20
+			for from, step := 0, max(pieceBytes/max(bytes, 1), 1); from < rows.Len; from += step {
+				piece := view.Slice(rows, from, min(from+step, rows.Len))
+				env.Budget.Step(bytes * piece.Len)
+				env.Budget.Check()
+				take(piece, env.Budget)
+			}
 		}
 	})
 }
 
-func (p *Portal) rows(run *execute.Run) iter.Seq[algebra.Row] {
+func (p *Portal) rows(run *execute.Run) iter.Seq[*vector.Batch] {
 	if p.node.Kind != "ExplainStmt" {
-		return run.Rows(p.query)
+		return run.Batches(p.query)
 	}
 	given := options(p.node, "analyze", "verbose", "costs", "timing", "summary", "buffers", "format")
 	if format := given["format"]; format != "" && format != "text" {
 		panic(sqlerr.Unsupported("EXPLAIN in the format %s", format))
 	}
-	return slices.Chunk(algebra.Map(run.Explain(p.query, isOn(given["analyze"])), value.OfText), 1)
+	lines := run.Explain(p.query, isOn(given["analyze"]))
+	return (&vector.Batch{Len: len(lines), Columns: []*vector.Vector{{Form: vector.Texts, Texts: lines}}}).Parts()
 }

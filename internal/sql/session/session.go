@@ -6,12 +6,12 @@ import (
 	"context"
 	"time"
 
-	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/budget"
 	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/execute"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
+	"meterline/internal/sql/vector"
 )
 
 // The limits of what a session keeps between statements.
@@ -56,8 +56,8 @@ func (d Door) run(ctx context.Context, statement string, env value.Env, work fun
 
 // Output takes what a statement returns. Rows are only lent.
 type Output interface {
-	// Row waits, if it has to, with budget.Await.
-	Row(algebra.Row, *budget.Budget)
+	// Rows waits, if it has to, with budget.Await.
+	Rows(*vector.Batch, *budget.Budget)
 	// BeginCopy and EndCopy come around the rows of a COPY.
 	BeginCopy([]value.Column, CopyFormat)
 	EndCopy()

@@ -45,6 +45,8 @@ const (
 	NoCursor           Code = "34000"
 	NoSavepoint        Code = "3B001"
 	Syntax             Code = "42601"
+	DuplicateColumn    Code = "42701"
+	DuplicateAlias     Code = "42712"
 	AmbiguousColumn    Code = "42702"
 	NoColumn           Code = "42703"
 	NoObject           Code = "42704"

@@ -33,7 +33,7 @@ func Implicit(from, to Type) bool {
 // Cast returns the conversion from one type to another.
 func Cast(from, to Type) Conversion {
 	counts := func(t Type) bool { return t.IsInteger() || t == OID || t.isReference() }
-	measures := func(t Type) bool { return t.IsInteger() || t.isFloat() || t == Numeric }
+	measures := func(t Type) bool { return t.IsInteger() || t.IsFloat() || t == Numeric }
 	switch {
 	case from == to:
 		return func(v Value, _ *Env) Value { return v }
@@ -41,7 +41,7 @@ func Cast(from, to Type) Conversion {
 		return eachElement(Cast(from.Element(), to.Element()))
 	case from == Bool && to.Category() == Strings:
 		return func(v Value, _ *Env) Value { return OfText(strconv.FormatBool(v.True())) }
-	case from == Unknown || from.Category() == Strings || to.Category() == Strings || from == Numeric && to.isFloat():
+	case from == Unknown || from.Category() == Strings || to.Category() == Strings || from == Numeric && to.IsFloat():
 		return func(v Value, env *Env) Value { return to.Parse(from.Print(v, env), env) }
 	case counts(from) && to.isReference():
 		return func(v Value, env *Env) Value { return to.Reference(v.Int, env) }

@@ -144,7 +144,8 @@ func (t Type) Preferred() bool {
 // IsInteger reports whether it is one of the three integer types.
 func (t Type) IsInteger() bool { return t == Int2 || t == Int4 || t == Int8 }
 
-func (t Type) isFloat() bool { return t == Float4 || t == Float8 }
+// IsFloat reports whether it is real or double precision.
+func (t Type) IsFloat() bool { return t == Float4 || t == Float8 }
 
 // isReference reports whether it is an object id that is shown as a name.
 func (t Type) isReference() bool {

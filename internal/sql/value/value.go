@@ -132,7 +132,7 @@ func Bytes(values ...Value) (bytes int) {
 // Order returns how two values compare that are not NULL.
 func (t Type) Order() func(a, b Value) int {
 	switch {
-	case t.isFloat():
+	case t.IsFloat():
 		return func(a, b Value) int { return cmp.Compare(-b.Float(), -a.Float()) } // NaN is greatest
 	case t.Category() == Strings:
 		return func(a, b Value) int { return strings.Compare(a.Text, b.Text) }
@@ -176,9 +176,9 @@ func (t Type) AppendKey(key []byte, v Value) []byte {
 	switch key = append(key, 1); {
 	case t.Category() == Strings:
 		return append(append(key, v.Text...), 0)
-	case t.isFloat() && v.Float() == 0:
+	case t.IsFloat() && v.Float() == 0:
 		v = Value{}
-	case t.isFloat() && math.IsNaN(v.Float()):
+	case t.IsFloat() && math.IsNaN(v.Float()):
 		v = OfFloat(math.NaN())
 	case t == Numeric:
 		key = append(append(key, v.Decimal().String()...), 0)
