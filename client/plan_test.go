@@ -38,6 +38,7 @@ func wantTwin(t *testing.T, c *client.Client, p *plan.Plan) (rows []naive.Row, s
 	must(t, err)
 	source, _, err := runPlan(t, c, &plan.Plan{Select: p.Select, Source: p.Source, Bucket: p.Bucket, Per: p.Per})
 	must(t, err)
+	wantTogether(t, p, rows)
 	must(t, naive.Differ(p, rows, naive.Run(p, source)))
 	return rows, spent
 }

@@ -18,9 +18,11 @@ type sharedMeters struct {
 	crowded bool
 }
 
-// findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt.
-func (r *run) findMeters(request *read.Request) (shared digest.SeriesSet, found bool) {
-	var spans []keys.Span
+// Over fewMeters are read by the feeder, and keepers skip the others. A span for each would be a call for each.
+const fewMeters = 8
+
+// findMeters turns a request for meters into one for their keys, unless the directory leaves those in doubt. It returns the start of each's, in order.
+func (r *run) findMeters(request *read.Request) (listed []string, shared digest.SeriesSet, found bool) {
 	asked := keys.Spans(request.Spans).Disjoint()
 	whole := r.eachMeter(entriesOfMeters(request.Meters), func(names []keys.Series, unique bool) bool {
 		// A reading with no feeder may leave for one that the directory has yet to list. One of a unique id may be met again on its next feeder.
@@ -28,21 +30,28 @@ func (r *run) findMeters(request *read.Request) (shared digest.SeriesSet, found 
 		if names[0].Feeder == "" || unique && len(on) > 1 {
 			return false
 		}
-		for _, key := range on {
-			spans = append(spans, keys.Under(key))
-		}
-		if len(on) > 1 {
+		if listed = append(listed, on...); len(on) > 1 {
 			shared.Keys = append(shared.Keys, on...)
 		}
 		return len(on) <= read.MaxFeedersOfMeter
 	})
 	if !whole {
-		return digest.SeriesSet{All: true}, false
+		return nil, digest.SeriesSet{All: true}, false
 	}
 	slices.Sort(shared.Keys)
-	request.Meters, request.Spans = nil, spans
-	return shared, true
+	slices.Sort(listed)
+	request.Meters, request.Spans = nil, nil
+	for i, key := range listed {
+		if picks(listed) && i > 0 && keys.FirstID(key) == keys.FirstID(listed[i-1]) {
+			request.Spans[len(request.Spans)-1].End = keys.Under(key).End
+		} else {
+			request.Spans = append(request.Spans, keys.Under(key))
+		}
+	}
+	return listed, shared, true
 }
+
+func picks(listed []string) bool { return fewMeters < len(listed) && len(listed) <= digest.MaxNames }
 
 func entriesOfMeters(meters []string) *digest.Spec {
 	var entries []string

@@ -191,7 +191,7 @@ func (s *source) noteFilingOfMeters(request *read.Request) error {
 		return err
 	}
 	again := s.request
-	if _, found := s.run.findMeters(&again); !found || !slices.Equal(again.Spans, request.Spans) {
+	if listed, _, found := s.run.findMeters(&again); !found || !slices.Equal(listed, s.steps.listed) {
 		return errSuspect
 	}
 	return nil

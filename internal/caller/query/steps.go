@@ -16,10 +16,13 @@ type steps struct {
 	source *source
 	// merger is that of the latest read.
 	merger *plan.Merger
+	// listed is what findMeters has given for that read.
+	listed []string
 }
 
 // begin readies the steps for a read, and has its request carry them.
 func (s *steps) begin(request *read.Request) {
+	s.listed = nil
 	shared, pushed := s.share(request)
 	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
 	if !pushed {
@@ -28,6 +31,9 @@ func (s *steps) begin(request *read.Request) {
 	spec := digest.Spec{Kind: digest.Stepped}
 	if request.Digest != nil {
 		spec = *request.Digest
+	}
+	if picks(s.listed) {
+		spec.Meters, spec.Listed = s.listed, true
 	}
 	if spec.Kind == digest.Totals {
 		s.merger.ExpectLoadsOf(&spec)
@@ -44,7 +50,8 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 		if !request.Apart || s.source.reads > 1 || request.Short && len(request.Meters) == 1 {
 			return all, false
 		}
-		return s.source.run.findMeters(request)
+		s.listed, shared, pushed = s.source.run.findMeters(request)
+		return shared, pushed
 	case len(request.Meters) > 0, p.Source > plan.Latest && (p.Source != plan.Increases || p.Per != plan.PerMeter):
 		return all, false
 	case p.Source == plan.Increases && !s.steps.FitLoadsOf(request.Digest):

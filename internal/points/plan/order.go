@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/points/keys"
@@ -29,6 +30,17 @@ func (p *Plan) OfMeters(meters []string) *Plan {
 	narrowed := *p
 	narrowed.Select.Meters, narrowed.Select.All, narrowed.Select.Apart = meters, false, true
 	return &narrowed
+}
+
+// InAnyOrder returns a plan with the same rows. Those of many meters cost far less if they need not be sorted by meter, as they need not after a step.
+func (p *Plan) InAnyOrder() *Plan {
+	const manyMeters = 8
+	if p.Source != Readings || p.HasSteps() || !p.Select.Apart || len(p.Select.Meters) <= manyMeters || p.Enough > 0 {
+		return p
+	}
+	stepped := *p
+	stepped.Filter = AtLeast(math.Inf(-1))
+	return &stepped
 }
 
 // StorableMeters lists those of some texts that a meter can have as its id.

@@ -115,7 +115,7 @@ type fleetAnswer struct {
 }
 
 func (f *fleet) engine(_ context.Context, p *plan.Plan) Answer {
-	if p.HasSteps() {
+	if len(p.Groups) > 0 {
 		panic("this fleet has no keepers")
 	}
 	a := &fleetAnswer{fleet: f, shared: digest.SeriesSet{All: f.unlisted || !p.NamesShared}}

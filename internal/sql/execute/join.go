@@ -216,7 +216,8 @@ func (j *joining) meterByMeter(apart columns) stream {
 	j.held.used = j.held.used.and(by)
 	held := r.open(j.held.query, demand{j.held.used.and(columnsIn(j.held.keys...)), by})
 	wants := demand{used: j.passing.used.and(columnsIn(j.passing.keys...))}
-	if byMeter && !j.held.kept && len(j.of(&j.passing, apart).listed) > 0 {
+	// A lot of readings is small enough as it is.
+	if byMeter && !j.held.kept && weightOf(j.held.query) < eachReading && len(j.of(&j.passing, apart).listed) > 0 {
 		wants.apart = only(j.passing.keys[j.meterKey].Index)
 	}
 	return stream{

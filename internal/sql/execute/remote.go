@@ -36,7 +36,7 @@ func (r *Run) remote(p *plan.Plan, d demand) stream {
 	case feeder && p.KeepsTogether(plan.Feeder):
 		return stream{r.stretched(p, d.used, plan.Feeder), cutBy(algebra.FeederColumn)}
 	}
-	return stream{batches: r.stretched(p, d.used, 0)}
+	return stream{batches: r.stretched(p.InAnyOrder(), d.used, 0)}
 }
 
 func cutBy(listed ...int) func(columns) bool {

@@ -65,7 +65,10 @@ func (v *View) Slice(b *Batch, from, to int) *Batch {
 func (b *Batch) Parts() iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		var view View
-		for from := 0; from < b.Len && yield(view.Slice(b, from, min(from+MaxRows, b.Len))); from += MaxRows {
+		for from := 0; from < b.Len; from += MaxRows {
+			if !yield(view.Slice(b, from, min(from+MaxRows, b.Len))) {
+				return
+			}
 		}
 	}
 }
