@@ -252,8 +252,48 @@ var figures = map[string]func(d *district, printed []string){
 	"The 95th percentile of voltage, by feeder": func(d *district, printed []string) {
 		d.each(printed[0], 5, func(r record) bool { return r.has("p95", 230) })
 	},
+	"Each meter's peak, and when it came": func(d *district, printed []string) {
+		d.each(printed[0], 100, func(r record) bool { // of equal values, the earliest
+			return r.has("kw", loadOf(r.id("meter"))) && r.time().Sub(d.ended.Add(-24*time.Hour)).Abs() < time.Hour
+		})
+	},
+	"A time-of-use bill": func(d *district, printed []string) {
+		berlin, _ := time.LoadLocation("Europe/Berlin")
+		priceOfDay := func(now time.Time) (price float64) {
+			year, month, day := now.In(berlin).Date()
+			for at := time.Date(year, month, day-1, 0, 0, 0, 0, berlin); at.Before(time.Date(year, month, day, 0, 0, 0, 0, berlin)); at = at.Add(interval) {
+				if at.Before(d.ended) {
+					price += [24]float64{.18, .18, .18, .18, .18, .18, .29, .29, .29, .29, .29, .29, .29, .29, .29, .29, .29, .46, .46, .46, .46, .29, .29, .29}[at.Hour()] * interval.Hours()
+				}
+			}
+			return price
+		}
+		amounts := map[int]float64{}
+		for _, r := range d.records(printed[0]) {
+			amounts[r.id("meter")] += r.number("amount")
+		}
+		for meter := firstMeter; meter < lastMeter; meter++ { // midnight may have passed since the last reading
+			if price := amounts[meter] / loadOf(meter); !(math.Abs(price-priceOfDay(d.ended)) < 1e-6 || math.Abs(price-priceOfDay(time.Now())) < 1e-6) {
+				d.t.Errorf("meter %d pays %v for each kW, and not %v", meter, price, priceOfDay(d.ended))
+			}
+		}
+	},
+	"Finding gaps, and filling them": func(d *district, printed []string) {
+		d.equal(printed[0], "meter,since,time\n") // a switch is no gap
+		d.each(printed[1], 97, func(r record) bool {
+			return r.has("kw", loadOf(8812)) && r["filled"] == strconv.FormatBool(r.time().After(d.ended))
+		})
+	},
+	"Channels side by side": func(d *district, printed []string) {
+		d.each(printed[0], 100, func(r record) bool {
+			if r.id("meter") == lowMeter {
+				return r.has("amperes", 1000*loadOf(lowMeter)/200)
+			}
+			return r.has("amperes", 1000*loadOf(r.id("meter"))/230)
+		})
+	},
 	// The join is PostgreSQL's, and tests/sql runs it. It adds up these rows.
-	"Transformer peaks": func(d *district, _ []string) {
+	"From your own PostgreSQL": func(d *district, _ []string) {
 		quarters := regexp.MustCompile(`(?s)as materialized \((.*?)\)\nselect transformer`).FindStringSubmatch(readPage(d.t, "recipes.md"))[1]
 		text, _ := d.run(0, "", "sql", strings.ReplaceAll(quarters, "meterline.", ""), "--format", "csv")
 		met := map[[2]string]bool{}
