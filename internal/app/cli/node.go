@@ -33,7 +33,7 @@ SIGHUP reloads the tokens and certificates.`,
 	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
 	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
 	parsed(cmd, &config.RepairZoneAfter, "repair-zone-after", "wait this `duration` instead, if the node's whole zone is silent (default 2h)", params.Duration)
-	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
+	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default the disk's size a day, from 64MiB to 1GiB)", params.Bytes)
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 64GiB)", params.Bytes)
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")

@@ -14,19 +14,18 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/storage/store"
 	"meterline/internal/storage/vfs"
 )
 
 const (
 	// spaceRetry is the wait before a write that met a full disk is tried again.
 	spaceRetry = 250 * time.Millisecond
-	// scrubEvery paces the scrub, which reads one bounded piece at a time.
-	scrubEvery = time.Second
 	// leastRead is what a step of verifying counts as, so that one that gets nowhere does not spin.
 	leastRead  = 4 << 10
 	hintsEvery = 10 * time.Second
-	// rearrangingRest leaves queries that many times the disk and CPU that changing the order of files takes.
-	rearrangingRest = 2
+	// longMergeRest leaves queries that many times the disk and CPU that large merges and changes of order take.
+	longMergeRest = 2
 )
 
 const shortageMessage = "short of disk space, quota, file descriptors or memory; trying again until there is enough"
@@ -130,13 +129,19 @@ func (r *runner) untilNext(interval time.Duration) time.Duration {
 	return interval - r.clock()%interval
 }
 
-func (r *runner) compact(ctx context.Context) error {
+func (r *runner) compactBriefly(ctx context.Context) error { return r.compact(ctx, store.Brief, 0) }
+
+func (r *runner) compactAtLength(ctx context.Context) error {
+	return r.compact(ctx, store.Long, longMergeRest)
+}
+
+func (r *runner) compact(ctx context.Context, lane store.Lane, rest time.Duration) error {
 	return r.every(ctx, 500*time.Millisecond, func() error {
 		return r.drain(ctx, "compacting", func() (bool, error) {
 			began := r.clock()
-			more, err := r.node.Stores.Compact()
-			if more && r.node.Stores.Rearranging() {
-				sleep(ctx, rearrangingRest*(r.clock()-began))
+			more, err := r.node.Stores.CompactIn(lane)
+			if more && rest > 0 {
+				sleep(ctx, rest*(r.clock()-began))
 			}
 			if vfs.Shortage(err) {
 				return false, nil // it can wait, and must not use up the ballast
@@ -147,7 +152,7 @@ func (r *runner) compact(ctx context.Context) error {
 }
 
 func (r *runner) scrub(ctx context.Context) error {
-	return r.every(ctx, scrubEvery, func() error {
+	return r.every(ctx, store.ScrubEvery, func() error {
 		return r.persist(ctx, "scrubbing", func() error {
 			_, err := r.node.Stores.Scrub()
 			return err
@@ -155,7 +160,7 @@ func (r *runner) scrub(ctx context.Context) error {
 	})
 }
 
-// verify reads the files that were on the disk at the start. Their ranges lack a copy until then, so it goes at the pace of a repair.
+// verify reads the files that were on the disk at a start after a crash. Their ranges lack a copy until then, so it goes at the pace of a repair.
 func (r *runner) verify(ctx context.Context) error {
 	throttle := r.newRepairThrottle()
 	readAll := func() error {
@@ -170,7 +175,7 @@ func (r *runner) verify(ctx context.Context) error {
 	if err := readAll(); err != nil {
 		return err
 	}
-	return r.every(ctx, scrubEvery, readAll)
+	return r.every(ctx, store.ScrubEvery, readAll)
 }
 
 // tidy checks that the folder is still there, deletes dead log files, and keeps the hints, the ballast and the log's reserves in place.

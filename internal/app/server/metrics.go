@@ -127,6 +127,7 @@ func nodeGauges(n *node.Node) []prometheus.Metric {
 	add("unchecked_seats", "Keepers on this node that have yet to read their files since its start.", int64(n.Unchecked()))
 	add("partners", "Live nodes that share a range with this one.", int64(machine.Partners))
 	add("disk_full", "1 while this node refuses writes for lack of space.", full)
+	add("segment_index_bytes", "Memory of the cached tables of segment files.", n.Stores.IndexBytes())
 	add("segment_bytes", "Bytes of segment files on this node.", n.Stores.DiskBytes())
 	add("head_bytes", "Memory that unflushed points take on this node.", n.Stores.HeadBytes())
 	add("excerpt_bytes", "Memory that ready answers to busy queries take on this node.", n.Stores.ExcerptBytes())

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -12,13 +11,15 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
 const (
-	// DefaultRepairRate is the bytes a second that a node copies at most.
-	DefaultRepairRate = 64 << 20
+	// By default a node may copy its disk's size in refillTime, but within these bytes a second.
+	leastRepairRate, mostRepairRate = 64 << 20, 1 << 30
+	refillTime                      = 24 * time.Hour
 	// maxRepairs is how many ranges a node copies at once, each from a source of its own.
 	maxRepairs  = 4
 	repairEvery = 250 * time.Millisecond
@@ -26,9 +27,13 @@ const (
 	copyPatience = 5 * time.Second
 )
 
+func defaultRepairRate(disk vfs.FS) int64 {
+	_, size, _ := disk.Space()
+	return min(max(size/int64(refillTime/time.Second), leastRepairRate), mostRepairRate)
+}
+
 func (r *runner) newRepairThrottle() *rate.Limiter {
-	perSecond := cmp.Or(r.RepairRate, DefaultRepairRate)
-	return rate.NewLimiter(rate.Limit(perSecond), int(perSecond))
+	return rate.NewLimiter(rate.Limit(r.RepairRate), int(r.RepairRate))
 }
 
 // pay waits until a throttle allows so many bytes.

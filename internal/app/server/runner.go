@@ -77,7 +77,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
-		Store: store.Options{InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay, Go: func(work func()) { go work() }}, Tuning: tuning, Policy: policy, Logger: s.Logger,
+		Store: store.Options{IndexBytes: s.Memory.Indexes(), InheritedBytes: s.Memory.KnownSeries(), BorrowedBytes: tuning.MaxHeadBytes / 4, DeferredPoints: deferredPoints(tuning.MaxHeadBytes), GiveWay: admission.GiveWay, Go: func(work func()) { go work() }}, Tuning: tuning, Policy: policy, Logger: s.Logger,
 		Log:  wal.Options{Reserves: logReserves},
 		Boot: r.thisBoot(), KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.announce, AnnounceVersion: s.member.RaiseVersion, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
@@ -106,12 +106,15 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 // run returns when ctx ends or the disk fails.
 func (r *runner) run(ctx context.Context) error {
 	r.node.Seats.SetLooseFiles(r.hasLooseFiles()) // before the loop can report the disk clean
-	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compact, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followIDs, r.followRetention, r.tendExchanges, r.followPause} {
-		group.Go(func() error { return work(ctx) })
+	group, working := errgroup.WithContext(ctx)
+	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compactBriefly, r.compactAtLength, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followIDs, r.followRetention, r.tendExchanges, r.followPause} {
+		group.Go(func() error { return work(working) })
 	}
 	err := group.Wait()
 	r.calls.Lock() // for good: later calls fail to take it, and are refused
+	if err == nil && ctx.Err() != nil && r.node.CheckFolder() == nil {
+		_ = r.node.Stores.NoteStop() // Without it the next start checks every file.
+	}
 	return errors.Join(err, r.node.Close())
 }
 

@@ -115,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer disk.Close()
+	config.RepairRate = cmp.Or(config.RepairRate, defaultRepairRate(disk))
 	opened := time.Now()
 	disk.Clock = func() time.Duration { return time.Since(opened) }
 	if config.Advertise != "" && config.Advertise != config.Listen {

@@ -45,6 +45,9 @@ func (b Budget) Heads() int64 { return int64((b - unshared) / 4) }
 // KnownSeries is the part for the names of series that heads pass on to their successors.
 func (b Budget) KnownSeries() int64 { return int64(b / 32) }
 
+// Indexes is the part for the tables of files of points.
+func (b Budget) Indexes() int64 { return int64(b / 64) }
+
 // Calls is the part for clients' requests, and the replies not yet sent.
 func (b Budget) Calls() int64 { return int64(b / 16) }
 

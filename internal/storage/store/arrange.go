@@ -66,7 +66,7 @@ func (o *Options) slicePoints(order cluster.Order) int {
 
 func (s *Store) layout(c clock) layout {
 	o := &s.engine.options
-	l := layout{tiers: o.Tiers, now: c.now, slicePoints: o.slicePoints(s.order()), minSeries: o.TiledSeries}
+	l := layout{tiers: o.Tiers, now: c.now, delay: delayOf(s.id), slicePoints: o.slicePoints(s.order()), minSeries: o.TiledSeries}
 	if l.slicePoints > 0 {
 		l.tiers = tiledTiers(l.tiers)
 	}
@@ -90,11 +90,11 @@ type contents struct {
 
 func contentsOf(layers ...*layer) contents {
 	largest := slices.MaxFunc(layers, func(a, b *layer) int { return cmp.Compare(a.bytes, b.bytes) })
-	x := largest.file.index
+	x := largest.file.outline
 	c := contents{times: largest.times, pace: float64(x.Points) / float64(x.Series) / max(largest.times.length(), float64(time.Hour))}
 	for _, l := range layers {
 		c.times = window{min(c.times.first, l.times.first), max(c.times.last, l.times.last)}
-		c.series, c.bytes = max(c.series, l.file.index.Series), c.bytes+l.bytes
+		c.series, c.bytes = max(c.series, l.file.outline.Series), c.bytes+l.bytes
 	}
 	return c
 }
@@ -133,7 +133,7 @@ func (l layout) tiling(c contents, w window, pageBytes int) segment.Tiling {
 
 // misarranged reports whether a file is far from what a merge would make of it. A file that is made again for that never is.
 func (l layout) misarranged(f *layer) bool {
-	want, has := l.sliceWidth(contentsOf(f), f.times), f.file.index.SliceWidth
+	want, has := l.sliceWidth(contentsOf(f), f.times), f.file.outline.SliceWidth
 	return want > 2*has || has > 2*want
 }
 
@@ -154,6 +154,3 @@ func (s *Store) planRearranging(v *view) []*layer {
 	}
 	return nil
 }
-
-// Rearranging reports whether the last step of Compact only changed a file's order. Such work can wait for queries.
-func (e *Engine) Rearranging() bool { return e.rearranging.Load() }

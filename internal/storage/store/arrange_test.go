@@ -21,7 +21,7 @@ func (r *rig) arrange(order cluster.Order) {
 
 func (r *rig) widestSlice() (width time.Duration) {
 	for _, l := range r.store.view.Load().layers {
-		width = max(width, time.Duration(l.file.index.SliceWidth))
+		width = max(width, time.Duration(l.file.outline.SliceWidth))
 	}
 	return width
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
 
@@ -15,52 +16,109 @@ type compaction struct {
 	store  *Store
 	epoch  uint64
 	asOf   uint64
+	inputs map[*layer]bool
 	reader reader
 	packer *packer
 }
 
-// Compact does one bounded step of merging files. It reports false if there is
-// nothing to do. After a vfs.Shortage it may be called again. A failed write is final.
+// A Lane runs one merge at a time. There are two, so that nothing which is needed soon waits for one that takes minutes.
+type Lane bool
+
+const (
+	// Brief takes small merges, and the files that must be rewritten, such as those with deleted points.
+	Brief Lane = false
+	// Long takes merges of over longMergeFiles full files, and changes of order. Those can wait for queries.
+	Long Lane = true
+
+	longMergeFiles = 8
+)
+
+// lane is guarded by Engine.compactMu.
+type lane struct {
+	running *compaction
+	// last had the last usual turn, and lastPurged the last that was for erasing. purged says that the latest was of that kind.
+	last, lastPurged cluster.RangeID
+	purged           bool
+}
+
+func (e *Engine) lane(which Lane) *lane {
+	if which == Long {
+		return &e.long
+	}
+	return &e.brief
+}
+
+// Compact is a step in the first lane that has anything to do.
 func (e *Engine) Compact() (bool, error) {
+	if more, err := e.CompactIn(Brief); more || err != nil {
+		return more, err
+	}
+	return e.CompactIn(Long)
+}
+
+// CompactIn does one bounded step of merging files. It reports false if there is nothing to do. The long lane looks
+// only where the brief one has. After a vfs.Shortage it may be called again. A failed write is final.
+func (e *Engine) CompactIn(which Lane) (bool, error) {
 	e.compactMu.Lock()
 	defer e.compactMu.Unlock()
 	if err := e.failed(); err != nil {
 		return false, err
 	}
-	if e.compaction == nil {
+	if e.long.running != nil && e.long.running.overtaken() {
+		e.long.end()
+	}
+	l := e.lane(which)
+	if l.running == nil {
 		var spared bool
-		if e.compaction, spared = e.nextCompaction(); spared {
+		if l.running, spared = e.nextCompaction(which); spared {
 			return true, e.saveOrLeaveToFlush()
-		} else if e.compaction == nil {
+		} else if l.running == nil {
 			return false, nil
 		}
 	}
-	finished, err := e.compaction.step(e)
+	finished, err := l.running.step(e)
 	if !finished && err == nil {
 		return true, nil
 	}
-	e.endCompaction()
+	l.end()
 	if err != nil && !errors.Is(err, ErrHole) && !errors.Is(err, errFault) {
 		return false, err
 	}
 	return true, e.saveOrLeaveToFlush()
 }
 
-// nextCompaction gives the stores their turns in order of id. It may spare a file its rewrite instead.
-func (e *Engine) nextCompaction() (_ *compaction, spared bool) {
-	stores := e.Stores()
-	first, _ := findStore(stores, e.lastCompacted+1)
+// overtaken reports whether a long merge is of no more use, or holds a file that must go. It starts again afterwards.
+func (c *compaction) overtaken() bool {
+	s := c.store
+	v := s.view.Load()
+	due := s.deletionsDue(v)
+	return v.epoch != c.epoch || slices.ContainsFunc(c.reader.layers, func(l *layer) bool { return s.engine.mustRewrite(v, l, due) })
+}
+
+// nextCompaction gives the stores their turns in order of id, and every other brief turn to those that have points to erase.
+// It may spare a file its rewrite instead.
+func (e *Engine) nextCompaction(which Lane) (c *compaction, spared bool) {
+	l := e.lane(which)
+	if l.purged = which == Brief && !l.purged; l.purged {
+		erasing := slices.DeleteFunc(slices.Clone(e.Stores()), func(s *Store) bool { return s.view.Load().purging() == 0 })
+		if c, spared = e.nextAmong(erasing, which, &l.lastPurged); c != nil || spared {
+			return c, spared
+		}
+	}
+	l.purged = false
+	return e.nextAmong(e.Stores(), which, &l.last)
+}
+
+func (e *Engine) nextAmong(stores []*Store, which Lane, last *cluster.RangeID) (_ *compaction, spared bool) {
+	first, _ := findStore(stores, *last+1)
 	for i := range stores {
 		s := stores[(first+i)%len(stores)]
-		if s.tidy.Swap(true) {
+		if which == Brief && s.tidy.Swap(true) || which == Long && !s.longDue {
 			continue
 		}
+		s.longDue = which == Brief
 		v := s.view.Load()
-		inputs := s.plan(v)
-		rearranging := inputs == nil
-		if rearranging {
-			inputs = s.planRearranging(v)
-		}
+		inputs := s.plan(v, which)
 		if inputs == nil {
 			continue
 		}
@@ -68,10 +126,10 @@ func (e *Engine) nextCompaction() (_ *compaction, spared bool) {
 		if len(inputs) == 1 && s.spare(v, inputs[0]) {
 			return nil, true
 		}
-		if inputs = s.fitIntoRoom(v, inputs); inputs == nil {
+		if inputs = s.fitIntoRoom(v, inputs); inputs == nil || e.isMerging(inputs) {
 			continue
 		}
-		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(s.layout(v.clock), contentsOf(inputs...))}
+		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, inputs: map[*layer]bool{}, packer: e.newPacker(s.layout(v.clock), contentsOf(inputs...))}
 		// A file that is only made again stays one, or a few more bytes would leave a sliver in its row.
 		if len(inputs) > 1 || inputs[0].bytes > 2*e.options.FileBytes {
 			c.packer.fileBytes = e.options.FileBytes
@@ -81,11 +139,23 @@ func (e *Engine) nextCompaction() (_ *compaction, spared bool) {
 			c.reader.close()
 			continue
 		}
-		e.lastCompacted = s.id
-		e.rearranging.Store(rearranging)
+		for _, l := range inputs {
+			c.inputs[l] = true
+		}
+		*last = s.id
 		return c, false
 	}
 	return nil, false
+}
+
+// isMerging reports whether a running merge has any of some layers.
+func (e *Engine) isMerging(layers []*layer) bool {
+	for _, c := range [...]*compaction{e.brief.running, e.long.running} {
+		if c != nil && slices.ContainsFunc(layers, func(l *layer) bool { return c.inputs[l] }) {
+			return true
+		}
+	}
+	return false
 }
 
 // fitIntoRoom keeps a merge from taking the last space, which the log needs more. In its place
@@ -110,11 +180,12 @@ func (s *Store) fitIntoRoom(v *view, merge []*layer) []*layer {
 	return nil
 }
 
-func (e *Engine) endCompaction() {
-	if c := e.compaction; c != nil {
+func (l *lane) end() {
+	if c := l.running; c != nil {
 		c.packer.abandon()
 		c.reader.close()
-		e.compaction = nil
+		c.store.tidy.Store(false)
+		l.running = nil
 	}
 }
 

@@ -68,7 +68,7 @@ func (s *fileSet) taintReplaced(deleted keys.Span, used []*file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for f := range s.all {
-		if f.replaced.Load() && f.index.Span.Overlaps(deleted) && !slices.Contains(used, f) {
+		if f.replaced.Load() && f.outline.Span.Overlaps(deleted) && !slices.Contains(used, f) {
 			f.tainted.Store(true)
 		}
 	}

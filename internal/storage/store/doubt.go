@@ -26,7 +26,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	struck := func(l *layer) bool {
-		return l.file != nil && l.file.index == damage.Index && l.span.Overlaps(damage.Span)
+		return l.file != nil && l.file.outline == damage.File && l.span.Overlaps(damage.Span)
 	}
 	for _, s := range e.All() {
 		old := s.view.Load()
@@ -51,7 +51,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 	e.signal()
 }
 
-// doubted is the part of a file that answers for a hole's writes, and could not be read. The file may lack an index.
+// doubted is the part of a file that answers for a hole's writes, and could not be read. The file may lack an outline.
 type doubted struct {
 	file *file
 	Hole
@@ -86,8 +86,8 @@ func (e *Engine) reread(d doubted) (damaged keys.Span, ok bool) {
 	if err != nil || index.Sum != f.sum {
 		return damaged, false
 	}
-	if f.index == nil {
-		f.setIndex(index)
+	if f.outline == nil {
+		f.setOutline(index.Outline)
 	}
 	r := reader{engine: e, sel: keys.All(d.Span)}
 	defer r.close()

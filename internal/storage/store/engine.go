@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/head"
@@ -41,6 +42,7 @@ type Engine struct {
 	stores     atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure    atomic.Pointer[error]
 	damaged    bool
+	stopNoted  bool
 	savedNames atomic.Pointer[savedNames]
 	// strays are the numbers of the files that the manifest does not list.
 	strays []uint64
@@ -76,12 +78,11 @@ type Engine struct {
 
 	saveMu   sync.Mutex
 	manifest *manifest.Manifest
+	// outlinesDue says that the manifest lacks some.
+	outlinesDue bool
 
-	rearranging atomic.Bool
-
-	compactMu     sync.Mutex
-	compaction    *compaction
-	lastCompacted cluster.RangeID
+	compactMu   sync.Mutex
+	brief, long lane
 
 	scrubMu    sync.Mutex
 	scrubbed   scrubPosition
@@ -192,6 +193,8 @@ func (e *Engine) Files() int {
 // stores may be absent or older than they were.
 func (e *Engine) Damaged() bool { return e.damaged }
 
+func (e *Engine) hasVersion6() bool { return e.options.Cluster.Version() >= format.V6{}.Version() }
+
 func (e *Engine) failed() error {
 	if err := e.failure.Load(); err != nil {
 		return *err
@@ -218,7 +221,8 @@ func (e *Engine) Close() error {
 		mu.Lock()
 		defer mu.Unlock()
 	}
-	e.endCompaction()
+	e.brief.end()
+	e.long.end()
 	e.files.close()
 	return e.manifest.Close()
 }

@@ -114,7 +114,7 @@ func TestBytesThatGoBadDuringAPauseAreNotUsed(t *testing.T) {
 		}
 		r.store.Checkpoint(r.next())
 		r.store.view.Load().layers[0].file.waste.Store(math.MaxInt32)
-		if busy, err := r.engine.Compact(); !busy || err != nil || r.engine.compaction == nil {
+		if busy, err := r.engine.Compact(); !busy || err != nil || r.engine.brief.running == nil {
 			t.Fatalf("no merge is under way: %v", err)
 		}
 		must(t, r.disk.Corrupt(r.segments()[0], offset))

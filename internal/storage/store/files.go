@@ -24,8 +24,9 @@ type file struct {
 	set    *fileSet
 	number uint64
 	sum    uint32
-	// index is nil if the file has been doubted ever since the start.
-	index *segment.Index
+	// outline is nil if the file has been doubted ever since the start.
+	outline *segment.Outline
+	index   cachedIndex
 	// suspect says that some read of the file has failed, or its store was replaced. In place of being deleted, it is set aside.
 	suspect atomic.Bool
 	// repeatCheck is guarded by Engine.compactMu.
@@ -66,9 +67,10 @@ type fileSet struct {
 	// onGarbage asks for a call to sweep.
 	onGarbage func()
 
-	lastNumber atomic.Uint64
-	bytes      atomic.Int64
-	closed     atomic.Bool
+	lastNumber    atomic.Uint64
+	bytes, points atomic.Int64
+	closed        atomic.Bool
+	indexes       indexCache
 
 	mu      sync.Mutex // taken before any file's
 	open    []*file    // in order of eviction
@@ -125,11 +127,12 @@ func (s *fileSet) straysAmong(names []string) (strays []uint64) {
 // adopt returns a file with one holder, the caller.
 func (s *fileSet) adopt(number uint64, index *segment.Index) *file {
 	f := s.unread(number, index.Sum)
-	f.setIndex(index)
+	f.setOutline(index.Outline)
+	s.indexes.add(f, index)
 	return f
 }
 
-// unread is adopt for a file whose index could not be read.
+// unread is adopt for a file whose index has not been read.
 func (s *fileSet) unread(number uint64, sum uint32) *file {
 	f := &file{set: s, number: number, sum: sum}
 	f.holders.Store(1)
@@ -140,9 +143,10 @@ func (s *fileSet) unread(number uint64, sum uint32) *file {
 	return f
 }
 
-func (f *file) setIndex(index *segment.Index) {
-	f.index = index
-	f.set.bytes.Add(index.Size)
+func (f *file) setOutline(outline *segment.Outline) {
+	f.outline = outline
+	f.set.bytes.Add(outline.Size)
+	f.set.points.Add(outline.Points)
 }
 
 // list returns the sorted names in the folder, which may be missing.
@@ -292,6 +296,7 @@ func (s *fileSet) sweep() (swept bool, err error) {
 	s.mu.Unlock()
 	for _, f := range garbage {
 		f.mapOut()
+		s.indexes.remove(f)
 		if failure := s.dispose(f.number, f.suspect.Load()); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
@@ -310,8 +315,9 @@ func (s *fileSet) sweep() (swept bool, err error) {
 		return false, err
 	}
 	for _, f := range garbage {
-		if delete(s.all, f); f.index != nil {
-			s.bytes.Add(-f.index.Size)
+		if delete(s.all, f); f.outline != nil {
+			s.bytes.Add(-f.outline.Size)
+			s.points.Add(-f.outline.Points)
 		}
 	}
 	return true, nil

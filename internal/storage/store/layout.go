@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
 
@@ -50,15 +51,25 @@ func (w window) length() float64 { return float64(uint64(w.last-w.first)) + 1 }
 type layout struct {
 	tiers []Tier
 	now   int64
+	// delay is the share of its width for which a window waits beyond its tier's age.
+	delay float64
 	// slicePoints, unless 0, has merges write tiled files of at least minSeries.
 	slicePoints, minSeries int
 	// keptWidth, unless 0, is that of the slices in which a copy's blocks come.
 	keptWidth int64
 }
 
+// maxDelay spreads the merges of a window over a quarter of its width. Otherwise all ranges on all machines would have theirs at once.
+const maxDelay = 0.25
+
+// delayOf spreads any run of ids evenly, by the golden ratio.
+func delayOf(id cluster.RangeID) float64 {
+	return maxDelay * float64(uint64(id-1)*0x9e3779b97f4a7c15) / (1 << 64)
+}
+
 func (l layout) window(t int64) window {
 	for _, tier := range slices.Backward(l.tiers[1:]) {
-		if w := align(t, tier.Width); apart(w.last, l.now, tier.Age) || apart(l.now, w.first, tier.Age) {
+		if w := align(t, tier.Width); apart(w.last, l.now, tier.Age+time.Duration(l.delay*float64(tier.Width))) || apart(l.now, w.first, tier.Age) {
 			return w
 		}
 	}

@@ -26,7 +26,7 @@ func Open(disk vfs.FS, dir string, o Options) (*Engine, error) {
 }
 
 // Read loads the stores in dir, each at its last saved checkpoint, and changes
-// nothing on the disk. A file that is missing or corrupt becomes a hole, and a
+// nothing on the disk. A file that is missing or found corrupt becomes a hole, and a
 // corrupt manifest gives older stores or none. Settle must follow before any
 // disk work, and before anyone is told what the stores hold.
 func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
@@ -36,6 +36,7 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 	}
 	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
 	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal, all: map[*file]bool{}, unfinished: map[uint64]bool{}}
+	e.files.indexes.limit = o.IndexBytes
 	e.stores.Store(new([]*Store))
 	names, err := e.files.list()
 	if err != nil {
@@ -47,12 +48,13 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 	if !e.manifest.Found() && slices.Contains(names, manifest.Name) {
 		return nil, fmt.Errorf("the manifest in %s is listed, but cannot be opened", dir)
 	}
-	e.damaged = e.manifest.Damaged()
+	e.damaged, e.stopNoted = e.manifest.Damaged(), slices.Contains(names, stopName)
 	e.noteSavedNames(nil)
 
-	loaded := map[uint64]*file{}
-	for _, record := range e.manifest.Stores() {
-		if err := e.load(record, loaded); err != nil {
+	records, loaded := e.manifest.Stores(), map[uint64]*file{}
+	outlines := e.outlinesOf(records, names)
+	for _, record := range records {
+		if err := e.load(record, outlines, loaded); err != nil {
 			return nil, err
 		}
 	}
@@ -87,12 +89,12 @@ func (e *Engine) Settle() error {
 		_ = files.dispose(number, e.damaged || !errors.Is(err, segment.ErrCorrupt)) // Audit finds any that stays.
 	}
 	e.strays = nil
-	return nil
+	return e.forgetStop()
 }
 
 func (s *fileSet) reserve(number uint64) { s.lastNumber.Store(max(s.lastNumber.Load(), number)) }
 
-func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
+func (e *Engine) load(record manifest.Store, outlines map[uint64]listedOutline, loaded map[uint64]*file) error {
 	v := &view{
 		span: record.Span, head: e.newHead(), clock: clock{record.Clock, record.Voters},
 		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
@@ -111,24 +113,24 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 			v.retired = max(v.retired, min(v.lastDeletion, h.Through))
 		}
 	}
+	shares, _ := record.Outlines.Get()
+	e.outlinesDue = e.outlinesDue || len(shares) < len(record.Layers)
 	for i, l := range slices.Concat(record.Layers, record.Doubted) {
 		f := loaded[l.File]
 		if f == nil {
-			e.files.reserve(l.File)
-			switch index, err := e.files.readIndex(l.File); {
-			case err == nil && index.Sum == l.Sum:
-				f = e.files.adopt(l.File, index)
-			case err == nil || lost(err):
-				f = e.files.unread(l.File, l.Sum)
-			default:
-				return fmt.Errorf("%s: %w", e.files.name(l.File), err)
+			var err error
+			if f, err = e.files.find(l, outlines[l.File].outline); err != nil {
+				return err
 			}
 			loaded[l.File] = f
 		}
-		if f.index == nil || i >= len(record.Layers) {
+		if f.outline == nil || i >= len(record.Layers) {
 			v.addDoubted(f, Hole{l.Span, l.Since, l.Through, l.From, l.To}.orAnyTime(), l.AsOf)
 		} else {
 			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through, l.AsOf), l.Span)
+			if last := len(v.layers) - 1; last >= 0 && v.layers[last].file == f && i < len(shares) {
+				v.layers[last].bytes = shares[i].Share
+			}
 		}
 	}
 	v.hold()
@@ -139,6 +141,23 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 		e.signal()
 	}
 	return nil
+}
+
+// find returns a listed file with one holder, the caller. It reads the index unless it is given an outline.
+func (s *fileSet) find(l manifest.Layer, outline *segment.Outline) (*file, error) {
+	if s.reserve(l.File); outline != nil {
+		f := s.unread(l.File, l.Sum)
+		f.setOutline(outline)
+		return f, nil
+	}
+	switch index, err := s.readIndex(l.File); {
+	case err == nil && index.Sum == l.Sum:
+		return s.adopt(l.File, index), nil
+	case err == nil || lost(err):
+		return s.unread(l.File, l.Sum), nil
+	default:
+		return nil, fmt.Errorf("%s: %w", s.name(l.File), err)
+	}
 }
 
 // orAnyTime is for the records of earlier releases, which have no times.

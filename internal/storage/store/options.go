@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/points/block"
 )
 
@@ -26,10 +27,12 @@ type Options struct {
 	ReachBytes int
 	// FillBytes is how much a Filler takes before it makes it durable. It also sizes the windows in which a copy is sent.
 	FillBytes int64
-	// StepPoints bounds the work of one call to Compact or Scrub.
+	// StepPoints bounds the work of one call to Compact, or to Scrub on a small disk.
 	StepPoints int
 	// OpenFiles is how many segment files stay open and mapped. Running scans may hold more.
 	OpenFiles int
+	// IndexBytes bounds the memory of files' indexes. Running scans may hold more.
+	IndexBytes int64
 	// ShareAfter is how many scans of one recent window, between two calls of Age, get it an excerpt.
 	ShareAfter int
 	// ExcerptBytes bounds the memory of all excerpts.
@@ -46,6 +49,8 @@ type Options struct {
 	SlicePoints, TilePoints int
 	// TiledSeries is the least number of series for which a file is tiled.
 	TiledSeries int
+	// Cluster says which formats may be written. Any goroutine asks it.
+	Cluster format.Speaker
 	// GiveWay, if set, is called often during flushes and compaction, and may let more urgent work run.
 	GiveWay func()
 	// Go, if set, starts work beside the caller, so that a write can leave a read that hangs behind.
@@ -83,6 +88,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.FillBytes = cmp.Or(o.FillBytes, groupBytes)
 	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
+	o.IndexBytes = cmp.Or(o.IndexBytes, 128<<20)
 	o.ShareAfter = cmp.Or(o.ShareAfter, 4)
 	o.ExcerptBytes = cmp.Or(o.ExcerptBytes, 64<<20)
 	o.InheritedBytes = cmp.Or(o.InheritedBytes, 256<<20)
@@ -90,10 +96,13 @@ func (o Options) withDefaults() (Options, error) {
 	o.SlicePoints = cmp.Or(o.SlicePoints, 256)
 	o.TilePoints = cmp.Or(o.TilePoints, 1800)
 	o.TiledSeries = cmp.Or(o.TiledSeries, 8)
+	if o.Cluster == nil {
+		o.Cluster = format.V6{}
+	}
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, int(o.FileBytes), o.GatherAges, o.PieceBytes, o.ReachBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
+	if min(o.BlockPoints, o.PageBytes, int(o.FileBytes), o.GatherAges, o.PieceBytes, o.ReachBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, int(o.IndexBytes), o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

@@ -85,7 +85,7 @@ func (s *Store) Delays(now time.Duration) (first *Erasure) {
 		if kept == nil {
 			kept = e.spans()
 		}
-		if _, strange := kept.Divide([]keys.Span{l.file.index.Span}); len(strange) > 0 {
+		if _, strange := kept.Divide([]keys.Span{l.file.outline.Span}); len(strange) > 0 {
 			l.file.tainted.Store(true)
 			l.file.erasure.CompareAndSwap(nil, &Erasure{At: now})
 		}

@@ -31,36 +31,63 @@ type group struct {
 	layers []*layer
 }
 
-// plan returns the layers of v that most need merging, in order, or nil.
-func (s *Store) plan(v *view) []*layer {
+// plan returns the layers of v that most need merging in a lane, in order, or nil.
+func (s *Store) plan(v *view, which Lane) []*layer {
 	if v.behindBarrier() {
 		return nil
 	}
+	e := s.engine
+	l, due, fileBytes := s.layout(v.clock), s.deletionsDue(v), e.options.FileBytes
+	forced := func(l *layer) bool { return e.mustRewrite(v, l, due) }
 	var best []*layer
-	l, due, fileBytes := s.layout(v.clock), s.deletionsDue(v), s.engine.options.FileBytes
+	var bestErases, anyDue bool
+	consider := func(g group, inputs []*layer) {
+		// Two merges in one window could change the order of its layers, but a file that is only made again keeps its place.
+		if e.isLong(inputs) || e.isMerging(g.layers) {
+			if at := slices.IndexFunc(g.layers, forced); at >= 0 {
+				inputs = g.layers[at : at+1]
+			} else if e.isMerging(g.layers) {
+				inputs, anyDue = nil, true
+			}
+		}
+		if anyDue = anyDue || inputs != nil; inputs == nil || Lane(e.isLong(inputs)) != which {
+			return
+		}
+		erases := v.purging() != 0 && slices.ContainsFunc(inputs, forced)
+		if erases && !bestErases || erases == bestErases && len(inputs) > len(best) {
+			best, bestErases = inputs, erases
+		}
+	}
 	for _, g := range v.groups(l) {
 		// A file that was written far from the present may be too wide now. Merging
 		// only what lies above it would give back as many files, without end.
 		inputs := g.layers
 		if rows := g.rows(fileBytes); len(rows) == 1 || g.window == l.window(g.first) {
-			inputs = g.choose(s.engine, v, rows, due)
+			inputs = g.choose(e, v, rows, due)
 		}
-		if len(inputs) > len(best) {
-			best = inputs
-		}
+		consider(g, inputs)
 	}
 	// A source's wide window comes in pieces by key, each with a sliver for every window here, and a large range has
 	// hundreds. Nothing can come between layers of one index, so those need not wait for the copy's end.
 	for _, h := range v.missing {
 		for _, g := range v.groupsOf(l, func(piece *layer) bool { return piece.through == h.Through }) {
 			if rows := g.rows(fileBytes); len(rows) > maxRows && g.window == l.window(g.first) && g.ofSlivers(fileBytes) {
-				if inputs := g.outweighing(rows, true); len(inputs) > len(best) {
-					best = inputs
-				}
+				consider(g, g.outweighing(rows, true))
 			}
 		}
 	}
+	if which == Long && !anyDue {
+		return s.planRearranging(v)
+	}
 	return best
+}
+
+func (e *Engine) isLong(inputs []*layer) bool {
+	var bytes int64
+	for _, l := range inputs {
+		bytes += l.bytes
+	}
+	return len(inputs) > 1 && bytes > longMergeFiles*e.options.FileBytes
 }
 
 // groups leaves out the layers at or below a hole.
@@ -78,7 +105,7 @@ func (v *view) groupsOf(l layout, wanted func(*layer) bool) []group {
 	var all []placed
 	for rank, candidate := range v.layers {
 		if candidate.file != nil && wanted(candidate) {
-			x := candidate.file.index
+			x := candidate.file.outline
 			all = append(all, placed{window{l.window(x.MinTime).first, l.window(x.MaxTime).last}, rank})
 		}
 	}
@@ -147,7 +174,7 @@ func (e *Engine) mustRewrite(v *view, l *layer, due uint64) bool {
 // waiting for them does not mean keeping points twice.
 func (g group) busy(e *Engine, v *view) bool {
 	newest := g.layers[len(g.layers)-1]
-	x := newest.file.index
+	x := newest.file.outline
 	if loading := newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series; !loading && !g.contains(v.clock.now) {
 		return false
 	}

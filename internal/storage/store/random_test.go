@@ -44,6 +44,8 @@ type world struct {
 	now      int64
 	written  int
 	deleting bool
+	// bothLanes has long merges go on between the steps of brief ones.
+	bothLanes bool
 }
 
 const storeDir = "points"
@@ -393,6 +395,9 @@ func (w *world) step(crashOneIn int) {
 		w.commit()
 	case roll < 42:
 		background(k.engine.Flush)
+	case roll < 54 && w.bothLanes:
+		k.engine.HurryPurges()
+		background(func() (bool, error) { return k.engine.CompactIn(w.rng.IntN(2) == 0) })
 	case roll < 54:
 		background(k.engine.Compact)
 	case roll < 56:
@@ -465,6 +470,7 @@ func (w *world) heal() {
 		for _, aside := range k.engine.Aside() {
 			k.engine.Drop(aside.ID)
 		}
+		k.engine.HurryPurges()
 		settle(w.t, k.engine)
 		used := map[uint64]bool{}
 		for _, s := range k.engine.Stores() {

@@ -208,14 +208,14 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 		cursor.Lead = r.leash.Lead(rank)
 		return cursor, nil
 	}
-	data, handle, err := r.borrow(l.file)
+	file, err := r.borrow(l.file)
 	if lost(err) {
-		return nil, &segment.DamageError{Index: l.file.index, Span: l.file.index.Span}
+		return nil, &segment.DamageError{File: l.file.outline, Span: l.file.outline.Span}
 	} else if err != nil {
 		return nil, err
 	}
-	mapping := segment.Mapping{Bytes: data}
-	if paged, ok := handle.(vfs.Paged); ok {
+	mapping := segment.Mapping{Bytes: file.data}
+	if paged, ok := file.handle.(vfs.Paged); ok {
 		r.fetcher.watch = &r.engine.reads
 		r.pagers = append(r.pagers, pager{&r.fetcher, paged})
 		mapping.Pager = &r.pagers[len(r.pagers)-1]
@@ -228,43 +228,42 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 	}
 	r.borrowed[rank] = l.file
 	if r.namesOnly && len(hidden(r.deletions, l, &sel)) == 0 {
-		if cursor := &r.names[rank]; cursor.Seek(sel) || !r.skipping && cursor.Open(l.file.index, mapping, sel) {
+		if cursor := &r.names[rank]; cursor.Seek(sel) || !r.skipping && cursor.Open(file.index, mapping, sel) {
 			r.files = append(r.files, cursor)
 			return cursor, nil
 		}
 	}
-	if l.file.index.SliceWidth > 0 {
+	if l.file.outline.SliceWidth > 0 {
 		r.tiles = r.tiles[:len(r.tiles)+1]
 		cursor := &r.tiles[len(r.tiles)-1]
 		if r.files = append(r.files, cursor); r.skipping {
-			cursor.Skip(l.file.index, mapping, sel)
+			cursor.Skip(file.index, mapping, sel)
 		} else {
-			cursor.Reset(l.file.index, mapping, sel)
+			cursor.Reset(file.index, mapping, sel)
 		}
 		cursor.Lead = r.leash.Lead(rank)
 		return cursor, nil
 	}
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
-	cursor.Reset(l.file.index, mapping, sel)
+	cursor.Reset(file.index, mapping, sel)
 	cursor.HoursFirst, cursor.Lead, r.files = r.hoursFirst, r.leash.Lead(rank), append(r.files, cursor)
 	return cursor, nil
 }
 
-// borrow steps aside if the file has to be opened, which may wait for the disk too.
-func (r *reader) borrow(f *file) ([]byte, vfs.File, error) {
-	if data, handle, _ := f.borrow(false); handle != nil {
-		return data, handle, nil
+// borrow steps aside if the file has to be opened or its index read, which wait for the disk too.
+func (r *reader) borrow(f *file) (opened, error) {
+	if file, _ := f.open(false); file.handle != nil {
+		return file, nil
 	}
-	var opened struct {
-		data   []byte
-		handle vfs.File
-		err    error
+	var waited struct {
+		file opened
+		err  error
 	}
 	r.fetcher.aside(func() {
-		r.engine.reads.run(func() { opened.data, opened.handle, opened.err = f.borrow(true) })
+		r.engine.reads.run(func() { waited.file, waited.err = f.open(true) })
 	})
-	return opened.data, opened.handle, opened.err
+	return waited.file, waited.err
 }
 
 // firstRunEnd returns the last key of l's first readable run that meets sel. The reader must be idle.

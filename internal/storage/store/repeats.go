@@ -24,9 +24,13 @@ func (e *Engine) repeats(l *layer, below []*layer) bool {
 	if check.span == l.span && check.below == len(below) {
 		return check.repeats
 	}
+	index := e.indexOf(l.file)
+	if index == nil {
+		return false
+	}
 	var r reader
 	var probes []keys.Key
-	for key := range l.file.index.Samples() {
+	for key := range index.Samples() {
 		if l.span.Contains(key) {
 			probes = append(probes, key)
 		}

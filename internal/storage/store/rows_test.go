@@ -30,7 +30,7 @@ func (r *rig) written(work func()) (bytes int64) {
 	settle(r, r.engine)
 	for f := range r.engine.files.all {
 		if f.number > before {
-			bytes += f.index.Size
+			bytes += f.outline.Size
 		}
 	}
 	return bytes

@@ -29,7 +29,7 @@ func (e *Engine) save() (bool, error) {
 	saves, ties := e.takeSavable()
 	var err error
 	if len(saves) > 0 || e.manifest.Outdated() {
-		err = e.manifest.Commit(editOf(saves))
+		err = e.manifest.Commit(e.editOf(saves))
 		e.noteSavedNames(err)
 		e.finishSaves(saves, ties, err)
 	}
@@ -51,6 +51,12 @@ func (e *Engine) saveOrLeaveToFlush() error {
 func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.outlinesDue && e.hasVersion6() {
+		e.outlinesDue = false
+		for _, s := range e.All() {
+			e.markDirty(s)
+		}
+	}
 	var waiting []cluster.RangeID
 	for _, s := range e.dirty {
 		if s.view.Load().behindBarrier() {
@@ -83,7 +89,7 @@ func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) 
 	return saves, ties
 }
 
-func editOf(saves []pendingSave) *manifest.Edit {
+func (e *Engine) editOf(saves []pendingSave) *manifest.Edit {
 	edit := &manifest.Edit{}
 	for _, p := range saves {
 		v := p.view
@@ -102,10 +108,15 @@ func editOf(saves []pendingSave) *manifest.Edit {
 				record.Deletions = append(record.Deletions, manifest.Deletion{Selection: part, Index: d.index, Lazy: d.lazy})
 			}
 		}
+		var outlines manifest.Outlines
 		for _, l := range v.layers {
 			if l.file != nil {
 				record.Layers = append(record.Layers, l.file.record(l.writes(), l.asOf))
+				outlines = append(outlines, l.outlineRecord())
 			}
+		}
+		if len(outlines) > 0 && record.Outlines.Set(e.options.Cluster, outlines) != nil {
+			e.outlinesDue = true
 		}
 		for _, d := range v.doubted {
 			record.Doubted = append(record.Doubted, d.file.record(d.Hole, d.asOf))

@@ -3,9 +3,17 @@ package store
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
+)
+
+const (
+	// ScrubEvery is how often Engine.Scrub should be called.
+	ScrubEvery = time.Second
+	// Its steps grow with the files, so that a pass takes no longer than about scrubPass.
+	scrubPass = 14 * day
 )
 
 // scrubPosition is the least store, file number and key not yet checked in this pass.
@@ -25,7 +33,9 @@ func (e *Engine) Scrub() (bool, error) {
 		return false, err
 	}
 	e.recheck()
-	for spent := 0; spent < e.options.StepPoints; {
+	e.fetchSplitIndexes()
+	all := e.files.points.Load() + int64(e.Files())*layerCost
+	for spent := 0; spent < max(e.options.StepPoints, int(all/int64(scrubPass/ScrubEvery))); {
 		s, l := e.nextToScrub()
 		if l == nil {
 			e.scrubbed = scrubPosition{}
@@ -85,7 +95,7 @@ func (e *Engine) scrub(s *Store, l *layer, from *keys.Key) (read effort, err err
 		return read, nil
 	}
 	if *from == keys.Everything.Start {
-		if index, err := e.files.readIndex(l.file.number); lost(err) || err == nil && index.Sum != l.file.index.Sum {
+		if index, err := e.files.readIndex(l.file.number); lost(err) || err == nil && index.Sum != l.file.outline.Sum {
 			s.markFrail(l.file)
 		}
 	}

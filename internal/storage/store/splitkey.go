@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/head"
+	"meterline/internal/storage/store/segment"
 )
 
 type weightedKey struct {
@@ -33,15 +34,16 @@ var cuts = []struct {
 
 // SplitKey returns a key that halves the store's bytes, or its recent reads and
 // writes. It falls between feeders or meters if that is near enough to the
-// middle. It reports false if it knows of fewer than two keys. It never waits for the disk.
+// middle. It reports false if it knows of fewer than two keys. It never waits for the disk,
+// so it also reports false until Scrub has fetched the indexes that it needs.
 func (s *Store) SplitKey(byLoad bool) (keys.Key, bool) {
 	s.caughtUp()
 	v := s.view.Load()
 	var samples []weightedKey
 	if byLoad {
 		samples = appendEvenly(nil, s.load.samples(), loadSamples, v.span)
-	} else {
-		samples = v.byteSamples()
+	} else if drawn := v.drawLayers(); s.haveIndexes(drawn) {
+		samples = v.byteSamples(drawn)
 	}
 	slices.SortFunc(samples, func(a, b weightedKey) int { return a.key.Compare(b.key) })
 	var total int64
@@ -66,22 +68,68 @@ func (s *Store) SplitKey(byLoad bool) (keys.Key, bool) {
 	return keys.Key{}, false
 }
 
-// maxByteSamples bounds what the loop has to sort, however large the store.
-const maxByteSamples = 8192
+// These bound what the loop has to sort, and the indexes that it needs, however large the store.
+const maxByteSamples, maxDrawnLayers = 8192, 128
 
-func (v *view) byteSamples() []weightedKey {
+// drawnLayer stands for weight times its own bytes.
+type drawnLayer struct {
+	*layer
+	weight float64
+	index  *segment.Index
+}
+
+// drawLayers returns all file layers, or else some at even steps through their bytes.
+func (v *view) drawLayers() (drawn []drawnLayer) {
 	var passed int64
+	for _, l := range v.layers {
+		if passed += l.bytes; l.file != nil && (len(v.layers) <= maxDrawnLayers || passed*maxDrawnLayers >= v.bytes) {
+			drawn, passed = append(drawn, drawnLayer{l, float64(passed) / float64(l.bytes), l.file.index.get()}), 0
+		}
+	}
+	return drawn
+}
+
+// haveIndexes reports whether the indexes at hand are enough. Those that are not are left for Scrub to fetch.
+// A cache that is small for its store may never hold them all, so after that any will do.
+func (s *Store) haveIndexes(drawn []drawnLayer) bool {
+	if !slices.ContainsFunc(drawn, func(d drawnLayer) bool { return d.index == nil }) || s.splitIndexes.CompareAndSwap(indexesFetched, indexesUnasked) {
+		return true
+	}
+	s.splitIndexes.Store(indexesAsked)
+	return false
+}
+
+// The states of Store.splitIndexes.
+const indexesUnasked, indexesAsked, indexesFetched = 0, 1, 2
+
+func (e *Engine) fetchSplitIndexes() {
+	for _, s := range e.Stores() {
+		if s.splitIndexes.Load() == indexesAsked {
+			for _, d := range s.view.Load().drawLayers() {
+				e.indexOf(d.file)
+			}
+			s.splitIndexes.Store(indexesFetched)
+		}
+	}
+}
+
+func (v *view) byteSamples(drawn []drawnLayer) []weightedKey {
 	samples := appendHeadSamples(nil, v.head, v.span)
 	for _, l := range v.layers {
 		if l.head != nil {
 			samples = appendHeadSamples(samples, l.head, l.span)
+		}
+	}
+	var passed int64
+	for _, d := range drawn {
+		if d.index == nil {
 			continue
 		}
-		for key, weight := range l.file.index.Samples() {
-			if !l.span.Contains(key) {
+		for key, bytes := range d.index.Samples() {
+			if !d.span.Contains(key) {
 				continue
 			}
-			if passed += max(weight, 1); passed*maxByteSamples >= v.bytes {
+			if passed += max(int64(float64(bytes)*d.weight), 1); passed*maxByteSamples >= v.bytes {
 				samples, passed = append(samples, weightedKey{key, passed}), 0
 			}
 		}

@@ -11,22 +11,25 @@ import (
 
 // Store holds the points of one range. Its indexes are those of the range's log.
 type Store struct {
-	engine      *Engine
-	id          cluster.RangeID
-	view        atomic.Pointer[view]
-	through     atomic.Uint64
-	edition     atomic.Uint64
-	filter      atomic.Pointer[meterFilter]
-	roster      atomic.Pointer[roster]
-	lookUps     atomic.Int64
-	load        loadSampler
-	excerpts    excerpts
-	changes     changes
-	backlog     backlog
-	arrangement arrangement
-	gathering   gathering
+	engine       *Engine
+	id           cluster.RangeID
+	view         atomic.Pointer[view]
+	through      atomic.Uint64
+	edition      atomic.Uint64
+	filter       atomic.Pointer[meterFilter]
+	roster       atomic.Pointer[roster]
+	lookUps      atomic.Int64
+	load         loadSampler
+	excerpts     excerpts
+	changes      changes
+	backlog      backlog
+	arrangement  arrangement
+	gathering    gathering
+	splitIndexes atomic.Int32
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
+	// longDue says that the long lane has yet to look at it. Engine.compactMu guards it.
+	longDue bool
 	// pinned says that Pin has made it.
 	pinned bool
 

@@ -76,7 +76,7 @@ func (s *strangers) dropHeld(e *Engine, v *view, listed *roster) {
 			if !slices.ContainsFunc(v.deletions, func(d *removal) bool { return d.hides(l) }) {
 				s.dropKnown(l.head)
 			}
-		case straysShare*l.file.index.Series >= int64(v.series):
+		case straysShare*l.file.outline.Series >= int64(v.series):
 			s.dropStored(e, l, v.deletions, &m.reader, listed)
 		}
 	}

@@ -51,7 +51,7 @@ func (e *Engine) partlyDead(l *layer) bool {
 	if !l.clipped() {
 		return false
 	}
-	rest := l.file.index.Span
+	rest := l.file.outline.Span
 	for _, u := range e.usesOf(l.file) {
 		if u.span.Contains(rest.Start) {
 			rest.Start = u.span.End
@@ -60,7 +60,7 @@ func (e *Engine) partlyDead(l *layer) bool {
 	return !rest.Empty()
 }
 
-func (l *layer) clipped() bool { return l.file != nil && l.span != l.file.index.Span }
+func (l *layer) clipped() bool { return l.file != nil && l.span != l.file.outline.Span }
 
 // firstUse returns the first layer over a file that has keys from a given one on.
 // A split gives keys to its right half before it takes them from its left, so none is missed.

@@ -2,8 +2,8 @@ package store
 
 import "meterline/internal/points/keys"
 
-// A bad block is known only once something reads it. So a file that was found at the start
-// is unverified, and its store counts as no copy, until all of it that is in use has been read.
+// A bad block is known only once something reads it. So a file that was found at the start,
+// unless that follows a planned stop, is unverified, and its store counts as no copy, until all of it that is in use has been read.
 
 // queueForVerify needs Engine.scrubMu, unless the engine is still being read.
 func (e *Engine) queueForVerify(f *file) {

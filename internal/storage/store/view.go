@@ -79,7 +79,7 @@ type layer struct {
 }
 
 func fileLayer(f *file, since, through, asOf uint64) *layer {
-	return &layer{file: f, times: window{f.index.MinTime, f.index.MaxTime}, span: f.index.Span, since: since, through: through, asOf: asOf, bytes: f.index.Size}
+	return &layer{file: f, times: window{f.outline.MinTime, f.outline.MaxTime}, span: f.outline.Span, since: since, through: through, asOf: asOf, bytes: f.outline.Size}
 }
 
 // writes returns what l answers for, which is the hole that its loss would leave.
@@ -100,9 +100,17 @@ func appendClipped(layers []*layer, l *layer, span keys.Span) []*layer {
 		return layers
 	}
 	if l.file != nil {
-		part.bytes = max(l.file.index.Share(part.span), 1)
+		part.bytes = max(l.share(part.span), 1)
 	}
 	return append(layers, &part)
+}
+
+// share estimates a file layer's bytes in a part of its span. The loop cannot wait for an index, and splits aim for the middle.
+func (l *layer) share(span keys.Span) int64 {
+	if index := l.file.index.get(); index != nil {
+		return index.Share(span)
+	}
+	return l.bytes / 2
 }
 
 // meets reports whether l may hold a selected point.
@@ -125,10 +133,10 @@ func (l *layer) bytesBetween(from, to int64) float64 {
 // a bound inside a series makes a scan look at the times of every block.
 func (l *layer) restrict(span keys.Span) keys.Span {
 	clip := l.span
-	if l.file != nil && clip.Start == l.file.index.Span.Start {
+	if l.file != nil && clip.Start == l.file.outline.Span.Start {
 		clip.Start = span.Start
 	}
-	if l.file != nil && clip.End == l.file.index.Span.End {
+	if l.file != nil && clip.End == l.file.outline.Span.End {
 		clip.End = span.End
 	}
 	return span.Intersect(clip)
@@ -200,8 +208,8 @@ func (v *view) total() {
 		}
 		reached = max(reached, l.times.last)
 		v.reached[i] = reached
-		share := float64(l.bytes) / float64(l.file.index.Size)
-		v.series = max(v.series, int(share*float64(l.file.index.Series)), 1)
+		share := float64(l.bytes) / float64(l.file.outline.Size)
+		v.series = max(v.series, int(share*float64(l.file.outline.Series)), 1)
 	}
 }
 

@@ -59,7 +59,7 @@ func shapeOf(part Hole, layers []*layer) (shape Shape) {
 	byWidth := map[int64]int64{}
 	for _, l := range layers {
 		bytes := int64(l.bytesBetween(part.From, part.To))
-		byWidth[l.file.index.SliceWidth] += bytes
+		byWidth[l.file.outline.SliceWidth] += bytes
 		shape.Bytes += bytes
 	}
 	for _, width := range sliceWidths {

@@ -3,13 +3,14 @@
 package manifest
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Deletion
-//msgp:vartuple Layer Hole
+//msgp:vartuple Layer Hole Outline
 //msgp:limit arrays:1048576
 
 // Edit is one atomic change: first the drops, then the stores.
@@ -29,6 +30,8 @@ type Store struct {
 	Voters  int64           `msg:"voters"`
 	Layers  []Layer         `msg:"layers"` // lowest precedence first
 	Holes   []Hole          `msg:"holes"`
+	// Outlines only spare a start reading the files.
+	Outlines format.Field[format.V6, Outlines] `msg:"outlines"`
 	// Doubted are layers that could not be read. Each makes a hole too.
 	Doubted []Layer `msg:"doubted,omitempty"`
 
@@ -55,6 +58,18 @@ type Layer struct {
 	AsOf uint64
 	// From and To bound the file's times, as in a Hole.
 	From, To int64
+}
+
+// Outlines has one for each layer.
+type Outlines []Outline
+
+// Outline is what a layer's file says of itself, beyond what the Layer has.
+type Outline struct {
+	Size, Points, Series, SliceWidth int64
+	// Share is the layer's part of Size.
+	Share int64
+	// HasStart and HasEnd say that the layer's bound is the file's. Keys beyond its span are not named, since its store would not hear of their deletion.
+	HasStart, HasEnd bool
 }
 
 // Deletion hides the selected points in the layers whose AsOf is below Index.

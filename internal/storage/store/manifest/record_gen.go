@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 
 	"github.com/tinylib/msgp/msgp"
@@ -377,7 +378,156 @@ func (z *Layer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Outline) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendInt64(o, z.Series)
+	o = msgp.AppendInt64(o, z.SliceWidth)
+	o = msgp.AppendInt64(o, z.Share)
+	o = msgp.AppendBool(o, z.HasStart)
+	o = msgp.AppendBool(o, z.HasEnd)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outline) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Series, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SliceWidth, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SliceWidth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Share, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasStart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasEnd, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outline) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Outlines) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outlines) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > z89264a71limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Outlines, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Outlines) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainStore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
 	zb0001Len := uint32(15)
@@ -524,7 +674,7 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -732,7 +882,7 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Store) Msgsize() (s int) {
+func (z *plainStore) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Span.Msgsize() + 8 + msgp.Uint64Size + 6 + msgp.Int64Size + 7 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Layers {
 		s += z.Layers[za0001].Msgsize()
@@ -751,4 +901,29 @@ func (z *Store) Msgsize() (s int) {
 	}
 	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + z.Of.Msgsize() + 12 + msgp.BoolSize
 	return
+}
+
+type plainStore Store
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Store) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Outlines.IsZero() {
+		return (*plainStore)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainStore)(z), format.SlotOf(&z.Outlines))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Store) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Store
+	z.Outlines = unset.Outlines
+	if !format.IsExtended(b) {
+		return (*plainStore)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainStore)(z), format.SlotOf(&z.Outlines))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Store) Msgsize() int {
+	return format.SizeExtended((*plainStore)(z), format.SlotOf(&z.Outlines))
 }

@@ -70,7 +70,7 @@ func (c *Cursor) Fault() *DamageError {
 		return nil
 	}
 	// The leaf table may be what faults, so only the root is safe to ask.
-	return &DamageError{c.index, c.index.root.span(c.nextLeaf - 1)}
+	return &DamageError{c.index.Outline, c.index.root.span(c.nextLeaf - 1)}
 }
 
 // Unchanged reports whether the bytes that c is in the middle of are still
@@ -139,7 +139,7 @@ func (c *Cursor) nextRun() *run.Run {
 }
 
 func (c *Cursor) damaged(span keys.Span) {
-	c.done, c.err = true, &DamageError{c.index, span}
+	c.done, c.err = true, &DamageError{c.index.Outline, span}
 }
 
 func (c *Cursor) nextPage() {

@@ -31,8 +31,8 @@ var (
 
 // DamageError reports that a file's points in Span cannot be read. The rest of it may be sound.
 type DamageError struct {
-	Index *Index
-	Span  keys.Span
+	File *Outline
+	Span keys.Span
 }
 
 func (e *DamageError) Error() string { return fmt.Sprintf("damaged segment data in %s", e.Span) }

@@ -9,9 +9,8 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Index is the part of a file that stays in memory: a row for about every
-// 200 KB, or a thousandth of a tiled file. Its methods never touch the disk.
-type Index struct {
+// Outline describes a file as a whole.
+type Outline struct {
 	// Size is the file's length, and Sum tells it from any other file.
 	Size int64
 	Sum  uint32
@@ -21,10 +20,20 @@ type Index struct {
 	MinTime, MaxTime int64     // inclusive
 	// SliceWidth is 0 unless the file is tiled.
 	SliceWidth int64
+}
+
+// Index is the part of a file that a read needs in memory: a row for about every
+// 200 KB, or a thousandth of a tiled file. Its methods never touch the disk.
+type Index struct {
+	// Outline may be kept without keeping the rest.
+	*Outline
 
 	root  table
 	cells []byte
 }
+
+// Bytes returns about how much memory x takes.
+func (x *Index) Bytes() int64 { return int64(len(x.root.entries) + len(x.root.names) + 256) }
 
 type footer struct {
 	points, series     int64
@@ -88,11 +97,11 @@ func parseIndex(tail []byte, size int64) (*Index, error) {
 	if !ok || checksum(rootBytes) != f.rootSum {
 		return nil, fmt.Errorf("%w: bad root table", ErrCorrupt)
 	}
-	x := &Index{
+	x := &Index{root: root, Outline: &Outline{
 		Size: size, Sum: f.rootSum, Points: f.points, Series: f.series,
 		Span:    keys.Span{Start: root.key(0), End: root.key(root.len())},
-		MinTime: keys.MaxTime, MaxTime: keys.MinTime, SliceWidth: f.sliceWidth, root: root,
-	}
+		MinTime: keys.MaxTime, MaxTime: keys.MinTime, SliceWidth: f.sliceWidth,
+	}}
 	if x.SliceWidth != 0 && !x.parseCells() {
 		return nil, fmt.Errorf("%w: bad list of cells", ErrCorrupt)
 	}

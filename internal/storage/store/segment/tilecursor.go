@@ -74,7 +74,7 @@ func (c *TileCursor) Fault() *DamageError {
 	if !c.reading {
 		return nil
 	}
-	return &DamageError{c.index, c.index.root.span(c.band)}
+	return &DamageError{c.index.Outline, c.index.root.span(c.band)}
 }
 
 // Unchanged is as for Cursor.
@@ -136,7 +136,7 @@ func (c *TileCursor) nextSeries() {
 }
 
 func (c *TileCursor) damaged() {
-	c.done, c.err = true, &DamageError{c.index, c.index.root.span(c.band)}
+	c.done, c.err = true, &DamageError{c.index.Outline, c.index.root.span(c.band)}
 }
 
 // seek moves nextBand to the next wanted one, if there is any.
