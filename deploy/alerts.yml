@@ -41,7 +41,7 @@ groups:
         annotations:
           summary: Some ranges have been short of a seat or a copy for two hours.
 
-      # A node reads 220 GB an hour after its start, at the default --repair-rate.
+      # A node reads 220 GB an hour after a crash, at the default --repair-rate.
       - alert: MeterlineFilesAreUnchecked
         expr: meterline_unchecked_seats > 0
         for: 6h
