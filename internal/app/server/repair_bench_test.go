@@ -38,8 +38,8 @@ import (
 )
 
 var (
-	historyDir    = flag.String("history", "", "the `folder` in which BenchmarkRepair keeps its sources for the next run")
-	historyYears  = flag.Int("years", 5, "the age of BenchmarkRepair's range")
+	historyDir    = flag.String("history", "", "the `folder` in which benchmarks of history keep their stores for the next run")
+	historyYears  = flag.Int("years", 5, "the age of their range")
 	historyMeters = flag.Int("meters", 100, "its meters, which take 3 MB a year each")
 	arrangeCopy   = flag.Bool("arrange", false, "also measure the merges that then put a copy in its keeper's order")
 	copyFor       = flag.Duration("copy-for", time.Hour, "stop a copy after this long, and report its rate unchecked")
@@ -63,10 +63,10 @@ func BenchmarkRepair(b *testing.B) {
 		serveHistory(b, dir)
 		return
 	}
-	root := filepath.Join(cmp.Or(*historyDir, b.TempDir()), fmt.Sprintf("%d-years-%d-meters", *historyYears, *historyMeters))
+	root := historyRoot(b, meters.Power)
 	var builders errgroup.Group
 	for _, order := range allOrders {
-		builders.Go(func() error { return buildHistory(filepath.Join(root, orderNames[order]), order) })
+		builders.Go(func() error { return buildHistory(filepath.Join(root, orderNames[order]), order, meters.Power) })
 	}
 	succeed(b, builders.Wait())
 	for _, from := range allOrders {
@@ -79,6 +79,12 @@ func BenchmarkRepair(b *testing.B) {
 		}
 	}
 }
+
+func historyRoot(b *testing.B, channel meters.Channel) string {
+	return filepath.Join(cmp.Or(*historyDir, b.TempDir()), fmt.Sprintf("%d-years-%d-meters-%s", *historyYears, *historyMeters, channel))
+}
+
+var historyEnd = time.Date(2026, time.June, 10, 13, 30, 0, 0, time.UTC)
 
 func succeed(tb testing.TB, err error) {
 	if tb.Helper(); err != nil {
@@ -115,12 +121,12 @@ func arrange(stores *store.Engine) error {
 }
 
 // buildHistory writes one feeder's readings as time goes by, and leaves its files as a keeper of that order would have them.
-func buildHistory(dir string, order cluster.Order) error {
+func buildHistory(dir string, order cluster.Order, channel meters.Channel) error {
 	if _, err := os.Stat(dir); err == nil {
 		return nil
 	}
 	const slotsADay = 8640
-	now, unfinished := time.Date(2026, time.June, 10, 13, 30, 0, 0, time.UTC), dir+".unfinished"
+	now, unfinished := historyEnd, dir+".unfinished"
 	fleet, err := meters.New(meters.Config{Seed: 1, Meters: *historyMeters, Now: now})
 	if err = errors.Join(err, os.RemoveAll(unfinished)); err != nil {
 		return err
@@ -137,9 +143,9 @@ func buildHistory(dir string, order cluster.Order) error {
 	var encoded batch.Batch
 	for from := end - meters.Slot(*historyYears*365*slotsADay); from < end && err == nil; from += 16 * slotsADay {
 		for i := range *historyMeters {
-			series := keys.AppendSeries(nil, "1", strconv.Itoa(10_000_000+i), "power.kw")
+			series := keys.AppendSeries(nil, "1", strconv.Itoa(10_000_000+i), channel.String())
 			meter := fleet.Meter(i)
-			times, values = meter.Append(times[:0], values[:0], meters.Power, from, min(from+16*slotsADay, end))
+			times, values = meter.Append(times[:0], values[:0], channel, from, min(from+16*slotsADay, end))
 			builder.Reset()
 			for j, t := range times {
 				builder.Add(series, t, values[j])
