@@ -40,10 +40,24 @@ func hoursAround(first, last int64) (start int64, n int) {
 	return start, int((last-start)/Hour) + 1
 }
 
+// RepaysHours reports whether a block is long and dense enough to be worth describing hour by hour.
+func (b Block) RepaysHours() bool {
+	var r reader
+	if !r.readHeader(b) || !r.header.repaysHours() {
+		return false
+	}
+	_, n := hoursAround(r.header.first, r.header.last)
+	return n > 0
+}
+
+func (h *header) repaysHours() bool {
+	return h.span() >= minHours*Hour && h.span()/Hour < uint64(h.count/minHourPoints)
+}
+
 // AppendHours appends the Hours of a verified block, or nothing if they would not pay.
 func (b Block) AppendHours(dst []byte) []byte {
 	var r reader
-	if h := &r.header; !r.readHeader(b) || h.span() < minHours*Hour || h.span()/Hour >= uint64(h.count/minHourPoints) {
+	if !r.readHeader(b) || !r.header.repaysHours() {
 		return dst
 	}
 	var edges [maxHours + 1]int64

@@ -145,6 +145,27 @@ func AreSurelyFollowed(times []int64, next int64) bool {
 	return most <= HoldFor(least)
 }
 
+// IsFollowedWhateverElse reports whether reading i holds until the next, and on no guess, whatever readings lie beyond the times.
+// Those must span no more than the Horizon. Over half of its near gaps are then long enough, and so is their median.
+func IsFollowedWhateverElse(times []int64, i int) bool {
+	own, enough := uint64(times[i+1]-times[i]), 0
+	for k := max(i-Reach, 0); k < min(i+Lead, len(times)-1); k++ {
+		if own <= HoldFor(uint64(times[k+1]-times[k])) {
+			enough++
+		}
+	}
+	return enough >= Lead
+}
+
+// SureHoldAfter returns how soon after the last of some such times a next reading must come, for that to be so of the last.
+func SureHoldAfter(times []int64) uint64 {
+	least := LongestInterval
+	for k := len(times) - 1 - Reach; k < len(times)-1; k++ {
+		least = min(least, uint64(times[k+1]-times[k]))
+	}
+	return HoldFor(least)
+}
+
 // AppendNearGaps appends those that give the usual interval of reading i, and sorts the result.
 func AppendNearGaps(gaps []uint64, times []int64, i int) []uint64 {
 	for k := max(i-Reach, 0); k < min(i+Lead, len(times)-1); k++ {

@@ -36,7 +36,8 @@ type Integrator struct {
 	beyond int
 
 	// earlier is blocks before the window, of which only the last few readings will be needed.
-	earlier []block.Block
+	earlier []run.Run
+	skimmer skimmer
 	decoded run.Points
 
 	// register takes the place of all those in an increase.
@@ -59,6 +60,7 @@ func (g *Integrator) begin(cut bool) {
 	g.head.Reset()
 	g.register.reset(g.Spec)
 	clear(g.earlier)
+	g.skimmer.held, g.skimmer.holds, g.skimmer.known = run.Run{}, false, false
 	g.List, g.earlier, g.done, g.beyond, g.err = g.List[:0], g.earlier[:0], 0, 0, nil
 	if g.cut = cut; cut {
 		g.done = cadence.PauseReach
@@ -66,25 +68,30 @@ func (g *Integrator) begin(cut bool) {
 }
 
 // addRun takes those points of the series' next run with from <= time < to. It keeps r's block until settle.
-func (g *Integrator) addRun(r *run.Run, from, to int64) error {
+// It reports whether it has made do with the run's figures.
+func (g *Integrator) addRun(r *run.Run, from, to int64) (skimmed bool, err error) {
 	if g.beyond >= cadence.PauseLead {
-		return nil
-	}
-	if err := r.Load(); err != nil {
-		return err
+		return false, nil
 	}
 	if g.Spec.Increase {
-		b, err := blockOf(r)
-		g.register.addBlock(clippedBlock{b, from, to})
-		return err
+		return g.register.addRun(r, from, to, &g.Spreader)
 	}
-	if r.Block != nil && r.Last < g.Spec.Window.From {
-		g.earlier = append(g.earlier, r.Block)
-		return nil
+	if r.Figures != nil || g.skimmer.known {
+		if skimmed, err = g.skim(r, from, to); skimmed || err != nil {
+			return skimmed, err
+		}
 	}
-	if err := g.settle(from, to); err != nil {
-		return err
+	if (r.Block != nil || r.Source != nil) && r.Last < g.Spec.Window.From {
+		g.earlier = append(g.earlier, r.Keep())
+		return false, nil
 	}
+	if err := cmp.Or(r.Load(), g.takeEarlier(from, to)); err != nil {
+		return false, err
+	}
+	return false, g.addLoaded(r, from, to)
+}
+
+func (g *Integrator) addLoaded(r *run.Run, from, to int64) error {
 	w, p := &g.Spec.Window, &g.recent
 	switch plain := r.Block != nil && !g.wantsHead() && from <= r.First && r.Last < to && r.Block.HasOnlyDecimals(); {
 	case plain && w.From <= r.First && r.Last < w.To:
@@ -114,8 +121,12 @@ func (g *Integrator) decode(r *run.Run, from, to int64) error {
 	return err
 }
 
-// settle takes what is needed of the earlier blocks.
+// settle takes what is needed of the blocks that it has kept.
 func (g *Integrator) settle(from, to int64) error {
+	return cmp.Or(g.takeEarlier(from, to), g.takeHeld(from, to))
+}
+
+func (g *Integrator) takeEarlier(from, to int64) error {
 	blocks := g.earlier
 	if len(blocks) == 0 {
 		return nil
@@ -125,8 +136,8 @@ func (g *Integrator) settle(from, to int64) error {
 	// The last block or two nearly always have enough.
 	for n := 1; ; n *= 2 {
 		g.decoded.Reset()
-		for _, b := range blocks[max(len(blocks)-n, 0):] {
-			if err := g.decoded.Append(&run.Run{Block: b}); err != nil {
+		for i := max(len(blocks)-n, 0); i < len(blocks); i++ {
+			if err := g.decoded.Append(&blocks[i]); err != nil {
 				return err
 			}
 		}
@@ -248,6 +259,7 @@ func (g *Integrator) addSteady(times []int64, values []float64, usual cadence.Ba
 // part returns the series so far, for another Integrator to go on with. It is valid until the next call.
 func (g *Integrator) part() Part {
 	if g.Spec.Increase {
+		g.err = cmp.Or(g.err, g.register.loadAll())
 		return Part{blocks: g.register.blocks}
 	}
 	if g.advance(); g.wantsHead() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/figures"
 	"meterline/internal/points/run"
 )
 
@@ -11,11 +12,12 @@ import (
 type lastReading struct {
 	found bool
 	time  int64
-	// The value is the last of block or of hours, if one is set.
-	value   float64
-	block   block.Block
-	hours   block.Hours
-	decoded run.Points
+	// The value is the last of stored, if that is set.
+	value    float64
+	stored   run.Run
+	isStored bool
+	decoded  run.Points
+	figures  figures.Figures
 }
 
 // addRun takes those points of the series' next run with from <= time < to.
@@ -31,14 +33,14 @@ func (l *lastReading) addRun(r *run.Run, from, to int64) error {
 	case r.Times != nil && r.Block == nil:
 		l.setPoints(run.Points{Times: r.Times, Values: r.Values})
 	default:
-		l.found, l.time, l.block, l.hours = true, r.Last, r.Block, r.Hours
+		l.found, l.time, l.stored, l.isStored = true, r.Last, r.Keep(), true
 	}
 	return nil
 }
 
 func (l *lastReading) setPoints(p run.Points) {
 	if n := len(p.Times); n > 0 {
-		l.found, l.time, l.value, l.block, l.hours = true, p.Times[n-1], p.Values[n-1], nil, nil
+		l.found, l.time, l.value, l.isStored = true, p.Times[n-1], p.Values[n-1], false
 	}
 }
 
@@ -48,18 +50,21 @@ func (b *Builder) sendLatest(whole bool) error {
 	switch {
 	case !l.found:
 		return nil
-	case l.block != nil:
-		l.decoded.Reset()
-		if err := l.decoded.Append(&run.Run{Block: l.block}); err != nil {
-			return err
-		}
-		l.setPoints(l.decoded)
-	case l.hours != nil:
-		hours, _ := l.hours.Append(make([]block.Summary, 0, usualHours))
+	case !l.isStored:
+	case l.stored.Figures != nil && l.figures.Read(l.stored.Figures):
+		l.value = l.figures.Last().Value
+	case l.stored.Block == nil && l.stored.Hours != nil:
+		hours, _ := l.stored.Hours.Append(make([]block.Summary, 0, usualHours))
 		if len(hours) == 0 {
 			return errors.New("a block's stored hours are unreadable")
 		}
-		l.value, l.hours = hours[len(hours)-1].Last, nil
+		l.value = hours[len(hours)-1].Last
+	default:
+		l.decoded.Reset()
+		if err := l.decoded.Append(&l.stored); err != nil {
+			return err
+		}
+		l.setPoints(l.decoded)
 	}
 	if l.found = false; whole && b.stepper != nil {
 		b.stepper.AddReading(b.series, l.time, l.value)

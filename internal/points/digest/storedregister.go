@@ -6,6 +6,7 @@ import (
 	"meterline/internal/points/block"
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/estimator"
+	"meterline/internal/points/figures"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
@@ -17,6 +18,8 @@ const maxStoredBytes = 1 << 20
 type clippedBlock struct {
 	block.Block
 	from, to int64
+	// use is set if its figures show only use. Block may then be nil, until it is loaded.
+	use *storedUse
 }
 
 // storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
@@ -25,7 +28,8 @@ type storedRegister struct {
 	blocks []clippedBlock
 	bytes  int
 	// aside is a block that is looked at by itself.
-	aside run.Points
+	aside   run.Points
+	figures figures.Figures
 }
 
 func (r *storedRegister) reset(spec *Spec) {
@@ -42,7 +46,11 @@ func (r *storedRegister) dropBlocks() {
 }
 
 func (r *storedRegister) addBlock(b clippedBlock) {
-	r.blocks, r.bytes = append(r.blocks, b), r.bytes+len(b.Block)+8*clipWords
+	size := len(b.Block)
+	if b.use != nil {
+		size = b.use.bytes
+	}
+	r.blocks, r.bytes = append(r.blocks, b), r.bytes+size+8*clipWords
 }
 
 // decode gives some blocks' readings to the register.
@@ -58,6 +66,9 @@ func (r *storedRegister) decode(blocks []clippedBlock, s *Spreader) error {
 
 // take adds a block's readings, which it mostly decodes in place. It returns their values, which are valid until the next call.
 func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
+	if err := b.load(); err != nil {
+		return nil, err
+	}
 	own, had := &r.Readings, len(r.Readings.Times)
 	if own.Times, own.Values, err = b.Decode(own.Times, own.Values); err != nil {
 		return nil, err
@@ -76,6 +87,9 @@ func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
 func (r *storedRegister) finish(s *Spreader) error {
 	rest := r.blocks
 	if len(r.Readings.Times) == 0 {
+		if skipped := r.skippable(&s.Spec.Window); skipped != nil {
+			return r.finishBy(skipped, s)
+		}
 		first, end, sound := r.takeMiddle(&s.Spec.Window)
 		switch {
 		case !sound:
@@ -104,7 +118,7 @@ func (r *storedRegister) finish(s *Spreader) error {
 func (r *storedRegister) takeMiddle(w *Window) (first, end int, sound bool) {
 	end = len(r.blocks)
 	for i, b := range r.blocks {
-		if begins, ends := b.Times(); ends < w.From {
+		if begins, ends := b.times(); ends < w.From {
 			first = i
 		} else if begins >= w.To {
 			end = i + 1
@@ -131,7 +145,7 @@ func (r *storedRegister) takeMiddle(w *Window) (first, end int, sound bool) {
 
 func (r *storedRegister) showsPace(b clippedBlock) bool {
 	r.aside.Reset()
-	return r.aside.Append(&run.Run{Block: b.Block}) == nil && showsPace(r.aside.Between(b.from, b.to).Values)
+	return b.load() == nil && r.aside.Append(&run.Run{Block: b.Block}) == nil && showsPace(r.aside.Between(b.from, b.to).Values)
 }
 
 func showsPace(values []float64) bool {
@@ -153,6 +167,10 @@ func (r *storedRegister) liesBetween(earlier, later []clippedBlock) bool {
 func extremes(blocks []clippedBlock) (low, high float64) {
 	low, high = math.Inf(1), math.Inf(-1)
 	for _, b := range blocks {
+		if b.use != nil {
+			low, high = min(low, b.use.first.Value), max(high, b.use.last.Value)
+			continue
+		}
 		summary := b.Summary()
 		low, high = min(low, summary.Min), max(high, summary.Max)
 	}

@@ -25,10 +25,11 @@ type totaler struct {
 }
 
 func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
-	if w := &t.series.Spec.Window; r.Last >= w.From && r.First < w.To {
+	skimmed, err := t.series.addRun(r, from, to)
+	if w := &t.series.Spec.Window; !skimmed && r.Last >= w.From && r.First < w.To {
 		work = r.Count()
 	}
-	return work, t.series.addRun(r, from, to)
+	return work, err
 }
 
 // endSeries appends a record to body, unless the series is whole.

@@ -205,7 +205,7 @@ func (p *Part) readBlocks(b []byte) (rest []byte, ok bool) {
 		if err != nil || stored.Verify() != nil || from > to {
 			return nil, false
 		}
-		p.blocks, rest = append(p.blocks, clippedBlock{stored, from, to}), later
+		p.blocks, rest = append(p.blocks, clippedBlock{Block: stored, from: from, to: to}), later
 	}
 	return rest, n == 0
 }

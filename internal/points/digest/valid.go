@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meterline/internal/base/format"
+	"meterline/internal/points/block"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/run"
 )
@@ -51,6 +52,7 @@ type Mask struct {
 	valid   declared.ValueRange
 	points  run.Points
 	masked  run.Run
+	hours   []block.Summary
 }
 
 // Begin moves on to a series.
@@ -88,6 +90,10 @@ func (m *Mask) hide() {
 // run is Values for a run. A block that lies within bounds stays as it is stored.
 func (m *Mask) run(r *run.Run) (*run.Run, error) {
 	if !m.bounded {
+		return r, nil
+	}
+	if m.hours, _ = r.Hours.Append(m.hours[:0]); len(m.hours) > 0 &&
+		!slices.ContainsFunc(m.hours, func(h block.Summary) bool { return h.Count > 0 && !(m.valid.Has(h.Min) && m.valid.Has(h.Max)) }) {
 		return r, nil
 	}
 	if err := r.Load(); err != nil {

@@ -12,7 +12,7 @@ import (
 // Run is up to block.MaxPoints points of one series, in time order, held
 // either as a Block or as Times and Values.
 //
-// Series, Block, Record and Hours stay valid as long as their source does. The Run
+// Series, Block, Record, Hours and Figures stay valid as long as their source does. The Run
 // itself, Times and Values are valid only until the cursor's next call.
 type Run struct {
 	Series      []byte
@@ -24,7 +24,9 @@ type Run struct {
 	Record []byte
 	// Hours, if set, summarizes Block.
 	Hours block.Hours
-	// Source is set in place of Block, while only Hours has been read. Only a digest asks for such runs.
+	// Figures, if set, are Block's, as package figures reads them.
+	Figures []byte
+	// Source is set in place of Block, while only those have been read. Only a digest asks for such runs.
 	Source Source
 
 	Times  []int64
@@ -34,6 +36,18 @@ type Run struct {
 // Source reads the block of the run that a cursor gave last.
 type Source interface {
 	Block() (block.Block, error)
+	Count() int
+	// Keep returns a Source of the same block that stays valid as long as a Block would.
+	Keep() Source
+}
+
+// Keep returns a copy that stays valid as long as a Block does. The run must have one, or a Source.
+func (r *Run) Keep() Run {
+	kept := *r
+	if r.Source != nil {
+		kept.Source = r.Source.Keep()
+	}
+	return kept
 }
 
 // Load sets Block, if it has not been read yet.
@@ -70,8 +84,7 @@ func (r *Run) Count() int {
 		return r.Block.Count()
 	}
 	if r.Source != nil {
-		count, _, _ := r.Hours.Extent()
-		return count
+		return r.Source.Count()
 	}
 	return len(r.Times)
 }

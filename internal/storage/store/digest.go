@@ -12,6 +12,7 @@ import (
 type Digester interface {
 	Kind() digest.Kind
 	HasSteps() bool
+	ReadsFigures() bool
 	Begin(start keys.Key)
 	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
@@ -27,7 +28,8 @@ const runsPerSeek, shortRun = 8, 512
 // NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
 func (sc *Scan) NextDigest(d Digester) (Piece, error) {
 	if sc.err == nil && !sc.reader.started {
-		if sc.reader.hoursFirst, sc.reader.namesOnly = true, d.Kind().Lists(); d.Kind() == digest.Latest {
+		r, kind := &sc.reader, d.Kind()
+		if r.hoursFirst, r.figuresFirst, r.namesOnly = kind != digest.Totals, d.ReadsFigures(), kind.Lists(); kind == digest.Latest {
 			sc.useRollCall()
 		}
 		if d.HasSteps() {

@@ -213,7 +213,11 @@ func (p *packer) create(w window) (_ *output, err error) {
 		o.sliceWidth, o.writer = time.Duration(tiling.SliceWidth), segment.NewTileWriter(o.handle, tiling)
 		return o, nil
 	}
-	if o.writer = segment.NewWriter(o.handle, options.PageBytes); !apart(w.first, w.last, longBlockWindow) {
+	plain := segment.NewWriter(o.handle, options.PageBytes)
+	if p.engine.hasVersion6() {
+		plain.StoreFigures()
+	}
+	if o.writer = plain; !apart(w.first, w.last, longBlockWindow) {
 		o.blockPoints = (o.blockPoints + 1) / 2
 	}
 	return o, nil

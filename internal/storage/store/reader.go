@@ -29,8 +29,8 @@ type reader struct {
 	unpaused bool
 	// skipping says that little is read after each start, so reading ahead would be a waste.
 	skipping bool
-	// hoursFirst says that the runs go to a digest, which may not need their blocks.
-	hoursFirst bool
+	// hoursFirst and figuresFirst say that the runs go to a digest, which may make do with those.
+	hoursFirst, figuresFirst bool
 	// newestOnly says that only each series' last point is wanted.
 	newestOnly bool
 	// namesOnly says that any one point of each series will do, with any value.
@@ -44,7 +44,7 @@ type reader struct {
 	segments []segment.Cursor
 	tiles    []segment.TileCursor
 	names    []segment.NameCursor // by layer
-	pagers   []pager
+	pagers   []pager              // by layer
 	fetcher  fetcher
 	heads    []*head.Cursor
 	nHeads   int
@@ -119,10 +119,10 @@ const aheadBytes, minAheadBytes = 2 << 20, 64 << 10
 
 func (r *reader) start() error {
 	n := len(r.layers)
-	r.segments, r.tiles, r.pagers = slices.Grow(r.segments[:0], n), slices.Grow(r.tiles[:0], n), slices.Grow(r.pagers[:0], n)
+	r.segments, r.tiles, r.pagers = slices.Grow(r.segments[:0], n), slices.Grow(r.tiles[:0], n), slices.Grow(r.pagers[:0], n)[:n]
 	r.files, r.inputs, r.nHeads = r.files[:0], r.inputs[:0], 0
-	if r.namesOnly && !r.skipping {
-		r.names = append(r.names, make([]segment.NameCursor, n)...)
+	if r.namesOnly || r.newestOnly {
+		r.names = append(r.names, make([]segment.NameCursor, n-len(r.names))...)
 	}
 	if r.reach > 0 {
 		r.leash.Reset(n, r.sel.Span.Start.Series)
@@ -217,8 +217,8 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 	mapping := segment.Mapping{Bytes: file.data}
 	if paged, ok := file.handle.(vfs.Paged); ok {
 		r.fetcher.watch = &r.engine.reads
-		r.pagers = append(r.pagers, pager{&r.fetcher, paged})
-		mapping.Pager = &r.pagers[len(r.pagers)-1]
+		r.pagers[rank] = pager{&r.fetcher, paged}
+		mapping.Pager = &r.pagers[rank]
 	}
 	if !r.skipping && !r.namesOnly {
 		mapping.Ahead = ahead
@@ -227,8 +227,10 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 		l.file.giveBack() // it has had it since an earlier start
 	}
 	r.borrowed[rank] = l.file
-	if r.namesOnly && len(hidden(r.deletions, l, &sel)) == 0 {
-		if cursor := &r.names[rank]; cursor.Seek(sel) || !r.skipping && cursor.Open(file.index, mapping, sel) {
+	// A table of names is longer than the notes on one meter's blocks.
+	if (r.namesOnly || r.newestOnly && !keys.OneMeter(r.sel.Span)) && len(hidden(r.deletions, l, &sel)) == 0 {
+		cursor := &r.names[rank]
+		if cursor.Newest = r.newestOnly; cursor.Seek(sel) || (r.newestOnly || !r.skipping) && cursor.Open(file.index, mapping, sel) {
 			r.files = append(r.files, cursor)
 			return cursor, nil
 		}
@@ -247,7 +249,8 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
 	cursor.Reset(file.index, mapping, sel)
-	cursor.HoursFirst, cursor.Lead, r.files = r.hoursFirst, r.leash.Lead(rank), append(r.files, cursor)
+	cursor.HoursFirst, cursor.FiguresFirst = r.hoursFirst, r.figuresFirst
+	cursor.Lead, r.files = r.leash.Lead(rank), append(r.files, cursor)
 	return cursor, nil
 }
 
@@ -298,7 +301,7 @@ func (r *reader) close() {
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}
 	r.engine, r.live, r.deletions, r.runs, r.nHeads, r.reach = nil, layer{}, nil, nil, 0, 0
-	r.started, r.skipping, r.unpaused, r.hoursFirst, r.newestOnly = false, false, false, false, false
+	r.started, r.skipping, r.unpaused, r.hoursFirst, r.figuresFirst, r.newestOnly = false, false, false, false, false, false
 }
 
 // emptied returns s with no length, and nothing left in it to keep memory alive.

@@ -86,14 +86,14 @@ func (c *Cursor) wantLeaves(i int) {
 func (c *Cursor) wantPages(i int, needed bool) {
 	root, leaf, w := &c.index.root, c.leaf, wishes{file: &c.file}
 	defer w.send()
-	// A digest that has had to read most of the pages which have hours will read the rest too.
-	all := !c.HoursFirst || c.readAfterAll > 2 && 2*c.readAfterAll > c.leftUnread
+	// A digest that has had to read most of the pages which have notes will read the rest too.
+	all := !c.HoursFirst && !c.FiguresFirst || c.readAfterAll > 2 && 2*c.readAfterAll > c.leftUnread
 	for next := c.nextLeaf; ; i = 0 {
 		for ; i < leaf.len(); i, needed = i+1, false {
 			if w.enough() || !leaf.before(i, c.sel.Span.End) {
 				return
 			}
-			if needed || leaf.wanted(i, &c.sel) && (all || !leaf.mayGoUnread(i)) {
+			if needed || leaf.wanted(i, &c.sel) && (all || !c.mayGoUnread(&leaf, i)) {
 				w.add(leaf.offset(i), leaf.offset(i+1))
 				c.pagesAhead = leaf.offset(i + 1)
 			}
@@ -123,7 +123,7 @@ func (c *Cursor) awaitLeaf(i int) {
 }
 
 func (c *Cursor) awaitPage(i int) {
-	if c.file.Pager != nil && (c.leaf.offset(i) >= c.pagesAhead || !c.allAhead && c.leaf.mayGoUnread(i)) {
+	if c.file.Pager != nil && (c.leaf.offset(i) >= c.pagesAhead || !c.allAhead && c.mayGoUnread(&c.leaf, i)) {
 		c.wantPages(i, true)
 		c.file.Pager.Fetch()
 		c.file.grow()

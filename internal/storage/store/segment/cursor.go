@@ -13,6 +13,8 @@ import (
 type Cursor struct {
 	// HoursFirst, set after Reset, leaves a page unread until a run is asked for its block, if stored hours describe all of it.
 	HoursFirst bool
+	// FiguresFirst does the same for stored figures, and gives them with every run that has them.
+	FiguresFirst bool
 	// Lead, set after Reset, may end it early.
 	Lead *run.Lead
 
@@ -28,21 +30,21 @@ type Cursor struct {
 	leafBytes      []byte
 	nextLeaf, next int // in the root, and the next page in leaf
 
-	// The leaves before the one and the pages below the offset have been fetched. Unless allAhead, pages with hours were left out.
+	// The leaves before the one and the pages below the offset have been fetched. Unless allAhead, pages with notes were left out.
 	leavesAhead int
 	pagesAhead  int64
 	allAhead    bool
-	// leftUnread counts the pages whose hours were given in their place, and readAfterAll those of them that were opened.
+	// leftUnread counts the pages whose notes were given in their place, and readAfterAll those of them that were opened.
 	leftUnread, readAfterAll int
 	fetched                  int // the page that the processor was last asked for
 
-	page    []byte
-	pageSum uint32 // as it was when the page was opened
-	records chunk.Reader
-	hours   pageHours
-	// unread counts the runs given so far of a page that has not been opened, and ahead is the hours of its others.
+	page           []byte
+	pageSum        uint32 // as it was when the page was opened
+	records        chunk.Reader
+	hours, figures pageNotes
+	// unread counts the runs given so far of a page that has not been opened, and ahead has all its blocks.
 	unread  int
-	ahead   pageHours
+	ahead   []unreadBlock
 	suspect bool // the page failed its checksum, and only its sound blocks count
 	inside  bool // the page's series all lie strictly inside the selection
 
@@ -93,14 +95,14 @@ func (c *Cursor) Next() *run.Run {
 
 func (c *Cursor) nextRun() *run.Run {
 	for !c.done {
-		if len(c.ahead) > 0 {
+		if c.unread < len(c.ahead) {
 			if c.nextUnread() {
 				return &c.run
 			}
 			continue
 		}
 		left := len(c.records.Rest())
-		if c.sifts && len(c.hours) == 0 {
+		if c.sifts && len(c.hours)+len(c.figures) == 0 {
 			c.records.PassOver(&c.endings)
 		}
 		at := len(c.page) - len(c.records.Rest())
@@ -113,7 +115,7 @@ func (c *Cursor) nextRun() *run.Run {
 			continue
 		}
 		b, record := c.records.Block(), c.page[at:len(c.page)-len(c.records.Rest())]
-		c.run.Hours = c.hours.next()
+		c.run.Hours, c.run.Figures = c.hours.next(), c.figures.next()
 		if len(record) > len(b)+1 {
 			c.run.Series = c.records.Series()
 			if !c.inside {
@@ -146,7 +148,7 @@ func (c *Cursor) nextPage() {
 	if !c.seek() {
 		return
 	}
-	if c.next++; !c.HoursFirst || !c.leaveUnread(c.next-1) {
+	if c.next++; !c.HoursFirst && !c.FiguresFirst || !c.leaveUnread(c.next-1) {
 		c.openPage(c.next - 1)
 	}
 }
@@ -189,9 +191,10 @@ func (c *Cursor) openLeaf() {
 
 func (c *Cursor) openPage(i int) {
 	c.awaitPage(i)
-	c.unread, c.ahead = 0, nil
+	c.unread, c.ahead = 0, c.ahead[:0]
 	c.page = c.leaf.extent(i, c.file.Bytes)
-	c.records, c.hours = chunk.NewReader(c.page), c.leaf.hours(i)
+	c.records = chunk.NewReader(c.page)
+	c.beginNotes(i)
 	c.inside = string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
 	// A checksum waits for memory most of the time, unless that was asked for a page earlier.
 	if i != c.fetched {
@@ -204,7 +207,7 @@ func (c *Cursor) openPage(i int) {
 	if c.suspect = c.page == nil || c.pageSum != c.leaf.sum(i); !c.suspect {
 		return
 	}
-	c.hours = nil // the records may not be the ones that were counted
+	c.hours, c.figures = nil, nil // the records may not be the ones that were counted
 	for _, span := range diagnose(c.page, c.leaf.span(i), uint32(c.leaf.extra(i))) {
 		if span.Overlaps(c.sel.Span) {
 			c.damaged(span)

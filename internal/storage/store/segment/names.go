@@ -49,6 +49,10 @@ func (s *sequence) appendNames(dst []byte, offset int64, closing *entry) []byte 
 
 // NameCursor is a run.Cursor that gives one selected point of each series, with no true value.
 type NameCursor struct {
+	// Newest, set before Open, has it give the last point, whose value is read only if it is asked for.
+	Newest bool
+	last   keptBlock
+
 	encoded []byte
 	sum     uint32
 	table   table
@@ -62,11 +66,12 @@ type NameCursor struct {
 
 // Open reads the file's table of names. It reports false if there is none that is sound, or it cannot answer for sel.
 func (c *NameCursor) Open(x *Index, file Mapping, sel keys.Selection) bool {
-	*c = NameCursor{}
+	*c = NameCursor{Newest: c.Newest, last: keptBlock{index: x, file: file, count: 1, lastOnly: true}}
 	closing := x.root.entry(x.root.len())
 	from, to := closing.minTime, closing.maxTime
 	// Only a series' first and last time are listed, which say nothing of a window between them.
-	if from <= 0 || from >= to || to > int64(len(file.Bytes)) || x.MinTime < sel.From || x.MaxTime >= sel.To || sel.Span.Start.Series == sel.Span.End.Series {
+	if from <= 0 || from >= to || to > int64(len(file.Bytes)) || x.MinTime < sel.From && !c.Newest || x.MaxTime >= sel.To ||
+		sel.Span.Start.Series == sel.Span.End.Series || c.Newest && sel.Span.End.Time != keys.MinTime {
 		return false
 	}
 	if file.Pager != nil {
@@ -94,13 +99,17 @@ func (c *NameCursor) Next() *run.Run {
 	for t := &c.table; c.next < t.len() && t.before(c.next, c.sel.Span.End); {
 		series, first, last := t.series(c.next), t.time(c.next), t.maxTime(c.next)
 		from, to := c.sel.Window(series)
-		if c.next, c.time[0] = c.next+1, first; first < from {
+		if c.next, c.time[0] = c.next+1, first; first < from || c.Newest {
 			c.time[0] = last
 		}
-		if from <= c.time[0] && c.time[0] < to {
-			c.run = run.OfPoints(series, c.time[:], c.value[:])
-			return &c.run
+		if c.time[0] < from || c.time[0] >= to {
+			continue
 		}
+		if c.run = run.OfPoints(series, c.time[:], c.value[:]); c.Newest {
+			c.last.series, c.last.time = series, last
+			c.run = run.Run{Series: series, First: last, Last: last, Source: &c.last}
+		}
+		return &c.run
 	}
 	return nil
 }

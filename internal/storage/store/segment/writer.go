@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
+	"meterline/internal/points/figures"
 	"meterline/internal/points/keys"
 )
 
@@ -28,14 +29,16 @@ type Writer struct {
 	buffer  []byte // not yet written; the open page is its tail
 	written int64
 	pages   table
-	hours   hoursWriter
+	notes   notesOfBlocks
 
 	page        entry
 	pageSeries  []byte
 	pageRecords int
 	// pageContinues says that the page began in the middle of a series.
 	pageContinues bool
-	frames        []byte
+	// pageMixes says that it has several series.
+	pageMixes bool
+	frames    []byte
 
 	sequence
 }
@@ -74,6 +77,9 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 	return &Writer{out: out, pageBytes: pageBytes}
 }
 
+// StoreFigures, before the first Add, has the file keep those of its long blocks.
+func (w *Writer) StoreFigures() { w.notes.maker = new(figures.Maker) }
+
 // Add appends a verified block, which must follow all earlier ones.
 func (w *Writer) Add(series []byte, b block.Block) error {
 	first, last := b.Times()
@@ -89,12 +95,13 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 		w.page = entry{offset: w.Size(), time: first, minTime: first, maxTime: last}
 		w.pageSeries, w.pageContinues = append(w.pageSeries[:0], series...), !fresh
 	}
+	w.pageMixes = w.pageRecords > 0 && (w.pageMixes || fresh)
 	w.page.minTime, w.page.maxTime = min(w.page.minTime, first), max(w.page.maxTime, last)
 	start := len(w.buffer)
 	w.buffer = chunk.AppendHeader(w.buffer, named)
 	w.frames = addFrame(w.frames, w.buffer[start:], len(b))
 	w.buffer = append(w.buffer, b...)
-	w.hours.add(w.pageRecords, b)
+	w.notes.add(w.pageRecords, b)
 	w.pageRecords++
 	if w.pageRecords < maxPageRecords && w.Size()-w.page.offset < int64(w.pageBytes) {
 		return nil
@@ -112,7 +119,7 @@ func (w *Writer) Size() int64 { return w.written + int64(len(w.buffer)) }
 func (w *Writer) closePage() {
 	w.page.sum, w.page.extra = checksum(w.buffer[w.page.offset-w.written:]), uint64(checksum(w.frames))
 	w.pages.add(w.pageSeries, w.page)
-	w.hours.closePage()
+	w.notes.closePage(w.pageRecords, !w.pageMixes)
 	w.pageRecords, w.frames = 0, w.frames[:0]
 }
 
@@ -145,7 +152,7 @@ func (w *Writer) Finish() (*Index, error) {
 		}
 		leaf.add(w.pages.series(hi), entry{offset: w.pages.offset(hi), time: w.pages.time(hi)})
 		start := len(w.buffer)
-		w.buffer = w.hours.appendTrailer(leaf.appendTo(w.buffer), lo, hi)
+		w.buffer = w.notes.appendTrailer(leaf.appendTo(w.buffer), lo, hi)
 		row.sum = checksum(w.buffer[start:])
 		root.add(w.pages.series(lo), row)
 	}
