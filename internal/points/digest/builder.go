@@ -159,7 +159,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 			return []byte(keys.Everything.End.Series), nil
 		}
 		work, err := b.totaler.addRun(r, b.from, b.to)
-		b.work += bytesPerAddedRun + work/addedPerByte
+		b.work += work
 		return nil, err
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
@@ -175,6 +175,18 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	}
 	b.rows, err = b.folder.Run(b.rows, r, b.from, b.to)
 	return nil, err
+}
+
+// Foresee takes the series of the next run. A register's work is done at its end, which would otherwise fill the frame just after the next has begun.
+// That one would then be cut, and sent as its blocks.
+func (b *Builder) Foresee(series []byte) error {
+	if b.kind != Totals || !b.spec.Increase || bytes.Equal(series, b.series) || keys.HoldsExchanges(series) {
+		return nil
+	}
+	err := b.endSeries(true)
+	b.series = b.series[:0]
+	b.totaler.series.Reset()
+	return err
 }
 
 // beganEarlier reports whether the series has keys before this frame's.

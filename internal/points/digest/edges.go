@@ -149,25 +149,26 @@ func (e Edges) mayHaveSequel(s *Spec, series string, to int64) bool {
 
 // edger finds a series' edges, and decodes only the runs that have them.
 type edger struct {
-	runs    []keptRun
+	runs    []run.Run
 	decoded run.Points
 	// held is the run that decoded has.
-	held  *keptRun
+	held  *run.Run
 	edges Edges
 	// points counts the series' own, and passed those of the series that have had no record since the last. That is negative before a frame's first.
 	points, passed int
 }
 
-type keptRun struct {
-	first, last int64
-	block.Block
+func (g *edger) addRun(r *run.Run) error {
+	if g.points += r.Count(); r.Block == nil && r.Source == nil {
+		r = new(run.OfBlock(r.Series, block.Append(nil, r.Times, r.Values)))
+	}
+	g.runs = append(g.runs, r.Keep())
+	return nil
 }
 
-func (g *edger) addRun(r *run.Run) error {
-	b, err := blockOf(r)
-	g.points += r.Count()
-	g.runs = append(g.runs, keptRun{r.First, r.Last, b})
-	return err
+// isFinite reports whether all of a run's values surely are. Only such blocks have hours or figures.
+func isFinite(r *run.Run) bool {
+	return r.Hours != nil || r.Figures != nil || r.Block != nil && r.Block.HasOnlyDecimals()
 }
 
 // blockOf returns a run's points in a form that outlasts it.
@@ -213,7 +214,7 @@ func (g *edger) gather(side edgeSide) error {
 	}
 	for i := 0; i < len(g.runs) && side.count > 0; i++ {
 		r := &g.runs[nth(i, len(g.runs))]
-		if r.last < side.from || r.first >= side.to {
+		if r.Last < side.from || r.First >= side.to {
 			continue
 		}
 		if err := g.hold(r); err != nil {
@@ -230,13 +231,16 @@ func (g *edger) gather(side edgeSide) error {
 }
 
 // hold puts the times of a run's finite readings in decoded.
-func (g *edger) hold(r *keptRun) error {
+func (g *edger) hold(r *run.Run) error {
 	p := &g.decoded
 	if g.held == r {
 		return nil
 	}
 	p.Reset()
-	times, ok := r.AppendTimes(p.Times)
+	if err := r.Load(); err != nil {
+		return err
+	}
+	times, ok := r.Block.AppendTimes(p.Times)
 	if g.held = r; ok {
 		p.Times = times
 		return nil
@@ -254,8 +258,8 @@ func (g *edger) hold(r *keptRun) error {
 // Its edges then fit, whatever they are.
 func (g *edger) surrounds(w Window, from, to int64) bool {
 	has := func(from, to int64) bool {
-		return slices.ContainsFunc(g.runs, func(r keptRun) bool {
-			return from <= r.first && r.last < to && r.Count() >= cadence.Lead && r.HasOnlyDecimals()
+		return slices.ContainsFunc(g.runs, func(r run.Run) bool {
+			return from <= r.First && r.Last < to && r.Count() >= cadence.Lead && isFinite(&r)
 		})
 	}
 	return has(w.To, to) && has(from, w.From)

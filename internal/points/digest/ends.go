@@ -33,7 +33,7 @@ const sparseGap = uint64(2 * time.Hour)
 // addRun takes those points of the series' next run with from <= time < to.
 func (e *ender) addRun(r *run.Run, w *Window, from, to int64) error {
 	s := &e.seen
-	switch plain := from <= r.First && r.Last < to && (r.Hours != nil || r.Block != nil && r.Block.HasOnlyDecimals()); {
+	switch plain := from <= r.First && r.Last < to && isFinite(r); {
 	case plain && r.First == r.Last:
 		s.add(r.First, w)
 		return nil

@@ -24,12 +24,18 @@ type totaler struct {
 	payload          []byte
 }
 
+// addRun returns its work, in a frame's bytes.
 func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
-	skimmed, err := t.series.addRun(r, from, to)
-	if w := &t.series.Spec.Window; !skimmed && r.Last >= w.From && r.First < w.To {
-		work = r.Count()
+	g := &t.series
+	skimmed, err := g.addRun(r, from, to)
+	switch w := &g.Spec.Window; {
+	case skimmed && g.Spec.Increase:
+		g.register.work += bytesPerAddedRun
+		return 0, err
+	case !skimmed && r.Last >= w.From && r.First < w.To:
+		work = r.Count() / addedPerByte
 	}
-	return work, err
+	return bytesPerAddedRun + work, err
 }
 
 // endSeries appends a record to body, unless the series is whole.

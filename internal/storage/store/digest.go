@@ -16,6 +16,8 @@ type Digester interface {
 	Begin(start keys.Key)
 	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
+	// Foresee is told the series of the run that follows, which may be left for the next piece.
+	Foresee(series []byte) error
 	// Size is compared with Options.PieceBytes.
 	Size() int
 	End(end keys.Key) ([]byte, error)
@@ -48,6 +50,9 @@ func (sc *Scan) digest(d Digester) (size int, err error) {
 	skipTo, err := d.Add(sc.next)
 	if err == nil {
 		sc.next, err = sc.reader.nextFrom(skipTo)
+	}
+	if err == nil && sc.next != nil {
+		err = d.Foresee(sc.next.Series)
 	}
 	return d.Size(), err
 }

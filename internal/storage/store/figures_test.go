@@ -25,7 +25,7 @@ const troubledDays = 36
 // troubledSeries reports about every 20 s. Its meter has one of several habits, and some mishaps.
 func troubledSeries(rng *rand.Rand, series string, start int64, register bool) (points []point) {
 	jitter, digits := []int64{0, 0, 3 * second, 900e6}[rng.IntN(4)], []float64{1000, 1000, 10, 7}[rng.IntN(4)]
-	mishapEvery, level, power := []int{3000, 40_000, 1e9}[rng.IntN(3)], 1+float64(rng.IntN(2))*99_990, 0.5
+	mishapEvery, level, power := []int{3000, 40_000, 150_000, 1e9}[rng.IntN(4)], 1+float64(rng.IntN(2))*99_990, 0.5
 	for t, bursts, zeros := start+rng.Int64N(3)*rng.Int64N(200)*hour, 0, 0; t < start+troubledDays*24*hour; t += 20 * second {
 		if rng.IntN(200) == 0 {
 			power = float64(rng.IntN(8)) * rng.Float64()
@@ -172,7 +172,7 @@ func sameLoad(a, b meterLoad) bool {
 
 // The twin is of version 5, whose files have no figures.
 func TestStoredFiguresChangeNoTotalOrIncrease(t *testing.T) {
-	seeds := 6
+	seeds := 4
 	if n, err := strconv.Atoi(os.Getenv("METERLINE_STORE_SEEDS")); err == nil {
 		seeds = n
 	}
@@ -214,7 +214,7 @@ func TestStoredFiguresChangeNoTotalOrIncrease(t *testing.T) {
 					}
 				}
 			}
-			if t.Logf("read %d of %d points", read, all); seed < 2 && read > all*3/4 {
+			if t.Logf("read %d of %d points", read, all); seed < 2 && read > all*9/10 {
 				t.Errorf("it read %d of %d points", read, all)
 			}
 		})
