@@ -65,24 +65,27 @@ func sumOfAnswer(b *testing.B, s *store.Store, spec *digest.Spec) (sum float64, 
 	succeed(b, err)
 	defer builder.Close()
 	var total digest.Total
-	parts := map[string]*digest.Integrator{}
+	parts, latest := map[string]*digest.Integrator{}, map[string]float64{}
 	for piece := (store.Piece{}); !piece.Last; scan.Unpaused() {
 		piece, err = scan.NextDigest(builder)
 		succeed(b, err)
 		for records := digest.NewReader(piece.Parts[0]); records.Next(); {
 			if spec.Kind == digest.Latest {
-				_, value := records.Reading()
-				sum += value
+				_, latest[string(records.Series())] = records.Reading()
 			} else if _, whole := records.Total(); whole {
 				total.AddLoads(nil, records.AppendLoads(nil))
 			} else {
 				var part digest.Part
 				if records.ReadPart(&part); parts[string(records.Series())] == nil {
 					parts[string(records.Series())] = digest.NewIntegrator(spec)
+					parts[string(records.Series())].NoteSeries(string(records.Series()))
 				}
 				parts[string(records.Series())].AddPart(&part)
 			}
 		}
+	}
+	for _, value := range latest {
+		sum += value
 	}
 	for _, series := range parts {
 		total.AddShares(spec, nil, series.Finish())

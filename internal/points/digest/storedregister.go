@@ -14,6 +14,9 @@ import (
 // maxStoredBytes bounds the blocks of a series that wait to be decoded.
 const maxStoredBytes = 1 << 20
 
+// A block with figures is sent only if the frame cuts its series, so it counts for a part of its bytes. Such a frame still fits maxTotalBytes.
+const unreadShareOfBytes = 4
+
 // clippedBlock is the points of a block with from <= time < to.
 type clippedBlock struct {
 	block.Block
@@ -48,7 +51,7 @@ func (r *storedRegister) dropBlocks() {
 func (r *storedRegister) addBlock(b clippedBlock) {
 	size := len(b.Block)
 	if b.use != nil {
-		size = b.use.bytes
+		size = b.use.bytes / unreadShareOfBytes
 	}
 	r.blocks, r.bytes = append(r.blocks, b), r.bytes+size+8*clipWords
 }

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/meters"
 )
 
 // sample returns a load or a register that is read about every 10 s, with missed readings and an outage or two.
@@ -86,4 +88,27 @@ func FuzzRead(f *testing.F) {
 			figures.Walk(func(int64, int64, float64) {}, func(Break) {})
 		}
 	})
+}
+
+func BenchmarkAppend(b *testing.B) {
+	now := time.Date(2026, time.June, 10, 0, 0, 0, 0, time.UTC)
+	fleet, err := meters.New(meters.Config{Seed: 1, Meters: 200, Now: now})
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, channel := range []meters.Channel{meters.Power, meters.Energy} {
+		var blocks []block.Block
+		for i := range fleet.Len() {
+			meter, end := fleet.Meter(i), meters.SlotOf(now.UnixNano())
+			times, values := meter.Append(nil, nil, channel, end-5000, end)
+			blocks = append(blocks, block.Append(nil, times[:block.MaxPoints], values[:block.MaxPoints]))
+		}
+		b.Run(channel.String(), func(b *testing.B) {
+			var m Maker
+			var room []byte
+			for i := 0; b.Loop(); i++ {
+				room = m.Append(room[:0], blocks[i%len(blocks)])
+			}
+		})
+	}
 }

@@ -28,7 +28,7 @@ type Maker struct {
 	readings run.Points
 	breaks   []Break
 	areas    []float64
-	// longest is of the gaps after readings that are no break.
+	// longest bounds the gaps after readings that are no break.
 	longest int64
 }
 
@@ -77,58 +77,48 @@ func (m *Maker) Append(dst []byte, b block.Block) []byte {
 func (m *Maker) integrate(p run.Points) bool {
 	times, values, last := p.Times, p.Values, len(p.Times)-1
 	m.breaks, m.areas, m.longest = m.breaks[:0], m.areas[:0], 0
-	since, judged := 0, 0
+	// The open area began at since, and ends by edge.
+	area, since, edge, judged := 0.0, times[0], nextHour(times[0]), 0
 	for i := 0; i < last; i++ {
 		if i >= cadence.Reach {
-			var longest int64
 			steady := cadence.Interval(0).SteadyBand(times[i-cadence.Reach : i+1])
-			for t := times[i]; i < last && steady.Has(times[i+1]-t); i++ {
-				longest, t = max(longest, times[i+1]-t), times[i+1]
-			}
-			if m.longest = max(m.longest, longest); i == last {
+			n, sum := steadyArea(times[i:], values[i:last], steady, edge)
+			if m.longest, area, i = max(m.longest, int64(steady.Longest())), area+sum, i+n; i == last {
 				break
 			}
 		}
+		t, next := times[i], times[i+1]
 		if !cadence.IsFollowedWhateverElse(times, i) {
 			if judged++; i < cadence.PauseLead || i+cadence.PauseLead >= last || judged > maxJudged {
 				return false
 			}
 			if h := cadence.Interval(0).Hold(times, i); !h.Followed || h.Estimated {
-				m.addAreas(times[since:i+1], values[since:i])
-				m.breaks, since = append(m.breaks, Break{i, h}), i+1
+				if m.breaks = append(m.breaks, Break{i, h}); since < t {
+					m.areas = append(m.areas, area)
+				}
+				area, since, edge = 0, next, nextHour(next)
 				continue
 			}
 		}
-		m.longest = max(m.longest, times[i+1]-times[i])
+		for m.longest = max(m.longest, next-t); edge <= next; edge += block.Hour {
+			m.areas, area, since, t = append(m.areas, area+values[i]*float64(edge-t)), 0, edge, edge
+		}
+		area += values[i] * float64(next-t)
 	}
-	m.addAreas(times[since:], values[since:last])
+	if since < times[last] {
+		m.areas = append(m.areas, area)
+	}
 	return true
 }
 
-// addAreas takes a steady stretch, which has one more time than values.
-func (m *Maker) addAreas(times []int64, values []float64) {
-	for from, end := times[0], times[len(values)]; from < end; {
-		to := min(nextHour(from), end)
-		// The first value holds at from, and the last at to.
-		n, _ := slices.BinarySearch(times, to)
-		area := heldArea(times[:n], values[:n-1]) - values[0]*float64(from-times[0]) + values[n-1]*float64(to-times[n-1])
-		if m.areas, from = append(m.areas, area), to; times[n] > to {
-			n--
-		}
-		times, values = times[n:], values[n:]
+// steadyArea adds up the first n values, whose gaps are in a band and end before an edge. There is one more time than values.
+func steadyArea(times []int64, values []float64, steady cadence.Band, edge int64) (n int, area float64) {
+	var other float64 // so that each addition need not wait for the last
+	t, next := times[0], times[1:][:len(values)]
+	for ; n+1 < len(values) && next[n+1] < edge && steady.Has(next[n]-t) && steady.Has(next[n+1]-next[n]); n += 2 {
+		area, other, t = area+values[n]*float64(next[n]-t), other+values[n+1]*float64(next[n+1]-next[n]), next[n+1]
 	}
-}
-
-// heldArea adds in two lanes, so that each addition need not wait for the last.
-func heldArea(times []int64, values []float64) float64 {
-	var a, b float64
-	for ; len(values) >= 2 && len(times) >= 3; times, values = times[2:], values[2:] {
-		a, b = a+values[0]*float64(times[1]-times[0]), b+values[1]*float64(times[2]-times[1])
-	}
-	if len(values) > 0 {
-		a += values[0] * float64(times[1]-times[0])
-	}
-	return a + b
+	return n, area + other
 }
 
 // keep chooses the readings, and returns the bits of the silences.

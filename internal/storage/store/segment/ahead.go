@@ -86,8 +86,7 @@ func (c *Cursor) wantLeaves(i int) {
 func (c *Cursor) wantPages(i int, needed bool) {
 	root, leaf, w := &c.index.root, c.leaf, wishes{file: &c.file}
 	defer w.send()
-	// A digest that has had to read most of the pages which have notes will read the rest too.
-	all := !c.HoursFirst && !c.FiguresFirst || c.readAfterAll > 2 && 2*c.readAfterAll > c.leftUnread
+	all := c.readsAll()
 	for next := c.nextLeaf; ; i = 0 {
 		for ; i < leaf.len(); i, needed = i+1, false {
 			if w.enough() || !leaf.before(i, c.sel.Span.End) {
@@ -123,9 +122,46 @@ func (c *Cursor) awaitLeaf(i int) {
 }
 
 func (c *Cursor) awaitPage(i int) {
-	if c.file.Pager != nil && (c.leaf.offset(i) >= c.pagesAhead || !c.allAhead && c.mayGoUnread(&c.leaf, i)) {
+	switch {
+	case c.file.Pager == nil:
+	case c.isKept, !c.allAhead && !c.readsAll() && c.mayGoUnread(&c.leaf, i):
+		c.afterAll().fetch(c, c.leaf.offset(i), c.leaf.offset(i+1))
+	case c.leaf.offset(i) >= c.pagesAhead || !c.allAhead && c.mayGoUnread(&c.leaf, i):
 		c.wantPages(i, true)
 		c.file.Pager.Fetch()
 		c.file.grow()
 	}
+}
+
+// readsAll reports whether pages are fetched though they have notes. A digest that has had to read most of those will read the rest too.
+func (c *Cursor) readsAll() bool {
+	return !c.HoursFirst && !c.FiguresFirst || c.readAfterAll > 2 && 2*c.readAfterAll > c.leftUnread
+}
+
+// sequel fetches the pages that are read though they have notes. While those follow each other, as in a series that its figures do not serve, it reads ever further ahead.
+type sequel struct{ from, to, ahead int64 }
+
+const maxSequel = 256 << 10
+
+func (c *Cursor) afterAll() *sequel {
+	if c.sequel == nil {
+		c.sequel = new(sequel)
+	}
+	return c.sequel
+}
+
+func (s *sequel) fetch(c *Cursor, from, to int64) {
+	if from >= s.from && to <= s.to {
+		return
+	}
+	if follows := s.from <= from && from <= s.to; !follows {
+		*s = sequel{from: from}
+	} else if s.ahead = min(2*s.ahead, maxSequel); s.ahead == 0 && from-s.from > to-from {
+		s.ahead = maxGap // from the third page on
+	}
+	s.to = max(to, min(to+s.ahead, c.index.root.extra(c.index.root.len())))
+	w := wishes{file: &c.file}
+	w.add(from, s.to)
+	w.send()
+	c.file.Pager.Fetch()
 }

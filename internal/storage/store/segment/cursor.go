@@ -36,7 +36,10 @@ type Cursor struct {
 	allAhead    bool
 	// leftUnread counts the pages whose notes were given in their place, and readAfterAll those of them that were opened.
 	leftUnread, readAfterAll int
-	fetched                  int // the page that the processor was last asked for
+	// sequel is shared with the cursors of kept blocks, for which isKept is set.
+	sequel  *sequel
+	isKept  bool
+	fetched int // the page that the processor was last asked for
 
 	page           []byte
 	pageSum        uint32 // as it was when the page was opened

@@ -13,6 +13,7 @@ type keptBlock struct {
 	series []byte
 	time   int64
 	count  int
+	sequel *sequel
 	// lastOnly has it give a block of just that point.
 	lastOnly bool
 }
@@ -36,6 +37,7 @@ func (k *keptBlock) Block() (_ block.Block, err error) {
 	} else {
 		pages := new(Cursor)
 		pages.Reset(k.index, file, sel)
+		pages.sequel, pages.isKept = k.sequel, k.sequel != nil
 		cursor = pages
 	}
 	// No reader knows of this cursor, to ask it about a memory fault.

@@ -217,7 +217,7 @@ type source Cursor
 func (s *source) Count() int { return s.ahead[s.unread-1].count }
 
 func (s *source) Keep() run.Source {
-	return &keptBlock{index: s.index, file: s.file, series: s.run.Series, time: s.run.Last, count: s.Count()}
+	return &keptBlock{index: s.index, file: s.file, series: s.run.Series, sequel: (*Cursor)(s).afterAll(), time: s.run.Last, count: s.Count()}
 }
 
 // Block checks the page as any read does, and the cursor goes on from there.
