@@ -22,8 +22,8 @@ func importCommand() *cobra.Command {
 	var o csvimport.Options
 	cmd := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Save the readings in a CSV file",
-		Long: `Save the readings in a CSV file, or in standard input if FILE is "-".
+		Short: "Save the readings in a CSV or Parquet file",
+		Long: `Save the readings in a CSV or Parquet file, or in standard input if FILE is "-".
 
 Long form: the columns feeder,meter,channel,time,value.
 Wide form: a time column, and one column a channel, named by its header.
@@ -91,10 +91,19 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
 	l, meter := newLoader(ctx, c), newProgress(cmd.ErrOrStderr(), in)
-	o.IDsPerFeeder = sync.OnceValue(func() bool {
+	ids := sync.OnceValues(func() (client.IDs, bool) {
 		declared, err := c.Declarations(ctx)
-		return err == nil && !declared.Unsure && declared.IDs == client.IDsPerFeeder
+		return declared.IDs, err == nil && !declared.Unsure
 	})
+	o.IDsPerFeeder = func() bool {
+		declared, known := ids()
+		return known && declared == client.IDsPerFeeder
+	}
+	// With unique ids, a point may correct another feeder's.
+	l.keysDecideAll = func() bool {
+		declared, known := ids()
+		return known && declared != client.IDsUnique
+	}
 	report, err := readInto(ctx, l, meter, in, o)
 	if err == nil {
 		err = l.flush()
@@ -139,7 +148,12 @@ func readInto(ctx context.Context, l *loader, meter *progress, in io.Reader, o c
 	ended := make(chan error, 1)
 	go func() {
 		var err error
-		report, err = csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+		// Unless the last wins, no two points have one key.
+		ofParquet := func() { l.unordered = !o.LastWins && l.keysDecideAll() }
+		report, err = readPoints(in, o, ofParquet, func(s keys.Series, at int64, value float64) error {
+			if s.Feeder == "" { // which may correct, or be replaced by, a reading of any feeder
+				l.unordered = false
+			}
 			err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
 			if err != nil || l.batch.Len() < batchPoints {
 				return err
@@ -166,7 +180,7 @@ func preview(out io.Writer, in io.Reader, o csvimport.Options) error {
 		out = safetext.Terminal(out)
 	}
 	w := export.NewWriter(out, export.CSV, false)
-	_, err := csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+	_, err := readPoints(in, o, func() {}, func(s keys.Series, at int64, value float64) error {
 		return w.Write(s, []int64{at}, []float64{value})
 	})
 	if err != nil {

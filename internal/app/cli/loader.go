@@ -16,48 +16,72 @@ import (
 // batchPoints is large enough to hide a write's round trip, and takes some tens of MB.
 const batchPoints = 1 << 18
 
-// loader saves one batch while the next is filled. Only one write is in flight,
-// so of two values for one key, the later in the file wins.
+// maxWritesAtOnce keeps several cores busy at both ends.
+const maxWritesAtOnce = 4
+
+// loader saves batches while the next is filled.
 type loader struct {
 	ctx    context.Context
 	client *client.Client
-	// batch is the caller's to fill; the other one may be in flight.
-	batch, other *client.Batch
-	outcome      chan error
-	// inFlight, saved and expired count points. expiry names one of the last kind.
-	inFlight, saved, expired int
-	expiry                   *client.ExpiredError
-	lastSent                 time.Time
-	failure                  error
+	// batch is the caller's to fill.
+	batch *client.Batch
+	spare []*client.Batch
+	// unordered lets it go beside the writes in flight. Otherwise it goes alone, so of two values for one key, the later in the file wins.
+	unordered, lastUnordered bool
+	// keysDecideAll reports whether the order of points with different keys does not matter, if they have feeders.
+	keysDecideAll func() bool
+	outcomes      chan outcome
+	inFlight      int
+	// saved and expired count points. expiry names one of the last kind.
+	saved, expired int
+	expiry         *client.ExpiredError
+	lastSent       time.Time
+	failure        error
+}
+
+type outcome struct {
+	batch *client.Batch
+	err   error
 }
 
 func newLoader(ctx context.Context, c *client.Client) *loader {
-	return &loader{ctx: ctx, client: c, batch: &client.Batch{TrustTimes: true}, other: &client.Batch{TrustTimes: true}, outcome: make(chan error, 1), lastSent: time.Now()}
+	return &loader{ctx: ctx, client: c, batch: &client.Batch{TrustTimes: true}, outcomes: make(chan outcome, maxWritesAtOnce), lastSent: time.Now()}
 }
 
-// send starts to save the batch, once the one before it is saved.
+// send starts to save the batch, once there is room for it.
 func (l *loader) send() error {
-	if err := l.wait(); err != nil || l.batch.Len() == 0 {
+	beside := 0
+	if l.unordered && l.lastUnordered {
+		beside = maxWritesAtOnce - 1
+	}
+	if err := l.waitUntil(beside); err != nil || l.batch.Len() == 0 {
 		return err
 	}
-	l.batch, l.other, l.inFlight = l.other, l.batch, l.batch.Len()
-	l.batch.Reset()
-	l.lastSent = time.Now()
-	go func(batch *client.Batch) { l.outcome <- l.client.WriteBatch(l.ctx, batch) }(l.other)
+	go func(batch *client.Batch) { l.outcomes <- outcome{batch, l.client.WriteBatch(l.ctx, batch)} }(l.batch)
+	l.inFlight, l.lastUnordered, l.lastSent, l.batch = l.inFlight+1, l.unordered, time.Now(), &client.Batch{TrustTimes: true}
+	if last := len(l.spare) - 1; last >= 0 {
+		l.batch, l.spare = l.spare[last], l.spare[:last]
+		l.batch.Reset()
+	}
 	return nil
 }
 
-// wait returns once no write is in flight. It keeps a failure, as an interrupted caller may drop it.
-func (l *loader) wait() error {
-	if l.inFlight > 0 {
-		err := <-l.outcome
-		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
-			l.saved, l.expired, l.expiry, err = l.saved+expired.Saved, l.expired+len(expired.Points), expired, nil
+// wait returns once no write is in flight.
+func (l *loader) wait() error { return l.waitUntil(0) }
+
+// waitUntil keeps a failure, as an interrupted caller may drop it.
+func (l *loader) waitUntil(inFlight int) error {
+	for ; l.inFlight > inFlight; l.inFlight-- {
+		done := <-l.outcomes
+		if expired, ok := errors.AsType[*client.ExpiredError](done.err); ok {
+			l.saved, l.expired, l.expiry = l.saved+expired.Saved, l.expired+len(expired.Points), expired
 			expired.Points = expired.Points[:1]
-		} else if err == nil {
-			l.saved += l.other.Saved()
+		} else if done.err == nil {
+			l.saved += done.batch.Saved()
+		} else if l.failure == nil || errors.Is(done.err, client.ErrUnknown) && !errors.Is(l.failure, client.ErrUnknown) {
+			l.failure = done.err
 		}
-		l.inFlight, l.failure = 0, err
+		l.spare = append(l.spare, done.batch)
 	}
 	return l.failure
 }

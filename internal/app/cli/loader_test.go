@@ -24,7 +24,7 @@ func TestAnInterruptedImportKeepsTheOutcomeOfTheWriteThatItAwaited(t *testing.T)
 		go func() {
 			synctest.Wait()
 			interrupt()
-			l.outcome <- client.ErrUnknown
+			l.outcomes <- outcome{err: client.ErrUnknown}
 		}()
 		in := strings.NewReader("time,kw\n1767225600,1\n")
 		_, err := readInto(ctx, l, newProgress(io.Discard, in), in, csvimport.Options{Meter: "1"})

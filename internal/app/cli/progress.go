@@ -27,7 +27,7 @@ func (p *progress) show(saved int) {
 	p.shown = time.Now()
 	line := fmt.Sprintf("%s saved, %.1f million a second", count(saved, "point"), float64(saved)/1e6/time.Since(p.start).Seconds())
 	if info, err := p.file.Stat(); err == nil && info.Size() > 0 {
-		if read, err := p.file.Seek(0, io.SeekCurrent); err == nil {
+		if read, err := p.file.Seek(0, io.SeekCurrent); err == nil && read > 0 {
 			line = fmt.Sprintf("%d%% read, %s", 100*read/info.Size(), line)
 		}
 	}

@@ -47,6 +47,8 @@ type clashGuard struct {
 	// While leadingCopies is set, the empty feeder counts as a feeder like any other.
 	leadingCopies bool
 	idsPerFeeder  func() bool
+	// place is what the numbers of lines count.
+	place string
 }
 
 const maxColumnsAbove = 64
@@ -70,7 +72,7 @@ func (i interval) holds(at int64) bool { return i.first <= at && at <= i.last }
 func (i *interval) extend(at int64) { i.first, i.last = min(i.first, at), max(i.last, at) }
 
 func newClashGuard(sink Sink, limits clashLimits) *clashGuard {
-	return &clashGuard{sink: sink, limits: limits, seed: maphash.MakeSeed(), spans: map[uint64]*span{}, nextCheck: limits.firstCheck}
+	return &clashGuard{sink: sink, limits: limits, seed: maphash.MakeSeed(), spans: map[uint64]*span{}, nextCheck: limits.firstCheck, place: "line"}
 }
 
 func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
@@ -170,7 +172,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	// meet compares an entry with the one under a feeder, and files it under another.
 	meet := func(e entry, compared, filed uint32) error {
 		if earlier, ok := seen[pointKey{e.series, e.time, compared}]; ok && earlier.bits != e.bits && g.areOneMeter(earlier, e) {
-			return &clash{earlier: earlier, later: e}
+			return &clash{earlier: earlier, later: e, place: g.place}
 		}
 		seen[pointKey{e.series, e.time, filed}] = e
 		return nil
@@ -226,12 +228,13 @@ func (g *clashGuard) close() {
 type clash struct {
 	series         keys.Series
 	earlier, later entry
+	place          string
 }
 
 func (c *clash) Error() string {
-	lines := fmt.Sprintf("lines %d and %d give", c.earlier.line, c.later.line)
+	lines := fmt.Sprintf("%ss %d and %d give", c.place, c.earlier.line, c.later.line)
 	if c.earlier.line == c.later.line {
-		lines = fmt.Sprintf("line %d gives", c.later.line)
+		lines = fmt.Sprintf("%s %d gives", c.place, c.later.line)
 	}
 	if c.earlier.feeder != c.later.feeder {
 		lines += ", with and without a feeder,"

@@ -1,4 +1,4 @@
-// Package csvimport reads meter readings from CSV files as people save them.
+// Package csvimport reads meter readings from CSV files as people save them, and by the same rules from Parquet.
 //
 // It works out the layout from the head of the file, then streams the rest.
 // Where two readings of a file are both reasonable it does not choose: it stops
