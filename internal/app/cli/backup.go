@@ -73,10 +73,14 @@ func backupCommand() *cobra.Command {
 	}
 	parsed(cmd, &options.Rate, "rate", "each node reads at most this `size` a second (default 8MiB)", params.Bytes)
 	cmd.Flags().IntVar(&options.Keep, "keep", 0, "then remove all but this `number` of backups (default all)")
+	cmd.Flags().IntVar(&options.ReadBackOneIn, "read-back-one-in", 0, "read back the new files, and in turn only one in this `number` of the others (default all)")
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "go on past keys that are marked as possibly lost, and exit with 3")
 	strict(cmd.Flags())
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
 		sayf(out, "backup %d is finished: %s in %s, of which %s are new", r.Number, count(int(r.Points), "point"), size(r.Bytes), size(r.Moved))
+		if r.ReadBackOneIn > 0 {
+			sayf(out, "of the files that it shares with earlier backups, only 1 in %d were read back", r.ReadBackOneIn)
+		}
 	})
 	cmd.AddCommand(backupListCommand(), verifyCommand(), backupPruneCommand())
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {
@@ -132,6 +136,8 @@ func printBackups(out io.Writer, backups []client.Backup) {
 			sayf(out, "%d\t%s\t\t\tunfinished", b.Number, began)
 		case len(b.Missing) > 0:
 			sayf(out, "%d\t%s\t%d\t%s\tpartial", b.Number, began, b.Points, size(b.Bytes))
+		case b.ReadBackOneIn > 0:
+			sayf(out, "%d\t%s\t%d\t%s\tfinished, with 1 in %d older files read back", b.Number, began, b.Points, size(b.Bytes), b.ReadBackOneIn)
 		default:
 			sayf(out, "%d\t%s\t%d\t%s\tfinished", b.Number, began, b.Points, size(b.Bytes))
 		}

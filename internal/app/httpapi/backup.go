@@ -39,8 +39,9 @@ func (s *storageRequest) check(query string) (rate int64, err error) {
 
 type backupRequest struct {
 	storageRequest
-	Keep    int  `json:"keep"`
-	Partial bool `json:"partial"`
+	Keep          int  `json:"keep"`
+	ReadBackOneIn int  `json:"read_back_one_in"`
+	Partial       bool `json:"partial"`
 }
 
 type verifyRequest struct {
@@ -89,7 +90,7 @@ func (c claimed) Error() string {
 
 // backup reads nothing back here, where that would take no turns with requests.
 func (a *API) backup(ctx context.Context, r *backupRequest, rate int64) (client.BackupReport, error) {
-	return a.config.Client.Backup(ctx, r.Storage, client.BackupOptions{Rate: rate, OnNodes: true, Keep: r.Keep, Partial: r.Partial})
+	return a.config.Client.Backup(ctx, r.Storage, client.BackupOptions{Rate: rate, OnNodes: true, Keep: r.Keep, ReadBackOneIn: r.ReadBackOneIn, Partial: r.Partial})
 }
 
 func listBackups(ctx context.Context, r *storageRequest, _ int64) ([]client.Backup, error) {

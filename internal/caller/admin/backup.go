@@ -72,6 +72,9 @@ type BackupOptions struct {
 	Rate int64
 	// OnNodes leaves all the reading back of the stored files to the nodes, and none to this client.
 	OnNodes bool
+	// ReadBackOneIn, if it is over 1, has it read back only its new files and, in turn, one in so many of those that it shares with the last backup.
+	// Such a backup removes no older one, so Keep must be zero.
+	ReadBackOneIn int
 	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
 	Keep int
 	// Partial goes on past keys that are marked as possibly lost. The backup records them, and ends with a *PartialError.
@@ -96,6 +99,8 @@ type Backup struct {
 	Bytes  int64 `json:"bytes"`
 	// Missing lists the keys that were marked as possibly lost.
 	Missing []query.Gap `json:"missing,omitempty"`
+	// ReadBackOneIn is set if only that share of its older files was read back.
+	ReadBackOneIn int `json:"read_back_one_in,omitzero"`
 	// Damage is set by ListBackups if the backup's manifest cannot be read.
 	Damage string `json:"damage,omitzero"`
 }
@@ -113,6 +118,9 @@ type BackupReport struct {
 
 func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backup {
 	b := Backup{Number: m.ID.Number(), Began: m.Began, Finished: finished}
+	if sample, _ := m.Sample.Get(); sample.Base != "" {
+		b.ReadBackOneIn = sample.OneIn
+	}
 	var gaps []scan.Gap
 	for _, part := range m.AllParts() {
 		ofMeters := keys.MeterRecords.Covers(keys.Span(part.Span))
@@ -142,8 +150,11 @@ func (b *Backup) partial() error {
 // It runs until the context ends, or parts have been failing for Config.Timeout while no other gets on.
 func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
-	if options.Rate < 0 || options.Keep < 0 {
-		return report, route.Invalid(errors.New("the rate and the number to keep cannot be negative"))
+	if options.Rate < 0 || options.Keep < 0 || options.ReadBackOneIn < 0 {
+		return report, route.Invalid(errors.New("the rate, the number to keep and the share to read back cannot be negative"))
+	}
+	if options.Keep > 0 && options.ReadBackOneIn > 1 {
+		return report, route.Invalid(errors.New("a backup that reads back only a share of its files removes no older one; prune with one that reads all, or with `meterline backup prune`"))
 	}
 	archive, err := c.withTimeout(dest).open()
 	if err != nil {
@@ -166,6 +177,11 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	} else if moved {
 		_ = m.ByMeter.Set(format.V6{}, []backup.Part{{Span: backup.Span(exchange.Space)}})
 	}
+	if options.ReadBackOneIn > 1 {
+		if err := m.Sample.Set(c.remote.Router(), backup.Sample{OneIn: options.ReadBackOneIn}); err != nil {
+			return report, route.Invalid(err)
+		}
+	}
 	bounds, err := crew.learnRanges(ctx)
 	if err != nil {
 		return report, err
@@ -179,7 +195,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if task.Base, err = archive.Begin(ctx, m, bounds, cuts...); err != nil {
 		return report, err
 	}
-	task.Backup, task.Resumes = m.ID, m.Resumes
+	task.Backup, task.Resumes, task.Sample = m.ID, m.Resumes, m.Sample
 	if !options.OnNodes {
 		crew.Do = crew.newBackReader(options.Rate).copy
 	}
@@ -427,8 +443,12 @@ func (b *chosen) choose(ctx context.Context, number int) (err error) {
 }
 
 func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Action) (BackupReport, error) {
+	return b.runOn(ctx, crew, action, b.parts)
+}
+
+func (b *chosen) runOn(ctx context.Context, crew *backup.Crew, action backup.Action, parts []backup.Part) (BackupReport, error) {
 	b.task.Action = action
-	results, err := crew.Run(ctx, b.task, b.parts)
+	results, err := crew.Run(ctx, b.task, parts)
 	if err != nil {
 		return BackupReport{}, err
 	}
@@ -438,7 +458,7 @@ func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Actio
 	for i, result := range results {
 		report.Points, report.Moved = report.Points+result.Points, report.Moved+result.Moved
 		if b.found = append(b.found, result.Extents...); !result.Exchanged.IsZero() {
-			b.exchanged = append(b.exchanged, keys.Span(b.parts[i].Span))
+			b.exchanged = append(b.exchanged, keys.Span(parts[i].Span))
 		}
 	}
 	return report, nil

@@ -58,6 +58,6 @@ func (r *backReader) check(ctx context.Context, copying backup.Task, part backup
 	onNode := time.Duration(part.Bytes/min(copying.Rate, DefaultBackupRate)) * time.Second
 	ctx, cancel := context.WithTimeout(ctx, onNode+onNode/4+checkSlack)
 	defer cancel()
-	found, err := r.here(ctx, backup.Task{Action: backup.Check, Place: copying.Place, Backup: copying.Backup, Part: part, Rate: r.rate, Moving: copying.Moving})
+	found, err := r.here(ctx, backup.Task{Action: backup.Check, Place: copying.Place, Backup: copying.Backup, Part: part, Sample: copying.Sample, Rate: r.rate, Moving: copying.Moving})
 	return found.Extents, err
 }

@@ -402,7 +402,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if err := r.loadReplacements(ctx, copies); err != nil {
 		return BackupReport{}, err
 	}
-	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
+	report, err := r.runOn(ctx, &r.crew.Crew, backup.Load, backup.Sliced(r.parts, len(r.crew.Machines), r.client.remote.Router()))
 	if err == nil {
 		err = r.bringExchanges(ctx, exchange.Restore.Lent)
 	}
@@ -501,7 +501,30 @@ func explainFence(err error) error {
 	return err
 }
 
+// fewSpans are each given a scan. More are first taken together, which in a new cluster is one scan for thousands of feeders.
+const fewSpans = 8
+
+var errBetweenSpans = errors.New("there are points between the spans")
+
 func (c *Client) requireEmpty(ctx context.Context, request read.Request) error {
+	spans := keys.Spans(request.Spans).Disjoint()
+	if request.Spans = spans; len(spans) > fewSpans {
+		request.Spans = []keys.Span{spans.Hull()}
+	}
+	err := c.requireNoneIn(ctx, request, spans)
+	if !errors.Is(err, errBetweenSpans) {
+		return err
+	}
+	for _, half := range [...]keys.Spans{spans[:len(spans)/2], spans[len(spans)/2:]} {
+		request.Spans = half
+		if err := c.requireEmpty(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) requireNoneIn(ctx context.Context, request read.Request, spans keys.Spans) error {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	request.Exchanges = true
@@ -509,6 +532,10 @@ func (c *Client) requireEmpty(ctx context.Context, request read.Request) error {
 	defer rows.Close()
 	for rows.Next() {
 		at := rows.Columns()
+		first := keys.Key{Series: keys.Series{Feeder: at.Feeder, Meter: at.Meter, Channel: at.Channel}.Key(), Time: at.Times[0]}
+		if len(spans) > len(request.Spans) && !spans.Overlaps(keys.Span{Start: first, End: first.Next()}) {
+			return errBetweenSpans
+		}
 		if keys.IsExchangeChannel(at.Channel) {
 			if !slices.ContainsFunc(at.Values, func(v float64) bool { return !math.IsNaN(v) }) {
 				continue // it has been withdrawn

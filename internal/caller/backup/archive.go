@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/objects"
@@ -134,7 +135,7 @@ func LastFinished(entries []Entry) ID {
 }
 
 // Begin gives a manifest its ID and parts, and stores it. bounds are where the cluster's ranges begin, in order.
-// No part reaches across any of cuts. The parts are left with the indexes that the base has for them.
+// No part reaches across any of cuts. The parts are left with the indexes that the base has for them, and a Sample with its turn.
 func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cuts ...keys.Key) (base ID, err error) {
 	entries, err := a.List(ctx)
 	if err != nil {
@@ -177,7 +178,7 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		}
 	}
 	base = LastFinished(entries)
-	return base, a.inherit(ctx, base, m.MeterParts(), m.Parts)
+	return base, a.inherit(ctx, base, m)
 }
 
 // readmit returns the attempts once m has begun. Only now can a place that seems empty be told from one that is.
@@ -205,7 +206,7 @@ func (a *Archive) tidy(ctx context.Context, name string) error {
 }
 
 // inherit gives parts the indexes that a backup's manifest names. A task that ran twice has left another, which a pruning may be removing.
-func (a *Archive) inherit(ctx context.Context, base ID, lists ...[]Part) error {
+func (a *Archive) inherit(ctx context.Context, base ID, m *Manifest) error {
 	if base == "" {
 		return nil
 	}
@@ -215,11 +216,20 @@ func (a *Archive) inherit(ctx context.Context, base ID, lists ...[]Part) error {
 	} else if err != nil {
 		return err
 	}
-	indexes := last.indexes()
-	for _, parts := range lists {
+	earlier := map[Span]Part{}
+	for _, part := range last.AllParts() {
+		earlier[part.Span] = part
+	}
+	sample, sampled := m.Sample.Get()
+	for _, parts := range [][]Part{m.MeterParts(), m.Parts} {
 		for i := range parts {
-			parts[i].Index = indexes[parts[i].Span.folder()]
+			if parts[i].Index = earlier[parts[i].Span].Index; sampled {
+				parts[i].Holds = earlier[parts[i].Span].Holds
+			}
 		}
+	}
+	if before, _ := last.Sample.Get(); sampled {
+		return m.Sample.Set(format.V6{}, Sample{Base: base, OneIn: sample.OneIn, Turn: before.Turn + 1})
 	}
 	return nil
 }

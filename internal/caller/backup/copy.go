@@ -10,7 +10,7 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// copier brings a part's objects up to date with the cluster. Unless the task is Unread, it reads each that the part is to have, new or not, as a restore would.
+// copier brings a part's objects up to date with the cluster. Unless the task is Unread or has a Sample, it reads each that the part is to have, new or not, as a restore would.
 type copier struct {
 	*job
 	// spare names, by their contents, the objects that unfinished backups have left.
@@ -24,6 +24,9 @@ func (j *job) copy() error {
 	c := &copier{job: j, spare: map[string]string{}}
 	old, err := c.takeStock()
 	if err != nil {
+		return err
+	}
+	if c.held.extents, err = c.startSample(); err != nil {
 		return err
 	}
 	// The cursor is taken before any point is read, so the next backup hears of all that these reads may miss.
@@ -40,7 +43,9 @@ func (j *job) copy() error {
 		fresh.Cursor = cursor
 	}
 	part := Part{Span: j.Part.Span, Lost: c.lost, Holds: Join(c.held.extents)}
-	err = c.putIndex(&part, fresh)
+	if err = c.putIndex(&part, fresh); part.Points == 0 {
+		part.Holds = nil
+	}
 	j.result.Part, j.result.Points, j.result.Unread = part, part.Points, j.Unread
 	return err
 }
@@ -130,6 +135,9 @@ func (c *copier) adopt(from, to int64, pieces ...piece) error {
 	}
 	var all tally
 	for _, p := range pieces {
+		if c.trusts(p) {
+			continue
+		}
 		found, err := c.readPiece(p, from, to)
 		if err != nil {
 			return err

@@ -91,6 +91,8 @@ type Manifest struct {
 	Compared format.Field[format.V5, bool] `json:"compared,omitzero"`
 	// Lenders was recorded at version 5, with unique ids. It has, for each feeder, the named ones that stored an exchange of its meters of which it had no copy.
 	Lenders format.Field[format.V5, map[string][]string] `json:"lenders,omitzero"`
+	// Sample is set if not all its objects were read back.
+	Sample format.Field[format.V6, Sample] `json:"sample,omitzero"`
 	// beforeTurns says that it has format 1, whose releases hid none either.
 	beforeTurns bool
 }
@@ -106,6 +108,8 @@ type Part struct {
 	Lost []Span `json:"lost,omitempty"`
 	// Holds covers its points.
 	Holds []Extent `json:"holds,omitempty"`
+	// Slice is set only in a task that loads some of it.
+	Slice format.Field[format.V6, Slice] `json:"slice,omitzero"`
 }
 
 // index lists a part's bands, which tile all times in order.

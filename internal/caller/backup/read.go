@@ -21,15 +21,22 @@ func (j *job) read() error {
 		j.only = append(j.only, keys.Span(span))
 	}
 	j.only = j.only.Disjoint()
+	slice, _ := j.Part.Slice.Get()
 	// A restore that is repeated passes over the bands that the cluster has.
 	var held []fingerprint
 	if j.Action == Load && len(j.Only) == 0 {
-		if held, _, err = j.fingerprints(x, keys.All(keys.Span(j.Part.Span))); err != nil {
+		if held, _, err = j.fingerprints(x, slice.timesIn(x)...); err != nil {
 			return err
 		}
 	}
 	var all tally
+	if all.extents, err = j.startSample(); err != nil {
+		return err
+	}
 	for i, b := range x.Bands {
+		if !slice.has(i) {
+			continue
+		}
 		if held != nil && held[i] == b.fingerprint() {
 			all.points += held[i].Points
 			continue
@@ -41,7 +48,7 @@ func (j *job) read() error {
 			if j.Action == Count && x.end(i) <= j.Oldest {
 				continue
 			}
-			if j.Action == Count && j.Oldest <= b.From && len(j.Only) == 0 {
+			if j.Action == Count && j.Oldest <= b.From && len(j.Only) == 0 || j.trusts(p) {
 				all.points += p.Points
 				continue
 			}
@@ -53,7 +60,7 @@ func (j *job) read() error {
 			j.result.Moved += p.Bytes
 		}
 	}
-	if j.Action != Count && len(j.Only) == 0 && all.points != j.Part.Points {
+	if j.Action != Count && len(j.Only) == 0 && j.Part.Slice.IsZero() && all.points != j.Part.Points {
 		return damaged(j.folder+"/"+j.Part.Index, errors.New("its count of points is not the manifest's"))
 	}
 	j.result.Points, j.result.Extents = all.points, Join(all.extents)

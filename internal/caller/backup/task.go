@@ -62,6 +62,8 @@ type Task struct {
 	Partial bool
 	// Unread spares Copy the reading back of its objects. The part may join a backup only once Check has passed it.
 	Unread bool `json:",omitzero"`
+	// Sample is for Copy, and for the Check that stands for its reading back. Part.Holds then covers the base's points.
+	Sample format.Field[format.V6, Sample] `json:",omitzero"`
 	// Only, unless it is empty, narrows Check, Load and Count to some whole feeders.
 	Only []Span
 	// Run is the restore's, for Load. The ranges refuse its writes once that run is over.
@@ -130,6 +132,8 @@ type job struct {
 	turn   *admission.Turn
 	// only is Only, made disjoint.
 	only keys.Spans
+	// listed has the sizes of the part's objects, if some go unread.
+	listed map[string]int64
 	// allowed is when the bytes so far will have been within the rate.
 	allowed time.Time
 	result  Result
