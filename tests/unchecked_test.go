@@ -34,3 +34,15 @@ func TestUncheckedFilesAreNoMissingCopyButAreWaitedFor(t *testing.T) {
 	start(checking)
 	check(t, c.command("status", "--wait", checking.name).is(0, "DEGRADED"))
 }
+
+func TestNoCheckOfTheFilesFollowsAPlannedStop(t *testing.T) {
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2)
+	restarted := c.busiest(c.settle())
+	c.hold()
+	restarted.terminate()
+	restarted.flags = append(restarted.flags, "--repair-rate", "1KiB") // at which a check would outlast the test
+	start(restarted)
+	check(t, c.command("status", "--wait", restarted.name).is(0))
+	f.verifyCopy(restarted)
+}
