@@ -90,8 +90,8 @@ func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
 func (r *storedRegister) finish(s *Spreader) error {
 	rest := r.blocks
 	if len(r.Readings.Times) == 0 {
-		if skipped := r.skippable(&s.Spec.Window); skipped != nil {
-			return r.finishBy(skipped, s)
+		if skipped := r.skippable(&s.Spec.Window); skipped != nil && r.finishBy(skipped, s) {
+			return nil
 		}
 		first, end, sound := r.takeMiddle(&s.Spec.Window)
 		switch {

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// Most of a register's blocks show only use, and join their neighbours by a step that is use too. Where no other
-// lies within RegisterSight, the readings beside the buckets' edges are all that an increase needs, and the figures have those.
+// Most registers show only use. The readings beside the buckets' edges are then all that an increase needs, and the figures have those.
+// Any other step may bear on readings weeks away, so a register that has one is judged whole.
 
 // storedUse is what is kept of such a block's figures.
 type storedUse struct {
@@ -76,47 +76,44 @@ func (r *storedRegister) addRun(next *run.Run, from, to int64, s *Spreader) (ski
 	return use.fits, nil
 }
 
-// skippable says which blocks can be booked by their figures. It is nil if none in the window can.
+// skippable says which blocks can be booked by their figures. It is nil if that spares less than it costs, as the margins must then be read too.
 func (r *storedRegister) skippable(w *Window) []bool {
 	if !slices.ContainsFunc(r.blocks, func(b clippedBlock) bool { return b.use != nil }) {
 		return nil
 	}
-	skipped := make([]bool, len(r.blocks))
-	// calm counts the readings since the last block or step that has to be judged.
-	calm := RegisterSight
+	joins := func(i int) bool { return i == 0 || i == len(r.blocks) || r.blocks[i].use != nil && r.blocks[i].use.joins }
+	skipped, spared := make([]bool, len(r.blocks)), 0
 	for i, b := range r.blocks {
-		if b.use == nil || !b.use.fits || i > 0 && !b.use.joins {
-			calm = 0
-		}
-		if skipped[i] = calm >= RegisterSight; b.use != nil {
-			calm += b.use.count
+		first, last := b.times()
+		inside := last >= w.From && first < w.To
+		switch skipped[i] = b.use != nil && b.use.fits && joins(i) && joins(i+1); {
+		case skipped[i] && inside:
+			spared += b.use.count
+		case !skipped[i] && !inside && b.use != nil:
+			spared -= b.use.count
+		case !skipped[i] && !inside:
+			spared -= b.Count()
 		}
 	}
-	calm = RegisterSight
-	pays := false
-	for i := len(r.blocks) - 1; i >= 0; i-- {
-		use := r.blocks[i].use
-		if skipped[i] = skipped[i] && calm >= RegisterSight; use == nil || !use.fits || i > 0 && !use.joins {
-			calm = 0
-		} else {
-			calm += use.count
-		}
-		pays = pays || skipped[i] && use.last.Time >= w.From && use.first.Time < w.To
-	}
-	if !pays {
+	if spared <= 0 {
 		return nil
 	}
 	return skipped
 }
 
-// finishBy is finish with some blocks skipped. Each stretch between those is judged by itself, and its ends there are no outages.
-func (r *storedRegister) finishBy(skipped []bool, s *Spreader) (err error) {
+// finishBy is finish with some blocks skipped. It reports false, and leaves nothing booked, unless each stretch between those shows only use too.
+func (r *storedRegister) finishBy(skipped []bool, s *Spreader) (finished bool) {
 	whole, n := r.Outage, len(r.blocks)
-	for first, end := 0, 0; first < n && err == nil && len(s.List) <= MaxRows; first = end {
+	begin := func() {
+		r.Readings.Reset()
+		r.Outage, r.booked, r.afterGuess = whole, 0, false
+	}
+	for first, end := 0, 0; first < n && len(s.List) <= MaxRows; first = end {
 		for end = first + 1; end < n && skipped[end] == skipped[first]; {
 			end++
 		}
-		if r.Outage = whole; first > 0 {
+		// Where it goes on, the end of a stretch is no outage.
+		if begin(); first > 0 {
 			r.Outage.before, r.Outage.begun = false, true
 		}
 		if end < n {
@@ -124,14 +121,26 @@ func (r *storedRegister) finishBy(skipped []bool, s *Spreader) (err error) {
 		}
 		if skipped[first] {
 			r.bookFigures(first, end, s)
-			continue
+		} else if r.takeUse(r.blocks[first:end]) {
+			r.Book(s, keys.MaxTime)
+		} else {
+			begin()
+			s.List = s.List[:0]
+			return false
 		}
-		r.Readings.Reset()
-		r.booked, r.afterGuess = 0, false
-		err = r.decode(r.blocks[first:end], s)
-		r.Book(s, keys.MaxTime)
 	}
-	return err
+	return true
+}
+
+// takeUse takes some blocks, and reports whether they surely show only use. It leaves any error to be met again.
+func (r *storedRegister) takeUse(blocks []clippedBlock) bool {
+	for _, b := range blocks {
+		if _, err := r.take(b); err != nil || len(r.Readings.Times) > 4*RegisterSight {
+			return false
+		}
+	}
+	values := r.Readings.Values
+	return estimator.OnlyUse(r.Readings) && values[0] > 0 && (showsPace(values) || values[0] == values[len(values)-1])
 }
 
 // bookFigures books some blocks, and the steps to the ones on each side.

@@ -26,14 +26,20 @@ const troubledDays = 36
 func troubledSeries(rng *rand.Rand, series string, start int64, register bool) (points []point) {
 	jitter, digits := []int64{0, 0, 3 * second, 900e6}[rng.IntN(4)], []float64{1000, 1000, 10, 7}[rng.IntN(4)]
 	mishapEvery, level, power := []int{3000, 40_000, 150_000, 1e9}[rng.IntN(4)], 1+float64(rng.IntN(2))*99_990, 0.5
+	// Most registers have only mishaps of their times, since any other has one judged whole.
+	mishaps := 9
+	if register && rng.IntN(4) > 0 {
+		mishaps, level, digits = 4, 1, max(digits, float64(min(rng.IntN(4), 1)*1000))
+	}
 	for t, bursts, zeros := start+rng.Int64N(3)*rng.Int64N(200)*hour, 0, 0; t < start+troubledDays*24*hour; t += 20 * second {
 		if rng.IntN(200) == 0 {
-			power = float64(rng.IntN(8)) * rng.Float64()
+			power = float64(rng.IntN(8)) * (0.3 + rng.Float64())
 		}
 		if rng.IntN(mishapEvery) == 0 {
-			switch rng.IntN(9) {
+			switch rng.IntN(mishaps) {
 			case 0, 1, 2:
-				t += rng.Int64N(20<<rng.IntN(14)) * second
+				outage := rng.Int64N(20 << rng.IntN(14))
+				t, level = t+outage*second, level+power*float64(outage)/3600
 			case 3:
 				bursts = 300
 			case 4:
@@ -180,7 +186,7 @@ func TestStoredFiguresChangeNoTotalOrIncrease(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			rng, increase, start := rand.New(rand.NewPCG(seed, 58)), seed%2 == 1, epoch-100*24*hour
-			options := Options{PieceBytes: []int{0, 0, 3000}[seed%3], BlockPoints: []int{0, 1500}[seed/2%2], Tiers: []Tier{{Width: 16 * day}}}
+			options := Options{PieceBytes: []int{0, 0, 3000}[seed%3], BlockPoints: []int{0, 1500}[seed/2%2], PageBytes: 1 << 9, Tiers: []Tier{{Width: 16 * day}}}
 			r, twin := newRig(t, options), newRig(t, Options{Cluster: format.V5{}, Tiers: options.Tiers})
 			write := func(points []point) {
 				b := encode(points)
