@@ -20,7 +20,7 @@ import (
 // BenchmarkLongQueries has a keeper by series answer for all of one feeder's history, just after a start and with its files evicted.
 // Each run reports the sum of its answer, to compare with that of another program.
 func BenchmarkLongQueries(b *testing.B) {
-	window := digest.Window{From: historyEnd.Truncate(24 * time.Hour).AddDate(0, 0, -365**historyYears).UnixNano(), To: historyEnd.UnixNano(), Now: historyEnd.UnixNano()}
+	window := digest.Window{From: historyEnd.Truncate(24*time.Hour).AddDate(0, 0, -365**historyYears).UnixNano(), To: historyEnd.UnixNano(), Now: historyEnd.UnixNano()}
 	byDay := digest.Buckets{Seconds: 86400, Zone: []digest.Shift{{}}}
 	for _, query := range []struct {
 		name    string

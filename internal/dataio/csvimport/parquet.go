@@ -71,7 +71,7 @@ func ReadParquet(in io.ReaderAt, size int64, o Options, sink Sink) (report Repor
 			}
 		}
 	}
-	if err = r.guard.release(); err == nil && r.report.Points == 0 && !(t.isExport && file.NumRows() == 0) {
+	if err = r.guard.release(); err == nil && r.report.Points == 0 && (!t.isExport || file.NumRows() > 0) {
 		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
 	}
 	return r.report, err

@@ -148,7 +148,7 @@ func TestADamagedParquetFileGivesNoOtherValue(t *testing.T) {
 		bad := bytes.Clone(file)
 		bad[at] ^= 1 << (at % 8)
 		// Names of columns have no checksum.
-		if got, err := importParquet(bad, Options{}); err == nil && got != "" && !(strings.Contains(got, ":00 1.5") && strings.Contains(got, ":10 2.5")) {
+		if got, err := importParquet(bad, Options{}); err == nil && got != "" && (!strings.Contains(got, ":00 1.5") || !strings.Contains(got, ":10 2.5")) {
 			t.Errorf("with byte %d changed it gives %s", at, got)
 		}
 	}

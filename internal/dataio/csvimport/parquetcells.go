@@ -127,7 +127,8 @@ func (c *parquetColumn) number(cell *parquet.Value) (value float64, present bool
 // stamp takes a parser for times that are plain numbers or text.
 func (c *parquetColumn) stamp(cell *parquet.Value, parser *timeParser) (stamp, error) {
 	const julianEpoch = 2440588
-	count, unit, rest := int64(0), c.unit, int64(0)
+	var count, rest int64
+	unit := c.unit
 	switch {
 	case cell.IsNull():
 		return stamp{}, errors.New("the time is empty")

@@ -81,7 +81,9 @@ func (r *storedRegister) skippable(w *Window) []bool {
 	if !slices.ContainsFunc(r.blocks, func(b clippedBlock) bool { return b.use != nil }) {
 		return nil
 	}
-	joins := func(i int) bool { return i == 0 || i == len(r.blocks) || r.blocks[i].use != nil && r.blocks[i].use.joins }
+	joins := func(i int) bool {
+		return i == 0 || i == len(r.blocks) || r.blocks[i].use != nil && r.blocks[i].use.joins
+	}
 	skipped, spared := make([]bool, len(r.blocks)), 0
 	for i, b := range r.blocks {
 		first, last := b.times()
@@ -108,7 +110,8 @@ func (r *storedRegister) finishBy(skipped []bool, s *Spreader) (finished bool) {
 		r.Readings.Reset()
 		r.Outage, r.booked, r.afterGuess = whole, 0, false
 	}
-	for first, end := 0, 0; first < n && len(s.List) <= MaxRows; first = end {
+	var end int
+	for first := 0; first < n && len(s.List) <= MaxRows; first = end {
 		for end = first + 1; end < n && skipped[end] == skipped[first]; {
 			end++
 		}

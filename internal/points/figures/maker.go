@@ -49,7 +49,8 @@ func (m *Maker) Append(dst []byte, b block.Block) []byte {
 	if !b.HasOnlyDecimals() && slices.ContainsFunc(own.Values, func(v float64) bool { return !(math.Abs(v) < greatestValue) }) || !m.integrate(own) {
 		return dst
 	}
-	flags, grain, exact := byte(version<<versionShift), block.Grain(0), false
+	flags := byte(version << versionShift)
+	grain, exact := b.Grain()
 	rate, use := estimator.OnlyUseAmid(*p)
 	if use {
 		flags |= onlyUse
@@ -57,7 +58,7 @@ func (m *Maker) Append(dst []byte, b block.Block) []byte {
 	// Nobody wants the mean of a register.
 	if !use || own.Values[0] == own.Values[n-1] {
 		flags |= hasAreas
-		if grain, exact = b.Grain(); !exact || slices.ContainsFunc(m.areas, func(area float64) bool { _, ok := grain.Count(area); return !ok }) {
+		if !exact || slices.ContainsFunc(m.areas, func(area float64) bool { _, ok := grain.Count(area); return !ok }) {
 			flags |= plainAreas
 		}
 	}

@@ -212,9 +212,10 @@ func TestStoredFiguresChangeNoTotalOrIncrease(t *testing.T) {
 					}
 				}
 				series, when := seriesKey(1, rng.IntN(4), "kw"), start+rng.Int64N(troubledDays*24*180)*20*second
-				if round%4 == 1 {
+				switch round % 4 {
+				case 1:
 					write([]point{at(series, when, 2)})
-				} else if round%4 == 3 {
+				case 3:
 					for _, k := range []*rig{r, twin} {
 						k.store.Delete(k.next(), Deletion{Selection: keys.Selection{Span: keys.Span{Start: keys.First(series), End: keys.First(series + "\x00")}, From: when, To: when + hour}})
 					}

@@ -77,7 +77,7 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 	return &Writer{out: out, pageBytes: pageBytes}
 }
 
-// StoreFigures, before the first Add, has the file keep those of its long blocks.
+// StoreFigures has the file keep those of its long blocks. Call it before the first Add.
 func (w *Writer) StoreFigures() { w.notes.maker = new(figures.Maker) }
 
 // Add appends a verified block, which must follow all earlier ones.
