@@ -1,0 +1,25 @@
+# Stored figures
+
+**Decision:** a plain file keeps, beside each long block's hours, what no reading outside the block can change: its areas by hour, its breaks, and for a register the readings beside each hour's edge.
+[The format](../docs/internals/formats/segment.md#figures) has the bytes.
+
+A feeder's year by day read all 3 GB as a total, since a hold depends on the gaps around its reading, and stored hours have no times. The first `latest` after a start walked through every file.
+
+## Why the marks stay the same
+
+A reading holds until the next if five of its nine near gaps are long enough. The block alone shows that for all its readings but the last, so a block is left out if it joins one with figures on each side.
+Its neighbours are decoded as if the series began or ended there. An outage in the middle of a block is judged when the file is written, and replayed through the same code as a decoded one.
+
+| option | outcome |
+|---|---|
+| Figures only for blocks with no outage | Simpler, and free of the rules' version. One block in 30 has an outage in generated data, and each would cost three decodes. Not built. |
+| Figures in a table of their own | A total would not read the hours, which are over half of a leaf. It needs its own index and cursor. Not built. |
+| For a register, judge only the 32,768 readings on each side of a fall | **Wrong.** One seed in 100 differed from the twin without figures: an excursion marks a like leap at the start of the readings, a week away. The ends of such a stretch could also gain marks. |
+| **For a register, all or nothing** | Exact. A register that falls, jumps or is declared with a top, a rate or an interval is decoded whole, as before. |
+
+`TestStoredFiguresChangeNoTotalOrIncrease` compares every field with a store of version 5, under outages, bursts, false readings, corrections and deletes.
+
+## Wrong guesses
+
+- We expected increases to gain at once. They went from 50 s to 173 from a cold disk: pages of net meters, which figures do not serve, came one read at a time. Such reads now look further ahead while they follow each other.
+- A register's work is done at its end, which was counted just after the next had begun. So frames cut 709 series in 1,000, and sent them as blocks. A frame now ends before the next register.
