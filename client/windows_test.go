@@ -250,13 +250,14 @@ func TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored(t *testing.T) {
 		stored, held stay
 		whole        bool
 	}{
-		"the reading before":      {late, early, false},
-		"the reading after":       {early, late, false},
-		"one just after its end":  {stay{"1", 33, 40, 0}, early, false},
-		"one just before it":      {stay{"1", 20, 27, 0}, late, false},
-		"a first one in it":       {stay{"1", 31, 40, 0}, early, false},
-		"only earlier ones":       {stay{"1", 20, 40, 0}, early, true},
-		"another feeder's before": {late, stay{"9", 0, 10, 0}, true},
+		"the reading before":           {late, early, false},
+		"the reading after":            {early, late, false},
+		"one just after its end":       {stay{"1", 33, 40, 0}, early, false},
+		"one just before it":           {stay{"1", 20, 27, 0}, late, false},
+		"a first one in it":            {stay{"1", 31, 40, 0}, early, false},
+		"a first one in its first day": {stay{"1", 29, 40, 0}, early, true},
+		"only earlier ones":            {stay{"1", 20, 40, 0}, early, true},
+		"another feeder's before":      {late, stay{"9", 0, 10, 0}, true},
 	} {
 		f, cl := start(t, 5)
 		f.loadStays("7", c.stored)
@@ -297,4 +298,13 @@ func TestKnownBugAnIdleRegistersBurstIsInDoubtOnlyInAShortWindow(t *testing.T) {
 	}
 	must(t, s.differsOnDay(t, c, 24))
 	knownbug.Shows(t, s.differsOnDay(t, c, 29))
+}
+
+func TestALongStepIsEstimatedWhileItsNeighboursAreRestored(t *testing.T) {
+	f, c := start(t, 5)
+	f.loadStays("7", stay{"1", 11, 11, 0}, stay{"1", 50, 60, 0})
+	f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: dayNumber(0).UnixNano(), To: dayNumber(11).UnixNano()})
+	if rows := totalRows(t, c, daysOf("meter", 30, 31)); len(rows) != 1 || math.Abs(rows[0].Sum-24) > 1e-6 || rows[0].Estimated != 1 {
+		t.Errorf("got %+v", rows)
+	}
 }

@@ -163,7 +163,7 @@ func TestLiveStatementsAreAnsweredDuringARestore(t *testing.T) {
 		check(t, c.command("sql", "--format", "csv", newest).is(0, "value\n9\n"))
 
 		const later = 100 * 24 * 3600
-		check(t, c.nodes[0].post(kw("2", "20", later, 10)+kw("2", "20", later+60, 17)).is(http.StatusNoContent))
+		check(t, c.nodes[0].post(kw("2", "20", later, 100_000)+kw("2", "20", later+60, 100_007)).is(http.StatusNoContent))
 		grown := "select sum(sum) from increases('1 hour', '" + atSecond(later) + "') where meter = '20'"
 		check(t, c.command("sql", "--format", "csv", grown).is(0, "sum\n7\n"))
 	}))

@@ -38,6 +38,8 @@ type outageSearch struct {
 	directoryDown bool
 	// suspects have yet to be looked into for their reach.
 	suspects []keys.Series
+	// unfilled is what restores have yet to write of the keys that have been looked into.
+	unfilled []keys.Selection
 }
 
 // openSeries says whether a series' first and last readings within the margins lie inside the window.
@@ -371,6 +373,11 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough
 			}
 			if err := s.endRead(rows); err != nil {
 				return nil, err
+			}
+			for _, gap := range rows.Gaps() {
+				if gap.Lost && !gap.WrittenOff() {
+					s.unfilled = append(s.unfilled, keys.Selection{Span: gap.Span, From: gap.Unfilled.From, To: gap.Unfilled.To})
+				}
 			}
 			for at, series := range some {
 				seen := found[series]

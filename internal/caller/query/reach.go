@@ -97,6 +97,7 @@ func (s *outageSearch) findReaches() error {
 	}
 	for _, each := range steps {
 		own := each.to.lane
+		s.stopAtRestores(&each)
 		r.Far.Reach[own.Meter] = cmp.Or(r.Far.Reach[own.Meter], each.reach).With(each.reach)
 		named := len(r.Far.Series)
 		for _, f := range readings[s.registerOf(own)] {
@@ -110,6 +111,21 @@ func (s *outageSearch) findReaches() error {
 		r.Digest.Unsure = r.Digest.Unsure || len(r.Far.Series) > maxFarRegisters
 	}
 	return err
+}
+
+// stopAtRestores has a step do without the neighbours that a restore has yet to write. Every figure is then an estimate.
+func (s *outageSearch) stopAtRestores(each *step) {
+	whole := each.reach
+	for _, held := range s.unfilled {
+		switch {
+		case !held.Span.Overlaps(each.from.lane.Span()) && !held.Span.Overlaps(each.to.lane.Span()):
+		case held.To <= each.from.time:
+			each.reach.From = max(each.reach.From, held.To)
+		case held.From > each.to.time:
+			each.reach.To = min(each.reach.To, held.From)
+		}
+	}
+	s.increase.Digest.Unsure = s.increase.Digest.Unsure || each.reach != whole
 }
 
 // registerOf returns one name for all the series that may be one meter's.
@@ -166,8 +182,11 @@ type hiddenSide struct {
 // requireEnds takes a series whose step over an end of the window may lead to a hidden reading.
 func (s *outageSearch) requireEnds(own keys.Series, readings []filed, hidden []hiddenSide) error {
 	for _, side := range hidden {
+		// With a reading in the outermost bucket it has all its rows, and those are marked.
+		_, firstEnds := s.increase.Digest.Buckets.Around(s.increase.From)
+		lastBegins, _ := s.increase.Digest.Buckets.Around(s.increase.To - 1)
 		closes := func(f filed) bool {
-			return s.merged(own, f.lane.Feeder) && (side.later && f.time >= s.increase.To || !side.later && f.time <= s.increase.From)
+			return s.merged(own, f.lane.Feeder) && (side.later && f.time > max(lastBegins, s.increase.From) || !side.later && f.time < min(firstEnds, s.increase.To))
 		}
 		if s.merged(own, side.feeder) && !slices.ContainsFunc(readings, closes) {
 			if err := s.lackRows(*side.gap); err != nil {
@@ -258,13 +277,14 @@ func (s *outageSearch) stepsAmong(readings []filed, counts func(lane keys.Series
 
 // visitsIn returns a reading within a step for each other feeder that reports all through the step's part of the window.
 func (s *outageSearch) visitsIn(each *step, readings []filed) (visits []filed) {
-	from, to := max(each.from.time, s.increase.From), min(each.to.time, s.increase.To)
+	from := max(timeline.After(each.from.time, uint64(changeover)), timeline.After(s.increase.From, 1))
+	to := min(timeline.Before(each.to.time, uint64(changeover)), s.increase.To)
 	reports := func(lane keys.Series, from, to int64) bool {
 		return slices.ContainsFunc(readings, func(f filed) bool { return f.lane == lane && from <= f.time && f.time < to })
 	}
 	for _, f := range readings {
 		if each.from.time < f.time && f.time < each.to.time && !slices.ContainsFunc(visits, func(visit filed) bool { return visit.lane == f.lane }) &&
-			reports(f.lane, s.earlier[0].from, timeline.After(from, uint64(changeover))) && reports(f.lane, timeline.Before(to, uint64(changeover)), s.later[0].to) {
+			reports(f.lane, s.earlier[0].from, from) && reports(f.lane, to, s.later[0].to) {
 			visits = append(visits, f)
 		}
 	}
