@@ -16,6 +16,27 @@ The first version of the second rule held only keepers, for 15 s, and the model 
 
 On processes, a 30 s reboot (9 nodes) and a 30 s pause (12 nodes) under load moved no seat and copied no history.
 
+### How long to wait
+
+One stopped range fails every scattered batch, and a range stops if a third seat fails before the first is replaced. Churn runs showed three ways in which that time was longer than it had to be.
+
+**Each process counted a silence from its own start.** With `--repair-after 20s`, a round of restarts kept a dead machine's seats for 36 s.
+
+| option | verdict |
+|---|---|
+| Store the count on each disk | It misses the time that the node was down, does nothing for a new seat's machine, and comes back with a restored disk. |
+| A log entry for each absence | A dead machine would cost entries in all its ranges at each blip, and the time in it needs clocks that agree. |
+| Seats report it to the leader | Reports are 2 s apart and go one way. Four restarts fit between two. |
+| **Partners tell each other, beside the description of their machine** | Chosen. A new process hears in its first round trip. It costs nothing while all are up. |
+
+A process takes such word only of a node that it has never heard, and takes the lower median, so one broken link dates nothing. It takes each teller's first word only, or two that echoed each other would lose the delay at every turn.
+The word also says when the zone was last dark. Without that, a restart just after a zone's return would have its last machines replaced at once.
+
+**A witness was waited for as long as a keeper,** though it has nothing to copy. It now goes after 90 s. Two seats in five are witnesses, so by arithmetic a dead seat's mean wait falls from 600 s to 396.
+
+**Two deaths passed for a zone's outage,** if it had two machines, and were waited for for two hours. They must now have come within a tenth of `--repair-after`.
+At first we required two such deaths for a range to keep a silent zone's seat too. But a leader may have only one partner in a zone. So it keeps the seat unless it has seen that zone's machines go apart, which a restart forgets.
+
 ## Where
 
 All the leaders that lost a machine choose at the same moment, from the same reports. Each adds a random handicap to its candidates, and another for each copy under way. In the model, 6 of the 7 machines left in the zone took part, the busiest with 29%;

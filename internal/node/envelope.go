@@ -15,7 +15,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple Envelope
+//msgp:tuple Envelope Absence
 //msgp:ignore Packet
 //msgp:replace format.Version with:uint8
 //msgp:limit arrays:262144
@@ -42,6 +42,19 @@ type Envelope struct {
 	Tree     []*tree.Message
 	Greeting *Greeting
 	Count    replica.Count
+	// Absences go with the header's Machine.
+	Absences format.Field[format.V6, Absences]
+}
+
+// Absences are the sender's silent partners.
+type Absences []Absence
+
+// Absence says for how long a node has been silent.
+type Absence struct {
+	Name string
+	For  time.Duration
+	// SinceDark, if set, is how long ago its whole zone was last out.
+	SinceDark *time.Duration
 }
 
 // Greeting is how nodes meet, join a cluster and found one.

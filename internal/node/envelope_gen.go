@@ -9,6 +9,7 @@ import (
 	"meterline/internal/node/replica"
 	"meterline/internal/node/tree"
 	"meterline/internal/wire/protocol"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -17,6 +18,125 @@ import (
 const (
 	zd663989dlimitArrays = 262144
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Absence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendDuration(o, z.For)
+	if z.SinceDark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendDuration(o, *z.SinceDark)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Absence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.For, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "For")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.SinceDark = nil
+	} else {
+		if z.SinceDark == nil {
+			z.SinceDark = new(time.Duration)
+		}
+		*z.SinceDark, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceDark")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Absence) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.DurationSize
+	if z.SinceDark == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.DurationSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Absences) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Absences) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zd663989dlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Absences, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Absences) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Charter) MarshalMsg(b []byte) (o []byte, err error) {
@@ -131,223 +251,6 @@ func (z *Charter) Msgsize() (s int) {
 	for za0002 := range z.Founders {
 		s += z.Founders[za0002].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
-	o = msgp.AppendUint8(o, uint8(z.Latest))
-	o, err = z.Header.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Header")
-		return
-	}
-	o = msgp.AppendString(o, z.Cluster)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
-	}
-	o = msgp.AppendBool(o, z.Rooted)
-	o = msgp.AppendBool(o, z.Alone)
-	o = msgp.AppendBool(o, z.Untried)
-	o = msgp.AppendUint64(o, z.Odometer)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
-	for za0001 := range z.Seats {
-		o, err = z.Seats[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tree)))
-	for za0002 := range z.Tree {
-		if z.Tree[za0002] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Tree[za0002].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Tree", za0002)
-				return
-			}
-		}
-	}
-	if z.Greeting == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Greeting.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Greeting")
-			return
-		}
-	}
-	o, err = z.Count.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Latest")
-			return
-		}
-		z.Latest = format.Version(zb0002)
-	}
-	bts, err = z.Header.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Header")
-		return
-	}
-	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cluster")
-		return
-	}
-	bts, err = z.Lineage.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
-	}
-	z.Rooted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rooted")
-		return
-	}
-	z.Alone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Alone")
-		return
-	}
-	z.Untried, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Untried")
-		return
-	}
-	z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Odometer")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seats")
-		return
-	}
-	if zb0003 > zd663989dlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Seats) >= int(zb0003) {
-		z.Seats = (z.Seats)[:zb0003]
-	} else {
-		z.Seats = make([]replica.Message, zb0003)
-	}
-	for za0001 := range z.Seats {
-		bts, err = z.Seats[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0001)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tree")
-		return
-	}
-	if zb0004 > zd663989dlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Tree) >= int(zb0004) {
-		z.Tree = (z.Tree)[:zb0004]
-	} else {
-		z.Tree = make([]*tree.Message, zb0004)
-	}
-	for za0002 := range z.Tree {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Tree[za0002] = nil
-		} else {
-			if z.Tree[za0002] == nil {
-				z.Tree[za0002] = new(tree.Message)
-			}
-			bts, err = z.Tree[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tree", za0002)
-				return
-			}
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Greeting = nil
-	} else {
-		if z.Greeting == nil {
-			z.Greeting = new(Greeting)
-		}
-		bts, err = z.Greeting.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Greeting")
-			return
-		}
-	}
-	bts, err = z.Count.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Envelope) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Seats {
-		s += z.Seats[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Tree {
-		if z.Tree[za0002] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Tree[za0002].Msgsize()
-		}
-	}
-	if z.Greeting == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Greeting.Msgsize()
-	}
-	s += z.Count.Msgsize()
 	return
 }
 
@@ -688,6 +591,223 @@ func (z *Greeting) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *plainEnvelope) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendUint8(o, uint8(z.Latest))
+	o, err = z.Header.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header")
+		return
+	}
+	o = msgp.AppendString(o, z.Cluster)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	o = msgp.AppendBool(o, z.Rooted)
+	o = msgp.AppendBool(o, z.Alone)
+	o = msgp.AppendBool(o, z.Untried)
+	o = msgp.AppendUint64(o, z.Odometer)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
+	for za0001 := range z.Seats {
+		o, err = z.Seats[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tree)))
+	for za0002 := range z.Tree {
+		if z.Tree[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Tree[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tree", za0002)
+				return
+			}
+		}
+	}
+	if z.Greeting == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Greeting.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Greeting")
+			return
+		}
+	}
+	o, err = z.Count.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainEnvelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		z.Latest = format.Version(zb0002)
+	}
+	bts, err = z.Header.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Header")
+		return
+	}
+	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cluster")
+		return
+	}
+	bts, err = z.Lineage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	z.Rooted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rooted")
+		return
+	}
+	z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Alone")
+		return
+	}
+	z.Untried, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Untried")
+		return
+	}
+	z.Odometer, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Odometer")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seats")
+		return
+	}
+	if zb0003 > zd663989dlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Seats) >= int(zb0003) {
+		z.Seats = (z.Seats)[:zb0003]
+	} else {
+		z.Seats = make([]replica.Message, zb0003)
+	}
+	for za0001 := range z.Seats {
+		bts, err = z.Seats[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tree")
+		return
+	}
+	if zb0004 > zd663989dlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Tree) >= int(zb0004) {
+		z.Tree = (z.Tree)[:zb0004]
+	} else {
+		z.Tree = make([]*tree.Message, zb0004)
+	}
+	for za0002 := range z.Tree {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tree[za0002] = nil
+		} else {
+			if z.Tree[za0002] == nil {
+				z.Tree[za0002] = new(tree.Message)
+			}
+			bts, err = z.Tree[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tree", za0002)
+				return
+			}
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Greeting = nil
+	} else {
+		if z.Greeting == nil {
+			z.Greeting = new(Greeting)
+		}
+		bts, err = z.Greeting.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Greeting")
+			return
+		}
+	}
+	bts, err = z.Count.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainEnvelope) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Seats {
+		s += z.Seats[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Tree {
+		if z.Tree[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Tree[za0002].Msgsize()
+		}
+	}
+	if z.Greeting == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Greeting.Msgsize()
+	}
+	s += z.Count.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *storedSightings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -773,4 +893,29 @@ func (z *storedSightings) Msgsize() (s int) {
 		s += z.Seen[za0001].Msgsize()
 	}
 	return
+}
+
+type plainEnvelope Envelope
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Envelope) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Absences.IsZero() {
+		return (*plainEnvelope)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainEnvelope)(z), format.SlotOf(&z.Absences))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Envelope) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Envelope
+	z.Absences = unset.Absences
+	if !format.IsExtended(b) {
+		return (*plainEnvelope)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainEnvelope)(z), format.SlotOf(&z.Absences))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Envelope) Msgsize() int {
+	return format.SizeExtended((*plainEnvelope)(z), format.SlotOf(&z.Absences))
 }

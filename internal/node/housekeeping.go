@@ -145,8 +145,11 @@ func (n *Node) keepHouse() {
 				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i], Next: n.index.RangeAt(led[i].Descriptor.Span.End)}
 			}
 			n.balancer.Plan(n.now, ranges, n.surroundings())
+		} else if len(n.peers.Missing()) > 0 {
+			n.balancer.NoteAbsences(n.now, n.surroundings())
 		}
 	}
+	n.post.absences = n.listAbsences()
 }
 
 func (n *Node) logSilences() {
@@ -217,7 +220,7 @@ func (n *Node) surroundings() *balance.Surroundings {
 	}
 	around.Entering = n.Seats.Entering()
 	for _, name := range n.peers.Missing() {
-		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Silence(name)})
+		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Away(name)})
 	}
 	for _, partner := range n.peers.Partners() {
 		if m, ok := n.peers.Machine(partner.Name); ok && !n.peers.Stalled(partner.Name) && !n.peers.Slow(partner.Name) {

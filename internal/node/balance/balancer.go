@@ -21,7 +21,7 @@ import (
 
 // Policy holds the operator's settings.
 type Policy struct {
-	// RepairAfter is how long a node may be silent before its seats are replaced.
+	// RepairAfter is how long a node may be silent before its seats are replaced. A witness may go sooner.
 	RepairAfter time.Duration
 	// RepairZoneAfter takes its place, if it is longer, while the node's whole zone is silent.
 	RepairZoneAfter time.Duration
@@ -116,8 +116,8 @@ type Balancer struct {
 	promised []promise
 	// asked has the last time that each range was sent to a node, to avoid one that never answers.
 	asked map[attempt]invitation
-	// darkAt is when each zone was last seen to be wholly silent.
-	darkAt map[string]time.Duration
+	// darkAt is when each zone was last seen to be wholly silent, and apartAt to have several silent machines that went at different times.
+	darkAt, apartAt map[string]time.Duration
 	hold
 	pause pause
 	// slidingUntil is when friction goes back up, unless this leader moves again.
@@ -148,18 +148,18 @@ const (
 func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 	return &Balancer{
 		policy: policy, rand: random, logger: logger,
-		histories: map[cluster.RangeID]*history{}, asked: map[attempt]invitation{}, darkAt: map[string]time.Duration{},
+		histories: map[cluster.RangeID]*history{}, asked: map[attempt]invitation{}, 
+		darkAt: map[string]time.Duration{}, apartAt: map[string]time.Duration{},
 	}
 }
 
 // Plan makes at most one change to each range, the worst off first.
 func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings) {
-	b.now, b.around = now, around
+	b.NoteAbsences(now, around)
 	b.scale = b.measure()
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
-	b.noteDarkZones()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {

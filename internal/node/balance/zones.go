@@ -3,7 +3,6 @@ package balance
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
@@ -123,7 +122,7 @@ func (b *Balancer) holdsForZone(r *Range, i int, goal *layout) bool {
 		}
 	}
 	m, wait := &r.Members[i], b.policy.RepairAfter
-	if m.Silence > 0 && b.around.unheard(m.Node.Zone) {
+	if m.Silence > 0 && b.around.unheard(m.Node.Zone) && !b.diedApart(m) {
 		wait = max(wait, b.policy.RepairZoneAfter)
 	}
 	return goal.sharesZone(i) && r.awayFor(m) < wait
@@ -193,28 +192,6 @@ func (b *Balancer) oddsFor(zone string) int {
 		return known
 	}
 	return 2 * max(a.Nodes, 1)
-}
-
-// noteDarkZones notes the zones in which two partners or more are silent, and no known machine answers.
-func (b *Balancer) noteDarkZones() {
-	for i, absent := range b.around.Absent {
-		zone := absent.Zone
-		inZone := func(m cluster.Machine) bool { return m.Node.Zone == zone }
-		if zone != "" && slices.ContainsFunc(b.around.Absent[:i], func(a Absence) bool { return a.Zone == zone }) &&
-			!inZone(b.around.Self) && !slices.ContainsFunc(b.around.Partners, inZone) && !slices.ContainsFunc(b.around.Strangers, inZone) {
-			b.darkAt[zone] = b.now
-		}
-	}
-}
-
-// patience returns how long a silent seat is waited for. A zone that is dark has most likely lost its power or its
-// link, and not its disks. Its machines come back one by one, so the others have RepairAfter to follow the first.
-func (b *Balancer) patience(r *Range, m *replica.Member) time.Duration {
-	darkAt, wasDark := b.darkAt[m.Node.Zone]
-	if !wasDark || b.now-darkAt >= b.policy.RepairAfter || r.count(isCramped) > 0 {
-		return b.policy.RepairAfter
-	}
-	return max(b.policy.RepairAfter, b.policy.RepairZoneAfter)
 }
 
 // isCramped reports whether a live seat's disk is nine tenths full. Logs grow while a keeper is away, and must not fill it.

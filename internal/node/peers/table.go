@@ -38,6 +38,7 @@ type peer struct {
 	retired   []Incarnation
 
 	twin twin
+	hearsay
 
 	// The latest Sent heard, and from which incarnation.
 	echo, echoAt time.Duration
@@ -284,7 +285,9 @@ func (t *Table) Tick(now time.Duration) (due []cluster.Node) {
 		return unused
 	})
 	for _, p := range t.sorted {
-		p.met = p.watched && (p.met || p.answers)
+		if p.met = p.watched && (p.met || p.answers); p.met || !p.watched {
+			p.hearsay = hearsay{}
+		}
 		switch p.unheard += ran; {
 		case p.answers:
 			p.quiet += ran // heartbeats go only at ticks, so a tick counts for no more than one

@@ -44,7 +44,7 @@ type Member struct {
 	Running, Whole bool
 	// Replaying keepers serve no reads yet.
 	Replaying bool
-	// Silence is how long the node has not answered.
+	// Silence is how long the node has not answered, which may be longer than this process has run.
 	Silence time.Duration
 	// Stalled means that its disk has lately been far too slow, that the log's entries do not reach it, or that it holds up the floor.
 	Stalled   bool
@@ -80,7 +80,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 
 func (s *seat) member(other cluster.Seat) Member {
 	m := Member{
-		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Forgotten: s.isFenced(other.ID),
+		Seat: other, Silence: s.host.Peers.Away(other.Node.Name), Forgotten: s.isFenced(other.ID),
 		Stalled: s.host.Peers.Stalled(other.Node.Name) || s.isJammed(other) || s.holdsUpFloor(other),
 	}
 	var known bool
