@@ -52,12 +52,6 @@ func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
 // ErrManyLookUps refuses a batch for its MaxLookUps.
 var ErrManyLookUps = write.ErrManyFeeders
 
-func (b *Batch) limit(write *write.Write) {
-	if b.MaxLookUps > 0 {
-		write.InFewRounds()
-	}
-}
-
 func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err error) {
 	admission.TurnOf(ctx).Aside(func() {
 		p, err = settle.Place(&b.points, finder{c, ctx, b.MaxLookUps}, &c.loners)
@@ -72,8 +66,19 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 
 // placeAndSend returns how many points it has sent, and those, if any, that it has not because their look-up was overtaken.
 func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Batch, err error) {
+	var sending *write.Write
+	defer func() {
+		if errors.Is(err, ErrUnknown) && sending != nil {
+			b.savedMeters = sending.SavedMeters()
+		}
+	}()
+	prepare := func(write *write.Write) {
+		if sending = write; b.MaxLookUps > 0 {
+			write.InFewRounds()
+		}
+	}
 	if !b.feederless {
-		err = c.remote.Send(ctx, &b.points, b.limit, nil) // only points with no feeder are checked
+		err = c.remote.Send(ctx, &b.points, prepare, nil) // only points with no feeder are checked
 		return b.Len(), nil, err
 	}
 	b.points.Unsort() // an earlier write of the batch has sorted it
@@ -82,7 +87,7 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 		return 0, nil, err
 	}
 	err = c.remote.Send(ctx, p.Points, func(write *write.Write) {
-		b.limit(write)
+		prepare(write)
 		p.Prepare(write, b.smallPieces)
 	}, p.Check)
 	if p.Withdrawn.Len() > 0 {

@@ -78,3 +78,17 @@ Telegraf, built from its source, kept the batch on our 503 with both outputs. It
 
 Checking the token on each call would have refused the calls of peers whose connections were made under the old certificate, and a refusal
 ends a write. So a withdrawn token or authority closes its connections, and honest callers dial again.
+
+## Naming what is not saved
+
+A scattered batch meets nearly every range, so one that has stopped failed every batch, and a collector that repeats its oldest delivered nothing newer. The other ranges had saved their parts all along. A 503 now says which lines are left.
+
+| option | verdict |
+|---|---|
+| A gateway holds the rest, and answers 204 or a status of its own | It would acknowledge what is on no disk, or teach every collector a new status. |
+| List what the write still had to do | Each stage holds that in its own way, and one that was overlooked would lose readings. The write instead notes what ranges have confirmed, so an oversight only costs a repeat. |
+| Name lines by their own points | Line 1 may give a reading with no feeder, and line 5 correct it under one. If only line 1 went again, it would win. |
+| **Name all of a meter's lines in the part that failed** | Chosen. Every rule that joins two points is within one meter. |
+
+A refused line is never named. One that was ambiguous only beside the body's other lines would be stored if it came again without them.
+A write whose meaning rests on the rule of ids names all its lines, since that rule is confirmed only at its end.

@@ -19,6 +19,8 @@ type errorBody struct {
 
 	RefusedLines int                 `json:"refused_lines,omitempty"`
 	Lines        []lineproto.Refusal `json:"lines,omitempty"`
+	// UnsavedLines, if any, are all that a write which has failed need send again.
+	UnsavedLines lineRuns `json:"unsaved_lines,omitempty"`
 	// Points is how many a request that lacks consent would remove.
 	Points *int64 `json:"points,omitempty"`
 	// Yes is the consent that it is to be sent again with.

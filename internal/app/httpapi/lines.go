@@ -40,6 +40,17 @@ type lines struct {
 	closeFile func()
 	// checking is how long it took to find the body sound, less the longest pause.
 	checking time.Duration
+	// counted is set if the buffer is only a window.
+	counted *lineCounter
+}
+
+// count returns how many lines the whole text has.
+func (l *lines) count() int {
+	if l.counted == nil {
+		l.counted = new(lineCounter)
+		_, _ = l.counted.Write(l.buffer) // cannot fail
+	}
+	return l.counted.lines()
 }
 
 func (l *lines) release() {
@@ -105,7 +116,8 @@ func (a *API) unzipInWindows(ctx context.Context, zipped sentBody, lease *lease,
 	err := a.unzip(ctx, zipped, lease, func(source io.Reader) error {
 		began := time.Now()
 		watch := &stallWatch{Reader: source, last: began}
-		size, err := io.Copy(io.Discard, io.LimitReader(watch, a.limits.wideBytes()+1))
+		l.counted = new(lineCounter)
+		size, err := io.Copy(l.counted, io.LimitReader(watch, a.limits.wideBytes()+1))
 		if l.checking = time.Since(began) - watch.longest; size > a.limits.wideBytes() {
 			return errTooLarge
 		}

@@ -74,7 +74,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		if errors.Is(err, errNotAccepted) {
 			refusedBucket.give(w)
 		}
-		unavailable(w, fmt.Errorf("not all points are saved; %s: %w", parser.RetryAdvice(), err))
+		failWrite(w, err, &parser, body)
 		return
 	}
 	a.metrics.pointsWritten.Add(float64(parser.Points))
@@ -186,7 +186,13 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *l
 			batch.Reset()
 			parser.Parse(text[:len(text)-len(rest)], true, sink, math.MaxInt)
 		} else if err != nil {
-			return err
+			stamped, saved := parser.Stamped, batch.SavedMeters()
+			if rewind(); parser.LinesRead() == 0 && len(saved) == 0 {
+				parser.Stamped = stamped // they may be saved
+				return err
+			}
+			batch.Reset()
+			return partError{err, unsavedIn(text[:len(text)-len(rest)], parser, sink, saved)}
 		}
 		// After a pause of this node, the sender may have given up.
 		if now := time.Now(); now.Before(deadline) {

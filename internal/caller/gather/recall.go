@@ -29,7 +29,10 @@ func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
 		for _, i := range indexes[p.From:p.To] {
 			if status == receipts.Recalled {
 				s.fates[i] = protocol.Alone
-			} else if s.fates[i], all.Saved = protocol.Saved, true; horizon != keys.MinTime {
+				continue
+			}
+			s.fates[i], all.Saved = protocol.Saved, true
+			if all.NoteSaved(i, i+1); horizon != keys.MinTime {
 				all.NoteExpired(i, i+1, horizon)
 			}
 		}

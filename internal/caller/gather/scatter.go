@@ -351,6 +351,7 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 		switch position++; s.fates[i] {
 		case protocol.Saved:
 			r.Saved = true
+			r.NoteSaved(i, i+1)
 		case protocol.Expired:
 			r.NoteExpired(i, i+1, reply.Horizon)
 		case protocol.Again:

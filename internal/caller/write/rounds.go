@@ -68,6 +68,7 @@ type Rounds struct {
 	width int
 	// Saved means that some piece was.
 	Saved   bool
+	saved   []savedRun
 	expired *ExpiredError
 	// Failure is an error that trying again cannot mend.
 	Failure      error
@@ -419,7 +420,9 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 				r.Job.Router.Overtaken(r.Job.Now, call)
 			}
 		}
-		r.noteProgress(p)
+		if r.noteProgress(p); r.Kind == whereabouts.Points && r.Proxy == nil {
+			r.NoteSaved(p.From, p.To)
+		}
 		if p.Settle(); r.OnSaved != nil {
 			r.OnSaved(p, rt, result)
 		}
