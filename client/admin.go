@@ -25,6 +25,7 @@ type (
 	Loss          = admin.Loss
 	Aside         = admin.Aside
 	Unpurged      = admin.Unpurged
+	Shutdown      = admin.Shutdown
 	Upgrade       = admin.Upgrade
 	FinishOptions = admin.FinishOptions
 )

@@ -23,7 +23,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Identity and lineage](identity-and-lineage.md) | How is a stranger, or a copy of the cluster, told from an old disk? |
 | | [Moves and copies](moves-and-copies.md) | Which one rule lets machines move, and keeps copies out? |
 | | [Stamps](stamps.md), [odometers](odometers.md) | How is a copied folder known, or a disk that was rolled back or cloned? |
-| | [Planned stops](planned-stops.md) | How can a stopped node prove that its disk is current? Readiness, leaving, and the simulator's excuses |
+| | [Planned stops](planned-stops.md), [shutdown](shutdown.md) | How can a stopped node, or a whole cluster, prove that its disk is current? Readiness, leaving, and the simulator's excuses |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
 | | [The calm wait](calm-wait.md) | Where do a small query's round trips and CPU go? |
 | | [One slow disk](slow-disks.md) | How is an outlier found, and kept from setting the p99? |

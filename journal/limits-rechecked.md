@@ -9,7 +9,7 @@ A model that wrote none of the arguments tried to refute them. Unless a trial is
 | [A swap](bugs/higher-meter-passes-for-use.md) passes for use | Stands | Open |
 | [A cut file](bugs/killed-export-reads-as-whole.md) is imported | Stands | Open |
 | [An accepted loss](bugs/loss-undoes-a-delete.md) undoes a delete | Stands | Marked, and beyond the promises |
-| [A blackout](bugs/blackout-waits-for-all-seats.md) waits for five | Stands if the machine is lost in the blackout | Open; two narrowings are not built |
+| [A blackout](bugs/blackout-waits-for-all-seats.md) waits for five | Stands if the machine is lost in the blackout | Open; narrowed by [`shutdown`](shutdown.md) |
 | [A new retention](the-present.md) fails with two nodes down and a slow clock | Refuted if the two were heard before | Mended for that case |
 
 ## A held write
@@ -78,7 +78,7 @@ It does not cover two other cases:
 - **The whole cluster was stopped on purpose.** Four seats could store an entry that closes the range, which only four may open again.
   Two sets of four share three seats, one of them current. So four that all report it closed may go on. That needs a command that stops a cluster.
 
-Both change who makes a majority. Neither was modelled or built.
+Both change who makes a majority. Both [have since been modelled](shutdown.md). The second is built in another form, and the first cannot be.
 
 ## A new retention
 

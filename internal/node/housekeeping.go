@@ -55,6 +55,8 @@ type housekeeping struct {
 	silent        []string // partners whose silence has been logged
 
 	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
+	// heldUntil keeps the balancer from beginning anything that a shutdown would interrupt.
+	heldUntil time.Duration
 }
 
 // SetGauges gives new measurements.
@@ -139,7 +141,7 @@ func (n *Node) keepHouse() {
 		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
 		n.logSilences()
 		n.dismissTwins()
-		if led := n.Seats.Led(n.now); len(led) > 0 {
+		if led := n.Seats.Led(n.now); len(led) > 0 && n.now >= n.heldUntil {
 			ranges := make([]balance.Range, len(led))
 			for i := range led {
 				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i], Next: n.index.RangeAt(led[i].Descriptor.Span.End)}

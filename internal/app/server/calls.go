@@ -94,6 +94,9 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 	case protocol.MethodUpgrade:
 		raise := new(protocol.UpgradeRequest)
 		request, run = raise, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.FinishUpgrade(raise))) }
+	case protocol.MethodShutdown:
+		step := new(protocol.ShutdownRequest)
+		request, run = step, func(now time.Duration, deliver func(msgp.Marshaler)) { deliver(r.shutDown(now, step)) }
 	case protocol.MethodPurge:
 		return r.purge(ctx)
 	case protocol.MethodAside:

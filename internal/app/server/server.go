@@ -78,6 +78,8 @@ const (
 // afresh, like one that was restarted, behind the same socket.
 type server struct {
 	Config
+	// exit stops the node as a signal would.
+	exit     context.CancelFunc
 	disk     vfs.FS
 	member   *transport.Member
 	guard    *auth.Guard
@@ -98,7 +100,7 @@ type server struct {
 	upgrade atomic.Pointer[upgrade]
 }
 
-// Run serves until ctx ends, and hands over leadership before it returns.
+// Run serves until ctx ends or the cluster is shut down, and hands over leadership before it returns.
 func Run(ctx context.Context, config Config) error {
 	config.Logger, config.Memory = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Memory, admission.DefaultBudget())
 	if err := auth.CheckListen(config.Listen, config.Credentials); err != nil {
@@ -171,6 +173,8 @@ func Run(ctx context.Context, config Config) error {
 	} else {
 		s.port.ServeDatagrams(socket)
 	}
+	ctx, s.exit = context.WithCancel(ctx)
+	defer s.exit()
 	return s.serve(ctx, listener, first)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 // DefaultStopWait lets a peer that has just been restarted be cleared, and is well within a service manager's patience.
@@ -35,6 +36,23 @@ func (r *runner) part() {
 	defer cancel()
 	r.saveHints(ctx, nil)
 	sleep(ctx, replica.TickInterval) // for the farewells to get out
+}
+
+// partedLasts ends a node whose shutdown was interrupted after its seats had stopped for good.
+const partedLasts = 30 * time.Second
+
+// shutDown runs on the loop.
+func (r *runner) shutDown(now time.Duration, request *protocol.ShutdownRequest) *protocol.ShutdownReply {
+	reply := r.node.Shutdown(now, request)
+	switch {
+	case reply.Fault.Code != protocol.OK:
+	case request.Step == protocol.ShutdownPart:
+		time.AfterFunc(partedLasts, r.exit)
+	case request.Step == protocol.ShutdownExit:
+		r.Logger.Info("stopping, as the cluster is shut down")
+		r.exit()
+	}
+	return &reply
 }
 
 // within asks a question on the loop, at least once, until the answer is yes or the time is up.

@@ -19,18 +19,22 @@ type parting struct {
 func (m *machine) part(lingers time.Duration, then func()) {
 	w := m.w
 	m.now(func() {
-		w.note("clean stop", m)
-		for _, s := range w.noteCommits(m) {
-			if s.votes() {
-				w.partings[place{m, s.route.ID}] = &parting{by: m.process, held: w.commits[s.route.ID].latestIn(s.log)}
-			}
-		}
+		w.noteParting(m)
 		m.node.Seats.Part(m.clock())
 		m.after(lingers, func() {
 			m.stop(w.chance(0.5))
 			then()
 		})
 	})
+}
+
+func (w *world) noteParting(m *machine) {
+	w.note("clean stop", m)
+	for _, s := range w.noteCommits(m) {
+		if s.votes() {
+			w.partings[place{m, s.route.ID}] = &parting{by: m.process, held: w.commits[s.route.ID].latestIn(s.log)}
+		}
+	}
 }
 
 // noteHeir must be called for each seat before its process ends.

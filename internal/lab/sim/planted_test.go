@@ -33,7 +33,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
@@ -353,7 +353,7 @@ var otherBugs = []plantedBug{
 		new: "case v.lossy && !BUG:", story: "TestNoAnswerLooksWholeWhileALossIsBeingAccepted",
 	},
 	{
-		name: "vouch for a second start", file: "node/replica/farewell.go", old: "if f.heir == 0 {", new: "if f.heir == 0 || BUG {",
+		name: "vouch for a second start", file: "node/replica/farewell.go", old: "if f.Heir == 0 {", new: "if f.Heir == 0 || BUG {",
 		story: "TestAFarewellIsGoodForOneStart",
 	},
 	{
@@ -381,8 +381,8 @@ var otherBugs = []plantedBug{
 		new: "(BUG || h.now-s.records[at].since < recordPatience)", story: "TestARangeReturnsFromABlackoutWithTwoStalledDisks",
 	},
 	{
-		name: "void a farewell by its heir's first entry", file: "node/replica/farewell.go", old: "s.admissions[asker.ID].besides(nonce) > f.Applied",
-		new: "s.admissions[asker.ID].besides(nonce) > f.Applied || BUG && s.admissions[asker.ID].at.Index > f.Applied", story: "TestALeaderThatDiesBetweenTwoRejoinEntriesStopsNoRange",
+		name: "void a farewell by its heir's first entry", file: "node/replica/farewell.go", old: "s.admissions[kept.Seat].besides(nonce) > f.Applied",
+		new: "s.admissions[kept.Seat].besides(nonce) > f.Applied || BUG && s.admissions[kept.Seat].at.Index > f.Applied", story: "TestALeaderThatDiesBetweenTwoRejoinEntriesStopsNoRange",
 	},
 	{
 		name: "count two in a census", file: "node/replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",

@@ -148,7 +148,7 @@ const (
 func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 	return &Balancer{
 		policy: policy, rand: random, logger: logger,
-		histories: map[cluster.RangeID]*history{}, asked: map[attempt]invitation{}, 
+		histories: map[cluster.RangeID]*history{}, asked: map[attempt]invitation{},
 		darkAt: map[string]time.Duration{}, apartAt: map[string]time.Duration{},
 	}
 }

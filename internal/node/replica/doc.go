@@ -12,6 +12,7 @@
 //	recovery.go  every start may be an old disk, so no seat runs until it is cleared
 //	survey.go    clearing a seat when its range has no leader
 //	farewell.go  clearing a seat that stopped cleanly, on the word of its peers
+//	shutdown.go  the same when its peers stopped too
 //	ranks.go     shutting out a frozen process whose seat another has taken
 //	forget.go    an operator's word that a seat is gone
 //	loss.go      accepting a loss, which marks the keys that it may have struck

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/node/peers"
 	"meterline/internal/node/replica/rangestate"
 )
 
@@ -19,6 +18,8 @@ import (
 //     So it has the entry that begins a change of voters, after which others could commit one.
 //   - A survey asks them all, or counts those that it skips among the two lost disks.
 //   - An earlier use of the farewell had most of the same holders, and each vouches for one start only.
+//
+// At a shutdown the holders stop too, and store what they hold. See shutdown.go.
 
 // farewells is a seat's part in the clean stops of the others, and in its own.
 type farewells struct {
@@ -31,12 +32,8 @@ type farewells struct {
 	blindTo uint64
 	// missedTo is how far the range had committed when this seat resumed. A split up to there makes a seat that has yet to recover.
 	missedTo uint64
-}
-
-type keptFarewell struct {
-	Farewell
-	// heir is the first later start that has asked, if any.
-	heir peers.Incarnation
+	// storedTicket is that of the latest change to the stored farewells.
+	storedTicket uint64
 }
 
 // steadyVoters returns the voters, unless the log shows that they are changing.
@@ -94,7 +91,7 @@ func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
 		delete(s.host.stop.answers, seatIn{s.rangeID, sender.ID})
 	}
 	old := s.farewells.kept[sender.Node.Name]
-	if f == nil || old != nil && old.Start == f.Start || !slices.Contains(f.Voters, sender.ID) || !slices.Contains(f.Holders, s.id) {
+	if f == nil || old != nil && old.Farewell.Start == f.Start || !slices.Contains(f.Voters, sender.ID) || !slices.Contains(f.Holders, s.id) {
 		return
 	}
 	if s.farewells.kept == nil {
@@ -104,7 +101,8 @@ func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
 		_, seated := s.known().SeatOn(name)
 		return !seated
 	})
-	s.farewells.kept[sender.Node.Name] = &keptFarewell{Farewell: *f}
+	s.farewells.kept[sender.Node.Name] = &keptFarewell{Seat: sender.ID, Farewell: *f}
+	s.storeFarewells()
 }
 
 // vouch returns an asker's farewell, if all that this seat has seen says that it has not been cleared since.
@@ -112,23 +110,32 @@ func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
 func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
 	f := s.farewells.kept[asker.Node.Name]
 	if f == nil {
-		return nil
+		return s.vouchFromDisk(asker)
 	}
 	start := s.host.Peers.Incarnation(asker.Node.Name)
-	if f.heir == 0 {
-		f.heir = start
+	if f.Heir == 0 {
+		f.Heir = start
 	}
-	if f.heir != start || s.recovery != nil || s.state.Descriptor.Epoch != f.Epoch || !slices.Equal(s.steadyVoters(), f.Voters) {
-		return nil
-	}
-	rejoins := func(c *rangestate.Change) bool {
-		return c.Action == rangestate.Rejoin && c.Seat.ID == asker.ID && c.Number != 0 && !sameRecovery(c.Number, nonce)
-	}
-	// Entries that came as a snapshot may have held a rejoin. Any in those that it has applied itself is among the admissions.
-	if s.farewells.blindTo > f.Applied || s.admissions[asker.ID].besides(nonce) > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
+	if f.Heir != start || s.recovery != nil || !s.logBearsOut(f, nonce) {
 		return nil
 	}
 	return &f.Farewell
+}
+
+// logBearsOut reports whether the log shows no change of voters since a farewell, and no rejoin but that with a nonce.
+func (s *seat) logBearsOut(kept *keptFarewell, nonce uint64) bool {
+	f := &kept.Farewell
+	if s.state.Descriptor.Epoch != f.Epoch || !slices.Equal(s.steadyVoters(), f.Voters) {
+		return false
+	}
+	rejoins := func(c *rangestate.Change) bool {
+		return c.Action == rangestate.Rejoin && c.Seat.ID == kept.Seat && c.Number != 0 && !sameRecovery(c.Number, nonce)
+	}
+	// Entries that came as a snapshot may have held a rejoin. Any in those that it has applied itself is among the admissions.
+	if s.farewells.blindTo > f.Applied || s.admissions[kept.Seat].besides(nonce) > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
+		return false
+	}
+	return true
 }
 
 // resume clears a seat whose disk is just as it left it, once enough holders have vouched. It reports whether it has.
@@ -147,13 +154,15 @@ func (s *seat) resume(holder cluster.SeatID, round uint64, f *Farewell, held *Ho
 	}
 	// A start in between may have been cleared in a right half alone. One of any two holders has then applied its split.
 	s.farewells.vouched[holder], s.splitsSeenTo = f, max(s.splitsSeenTo, f.Applied, held.Commit)
-	vouching := 0
+	vouching, needed := 0, 2
 	for _, id := range f.Holders {
 		if other := s.farewells.vouched[id]; other != nil && other.Start == f.Start {
-			vouching++
+			if vouching++; !other.Stored.IsZero() {
+				needed = storedVouchers
+			}
 		}
 	}
-	if vouching < 2 || 2*vouching <= len(f.Holders) {
+	if vouching < needed || 2*vouching <= len(f.Holders) {
 		return false
 	}
 	s.farewells.vouched = nil

@@ -218,7 +218,7 @@ func (h *Host) load(group *wal.Group) error {
 // Step takes a message from the current incarnation of another node.
 func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 	h.now = now
-	if s := h.seats[m.Range]; h.hasParted() || h.stepAboutFiles(from, m) || s != nil && !s.isKin(from, m) {
+	if s := h.seats[m.Range]; h.hasParted() && !h.takesFarewell(s, m) || h.stepAboutFiles(from, m) || s != nil && !s.isKin(from, m) {
 		return
 	}
 	if m.Route != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/points/keys"
@@ -213,6 +214,8 @@ type Farewell struct {
 	Applied, Epoch uint64
 	// Holders are the voters that may vouch for it.
 	Voters, Holders []cluster.SeatID
+	// Stored means that its holder has it from its disk, where its own log ended at that position. See shutdown.go.
+	Stored format.Field[format.V6, cluster.Position]
 }
 
 // Standing is what a seat has promised: its term and vote, its log, and its fences.

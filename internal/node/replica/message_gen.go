@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 
@@ -309,161 +310,6 @@ func (z *Excerpt) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Snapshot) + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Farewell) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint64(o, z.Start)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Rank.Fork)
-	o = msgp.AppendUint64(o, z.Rank.Commit)
-	o = msgp.AppendUint64(o, z.Rank.Step)
-	o, err = z.Standing.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Standing")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Applied)
-	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o, err = z.Voters[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
-	for za0002 := range z.Holders {
-		o, err = z.Holders[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holders", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rank")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Rank.Fork, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rank", "Fork")
-		return
-	}
-	z.Rank.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rank", "Commit")
-		return
-	}
-	z.Rank.Step, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rank", "Step")
-		return
-	}
-	bts, err = z.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Standing")
-		return
-	}
-	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voters")
-		return
-	}
-	if zb0003 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Voters) >= int(zb0003) {
-		z.Voters = (z.Voters)[:zb0003]
-	} else {
-		z.Voters = make([]cluster.SeatID, zb0003)
-	}
-	for za0001 := range z.Voters {
-		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holders")
-		return
-	}
-	if zb0004 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Holders) >= int(zb0004) {
-		z.Holders = (z.Holders)[:zb0004]
-	} else {
-		z.Holders = make([]cluster.SeatID, zb0004)
-	}
-	for za0002 := range z.Holders {
-		bts, err = z.Holders[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Holders", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Farewell) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Standing.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Voters {
-		s += z.Voters[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Holders {
-		s += z.Holders[za0002].Msgsize()
 	}
 	return
 }
@@ -1129,6 +975,34 @@ func (z *Message) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Pace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Pace(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Pace) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Rank) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1478,4 +1352,184 @@ func (z *Standing) Msgsize() (s int) {
 		s += z.Fenced[za0001].Msgsize()
 	}
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainFarewell) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Start)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Rank.Fork)
+	o = msgp.AppendUint64(o, z.Rank.Commit)
+	o = msgp.AppendUint64(o, z.Rank.Step)
+	o, err = z.Standing.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0002 := range z.Holders {
+		o, err = z.Holders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainFarewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Rank.Fork, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Fork")
+		return
+	}
+	z.Rank.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Commit")
+		return
+	}
+	z.Rank.Step, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Step")
+		return
+	}
+	bts, err = z.Standing.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing")
+		return
+	}
+	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Voters) >= int(zb0003) {
+		z.Voters = (z.Voters)[:zb0003]
+	} else {
+		z.Voters = make([]cluster.SeatID, zb0003)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holders")
+		return
+	}
+	if zb0004 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Holders) >= int(zb0004) {
+		z.Holders = (z.Holders)[:zb0004]
+	} else {
+		z.Holders = make([]cluster.SeatID, zb0004)
+	}
+	for za0002 := range z.Holders {
+		bts, err = z.Holders[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainFarewell) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Standing.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Voters {
+		s += z.Voters[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Holders {
+		s += z.Holders[za0002].Msgsize()
+	}
+	return
+}
+
+type plainFarewell Farewell
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Farewell) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Stored.IsZero() {
+		return (*plainFarewell)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainFarewell)(z), format.SlotOf(&z.Stored))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Farewell) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Farewell
+	z.Stored = unset.Stored
+	if !format.IsExtended(b) {
+		return (*plainFarewell)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainFarewell)(z), format.SlotOf(&z.Stored))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Farewell) Msgsize() int {
+	return format.SizeExtended((*plainFarewell)(z), format.SlotOf(&z.Stored))
 }

@@ -5,12 +5,14 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/node/peers"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple seatMeta
-//msgp:tuple tenure
+//msgp:tuple tenure keptFarewell
+//msgp:replace peers.Incarnation with:uint64
 //msgp:limit arrays:65536
 
 // metaVersion 1 reads the same, but in 0.1.0 it had no ranks, and its seats a field less.
@@ -44,6 +46,18 @@ type seatMeta struct {
 	Spent bool
 	// ClearedIn is the Config.Copy of the start that last cleared the seat.
 	ClearedIn uint64
+	// Farewells are those that the seat held at a shutdown. They are never changed in place.
+	Farewells format.Field[format.V6, storedFarewells]
+}
+
+type storedFarewells []keptFarewell
+
+// keptFarewell is that of another seat.
+type keptFarewell struct {
+	Seat     cluster.SeatID
+	Farewell Farewell
+	// Heir is the first later start that has asked, if any.
+	Heir peers.Incarnation
 }
 
 // tenure is a seat, and the span over which the disk has lost nothing of it.

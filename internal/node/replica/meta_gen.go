@@ -3,7 +3,9 @@
 package replica
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/node/peers"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -14,7 +16,67 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *keptFarewell) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Seat.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	o, err = z.Farewell.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Farewell")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Heir))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *keptFarewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Seat.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	bts, err = z.Farewell.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Farewell")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heir")
+			return
+		}
+		z.Heir = peers.Incarnation(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *keptFarewell) Msgsize() (s int) {
+	s = 1 + z.Seat.Msgsize() + z.Farewell.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainseatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 12
 	o = append(o, 0x9c)
@@ -78,7 +140,7 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainseatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -261,7 +323,7 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *seatMeta) Msgsize() (s int) {
+func (z *plainseatMeta) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.Intact.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Earlier {
 		s += 1 + z.Earlier[za0001].ID.Msgsize() + z.Earlier[za0001].Intact.Msgsize()
@@ -275,6 +337,89 @@ func (z *seatMeta) Msgsize() (s int) {
 		s += z.Ranks[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z storedFarewells) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z[za0001].Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Seat")
+			return
+		}
+		o, err = z[za0001].Farewell.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Farewell")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z[za0001].Heir))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedFarewells) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zf922a3e9limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(storedFarewells, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		bts, err = (*z)[zb0001].Seat.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Seat")
+			return
+		}
+		bts, err = (*z)[zb0001].Farewell.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Farewell")
+			return
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Heir")
+				return
+			}
+			(*z)[zb0001].Heir = peers.Incarnation(zb0004)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z storedFarewells) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0005 := range z {
+		s += 1 + z[zb0005].Seat.Msgsize() + z[zb0005].Farewell.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 
@@ -326,4 +471,29 @@ func (z *tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *tenure) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Intact.Msgsize()
 	return
+}
+
+type plainseatMeta seatMeta
+
+// MarshalMsg implements msgp.Marshaler
+func (z *seatMeta) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Farewells.IsZero() {
+		return (*plainseatMeta)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *seatMeta) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset seatMeta
+	z.Farewells = unset.Farewells
+	if !format.IsExtended(b) {
+		return (*plainseatMeta)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *seatMeta) Msgsize() int {
+	return format.SizeExtended((*plainseatMeta)(z), format.SlotOf(&z.Farewells))
 }

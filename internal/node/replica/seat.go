@@ -275,6 +275,7 @@ func (s *seat) tick() {
 	if s.retired {
 		return
 	}
+	s.dropStoredFarewells()
 	s.tickReads()
 	s.pressFence()
 	s.askForRecords()

@@ -14,6 +14,8 @@ type stopping struct {
 	// parted means that the seats have stopped for good. Their logs are on disk once ticket is.
 	parted bool
 	ticket uint64
+	// withAll means that the whole cluster is stopping.
+	withAll bool
 }
 
 // stallPatience is how long a seat that said it would stay may be silent before its range counts as down

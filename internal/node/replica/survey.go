@@ -121,7 +121,9 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		}
 		held = s.holding()
 		held.Recorded = recorded
-		farewell = s.vouch(cluster.Seat{ID: m.From, Node: from}, m.Rejoin)
+		if farewell = s.vouch(cluster.Seat{ID: m.From, Node: from}, m.Rejoin); !h.Durable(s.farewells.storedTicket) {
+			return // after a power cut this disk would vouch for another start
+		}
 	} else if route, overruled := h.overruling(&m.Route.Descriptor); overruled {
 		h.reply(from, m, Message{Kind: KindNews, Route: &route})
 		return

@@ -60,21 +60,22 @@ const maxDetailBytes = 1024
 
 // adminActs names the calls that need the admin right. A test holds it to MayCall.
 var adminActs = map[protocol.Method]string{
-	protocol.MethodInit:    "init",
-	protocol.MethodLeave:   "leave",
-	protocol.MethodForget:  "forget",
-	protocol.MethodResent:  "resent",
-	protocol.MethodTicket:  "prepare-delete",
-	protocol.MethodDelete:  "delete",
-	protocol.MethodRetain:  "retention",
-	protocol.MethodPurge:   "purge",
-	protocol.MethodBackup:  "backup",
-	protocol.MethodRestore: "restore",
-	protocol.MethodAside:   "aside",
-	protocol.MethodScrap:   "scrap",
-	protocol.MethodMark:    "mark",
-	protocol.MethodJoin:    "ids",
-	protocol.MethodUpgrade: "upgrade",
+	protocol.MethodInit:     "init",
+	protocol.MethodLeave:    "leave",
+	protocol.MethodForget:   "forget",
+	protocol.MethodResent:   "resent",
+	protocol.MethodTicket:   "prepare-delete",
+	protocol.MethodDelete:   "delete",
+	protocol.MethodRetain:   "retention",
+	protocol.MethodPurge:    "purge",
+	protocol.MethodBackup:   "backup",
+	protocol.MethodRestore:  "restore",
+	protocol.MethodAside:    "aside",
+	protocol.MethodScrap:    "scrap",
+	protocol.MethodMark:     "mark",
+	protocol.MethodJoin:     "ids",
+	protocol.MethodUpgrade:  "upgrade",
+	protocol.MethodShutdown: "shutdown",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.
@@ -113,7 +114,7 @@ type poll struct {
 }
 
 func (g *Guard) continuesPoll(by transport.Access, method protocol.Method, request []byte) bool {
-	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge && method != protocol.MethodUpgrade {
+	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge && method != protocol.MethodUpgrade && method != protocol.MethodShutdown {
 		return false
 	}
 	c, _ := by.(caller)

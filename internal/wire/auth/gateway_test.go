@@ -20,6 +20,7 @@ func TestAGatewayCannotSpeakAsAPeer(t *testing.T) {
 	for method, allowed := range map[uint8]bool{
 		protocol.MethodScan: true, protocol.MethodWrite: true, protocol.MethodDelete: true, protocol.MethodRestore: true,
 		protocol.MethodCopy: false, protocol.MethodInit: false, protocol.MethodLeave: false, protocol.MethodForget: false, protocol.MethodUpgrade: false,
+		protocol.MethodShutdown: false,
 	} {
 		if err := call(t, security, addr, method); allowed && err != nil || !allowed && !denied(err) {
 			t.Errorf("method %d: %v", method, err)

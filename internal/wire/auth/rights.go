@@ -53,7 +53,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel, protocol.MethodHolders, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)
-	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade:
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade, protocol.MethodShutdown:
 		if r == Gateway {
 			return errors.New("this needs the admin right, and the token is a gateway's")
 		}

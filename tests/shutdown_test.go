@@ -1,0 +1,17 @@
+package tests
+
+import "testing"
+
+func TestAfterAShutdownTheClusterStartsWithAMachineMissing(t *testing.T) {
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2).live(1)
+	f.outage.Store(true)
+	check(t, c.command("shutdown").is(0, "stopped 5 nodes"))
+	for _, n := range c.nodes {
+		n.awaitLogged("the cluster is shut down")
+		eventually(t, n.name+" to exit", func() error { return expect(n.program.Failure() != nil, "it runs") })
+		n.program = nil
+	}
+	start(c.nodes[1:]...)
+	f.finish()
+}
