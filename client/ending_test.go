@@ -19,7 +19,7 @@ import (
 	"meterline/internal/wire/transport"
 )
 
-// The earlier version has no pins.
+// The earlier version has no pins, unless all nodes are upgraded.
 var withPins, withoutPins = format.V6{}.Version(), format.V5{}.Version()
 
 func startAt(t *testing.T, version format.Version) (*fake, *client.Client) {
@@ -30,6 +30,10 @@ func startAt(t *testing.T, version format.Version) (*fake, *client.Client) {
 // beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
 func beginLongAnswer(t *testing.T, version format.Version, p plan.Plan) (*fake, *client.Answer) {
 	f, db := startAt(t, version)
+	return f, f.beginLongAnswer(t, db, p)
+}
+
+func (f *fake) beginLongAnswer(t *testing.T, db *client.Client, p plan.Plan) *client.Answer {
 	f.register("", "bare")
 	f.register("9", "m")
 	for meter := range 100 {
@@ -40,7 +44,7 @@ func beginLongAnswer(t *testing.T, version format.Version, p plan.Plan) (*fake, 
 	if t.Cleanup(answer.Close); !answer.Next() {
 		t.Fatal(answer.Err())
 	}
-	return f, answer
+	return answer
 }
 
 func (f *fake) unfile(feeder, meter string) {
@@ -76,11 +80,21 @@ func TestALongAnswerFailsForAMoveOrADeleteOnlyIfItHasNoPins(t *testing.T) {
 	}
 }
 
-// Release e91e0900 spared an answer of points.
-func TestKnownBugAtVersion5ALongAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
-	f, answer := beginLongAnswer(t, withoutPins, plan.Plan{})
+func longAnswerAmidUpgrade(t *testing.T, upgraded int32) error {
+	f, db := startAt(t, format.V5{}.Version())
+	f.upgraded.Store(upgraded)
+	answer := f.beginLongAnswer(t, db, plan.Plan{})
 	f.put("9", "bare", "kwh", 1, 1)
-	knownbug.Shows(t, answer.Drain())
+	return answer.Drain()
+}
+
+func TestAtVersion5ALongAnswerOutlastsAReadingThatGetsItsFeeder(t *testing.T) {
+	must(t, longAnswerAmidUpgrade(t, 5))
+}
+
+// Release e91e0900 spared an answer of points.
+func TestKnownBugBesideAnEarlierNodeALongAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
+	knownbug.Shows(t, longAnswerAmidUpgrade(t, 4))
 }
 
 func TestALongAnswerHasOnceAReadingThatIsRefiledTwiceAndLeavesNoPin(t *testing.T) {

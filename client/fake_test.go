@@ -27,6 +27,8 @@ type fake struct {
 	addrs   []string
 	servers []*transport.Server
 	handler atomic.Pointer[handler]
+	// upgraded is how many nodes speak a later version than the cluster's.
+	upgraded atomic.Int32
 }
 
 // call is a request as a node sees it.
@@ -103,6 +105,11 @@ var errStall = errors.New("stalled")
 func (f *fake) handle(h handler) { f.handler.Store(&h) }
 
 func (f *fake) honest(c call) ([][]byte, error) {
+	if c.method == protocol.MethodStatus {
+		reply := new(protocol.StatusReply)
+		reply.Status.Nodes, reply.Status.NodesUpgraded = len(f.addrs), int(f.upgraded.Load())
+		return answer(reply)
+	}
 	frames := f.Handle(f.addrs[c.node], c.method, c.request)
 	if c.method != protocol.MethodHello {
 		return frames, nil

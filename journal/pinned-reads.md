@@ -94,7 +94,9 @@ It pinned 20,000 ranges in two attempts and 5,142 calls, and 70,000 on 3,000 nod
 The watch of the empty feeder and its memory of what it gave, the mender, totals in bands, the ledger of each range's share, the retaking of keys, the pull's own order and look, and the keepers' memory of what each delete took.
 What stays is for short reads: a read by meter still follows a moving reading, and a total by meter takes its marks from its own frames.
 
-The price is paid at version 5, which has the one check and no pins. There a long answer now fails for any delete or move in its keys and times, where some used to be spared. And a suspect answer is read again whole, where some read only the ranges concerned.
+A pin stores nothing and changes no log, so it does not wait for version 6, but only until `status` has every node on the new program. An operator may stay there for days. Earlier, a range might have one keeper that can pin, and its restart would fail a pull.
+
+The price is paid before that, with the one check and no pins. There a long answer now fails for any delete or move in its keys and times, where some used to be spared. And a suspect answer is read again whole, where some read only the ranges concerned.
 
 ## Wrong guesses
 

@@ -2,9 +2,6 @@ package admin
 
 import (
 	"context"
-
-	"meterline/internal/caller/remote"
-	"meterline/internal/wire/protocol"
 )
 
 // Status is the cluster's health. It lags by a few seconds.
@@ -43,12 +40,7 @@ type Status struct {
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	reply, _, err := remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) (reply protocol.StatusReply, err error) {
-		if err = c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodStatus, nil, &reply); err == nil {
-			err = remote.FaultError(addr, reply.Fault)
-		}
-		return reply, err
-	})
+	reply, err := c.remote.Status(ctx)
 	if err != nil {
 		return Status{}, err
 	}

@@ -59,7 +59,7 @@ type search struct {
 	*route.Search
 }
 
-// Take prepares a Taking. It is for version 6 and later.
+// Take prepares a Taking. It is for nodes that speak version 6.
 func Take(router *route.Router, net route.Network, order Order) *Taking {
 	spans := keys.Union(order.Spans)
 	if len(spans) > protocol.MaxPinSpans {

@@ -257,7 +257,7 @@ func (p *Pull) goOn() {
 
 // begin is for several feeders. A new client learns only from its first call whether the cluster can pin.
 func (p *Pull) begin() (err error) {
-	if !p.run.canPin() {
+	if !p.run.knowsOfPins() {
 		p.filing, err = p.run.noteFiling(&read.Request{From: p.within.From, To: p.within.To, Channels: p.within.Channels}, p.feeders)
 	}
 	if err != nil || !p.run.canPin() {

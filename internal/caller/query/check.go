@@ -16,7 +16,7 @@ import (
 
 // errSuspect ends a read that may have missed a refiled reading, or had it twice. Only a cluster that cannot pin lets a user see it.
 var errSuspect = fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, so it cannot be sure of giving each once; "+
-	"ask again, or end such failures with `meterline upgrade finish`", route.ErrUnavailable)
+	"ask again. Such failures end once every node is upgraded, even before `meterline upgrade finish`", route.ErrUnavailable)
 
 // premises are what a read takes to stay as it was.
 type premises struct {

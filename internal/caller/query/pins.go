@@ -21,9 +21,19 @@ import (
 // narrowPinnings is how often a query tries to pin only the keys that it needs. Then it pins all.
 const narrowPinnings = 2
 
+// canPin does not wait for version 6, since a pin stores nothing and changes no log. But it waits for the last node's program:
+// pins that only one keeper of a range could take would not outlast the restarts of the upgrade.
 func (r *run) canPin() bool {
-	return r.pins == nil && format.Require(r.host.Router(), format.V6{}.Version()) == nil
+	if r.pins != nil || r.knowsOfPins() {
+		return r.pins == nil
+	}
+	if r.upgraded == nil {
+		r.upgraded = new(r.host.NodesAreUpgraded(r.ctx))
+	}
+	return *r.upgraded
 }
+
+func (r *run) knowsOfPins() bool { return format.Require(r.host.Router(), format.V6{}.Version()) == nil }
 
 // pin has all later reads of some keys, and of no other points, go by pins. footprint may name more keys once they have been taken.
 func (r *run) pin(within keys.Selection, partial bool, footprint func() keys.Spans) error {

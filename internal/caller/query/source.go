@@ -248,7 +248,7 @@ func (s *source) mayReadAgain(err error) bool {
 	return true
 }
 
-func (s *source) mayStartOver() bool { return !s.streaming && (s.run.canPin() || s.reads < maxReads) }
+func (s *source) mayStartOver() bool { return !s.streaming && (s.reads < maxReads || s.run.canPin()) }
 
 func (s *source) next() bool {
 	s.current = nil

@@ -38,6 +38,8 @@ func (*engineHost) Vast() bool                            { return false }
 func (*engineHost) End()                                  {}
 
 func (*engineHost) Dissent() int64 { return 0 }
+
+func (*engineHost) NodesAreUpgraded(context.Context) bool { return false }
 func (*engineHost) HeldBytes() int { return engine.DefaultHeldBytes }
 
 func (h *engineHost) Beside(_ context.Context, begin func(route.Network) route.Operation) {

@@ -355,7 +355,7 @@ func (l *leg) call(at route.Place) {
 		format.Put(&request.PassesSurvey, true)
 	}
 	if l.pinned {
-		_ = request.Pins.Set(format.V6{}, l.env.Pins.On(addr)) // no earlier version has any
+		_ = request.Pins.Set(format.V6{}, l.env.Pins.On(addr)) // only a node that speaks it has any
 	}
 	if l.flanks != nil {
 		_ = request.Flanks.Set(l.env.Router, *l.flanks) // until then, the other blocks are passed over here

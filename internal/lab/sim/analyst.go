@@ -79,6 +79,8 @@ type analyst struct {
 	violation    error
 	// holdsNothing has every answer that could be suspect made from pins.
 	holdsNothing bool
+	// pinsEarly has it take pins before version 6.
+	pinsEarly bool
 }
 
 func (a *analyst) Router() *caller.Caller          { return a.router }
@@ -332,3 +334,5 @@ func (a *analyst) checkIncreases(p *plan.Plan, rows []naive.Row) error {
 
 // Dissent implements query.Host.
 func (*analyst) Dissent() int64 { return 0 }
+
+func (a *analyst) NodesAreUpgraded(context.Context) bool { return a.pinsEarly }

@@ -61,6 +61,21 @@ func TestEveryPinnedPlanHasItsReadingsOnceWithAMoveBeforeAnyCall(t *testing.T) {
 	})
 }
 
+func TestPinsNeedNoFinishedUpgrade(t *testing.T) {
+	upgraded := func(w *world) {
+		w.stage(calmBeforeUpgrade)
+		w.upgradeAll()
+		w.heal()
+	}
+	some := map[string]refiling{"they get a feeder": refilings["they get a feeder"], "a unique id's go back": refilings["a unique id's go back"]}
+	tellRefilingIn(t, upgraded, some, func(j *joiners, r refiling) {
+		r.interruptEveryPlan(j, &analyst{w: j.w, client: j.w.newClient(), holdsNothing: true, pinsEarly: true}, 3**pinnedStride)
+		if j.w.requireNoPins(); j.w.Version() != earlierVersion {
+			j.w.failf("the cluster is at version %d", j.w.Version())
+		}
+	})
+}
+
 // export is a long answer of the joiners' readings, from pins. Its reader takes so many rows and then waits for the story.
 type export struct {
 	*analyst

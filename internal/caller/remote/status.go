@@ -1,0 +1,27 @@
+package remote
+
+import (
+	"context"
+
+	"meterline/internal/wire/protocol"
+)
+
+// Status asks the first node that knows it.
+func (c *Cluster) Status(ctx context.Context) (protocol.StatusReply, error) {
+	reply, _, err := AskAny(ctx, c, func(ctx context.Context, addr string) (reply protocol.StatusReply, err error) {
+		if err = c.Ask(ctx, addr, QuickAnswer, protocol.MethodStatus, nil, &reply); err == nil {
+			err = FaultError(addr, reply.Fault)
+		}
+		return reply, err
+	})
+	return reply, err
+}
+
+// NodesAreUpgraded implements query.Host. If no node says so promptly, they are taken not to be.
+func (c *Cluster) NodesAreUpgraded(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, QuickAnswer)
+	defer cancel()
+	reply, err := c.Status(ctx)
+	status := &reply.Status
+	return err == nil && (status.Version >= 6 || status.Nodes > 0 && status.NodesUpgraded == status.Nodes)
+}
