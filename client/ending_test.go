@@ -92,7 +92,7 @@ func TestAtVersion5ALongAnswerOutlastsAReadingThatGetsItsFeeder(t *testing.T) {
 	must(t, longAnswerAmidUpgrade(t, 5))
 }
 
-// Release e91e0900 spared an answer of points.
+// Release 0.5.0 spared an answer of points.
 func TestKnownBugBesideAnEarlierNodeALongAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
 	knownbug.Shows(t, longAnswerAmidUpgrade(t, 4))
 }

@@ -26,9 +26,9 @@ func (w *world) isSeated(m *machine) bool {
 	return false
 }
 
-// restartInTurn crashes each running machine, and waits until it is cleared again.
-func (w *world) restartInTurn() {
-	for _, m := range slices.Clone(w.running()) {
+// restartInTurn crashes each running machine but some, and waits until it is cleared again.
+func (w *world) restartInTurn(spared ...*machine) {
+	for _, m := range slices.DeleteFunc(slices.Clone(w.running()), func(m *machine) bool { return slices.Contains(spared, m) }) {
 		m.stop(true)
 		m.start()
 		w.until("a restarted node is cleared", m.node.Cleared)
@@ -71,7 +71,7 @@ func TestTheLastOfAZoneHasItsTimeThoughOthersRestart(t *testing.T) {
 		dark[1].start()
 		litAt := w.now
 		w.until("the first is back", dark[1].node.Cleared)
-		w.restartInTurn()
+		w.restartInTurn(dark...)
 		if w.runFor(litAt + repairAfter*5/6 - w.now); !w.isSeated(last) {
 			w.failf("it had only %v to follow the first", w.now-litAt)
 		}
