@@ -31,6 +31,7 @@ One stopped range fails every scattered batch, and a range stops if a third seat
 
 A process takes such word only of a node that it has never heard, and takes the lower median, so one broken link dates nothing. It takes each teller's first word only, or two that echoed each other would lose the delay at every turn.
 The word also says when the zone was last dark. Without that, a restart just after a zone's return would have its last machines replaced at once.
+Our first version let a process judge zones from its first tick, when it has met nobody. Every restart then made all zones dark. Only a planted bug that went uncaught showed that.
 
 **A witness was waited for as long as a keeper,** though it has nothing to copy. It now goes after 90 s. Two seats in five are witnesses, so by arithmetic a dead seat's mean wait falls from 600 s to 396.
 

@@ -39,7 +39,8 @@ func TestRestartsDoNotPutOffARepair(t *testing.T) {
 	const repairAfter = 40 * time.Second
 	tellShaped(t, func(w *world) {
 		calm(w)
-		w.shape.machines, w.shape.policy.RepairAfter, w.shape.clockRates = 7, repairAfter, []float64{1}
+		w.shape.machines, w.shape.policy.RepairAfter, w.shape.clockRates = 9, repairAfter, []float64{1}
+		w.shape.zones, w.shape.policy.RepairZoneAfter = pick(w, 0, 3, 3), time.Hour
 	}, func(w *world) {
 		dead, diedAt := w.settled(pointsRange).keepers[0], w.now
 		dead.stop(true)

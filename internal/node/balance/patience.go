@@ -45,7 +45,9 @@ func (b *Balancer) NoteAbsences(now time.Duration, around *Surroundings) {
 	b.now, b.around = now, around
 	for i, absent := range around.Absent {
 		zone := absent.Zone
-		if zone == "" || !slices.ContainsFunc(around.Absent[:i], func(other Absence) bool { return other.Zone == zone }) {
+		// To a machine that has just started, or is cut off, every zone is silent.
+		lasts := func(a Absence) bool { return a.Zone == zone && a.Silence >= reunion }
+		if zone == "" || len(around.Partners) == 0 || !lasts(absent) || !slices.ContainsFunc(around.Absent[:i], lasts) {
 			continue
 		}
 		if known, _ := around.census(zone); !b.fellTogether(zone) {
