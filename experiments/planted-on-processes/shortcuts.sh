@@ -12,7 +12,7 @@ declare -A bugs=(
   [stale-roll-call]='storage/store/latest.go s/ && layers\[0\].through <= c.through//'
   [wave-hides-refusals]='caller/gather/cargo.go s/if c.saved == c.merged.Len() {/if c.saved > 0 {/'
   [sql-hides-failure]='sql/execute/remote.go s/} else if err != nil {/} else if false {/'
-  [never-vouch]='node/replica/farewell.go s/if vouching < 2 /if vouching < 9 /'
+  [never-vouch]='node/replica/farewell.go s/if vouching < needed /if vouching < 9+needed /'
   [copy-outlives-delete]='storage/store/changes.go s/ || since.Deletion != v.lastDeletion//'
   [delete-first-feeder-only]='caller/admin/delete.go s/spans = append(spans, span)/&[:1]/'
   [expired-points-stored]='node/replica/erase.go s/points = points.From(retention.Horizon)//'
