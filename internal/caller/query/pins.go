@@ -33,7 +33,9 @@ func (r *run) canPin() bool {
 	return *r.upgraded
 }
 
-func (r *run) knowsOfPins() bool { return format.Require(r.host.Router(), format.V6{}.Version()) == nil }
+func (r *run) knowsOfPins() bool {
+	return format.Require(r.host.Router(), format.V6{}.Version()) == nil
+}
 
 // pin has all later reads of some keys, and of no other points, go by pins. footprint may name more keys once they have been taken.
 func (r *run) pin(within keys.Selection, partial bool, footprint func() keys.Spans) error {
