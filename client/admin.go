@@ -44,6 +44,9 @@ type (
 	Survey      = admin.Survey
 	RangeReport = admin.RangeReport
 	RangeLoad   = admin.RangeLoad
+	Load        = admin.Load
+	NodeLoad    = admin.NodeLoad
+	BusyRange   = admin.BusyRange
 )
 
 // Settings, and acts that take two steps.

@@ -163,12 +163,25 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.seeNo("#answer-notice *, #stamp:not([hidden])")
 	})
 
+	b.run("each node's load, and the busiest ranges", func(b tab) {
+		b.visit("#cluster")
+		for _, addr := range s.addrs {
+			b.see("#node-loads", addr+" – up ")
+		}
+		b.see("#node-loads", "% of ")
+		b.see("#busiest", "% core")
+		// In one step, since the order may change.
+		id := b.evaluate(`((link) => (link.click(), link.textContent))(document.querySelector("#busiest tbody tr:last-child a"))`)
+		b.see("#range h2", "Range "+id)
+	})
+
 	b.run("with one node down the advice is to start it", func(b tab) {
 		b.visit("#cluster")
 		s.stops[4]()
 		b.see("#problems", "no answer from "+s.addrs[4]+"; start it")
 		b.see("#range", "no answer from "+s.addrs[4]+"; start it")
 		b.see("#problems", "Start these nodes, which do not answer: "+s.addrs[4])
+		b.see("#node-loads tbody tr:first-child", s.addrs[4]+" – silent – –")
 		if page := b.text("body"); strings.Contains(page, "forget") {
 			b.t.Errorf("forgetting a node mends nothing here: %s", page)
 		}

@@ -37,6 +37,7 @@ var contentTypes = map[string]string{
 // Cluster is the part of client.Client that the console uses.
 type Cluster interface {
 	Survey(context.Context, client.SurveyQuery) (client.Survey, error)
+	Load(context.Context) (client.Load, error)
 	Search(context.Context, client.Place) (client.SearchPath, error)
 }
 
@@ -48,6 +49,7 @@ func Register(cluster Cluster, route func(pattern, methods string, right auth.Ri
 	route("/console/window", http.MethodGet, auth.Read, serveWindow)
 	route("/console/feeders", http.MethodGet, auth.Read, serveFeederTerms)
 	route("/console/ranges", http.MethodGet, auth.Read, handler(e, e.ranges))
+	route("/console/load", http.MethodGet, auth.Read, handler(e, e.load))
 	route("/console/search", http.MethodGet, auth.Read, handler(e, e.search))
 }
 

@@ -81,6 +81,13 @@ func TestBrowserShowsAnOutageAtEveryZoom(t *testing.T) {
 				b.see("#caution", "At times the meter was not reporting, as at about 2025-05-04 09:")
 			}
 		}
+		for _, last := range zooms {
+			b.open("feeder=e" + untilDay + last)
+			b.see("#caution", "List the silent meters of feeder e")
+			b.click("#caution a")
+			b.see("#silent-figures", "Silent 1 Reporting 19")
+			b.see("#silent-table", "e0")
+		}
 		// The step that holds the outage reaches into this window, but the outage does not.
 		b.seeNoCaution("feeder=e&to=2025-05-04T09:10&last=90d")
 	})

@@ -21,13 +21,13 @@ const (
 	patience = 20 * time.Second
 )
 
-// explorer answers the questions about the tree.
+// explorer answers the questions about the tree and its load.
 type explorer struct {
 	cluster Cluster
 	places  chan struct{}
 }
 
-func handler[T client.Survey | search](e *explorer, answer func(context.Context, url.Values) (T, error)) http.HandlerFunc {
+func handler[T client.Survey | client.Load | search](e *explorer, answer func(context.Context, url.Values) (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
@@ -62,6 +62,10 @@ func (e *explorer) ranges(ctx context.Context, values url.Values) (client.Survey
 		return client.Survey{}, err
 	}
 	return e.cluster.Survey(ctx, q)
+}
+
+func (e *explorer) load(ctx context.Context, _ url.Values) (client.Load, error) {
+	return e.cluster.Load(ctx)
 }
 
 func number(values url.Values, name, otherwise string) (int, error) {

@@ -51,8 +51,12 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	return replies.statuses(), nil
+}
+
+func (r roster) statuses() []NodeStatus {
 	nodes := map[string]NodeStatus{}
-	for _, reply := range replies {
+	for _, reply := range r {
 		named := reply.Heard
 		for _, seat := range reply.Seats {
 			if seat.Seat != 0 {
@@ -63,11 +67,11 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 			nodes[node.Name] = NodeStatus{Node: Node(node), State: NodeSilent, Unsound: "it does not answer"}
 		}
 	}
-	for _, reply := range replies {
+	for _, reply := range r {
 		nodes[reply.Node.Name] = statusOf(reply)
 	}
-	reached, _ := replies.versions()
-	for name, program := range replies.programs() {
+	reached, _ := r.versions()
+	for name, program := range r.programs() {
 		status := nodes[name]
 		status.Name, status.Addr, status.Speaks = name, program.Addr, int(program.Latest)
 		if program.Latest < reached {
@@ -77,7 +81,7 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 		}
 		nodes[name] = status
 	}
-	return slices.SortedFunc(maps.Values(nodes), func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) }), nil
+	return slices.SortedFunc(maps.Values(nodes), func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 func statusOf(reply *protocol.RosterReply) NodeStatus {

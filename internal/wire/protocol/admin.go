@@ -132,6 +132,8 @@ type RosterRequest struct {
 	Extents, Settings, Disk bool
 	// BalanceVersion, unless zero, asks for Balancing. A node that has not read that version of the setting `balance` does so next.
 	BalanceVersion int64
+	// Load asks for that.
+	Load format.Field[format.V6, Flag]
 }
 
 // RosterReply is one node's part.
@@ -158,6 +160,7 @@ type RosterReply struct {
 	// CopyProblem is empty unless the node runs on a copied folder that has yet to be cleared. It follows the node's name.
 	CopyProblem string
 	Disk        DiskState
+	Load        format.Field[format.V6, Load]
 }
 
 // DiskState is what a node knows of how far its own disk has got, and its partners' disks.

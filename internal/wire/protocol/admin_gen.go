@@ -1458,694 +1458,6 @@ func (z *ResentRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
-	// string "Node"
-	o = append(o, 0xde, 0x0, 0x11, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	// string "Heard"
-	o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-	for za0001 := range z.Heard {
-		o, err = z.Heard[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Heard", za0001)
-			return
-		}
-	}
-	// string "Linked"
-	o = append(o, 0xa6, 0x4c, 0x69, 0x6e, 0x6b, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Linked)))
-	for za0002 := range z.Linked {
-		o, err = z.Linked[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Linked", za0002)
-			return
-		}
-	}
-	// string "Seats"
-	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
-	for za0003 := range z.Seats {
-		// map header, size 3
-		// string "Range"
-		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-		o, err = z.Seats[za0003].Range.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0003, "Range")
-			return
-		}
-		// string "Seat"
-		o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
-		o, err = z.Seats[za0003].Seat.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0003, "Seat")
-			return
-		}
-		// string "Node"
-		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o, err = z.Seats[za0003].Node.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0003, "Node")
-			return
-		}
-	}
-	// string "Losses"
-	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
-	for za0004 := range z.Losses {
-		o, err = z.Losses[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Losses", za0004)
-			return
-		}
-	}
-	// string "Extents"
-	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
-	for za0005 := range z.Extents {
-		o, err = z.Extents[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Extents", za0005)
-			return
-		}
-	}
-	// string "Replaced"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
-	for za0006 := range z.Replaced {
-		o = msgp.AppendString(o, z.Replaced[za0006])
-	}
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
-	for za0007 := range z.Settings {
-		// map header, size 3
-		// string "Name"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Settings[za0007].Name)
-		// string "Value"
-		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
-		o = msgp.AppendString(o, z.Settings[za0007].Value)
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendInt64(o, z.Settings[za0007].Version)
-	}
-	// string "Retention"
-	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Retention.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Retention")
-		return
-	}
-	// string "Condition"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Condition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition")
-		return
-	}
-	// string "Balancing"
-	o = append(o, 0xa9, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x69, 0x6e, 0x67)
-	o, err = z.Balancing.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Balancing")
-		return
-	}
-	// string "Upgrade"
-	o = append(o, 0xa7, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x65)
-	o, err = z.Upgrade.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Upgrade")
-		return
-	}
-	// string "KeptApart"
-	o = append(o, 0xa9, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x70, 0x61, 0x72, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptApart)))
-	for za0008 := range z.KeptApart {
-		// map header, size 2
-		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.KeptApart[za0008].Name)
-		// string "Problem"
-		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
-		o = msgp.AppendString(o, z.KeptApart[za0008].Problem)
-	}
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint64(o, z.Start)
-	// string "Lineage"
-	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
-	}
-	// string "CopyProblem"
-	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x79, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
-	o = msgp.AppendString(o, z.CopyProblem)
-	// string "Disk"
-	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
-	o, err = z.Disk.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Disk")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Node":
-			bts, err = z.Node.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-		case "Heard":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heard")
-				return
-			}
-			if zb0002 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Heard) >= int(zb0002) {
-				z.Heard = (z.Heard)[:zb0002]
-			} else {
-				z.Heard = make([]cluster.Node, zb0002)
-			}
-			for za0001 := range z.Heard {
-				bts, err = z.Heard[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0001)
-					return
-				}
-			}
-		case "Linked":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Linked")
-				return
-			}
-			if zb0003 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Linked) >= int(zb0003) {
-				z.Linked = (z.Linked)[:zb0003]
-			} else {
-				z.Linked = make([]cluster.Node, zb0003)
-			}
-			for za0002 := range z.Linked {
-				bts, err = z.Linked[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Linked", za0002)
-					return
-				}
-			}
-		case "Seats":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seats")
-				return
-			}
-			if zb0004 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Seats) >= int(zb0004) {
-				z.Seats = (z.Seats)[:zb0004]
-			} else {
-				z.Seats = make([]NamedSeat, zb0004)
-			}
-			for za0003 := range z.Seats {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Seats", za0003)
-					return
-				}
-				for zb0005 > 0 {
-					zb0005--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Seats", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Range":
-						bts, err = z.Seats[za0003].Range.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seats", za0003, "Range")
-							return
-						}
-					case "Seat":
-						bts, err = z.Seats[za0003].Seat.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seats", za0003, "Seat")
-							return
-						}
-					case "Node":
-						bts, err = z.Seats[za0003].Node.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seats", za0003, "Node")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Seats", za0003)
-							return
-						}
-					}
-				}
-			}
-		case "Losses":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Losses")
-				return
-			}
-			if zb0006 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Losses) >= int(zb0006) {
-				z.Losses = (z.Losses)[:zb0006]
-			} else {
-				z.Losses = make([]Loss, zb0006)
-			}
-			for za0004 := range z.Losses {
-				bts, err = z.Losses[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0004)
-					return
-				}
-			}
-		case "Extents":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Extents")
-				return
-			}
-			if zb0007 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Extents) >= int(zb0007) {
-				z.Extents = (z.Extents)[:zb0007]
-			} else {
-				z.Extents = make([]Extent, zb0007)
-			}
-			for za0005 := range z.Extents {
-				bts, err = z.Extents[za0005].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Extents", za0005)
-					return
-				}
-			}
-		case "Replaced":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Replaced")
-				return
-			}
-			if zb0008 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Replaced) >= int(zb0008) {
-				z.Replaced = (z.Replaced)[:zb0008]
-			} else {
-				z.Replaced = make([]string, zb0008)
-			}
-			for za0006 := range z.Replaced {
-				z.Replaced[za0006], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replaced", za0006)
-					return
-				}
-			}
-		case "Settings":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settings")
-				return
-			}
-			if zb0009 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Settings) >= int(zb0009) {
-				z.Settings = (z.Settings)[:zb0009]
-			} else {
-				z.Settings = make([]Setting, zb0009)
-			}
-			for za0007 := range z.Settings {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settings", za0007)
-					return
-				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Settings", za0007)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Settings[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0007, "Name")
-							return
-						}
-					case "Value":
-						z.Settings[za0007].Value, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0007, "Value")
-							return
-						}
-					case "Version":
-						z.Settings[za0007].Version, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0007, "Version")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settings", za0007)
-							return
-						}
-					}
-				}
-			}
-		case "Retention":
-			bts, err = z.Retention.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Retention")
-				return
-			}
-		case "Condition":
-			bts, err = z.Condition.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Condition")
-				return
-			}
-		case "Balancing":
-			bts, err = z.Balancing.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Balancing")
-				return
-			}
-		case "Upgrade":
-			bts, err = z.Upgrade.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Upgrade")
-				return
-			}
-		case "KeptApart":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KeptApart")
-				return
-			}
-			if zb0011 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.KeptApart) >= int(zb0011) {
-				z.KeptApart = (z.KeptApart)[:zb0011]
-			} else {
-				z.KeptApart = make([]KeptApart, zb0011)
-			}
-			for za0008 := range z.KeptApart {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "KeptApart", za0008)
-					return
-				}
-				for zb0012 > 0 {
-					zb0012--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "KeptApart", za0008)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.KeptApart[za0008].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0008, "Name")
-							return
-						}
-					case "Problem":
-						z.KeptApart[za0008].Problem, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0008, "Problem")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "KeptApart", za0008)
-							return
-						}
-					}
-				}
-			}
-		case "Start":
-			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Start")
-				return
-			}
-		case "Lineage":
-			bts, err = z.Lineage.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lineage")
-				return
-			}
-		case "CopyProblem":
-			z.CopyProblem, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CopyProblem")
-				return
-			}
-		case "Disk":
-			bts, err = z.Disk.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Disk")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RosterReply) Msgsize() (s int) {
-	s = 3 + 5 + z.Node.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Heard {
-		s += z.Heard[za0001].Msgsize()
-	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.Linked {
-		s += z.Linked[za0002].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Seats {
-		s += 1 + 6 + z.Seats[za0003].Range.Msgsize() + 5 + z.Seats[za0003].Seat.Msgsize() + 5 + z.Seats[za0003].Node.Msgsize()
-	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Losses {
-		s += z.Losses[za0004].Msgsize()
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Extents {
-		s += z.Extents[za0005].Msgsize()
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0006 := range z.Replaced {
-		s += msgp.StringPrefixSize + len(z.Replaced[za0006])
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0007 := range z.Settings {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0007].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0007].Value) + 8 + msgp.Int64Size
-	}
-	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 8 + z.Upgrade.Msgsize() + 10 + msgp.ArrayHeaderSize
-	for za0008 := range z.KeptApart {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Problem)
-	}
-	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem) + 5 + z.Disk.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Names"
-	o = append(o, 0x86, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
-	for za0001 := range z.Names {
-		o = msgp.AppendString(o, z.Names[za0001])
-	}
-	// string "Silent"
-	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
-	o = msgp.AppendBool(o, z.Silent)
-	// string "Extents"
-	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.Extents)
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendBool(o, z.Settings)
-	// string "Disk"
-	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
-	o = msgp.AppendBool(o, z.Disk)
-	// string "BalanceVersion"
-	o = append(o, 0xae, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendInt64(o, z.BalanceVersion)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Names":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Names")
-				return
-			}
-			if zb0002 > zb6b23df6limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Names) >= int(zb0002) {
-				z.Names = (z.Names)[:zb0002]
-			} else {
-				z.Names = make([]string, zb0002)
-			}
-			for za0001 := range z.Names {
-				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Names", za0001)
-					return
-				}
-			}
-		case "Silent":
-			z.Silent, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Silent")
-				return
-			}
-		case "Extents":
-			z.Extents, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Extents")
-				return
-			}
-		case "Settings":
-			z.Settings, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settings")
-				return
-			}
-		case "Disk":
-			z.Disk, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Disk")
-				return
-			}
-		case "BalanceVersion":
-			z.BalanceVersion, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "BalanceVersion")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RosterRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Names {
-		s += msgp.StringPrefixSize + len(z.Names[za0001])
-	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 15 + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Setting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -2838,6 +2150,694 @@ func (z plainInitRequest) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *plainRosterReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 17
+	// string "Node"
+	o = append(o, 0xde, 0x0, 0x11, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Heard"
+	o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0001 := range z.Heard {
+		o, err = z.Heard[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard", za0001)
+			return
+		}
+	}
+	// string "Linked"
+	o = append(o, 0xa6, 0x4c, 0x69, 0x6e, 0x6b, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Linked)))
+	for za0002 := range z.Linked {
+		o, err = z.Linked[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Linked", za0002)
+			return
+		}
+	}
+	// string "Seats"
+	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
+	for za0003 := range z.Seats {
+		// map header, size 3
+		// string "Range"
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Seats[za0003].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Range")
+			return
+		}
+		// string "Seat"
+		o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
+		o, err = z.Seats[za0003].Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Seat")
+			return
+		}
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Seats[za0003].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Node")
+			return
+		}
+	}
+	// string "Losses"
+	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+	for za0004 := range z.Losses {
+		o, err = z.Losses[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses", za0004)
+			return
+		}
+	}
+	// string "Extents"
+	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0005 := range z.Extents {
+		o, err = z.Extents[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents", za0005)
+			return
+		}
+	}
+	// string "Replaced"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
+	for za0006 := range z.Replaced {
+		o = msgp.AppendString(o, z.Replaced[za0006])
+	}
+	// string "Settings"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
+	for za0007 := range z.Settings {
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Settings[za0007].Name)
+		// string "Value"
+		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+		o = msgp.AppendString(o, z.Settings[za0007].Value)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendInt64(o, z.Settings[za0007].Version)
+	}
+	// string "Retention"
+	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Retention.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Retention")
+		return
+	}
+	// string "Condition"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
+	}
+	// string "Balancing"
+	o = append(o, 0xa9, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x69, 0x6e, 0x67)
+	o, err = z.Balancing.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Balancing")
+		return
+	}
+	// string "Upgrade"
+	o = append(o, 0xa7, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x65)
+	o, err = z.Upgrade.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upgrade")
+		return
+	}
+	// string "KeptApart"
+	o = append(o, 0xa9, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x70, 0x61, 0x72, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptApart)))
+	for za0008 := range z.KeptApart {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.KeptApart[za0008].Name)
+		// string "Problem"
+		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+		o = msgp.AppendString(o, z.KeptApart[za0008].Problem)
+	}
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Start)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	// string "CopyProblem"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x79, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+	o = msgp.AppendString(o, z.CopyProblem)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainRosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Heard":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heard) >= int(zb0002) {
+				z.Heard = (z.Heard)[:zb0002]
+			} else {
+				z.Heard = make([]cluster.Node, zb0002)
+			}
+			for za0001 := range z.Heard {
+				bts, err = z.Heard[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", za0001)
+					return
+				}
+			}
+		case "Linked":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Linked")
+				return
+			}
+			if zb0003 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Linked) >= int(zb0003) {
+				z.Linked = (z.Linked)[:zb0003]
+			} else {
+				z.Linked = make([]cluster.Node, zb0003)
+			}
+			for za0002 := range z.Linked {
+				bts, err = z.Linked[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Linked", za0002)
+					return
+				}
+			}
+		case "Seats":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats")
+				return
+			}
+			if zb0004 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seats) >= int(zb0004) {
+				z.Seats = (z.Seats)[:zb0004]
+			} else {
+				z.Seats = make([]NamedSeat, zb0004)
+			}
+			for za0003 := range z.Seats {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seats", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Seats", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Seats[za0003].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Range")
+							return
+						}
+					case "Seat":
+						bts, err = z.Seats[za0003].Seat.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Seat")
+							return
+						}
+					case "Node":
+						bts, err = z.Seats[za0003].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Node")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "Losses":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
+			if zb0006 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Losses) >= int(zb0006) {
+				z.Losses = (z.Losses)[:zb0006]
+			} else {
+				z.Losses = make([]Loss, zb0006)
+			}
+			for za0004 := range z.Losses {
+				bts, err = z.Losses[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0004)
+					return
+				}
+			}
+		case "Extents":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents")
+				return
+			}
+			if zb0007 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Extents) >= int(zb0007) {
+				z.Extents = (z.Extents)[:zb0007]
+			} else {
+				z.Extents = make([]Extent, zb0007)
+			}
+			for za0005 := range z.Extents {
+				bts, err = z.Extents[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0005)
+					return
+				}
+			}
+		case "Replaced":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+			if zb0008 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Replaced) >= int(zb0008) {
+				z.Replaced = (z.Replaced)[:zb0008]
+			} else {
+				z.Replaced = make([]string, zb0008)
+			}
+			for za0006 := range z.Replaced {
+				z.Replaced[za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaced", za0006)
+					return
+				}
+			}
+		case "Settings":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+			if zb0009 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settings) >= int(zb0009) {
+				z.Settings = (z.Settings)[:zb0009]
+			} else {
+				z.Settings = make([]Setting, zb0009)
+			}
+			for za0007 := range z.Settings {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings", za0007)
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settings", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Settings[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0007, "Name")
+							return
+						}
+					case "Value":
+						z.Settings[za0007].Value, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0007, "Value")
+							return
+						}
+					case "Version":
+						z.Settings[za0007].Version, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0007, "Version")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0007)
+							return
+						}
+					}
+				}
+			}
+		case "Retention":
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+		case "Condition":
+			bts, err = z.Condition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
+		case "Balancing":
+			bts, err = z.Balancing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Balancing")
+				return
+			}
+		case "Upgrade":
+			bts, err = z.Upgrade.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upgrade")
+				return
+			}
+		case "KeptApart":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptApart")
+				return
+			}
+			if zb0011 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.KeptApart) >= int(zb0011) {
+				z.KeptApart = (z.KeptApart)[:zb0011]
+			} else {
+				z.KeptApart = make([]KeptApart, zb0011)
+			}
+			for za0008 := range z.KeptApart {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptApart", za0008)
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptApart", za0008)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.KeptApart[za0008].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0008, "Name")
+							return
+						}
+					case "Problem":
+						z.KeptApart[za0008].Problem, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0008, "Problem")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0008)
+							return
+						}
+					}
+				}
+			}
+		case "Start":
+			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "CopyProblem":
+			z.CopyProblem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyProblem")
+				return
+			}
+		case "Disk":
+			bts, err = z.Disk.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainRosterReply) Msgsize() (s int) {
+	s = 3 + 5 + z.Node.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Heard {
+		s += z.Heard[za0001].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Linked {
+		s += z.Linked[za0002].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Seats {
+		s += 1 + 6 + z.Seats[za0003].Range.Msgsize() + 5 + z.Seats[za0003].Seat.Msgsize() + 5 + z.Seats[za0003].Node.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0004 := range z.Losses {
+		s += z.Losses[za0004].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Extents {
+		s += z.Extents[za0005].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0006 := range z.Replaced {
+		s += msgp.StringPrefixSize + len(z.Replaced[za0006])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.Settings {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0007].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0007].Value) + 8 + msgp.Int64Size
+	}
+	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 8 + z.Upgrade.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0008 := range z.KeptApart {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0008].Problem)
+	}
+	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem) + 5 + z.Disk.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainRosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Names"
+	o = append(o, 0x86, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	// string "Silent"
+	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBool(o, z.Silent)
+	// string "Extents"
+	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.Extents)
+	// string "Settings"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.Settings)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	o = msgp.AppendBool(o, z.Disk)
+	// string "BalanceVersion"
+	o = append(o, 0xae, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt64(o, z.BalanceVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainRosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Names":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
+					return
+				}
+			}
+		case "Silent":
+			z.Silent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+		case "Extents":
+			z.Extents, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents")
+				return
+			}
+		case "Settings":
+			z.Settings, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+		case "Disk":
+			z.Disk, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+		case "BalanceVersion":
+			z.BalanceVersion, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BalanceVersion")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainRosterRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
+	}
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 15 + msgp.Int64Size
+	return
+}
+
 type plainDiskState DiskState
 
 // MarshalMsg implements msgp.Marshaler
@@ -2886,4 +2886,54 @@ func (z *InitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InitRequest) Msgsize() int {
 	return format.SizeExtended((*plainInitRequest)(z), format.SlotOf(&z.IDSuffix))
+}
+
+type plainRosterReply RosterReply
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RosterReply) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Load.IsZero() {
+		return (*plainRosterReply)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RosterReply) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset RosterReply
+	z.Load = unset.Load
+	if !format.IsExtended(b) {
+		return (*plainRosterReply)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RosterReply) Msgsize() int {
+	return format.SizeExtended((*plainRosterReply)(z), format.SlotOf(&z.Load))
+}
+
+type plainRosterRequest RosterRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RosterRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Load.IsZero() {
+		return (*plainRosterRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RosterRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset RosterRequest
+	z.Load = unset.Load
+	if !format.IsExtended(b) {
+		return (*plainRosterRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RosterRequest) Msgsize() int {
+	return format.SizeExtended((*plainRosterRequest)(z), format.SlotOf(&z.Load))
 }

@@ -3,6 +3,7 @@
 import { get, Latest } from "./api.js";
 import { action, byId, choices, fill, html, notice, prose, update } from "./dom.js";
 import { counted, whole } from "./format.js";
+import { cancelLoad, pollLoad } from "./load.js";
 import { change, current, go, link, onSubject, showSubject, subjectOf } from "./location.js";
 import { fetchSearches, pathView } from "./path.js";
 import { rangeView } from "./range.js";
@@ -28,7 +29,9 @@ onSubject(byId("trace"), (subject) => {
 addEventListener("resize", draw);
 setInterval(() => {
   const { page, view } = current();
-  if (page === "cluster" && !document.hidden && !surveying.running) survey(view);
+  if (page !== "cluster" || document.hidden) return;
+  if (!surveying.running) survey(view);
+  pollLoad();
 }, POLL_EVERY_MS);
 
 tree.addEventListener("keydown", (event) => {
@@ -47,7 +50,10 @@ tree.addEventListener("keydown", (event) => {
 });
 tree.addEventListener("dblclick", () => shown && setLevel(Math.max(shown.lowest - 1, 0)));
 
-export const leave = () => surveying.cancel();
+export function leave() {
+  surveying.cancel();
+  cancelLoad();
+}
 
 export function heardStatus(status) {
   if (rangeCount !== status.ranges) {
@@ -64,6 +70,7 @@ export function show(view) {
   tree.classList.add("busy");
   tree.setAttribute("aria-busy", true);
   survey(view);
+  pollLoad();
 }
 
 // topLevel is the lowest level that is likely to fit on the screen, with room to spare.

@@ -4,15 +4,17 @@
 // words for the tooltip and the table, under the series' headings. Its figures are
 // [label, text, mark], and short has the spans in which meters were not reporting. whyEmpty explains readings that give no row.
 
-import { get, read, Refusal } from "./api.js";
+import { get, literal, read, Refusal } from "./api.js";
 import { drawable } from "./chart.js";
+import { html } from "./dom.js";
 import { counted, idText, rounded, whole } from "./format.js";
+import { current, link } from "./location.js";
 import { darkOnTheWay, fetchIDs, findMixed, findReturned, followMeters, readMeters, staysOf } from "./moves.js";
-import { fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
+import { DARK_AFTER, fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
 import { countedTogether, fetchSpans, shortfalls } from "./shortfall.js";
 import { judgeSteps, widened } from "./steps.js";
-import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, MINUTE } from "./window.js";
+import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, MINUTE, SECOND } from "./window.js";
 
 const MAX_BUCKETS = 750;
 // Around an outage, a feeder's extremes come from up to this many finer steps.
@@ -88,7 +90,9 @@ export async function fetchOutage(question, total, steps, latest, signal) {
   const stopped = covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0);
   const last = stopped ? await fetchLatest(question, to, signal) : { points: [] };
   const stop = last.points.length > 0 ? most(last.points, (p) => Date.parse(p.time)) : undefined;
+  const listed = question.subject.kind === "feeder" && short.length > 0;
   return {
+    silence: listed && { feeder: question.subject.id, lasting: DARK_AFTER * await fetchPaceBefore(sampleOf(latest), signal) },
     short, stopped, stop, missing: firstMissing(covered, earlier, followed, returned, anywhere, last),
     // These are not just the end of the readings.
     gaps: short.filter((span) => !(span.from >= stop)),
@@ -119,12 +123,17 @@ async function fetchSpansFollowing(ids, moved, { window }, total, meters, earlie
 
 const worstOf = (spans) => spans.reduce((worst, span) => (span.reporting / span.expected < worst.reporting / worst.expected ? span : worst), spans[0]);
 
-export function outageCautions({ short, gaps, delayed, stop }, { clock }) {
+const silentListAt = (time, { feeder, lasting }) => link("outage", {
+  feeder: literal(feeder), to: new Date(time).toISOString(), last: lasting > 0 ? `${Math.ceil(lasting / SECOND)}s` : null, tz: current().view.tz,
+});
+
+export function outageCautions({ short, gaps, delayed, stop, silence }, { clock }) {
   const worst = worstOf(short), gap = worstOf(gaps);
   const words = (span) => `${span.expected === 1 ? "the meter was not" : `${whole(span.reporting)} of ${whole(span.expected)} meters were`} reporting, as at about ${clock.text(span.from)}.`;
+  const listLink = (span) => silence && [" ", html("a", { href: silentListAt(span.to, silence) }, `List the silent meters of feeder ${idText(silence.feeder)}`)];
   return [
-    gap && gap !== worst && `At times ${words(gap)}`,
-    worst && `At times ${words(worst)} Such times are shaded, and the figures count only what was reported.`,
+    gap && gap !== worst && [`At times ${words(gap)}`, listLink(gap)],
+    worst && [`At times ${words(worst)} Such times are shaded, and the figures count only what was reported.`, listLink(worst)],
     delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
     stop !== undefined && `The readings stop at about ${clock.text(stop)}.`,
   ];
