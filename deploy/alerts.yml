@@ -73,3 +73,27 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Whole writes are refused for their {{ $labels.reason }}, and collectors may be dropping them. Search the nodes' logs for `refusing writes`."
+
+      # For daily backups. A cluster that has had none reports 0. Remove this if you copy the nodes' folders instead.
+      - alert: MeterlineBackupIsOld
+        expr: time() - max(meterline_last_backup_timestamp_seconds) > 36 * 3600
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup that began in the last 36 hours has finished whole. Run `meterline backup`, and read its error.
+
+      # Scrape the gateways in the same job. A user's mistake or cancellation is no failure.
+      - alert: MeterlineSQLFailing
+        expr: |
+          sum(rate(meterline_sql_statements_total{outcome=~"busy|unavailable"}[5m]))
+            > 0.05 * sum(rate(meterline_sql_statements_total[5m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 5% of SQL statements fail, as a gateway is busy or ranges are unavailable. `meterline queries` lists what is running.
+
+      - alert: MeterlineSQLInternalError
+        expr: increase(meterline_sql_statements_total{outcome="internal"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A statement has met a bug in the gateway {{ $labels.instance }}."

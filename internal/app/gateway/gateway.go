@@ -83,13 +83,14 @@ func Run(ctx context.Context, config Config) error {
 	contact, gate := newContact(db, guard, announce, config.Logger), admission.NewGate()
 	guard.Met = contact.hasMet
 	go contact.keep(running)
+	metrics := prometheus.NewRegistry()
 	api := httpapi.New(httpapi.Config{
-		Client: db, Reach: contact.check, Metrics: prometheus.NewRegistry(), Guard: guard, Gate: gate,
+		Client: db, Reach: contact.check, Metrics: metrics, Guard: guard, Gate: gate,
 		Memory: config.Memory, Logger: config.Logger, Version: config.Version, Running: running,
 	})
 	served := transport.ServerConfig{Security: security, HTTP: api, Gate: gate, MaxConnections: config.Memory.Connections(), Logger: config.Logger}
 	api.AddSQL()
-	served.Other, served.AlsoPlain = postgres(api, db, guard, security.ListenTLS, config.Memory).Serve, config.PlainHTTP
+	served.Other, served.AlsoPlain = postgres(api, db, guard, security.ListenTLS, config.Memory, newSQLMetrics(metrics)).Serve, config.PlainHTTP
 	port := transport.NewServer(served)
 	config.Logger.Info("listening", "address", listener.Addr().String(), "version", config.Version)
 	failed := make(chan error, 1)

@@ -14,10 +14,11 @@ import (
 )
 
 // postgres returns the server of the PostgreSQL wire. Its statements pass the same door as the API's queries.
-func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget) *pgwire.Server {
+func postgres(api *httpapi.API, db *client.Client, guard *auth.Guard, listen *tls.Config, memory admission.Budget, metrics sqlMetrics) *pgwire.Server {
 	return &pgwire.Server{
 		Session:  session.Config{Engine: render.Engine(db), Room: session.NewRoom(int(memory) / 8), Admit: api.Query},
 		Sessions: session.NewRoom(memory.Connections() - memory.Connections()/8), // the rest is for HTTP
+		Observer: metrics,
 		TLS:      forPostgres(listen),
 		Login: func(ctx context.Context, token string) (context.Context, error) {
 			return guard.Login(ctx, token, auth.Read)

@@ -52,6 +52,9 @@ func newMetrics(a *API) *metrics {
 		gauge("followed_bytes", "Memory that copies of busy feeders take.", nil, func() int { return int(db.Following().Bytes) })
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "meterline_followed_answers_total", Help: "Queries that such a copy has answered."},
 			func() float64 { return float64(db.Following().Answers) })
+		if a.config.Running != nil {
+			registry.MustRegister(newLastBackup(a.config.Running, db))
+		}
 	}
 	// These fail only if the node has registered them already.
 	_ = registry.Register(collectors.NewGoCollector())

@@ -244,7 +244,10 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return BackupReport{}, fmt.Errorf("backup %d is unfinished, so run it again: %w", m.ID.Number(), err)
 	}
 	report.Backup, report.Relayed = describeBackup(m, true, nil), crew.relayed.Load()
-	if err = report.partial(); err == nil && options.Keep > 0 {
+	if err = report.partial(); err == nil {
+		c.noteBackup(ctx, m.Began)
+	}
+	if err == nil && options.Keep > 0 {
 		if err = archive.Prune(ctx, m.ID, options.Keep); err != nil {
 			err = fmt.Errorf("backup %d is finished, but older ones may remain: %w", report.Number, err)
 		}

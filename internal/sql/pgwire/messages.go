@@ -18,6 +18,7 @@ func (c *conn) handle(ctx context.Context, kind byte, work func(context.Context)
 	ends := kind == sync || !c.skipping && (kind == query || kind == functionCall)
 	if !c.skipping {
 		if failure := c.try(ctx, work); failure != nil {
+			c.observer.Ended(failure)
 			checkAlive(ctx)
 			c.session.Fail()
 			c.deliverUnread()
@@ -150,6 +151,7 @@ func (c *conn) bind(ctx context.Context, m *pgproto3.Bind) {
 }
 
 func (c *conn) execute(ctx context.Context, portal *session.Portal, limit int64) {
+	defer func(began time.Time) { c.observer.Ran(time.Since(began)) }(time.Now())
 	c.columns, c.binary, c.copying = portal.Columns, portal.Binary, nil
 	defer func() { c.encoding = encoding{} }() // the next statement may have other types and settings
 	switch tag := c.session.Execute(ctx, portal, limit, &c.output); tag {
@@ -158,6 +160,7 @@ func (c *conn) execute(ctx context.Context, portal *session.Portal, limit int64)
 	case session.Empty:
 		c.send(&pgproto3.EmptyQueryResponse{})
 	default:
+		c.observer.Ended(nil)
 		c.send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
 	}
 }

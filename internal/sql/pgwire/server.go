@@ -2,6 +2,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -38,14 +39,30 @@ type Server struct {
 	TLS *tls.Config
 	// Login checks a password, which is empty without TLS. Its context, which is made from the given one, ends with the right to read.
 	Login func(ctx context.Context, password string) (context.Context, error)
+	// Observer may be nil.
+	Observer Observer
 
 	// byKey has each *conn by the key that cancels its statements.
 	byKey sync.Map
 }
 
+// Observer hears of the statements of all sessions.
+type Observer interface {
+	// Ran is told of each execution. A client may take a statement's rows in several.
+	Ran(took time.Duration)
+	// Ended is told of each statement that completes, with nil, and of each error in answer to a message.
+	Ended(failure *sqlerr.Error)
+}
+
+type unobserved struct{}
+
+func (unobserved) Ran(time.Duration)   {}
+func (unobserved) Ended(*sqlerr.Error) {}
+
 type conn struct {
-	server *Server
-	in     *input
+	server   *Server
+	observer Observer
+	in       *input
 	output
 	session *session.Session
 	// told has the settings as the client knows them.
@@ -60,7 +77,7 @@ func (s *Server) Serve(ctx context.Context, socket net.Conn) {
 	defer socket.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &conn{server: s, told: map[string]string{}}
+	c := &conn{server: s, observer: cmp.Or[Observer](s.Observer, unobserved{}), told: map[string]string{}}
 	c.use(socket)
 	_ = socket.SetReadDeadline(time.Now().Add(loginPatience)) // on a closed socket the read fails too
 	failure := sqlerr.Try(func() {
