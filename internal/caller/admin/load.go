@@ -10,7 +10,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// Load is where a cluster's work has been in the last few seconds.
+// Load is where a cluster's work has lately been.
 type Load struct {
 	// Nodes are all of them, by name.
 	Nodes []NodeLoad `json:"nodes"`

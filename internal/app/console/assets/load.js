@@ -52,6 +52,6 @@ function nodeRow({ name, zone, state, busy, cores, seats, leads, stored_bytes: s
 function rangesView(ranges) {
   const measures = Object.values(MEASURES);
   return table("The busiest ranges", ["Range", "From", "Leader", ...measures.map(({ label }) => label)], ranges.map(({ id, from, start, leader, load }) => [
-    [html("a", { href: link("cluster", { around: start }) }, id.slice(0, 7))], boundText(from), leader, ...measures.map(({ of, text }) => text(of(load))),
+    [html("a", { href: link("cluster", { around: start }), onclick: () => byId("tree").scrollIntoView({ block: "center" }) }, id.slice(0, 7))], boundText(from), leader, ...measures.map(({ of, text }) => text(of(load))),
   ]));
 }
