@@ -22,7 +22,7 @@ import (
 
 // scanNothing are the routes that a reader reaches with no place among its queries. What they cost does not grow with the points or meters.
 var scanNothing = strings.Fields(`/query /ping /health /ready /metrics /v1/status /v1/nodes /v1/balance /v1/buckets /v1/retention /v1/declarations
-	/{$} /console/assets/{name...} /console/window /console/feeders /console/ranges /console/search`)
+	/{$} /console/assets/{name...} /console/window /console/feeders /console/ranges /console/load /console/search`)
 
 func TestATokenAtItsLimitIsRefusedAtEveryRoute(t *testing.T) {
 	must := func(err error) {
