@@ -37,8 +37,8 @@ func (r release) writePackage(w io.Writer, p program) error {
 		Description: description + "\nOne program serves as a node, a gateway for SQL and HTTP, and the command line.",
 		Overridables: nfpm.Overridables{
 			Contents: contents,
-			// The node's unit asks curl whether the node is ready.
-			Depends:    []string{"curl", "passwd"},
+			// The units run curl and kill.
+			Depends:    []string{"curl", "passwd", "procps"},
 			Recommends: []string{"ca-certificates"},
 			Scripts:    nfpm.Scripts{PostInstall: "debian/postinst", PreRemove: "debian/prerm"},
 		},
