@@ -141,17 +141,35 @@ func (n *Node) keepHouse() {
 		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
 		n.logSilences()
 		n.dismissTwins()
-		if led := n.Seats.Led(n.now); len(led) > 0 && n.now >= n.heldUntil {
-			ranges := make([]balance.Range, len(led))
-			for i := range led {
-				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i], Next: n.index.RangeAt(led[i].Descriptor.Span.End)}
-			}
+		if ranges := n.ledRanges(); len(ranges) > 0 && n.now >= n.heldUntil {
 			n.balancer.Plan(n.now, ranges, n.surroundings())
 		} else if len(n.peers.Missing()) > 0 {
 			n.balancer.NoteAbsences(n.now, n.surroundings())
 		}
 	}
 	n.post.absences = n.listAbsences()
+	n.presplit()
+}
+
+// presplit runs at every tick, since writes wait for it.
+func (n *Node) presplit() {
+	if !n.Seats.Presplits() || n.now < n.heldUntil {
+		n.index.SetPresplitting(0, false)
+		return
+	}
+	n.peers.NoteWork(n.now)
+	status, _ := n.index.Status()
+	founding := balance.Founding{Roll: n.index.Roll(), Ranges: status.Ranges, Begun: n.index.Youth().Presplitting}
+	n.index.SetPresplitting(n.balancer.Presplit(n.now, n.ledRanges(), founding))
+}
+
+func (n *Node) ledRanges() []balance.Range {
+	led := n.Seats.Led(n.now)
+	ranges := make([]balance.Range, len(led))
+	for i := range led {
+		ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i], Presplit: &led[i], Next: n.index.RangeAt(led[i].Descriptor.Span.End)}
+	}
+	return ranges
 }
 
 func (n *Node) logSilences() {
@@ -220,7 +238,7 @@ func (n *Node) surroundings() *balance.Surroundings {
 	if around.Undercounted = !ok || status.RangesUnavailable > status.Ranges/20; ok {
 		around.Nodes, around.MeanBytes = status.Nodes, status.Bytes*cluster.Copies/int64(max(status.Nodes, 1))
 	}
-	around.Entering = n.Seats.Entering()
+	around.Entering, around.Presplitting = n.Seats.Entering(), n.index.Youth().Presplitting
 	for _, name := range n.peers.Missing() {
 		around.Absent = append(around.Absent, balance.Absence{Zone: n.peers.Zone(name), Silence: n.peers.Away(name)})
 	}

@@ -73,6 +73,9 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	reply.Between = n.index.Between(request.Key, request.Until)
 	if request.Plan {
 		reply.Plan = n.index.GatherPlan()
+		if youth := n.index.Youth(); youth != (protocol.Youth{}) && !n.balancer.Paused() {
+			_ = reply.Plan.Youth.Set(n, youth) // before version 6, ranges split as they fill
+		}
 	}
 	return reply
 }

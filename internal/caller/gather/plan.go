@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -18,6 +19,8 @@ const (
 	// A plan is fetched again after leastPlanLife, and planLifePerRange more, as large clusters change slowly.
 	leastPlanLife, longestPlanLife = 2 * time.Second, 30 * time.Second
 	planLifePerRange               = 10 * time.Millisecond
+	// youngPlanLife is the least of one that writes may be waiting on.
+	youngPlanLife = 2 * flow.Late
 )
 
 // plans keeps the latest protocol.GatherPlan.
@@ -26,6 +29,8 @@ type plans struct {
 	// plan is replaced and never changed.
 	plan    *protocol.GatherPlan
 	renewAt time.Duration
+	// youngAt is when one last had a Youth.
+	youngAt time.Duration
 }
 
 // get returns nil if no node has been asked yet. If it says to renew the plan, no other caller is told so for a while.
@@ -47,7 +52,13 @@ func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.plan, p.renewAt = plan, now+min(leastPlanLife+time.Duration(plan.Ranges)*planLifePerRange, longestPlanLife)
+	life := min(leastPlanLife+time.Duration(plan.Ranges)*planLifePerRange, longestPlanLife)
+	if !plan.Youth.IsZero() {
+		life, p.youngAt = min(youngPlanLife+time.Duration(plan.Ranges)*time.Millisecond, flow.Memory), now
+	} else if p.youngAt != 0 { // the top of the tree takes a while to settle
+		life = min(life, max(now-p.youngAt, leastPlanLife))
+	}
+	p.plan, p.renewAt = plan, now+life
 }
 
 // leastTimeout is the shortest with which a write is gathered.

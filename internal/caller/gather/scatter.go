@@ -9,6 +9,7 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -37,6 +38,7 @@ type scatter struct {
 	// undecided means that it may be scattered, if it meets enough ranges.
 	undecided bool
 	pace      time.Duration
+	sampling
 	// shares are those that have not ended. fates has one for each point, and Again for those that are yet to have an outcome.
 	shares []*share
 	fates  []protocol.Fate
@@ -94,9 +96,9 @@ func (sh *share) callsItself() bool { return sh.call != nil && sh.call.Method !=
 // Step implements Stage.
 func (s *scatter) Step(maySend bool) (over bool) {
 	denial := s.planning.Collect()
-	if s.undecided {
+	if s.stepEntries(maySend); s.undecided {
 		s.rounds.Fail(denial)
-		s.decide()
+		s.decide(maySend)
 	}
 	if s.planning != nil && s.planning.OnPlan != nil && maySend {
 		s.planning.Ask()
@@ -131,22 +133,24 @@ func (s *scatter) Step(maySend bool) (over bool) {
 	return true
 }
 
-func (s *scatter) decide() {
+func (s *scatter) decide(maySend bool) {
 	points := s.rounds.Points
 	enough := s.sender.enoughRanges(points)
 	if s.listing != nil {
 		enough = 0
 	}
 	ranges, unplaced := s.sender.width(points, enough)
-	if s.undecided = ranges+unplaced >= enough; !s.undecided {
+	wide := ranges+unplaced >= enough
+	if s.undecided = wide || points.Len() >= presplit.LeastPoints; !s.undecided {
 		return
 	}
 	plan, renew := s.sender.plans.get(s.Now)
-	if s.planning == nil && (renew || plan == nil) {
+	if renew || plan == nil && s.planning == nil {
+		s.planning.Close()
 		s.planning = route.NewSearch(&s.Env, points.Key(0))
 		s.planning.OnPlan = s.sender.plans.learn
 	}
-	if s.undecided = plan == nil; s.undecided || len(plan.Spans) == 0 || s.timeout < leastTimeout(plan) {
+	if s.undecided = plan == nil || s.awaitsRanges(plan, maySend); s.undecided || !wide || len(plan.Spans) == 0 || s.timeout < leastTimeout(plan) {
 		return
 	}
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
@@ -394,6 +398,9 @@ func (s *scatter) MaybeSaved() bool {
 
 // Explain implements Stage.
 func (s *scatter) Explain(cause error) error {
+	if err := s.explainWait(cause); s.undecided && err != nil {
+		return err
+	}
 	if s.undecided && s.planning != nil {
 		return fmt.Errorf("%w: %s", cause, s.planning.Describe())
 	}
@@ -415,6 +422,7 @@ func (s *scatter) Explain(cause error) error {
 // Close implements Stage.
 func (s *scatter) Close() {
 	s.leaveThrottle()
+	s.endSampling()
 	s.planning.Close()
 	for _, recall := range s.recalls {
 		recall.Close()

@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/points/batch"
 )
 
@@ -36,7 +37,7 @@ func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
 		return nil
 	}
 	enough := c.enoughRanges(r.Points)
-	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough {
+	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough && r.Points.Len() < presplit.LeastPoints {
 		return nil
 	}
 	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true}

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -108,6 +110,13 @@ func (r *Rounds) Register() {
 func NewRepeatable(env *Job, kind whereabouts.Kind, points *batch.Builder) *Rounds {
 	r := &Rounds{Repeatable: true, Kind: kind}
 	r.Init(env, points)
+	return r
+}
+
+// NewSampling begins to show a sample to its ranges. It is for a cluster that has asked for one, and so has version 6.
+func NewSampling(env *Job, sample presplit.Sample) *Rounds {
+	r := NewRepeatable(env, whereabouts.Sample, sample.Keys)
+	_ = r.sampleWeight.Set(format.V6{}, protocol.Weight(sample.Weight))
 	return r
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
@@ -50,6 +51,8 @@ type Rounds struct {
 	// Repeatable means that saving a piece twice does no harm, as with directory entries.
 	Repeatable bool
 	Kind       whereabouts.Kind
+	// sampleWeight is set if the points are a presplit.Sample.
+	sampleWeight format.Field[format.V6, protocol.Weight]
 	// restore is the run of the restore whose points these are, or zero.
 	restore uint64
 	// unchecked are the pieces whose checks are due, and have not been taken.
@@ -187,7 +190,7 @@ func (r *Rounds) Send() {
 		}
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
-		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
+		next.End, next.Restore, next.Joined, next.SampleWeight = r.reach(p, at), r.restore, r.joinedIn(p), r.sampleWeight
 		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
 		}

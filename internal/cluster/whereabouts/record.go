@@ -33,6 +33,8 @@ const (
 	Amend
 	// Recall settles a ticket: see package receipts. Its points only lead it to the range, and no log has them.
 	Recall
+	// Sample shows where the keys of a write lie: see package presplit. No log has it. Since version 6.
+	Sample
 
 	endOfKinds
 )

@@ -51,7 +51,8 @@ type Actions interface {
 // Range is a range that this machine leads. It is changed only through Do.
 type Range struct {
 	*replica.LedRange
-	Do Actions
+	Do       Actions
+	Presplit Presplitter
 	// Next is the range that follows it in key order, or nil if that is not known.
 	Next *cluster.Descriptor
 
@@ -92,6 +93,8 @@ type Surroundings struct {
 	MeanLoad, MeanSeats float64
 	// Undercounted means that MeanBytes lacks a good part of the ranges, since they are down or yet to report.
 	Undercounted bool
+	// Presplitting means that ranges are on their way to planned places.
+	Presplitting bool
 }
 
 // Absence is a partner that does not answer.
@@ -119,7 +122,8 @@ type Balancer struct {
 	// darkAt is when each zone was last seen to be wholly silent, and apartAt to have several silent machines that went at different times.
 	darkAt, apartAt map[string]time.Duration
 	hold
-	pause pause
+	pause        pause
+	presplitting presplitting
 	// slidingUntil is when friction goes back up, unless this leader moves again.
 	slidingUntil time.Duration
 }
@@ -160,6 +164,10 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
+	if around.Presplitting { // the founders look busy, and the writes that have waited will then make all look so
+		b.extend(now, shakenFor)
+		b.share.doubt(now + shakenFor)
+	}
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {
@@ -171,6 +179,9 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 		}
 		if (!held || r.count(whole) < cluster.Copies) && b.takeOffer(r) || b.repair(r) {
 			r.begun, repairs = true, repairs-1
+			continue
+		}
+		if r.Plan != nil || around.Presplitting || r.Samples != nil && r.Samples.Holds(now) {
 			continue
 		}
 		if held {
@@ -245,6 +256,11 @@ func (r *Range) count(match func(*replica.Member) bool) int {
 
 // healthy reports whether all seats run and all keepers are whole.
 func (r *Range) healthy() bool {
-	return r.Settled && r.count(whole) >= cluster.Copies &&
+	return r.Settled && r.complete()
+}
+
+// complete is healthy, but for what the last change has left to settle.
+func (r *Range) complete() bool {
+	return r.count(whole) >= cluster.Copies &&
 		r.count(func(m *replica.Member) bool { return m.Running && m.Keeper == m.Whole && !m.Replaying }) == cluster.Voters
 }

@@ -72,5 +72,5 @@ func (b *Balancer) Progress(version int64, led []replica.LedRange) protocol.Bala
 // isMoving reports whether a split, a move or a repair has a step left. A seat that is away is not one until its repair begins.
 func (b *Balancer) isMoving(r *Range) bool {
 	copying := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 && (!m.Whole || m.Replaying) })
-	return r.begun || r.Descriptor.Moving() || copying > 0 || r.count(whole) > cluster.Copies && !b.needsKeepers(r)
+	return r.begun || r.Plan != nil || r.Descriptor.Moving() || copying > 0 || r.count(whole) > cluster.Copies && !b.needsKeepers(r)
 }

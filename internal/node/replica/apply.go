@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/wal"
@@ -148,6 +149,9 @@ func (s *seat) descriptorChanged() {
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
 	h.noteSplit(&s.state.Descriptor, right)
+	if s.leader != nil {
+		s.leader.samples = presplit.Pool{}
+	}
 	// The store must split now: the right half's seat would otherwise make an empty one.
 	s.feedAll(regardless)
 	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}

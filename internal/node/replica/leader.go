@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/peers"
 	"meterline/internal/node/replica/deletes"
 	"meterline/internal/node/replica/hold"
@@ -32,6 +33,7 @@ type leader struct {
 	deletes  *deletes.Queue
 	turning  turning
 	heldUp   hold.Wait
+	samples  presplit.Pool
 	progress map[cluster.SeatID]*progress
 
 	// changing is the proposal of the one change that is not yet applied, and split that of the latest split.
@@ -113,6 +115,7 @@ func (s *seat) stepDown() {
 func (s *seat) tickLeader() {
 	l, now := s.leader, s.host.now
 	s.dropLateWrites()
+	l.samples.Expire(now)
 	s.sendOldNotices()
 	if now >= l.checkAt {
 		l.checkAt = now + busyBeat

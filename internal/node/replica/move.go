@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/keys"
 )
@@ -30,6 +31,9 @@ type LedRange struct {
 	// WideShare is the part of the keepers' reads that is for scans of many meters.
 	WideShare float64
 	Offers    []Offer
+	// Plan is nil unless it is being presplit. Samples may lead to one.
+	Plan    *presplit.Plan
+	Samples *presplit.Pool
 
 	seat *seat
 	// readMiddle is set if another keeper has over twice the leader's load.
@@ -67,10 +71,13 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill: s.logFill(), PinsLog: s.state.Sibling == 0 && s.state.Floor < s.state.LastSplit,
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
-			Offers: s.freshOffers(), Changing: s.leader.changing != 0 || now < s.leader.transferAt,
+			Offers: s.freshOffers(), Samples: &s.leader.samples, Changing: s.leader.changing != 0 || now < s.leader.transferAt,
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))
+		}
+		if plan, planned := s.state.Presplit.Get(); planned {
+			r.Plan = &plan
 		}
 		r.weighReads()
 		led = append(led, r)

@@ -45,6 +45,8 @@ type Write struct {
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
 	Nodes int
+	// SampleWeight is that of a presplit.Sample.
+	SampleWeight float64
 	// Done is called exactly once. The Host does not use Batch after that.
 	Done func(protocol.WriteResult)
 
@@ -157,6 +159,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Unavailable, s.majorityProblem())
 	case s.leader == nil:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
+	case w.Kind == whereabouts.Sample && !w.Asks:
+		return s.takeSample(w), true
 	case owes:
 	case w.Exchanges && !w.Readings && format.Require(s.state, 6) != nil:
 		return refuse(protocol.Unavailable, "it has yet to log version 6")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 )
 
@@ -21,6 +22,7 @@ type downlink struct {
 	Peer
 	summary *Summary
 	light   []sighting
+	roll    format.Field[format.V6, Roll]
 	// topHeld is its copy of the top, if all that was sent has arrived.
 	topHeld []uint32
 	expires time.Duration
@@ -59,7 +61,7 @@ func (t *Tree) onReport(from cluster.Node, report *Report) {
 	default:
 		d := &downlink{
 			Peer: Peer{Node: from, Rank: report.Rank}, summary: report.Summary,
-			light: t.sightings(report.Light), topHeld: topHeld,
+			light: t.sightings(report.Light), topHeld: topHeld, roll: report.Roll,
 			expires: t.now + downlinkBeats*min(max(report.Beat, t.beat()), maxBeat),
 		}
 		r.down = slices.Insert(r.down, place, d)
@@ -88,7 +90,9 @@ func (t *Tree) welcome() *Reply {
 
 // reply adds to a welcome the parts that differ from one downlink to the next.
 func (t *Tree) reply(d *downlink, reply Reply) {
-	reply.Light = t.lightFor()
+	if reply.Light = t.lightFor(); d.summary.Totals.presplitting().Callers > 0 {
+		reply.Roll = t.youth.roll
+	}
 	reply.TopDigest, reply.Top = t.top.digest, t.top.differences(d.topHeld)
 	if len(reply.Top) > 0 {
 		d.topHeld = slices.Clone(t.top.buckets[:])

@@ -3,12 +3,13 @@ package tree
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy Landmark TopBucket Query Answer Totals
+//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy Landmark TopBucket Query Answer Totals Presplitting
 //msgp:vartuple TopEntry
 //msgp:limit arrays:65536
 
@@ -85,6 +86,8 @@ type Report struct {
 	TopHeld []uint32 `msg:"t,omitempty"`
 	// Goodbye says that the sender now reports elsewhere.
 	Goodbye bool `msg:"g,omitempty"`
+	// Roll has the sender and all below it.
+	Roll format.Field[format.V6, Roll]
 }
 
 // Reply goes down, once a beat, and in answer to a newcomer's Report.
@@ -101,6 +104,7 @@ type Reply struct {
 	Light     []Sighting    `msg:"l,omitempty"`
 	TopDigest uint32        `msg:"d,omitempty"`
 	Top       []TopBucket   `msg:"t,omitempty"`
+	Roll      format.Field[format.V6, Roll]
 }
 
 // Totals are the parts of a summary that are plain sums or maxima.
@@ -118,7 +122,19 @@ type Totals struct {
 	Upgraded, Behind int
 	// Height is that of the tree of ranges; Relays, of the tree of machines.
 	Height, Relays uint8
+	Presplitting   format.Field[format.V6, Presplitting]
 }
+
+// Presplitting is set in Totals only while a young cluster is cut and placed.
+type Presplitting struct {
+	// Ranges, born or not, are yet to reach their places.
+	Ranges int
+	// Callers are the machines that want the Roll, to deal a plan over it.
+	Callers int
+}
+
+// Roll has the nodes that take seats. It is the one list that grows with the cluster, so it travels only while it is called for, and only to the callers.
+type Roll []cluster.Node
 
 // Summary describes a machine, all that report through it, and the ranges
 // they speak for. Its lists are bounded samples.

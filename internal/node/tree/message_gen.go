@@ -3,6 +3,7 @@
 package tree
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 
 	"github.com/tinylib/msgp/msgp"
@@ -1194,6 +1195,48 @@ func (z *Peer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Presplitting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Ranges)
+	o = msgp.AppendInt(o, z.Callers)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Presplitting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Ranges, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranges")
+		return
+	}
+	z.Callers, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Callers")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Presplitting) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Problem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1332,358 +1375,41 @@ func (z Rank) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Roll) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
-	_ = zb0001Mask
-	if z.Welcome == false {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
-	if z.Wave == false {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Path == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.Instead == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Overview == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	if z.Light == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
-	if z.TopDigest == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	if z.Top == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "r"
-		o = append(o, 0xa1, 0x72)
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, z.Rank.Level)
-		o = msgp.AppendUint64(o, z.Rank.Tie)
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "w"
-			o = append(o, 0xa1, 0x77)
-			o = msgp.AppendBool(o, z.Welcome)
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendBool(o, z.Wave)
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "p"
-			o = append(o, 0xa1, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
-			for za0001 := range z.Path {
-				o, err = z.Path[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Path", za0001)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "i"
-			o = append(o, 0xa1, 0x69)
-			if z.Instead == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Instead.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Instead")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "o"
-			o = append(o, 0xa1, 0x6f)
-			if z.Overview == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Overview.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Overview")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Light)))
-			for za0002 := range z.Light {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Light[za0002].Machine.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0002, "Machine")
-					return
-				}
-				o = msgp.AppendDuration(o, z.Light[za0002].Age)
-			}
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "d"
-			o = append(o, 0xa1, 0x64)
-			o = msgp.AppendUint32(o, z.TopDigest)
-		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "t"
-			o = append(o, 0xa1, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Top)))
-			for za0003 := range z.Top {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint8(o, z.Top[za0003].Index)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Top[za0003].Entries)))
-				for za0004 := range z.Top[za0003].Entries {
-					o, err = z.Top[za0003].Entries[za0004].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Top", za0003, "Entries", za0004)
-						return
-					}
-				}
-			}
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
 		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+func (z *Roll) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Roll, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, zb0001)
 			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "r":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank")
-				return
-			}
-			if zb0002 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-				return
-			}
-			z.Rank.Level, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank", "Level")
-				return
-			}
-			z.Rank.Tie, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank", "Tie")
-				return
-			}
-		case "w":
-			z.Welcome, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Welcome")
-				return
-			}
-		case "v":
-			z.Wave, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Wave")
-				return
-			}
-		case "p":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Path")
-				return
-			}
-			if zb0003 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Path) >= int(zb0003) {
-				z.Path = (z.Path)[:zb0003]
-			} else {
-				z.Path = make([]Peer, zb0003)
-			}
-			for za0001 := range z.Path {
-				bts, err = z.Path[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Path", za0001)
-					return
-				}
-			}
-		case "i":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Instead = nil
-			} else {
-				if z.Instead == nil {
-					z.Instead = new(cluster.Node)
-				}
-				bts, err = z.Instead.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Instead")
-					return
-				}
-			}
-		case "o":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Overview = nil
-			} else {
-				if z.Overview == nil {
-					z.Overview = new(Overview)
-				}
-				bts, err = z.Overview.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overview")
-					return
-				}
-			}
-		case "l":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Light")
-				return
-			}
-			if zb0004 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Light) >= int(zb0004) {
-				z.Light = (z.Light)[:zb0004]
-			} else {
-				z.Light = make([]Sighting, zb0004)
-			}
-			for za0002 := range z.Light {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0002)
-					return
-				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-					return
-				}
-				bts, err = z.Light[za0002].Machine.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0002, "Machine")
-					return
-				}
-				z.Light[za0002].Age, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0002, "Age")
-					return
-				}
-			}
-		case "d":
-			z.TopDigest, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "TopDigest")
-				return
-			}
-		case "t":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Top")
-				return
-			}
-			if zb0006 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Top) >= int(zb0006) {
-				z.Top = (z.Top)[:zb0006]
-			} else {
-				z.Top = make([]TopBucket, zb0006)
-			}
-			for za0003 := range z.Top {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Top", za0003)
-					return
-				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-					return
-				}
-				z.Top[za0003].Index, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Top", za0003, "Index")
-					return
-				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Top", za0003, "Entries")
-					return
-				}
-				if zb0008 > zdc5d9100limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Top[za0003].Entries) >= int(zb0008) {
-					z.Top[za0003].Entries = (z.Top[za0003].Entries)[:zb0008]
-				} else {
-					z.Top[za0003].Entries = make([]TopEntry, zb0008)
-				}
-				for za0004 := range z.Top[za0003].Entries {
-					bts, err = z.Top[za0003].Entries[za0004].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Top", za0003, "Entries", za0004)
-						return
-					}
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
 		}
 	}
 	o = bts
@@ -1691,279 +1417,11 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Reply) Msgsize() (s int) {
-	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.Path {
-		s += z.Path[za0001].Msgsize()
+func (z Roll) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
 	}
-	s += 2
-	if z.Instead == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Instead.Msgsize()
-	}
-	s += 2
-	if z.Overview == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Overview.Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Light {
-		s += 1 + z.Light[za0002].Machine.Msgsize() + msgp.DurationSize
-	}
-	s += 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Top {
-		s += 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
-		for za0004 := range z.Top[za0003].Entries {
-			s += z.Top[za0003].Entries[za0004].Msgsize()
-		}
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
-	_ = zb0001Mask
-	if z.Beat == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
-	if z.Summary == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Light == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.TopHeld == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Goodbye == false {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "r"
-		o = append(o, 0xa1, 0x72)
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, z.Rank.Level)
-		o = msgp.AppendUint64(o, z.Rank.Tie)
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "b"
-			o = append(o, 0xa1, 0x62)
-			o = msgp.AppendDuration(o, z.Beat)
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			if z.Summary == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Summary.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Summary")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Light)))
-			for za0001 := range z.Light {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Light[za0001].Machine.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0001, "Machine")
-					return
-				}
-				o = msgp.AppendDuration(o, z.Light[za0001].Age)
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "t"
-			o = append(o, 0xa1, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.TopHeld)))
-			for za0002 := range z.TopHeld {
-				o = msgp.AppendUint32(o, z.TopHeld[za0002])
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "g"
-			o = append(o, 0xa1, 0x67)
-			o = msgp.AppendBool(o, z.Goodbye)
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "r":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank")
-				return
-			}
-			if zb0002 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-				return
-			}
-			z.Rank.Level, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank", "Level")
-				return
-			}
-			z.Rank.Tie, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rank", "Tie")
-				return
-			}
-		case "b":
-			z.Beat, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Beat")
-				return
-			}
-		case "s":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Summary = nil
-			} else {
-				if z.Summary == nil {
-					z.Summary = new(Summary)
-				}
-				bts, err = z.Summary.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Summary")
-					return
-				}
-			}
-		case "l":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Light")
-				return
-			}
-			if zb0003 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Light) >= int(zb0003) {
-				z.Light = (z.Light)[:zb0003]
-			} else {
-				z.Light = make([]Sighting, zb0003)
-			}
-			for za0001 := range z.Light {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0001)
-					return
-				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-					return
-				}
-				bts, err = z.Light[za0001].Machine.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0001, "Machine")
-					return
-				}
-				z.Light[za0001].Age, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Light", za0001, "Age")
-					return
-				}
-			}
-		case "t":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "TopHeld")
-				return
-			}
-			if zb0005 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.TopHeld) >= int(zb0005) {
-				z.TopHeld = (z.TopHeld)[:zb0005]
-			} else {
-				z.TopHeld = make([]uint32, zb0005)
-			}
-			for za0002 := range z.TopHeld {
-				z.TopHeld[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "TopHeld", za0002)
-					return
-				}
-			}
-		case "g":
-			z.Goodbye, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Goodbye")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Report) Msgsize() (s int) {
-	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.DurationSize + 2
-	if z.Summary == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Summary.Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.Light {
-		s += 1 + z.Light[za0001].Machine.Msgsize() + msgp.DurationSize
-	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.TopHeld) * (msgp.Uint32Size)) + 2 + msgp.BoolSize
 	return
 }
 
@@ -2714,7 +2172,643 @@ func (z *TopEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *plainReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Welcome == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Wave == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Path == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Instead == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Overview == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Light == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.TopDigest == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Top == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, z.Rank.Level)
+		o = msgp.AppendUint64(o, z.Rank.Tie)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendBool(o, z.Welcome)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendBool(o, z.Wave)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
+			for za0001 := range z.Path {
+				o, err = z.Path[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Path", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "i"
+			o = append(o, 0xa1, 0x69)
+			if z.Instead == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Instead.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Instead")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "o"
+			o = append(o, 0xa1, 0x6f)
+			if z.Overview == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Overview.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Overview")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Light)))
+			for za0002 := range z.Light {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Light[za0002].Machine.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0002, "Machine")
+					return
+				}
+				o = msgp.AppendDuration(o, z.Light[za0002].Age)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendUint32(o, z.TopDigest)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Top)))
+			for za0003 := range z.Top {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint8(o, z.Top[za0003].Index)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Top[za0003].Entries)))
+				for za0004 := range z.Top[za0003].Entries {
+					o, err = z.Top[za0003].Entries[za0004].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Top", za0003, "Entries", za0004)
+						return
+					}
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			z.Rank.Level, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank", "Level")
+				return
+			}
+			z.Rank.Tie, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank", "Tie")
+				return
+			}
+		case "w":
+			z.Welcome, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Welcome")
+				return
+			}
+		case "v":
+			z.Wave, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wave")
+				return
+			}
+		case "p":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Path")
+				return
+			}
+			if zb0003 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Path) >= int(zb0003) {
+				z.Path = (z.Path)[:zb0003]
+			} else {
+				z.Path = make([]Peer, zb0003)
+			}
+			for za0001 := range z.Path {
+				bts, err = z.Path[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Path", za0001)
+					return
+				}
+			}
+		case "i":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Instead = nil
+			} else {
+				if z.Instead == nil {
+					z.Instead = new(cluster.Node)
+				}
+				bts, err = z.Instead.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Instead")
+					return
+				}
+			}
+		case "o":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Overview = nil
+			} else {
+				if z.Overview == nil {
+					z.Overview = new(Overview)
+				}
+				bts, err = z.Overview.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overview")
+					return
+				}
+			}
+		case "l":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Light")
+				return
+			}
+			if zb0004 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Light) >= int(zb0004) {
+				z.Light = (z.Light)[:zb0004]
+			} else {
+				z.Light = make([]Sighting, zb0004)
+			}
+			for za0002 := range z.Light {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0002)
+					return
+				}
+				if zb0005 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+					return
+				}
+				bts, err = z.Light[za0002].Machine.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0002, "Machine")
+					return
+				}
+				z.Light[za0002].Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0002, "Age")
+					return
+				}
+			}
+		case "d":
+			z.TopDigest, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TopDigest")
+				return
+			}
+		case "t":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Top")
+				return
+			}
+			if zb0006 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Top) >= int(zb0006) {
+				z.Top = (z.Top)[:zb0006]
+			} else {
+				z.Top = make([]TopBucket, zb0006)
+			}
+			for za0003 := range z.Top {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Top", za0003)
+					return
+				}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+					return
+				}
+				z.Top[za0003].Index, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Top", za0003, "Index")
+					return
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Top", za0003, "Entries")
+					return
+				}
+				if zb0008 > zdc5d9100limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Top[za0003].Entries) >= int(zb0008) {
+					z.Top[za0003].Entries = (z.Top[za0003].Entries)[:zb0008]
+				} else {
+					z.Top[za0003].Entries = make([]TopEntry, zb0008)
+				}
+				for za0004 := range z.Top[za0003].Entries {
+					bts, err = z.Top[za0003].Entries[za0004].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Top", za0003, "Entries", za0004)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainReply) Msgsize() (s int) {
+	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Path {
+		s += z.Path[za0001].Msgsize()
+	}
+	s += 2
+	if z.Instead == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Instead.Msgsize()
+	}
+	s += 2
+	if z.Overview == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Overview.Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Light {
+		s += 1 + z.Light[za0002].Machine.Msgsize() + msgp.DurationSize
+	}
+	s += 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Top {
+		s += 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+		for za0004 := range z.Top[za0003].Entries {
+			s += z.Top[za0003].Entries[za0004].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Beat == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Summary == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Light == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.TopHeld == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Goodbye == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, z.Rank.Level)
+		o = msgp.AppendUint64(o, z.Rank.Tie)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendDuration(o, z.Beat)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			if z.Summary == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Summary.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Summary")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Light)))
+			for za0001 := range z.Light {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Light[za0001].Machine.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0001, "Machine")
+					return
+				}
+				o = msgp.AppendDuration(o, z.Light[za0001].Age)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.TopHeld)))
+			for za0002 := range z.TopHeld {
+				o = msgp.AppendUint32(o, z.TopHeld[za0002])
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "g"
+			o = append(o, 0xa1, 0x67)
+			o = msgp.AppendBool(o, z.Goodbye)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			z.Rank.Level, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank", "Level")
+				return
+			}
+			z.Rank.Tie, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rank", "Tie")
+				return
+			}
+		case "b":
+			z.Beat, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Beat")
+				return
+			}
+		case "s":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Summary = nil
+			} else {
+				if z.Summary == nil {
+					z.Summary = new(Summary)
+				}
+				bts, err = z.Summary.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Summary")
+					return
+				}
+			}
+		case "l":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Light")
+				return
+			}
+			if zb0003 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Light) >= int(zb0003) {
+				z.Light = (z.Light)[:zb0003]
+			} else {
+				z.Light = make([]Sighting, zb0003)
+			}
+			for za0001 := range z.Light {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0001)
+					return
+				}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+					return
+				}
+				bts, err = z.Light[za0001].Machine.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0001, "Machine")
+					return
+				}
+				z.Light[za0001].Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Light", za0001, "Age")
+					return
+				}
+			}
+		case "t":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TopHeld")
+				return
+			}
+			if zb0005 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.TopHeld) >= int(zb0005) {
+				z.TopHeld = (z.TopHeld)[:zb0005]
+			} else {
+				z.TopHeld = make([]uint32, zb0005)
+			}
+			for za0002 := range z.TopHeld {
+				z.TopHeld[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TopHeld", za0002)
+					return
+				}
+			}
+		case "g":
+			z.Goodbye, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Goodbye")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainReport) Msgsize() (s int) {
+	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.DurationSize + 2
+	if z.Summary == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Summary.Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Light {
+		s += 1 + z.Light[za0001].Machine.Msgsize() + msgp.DurationSize
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.TopHeld) * (msgp.Uint32Size)) + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainTotals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 18
 	o = append(o, 0xdc, 0x0, 0x12)
@@ -2740,7 +2834,7 @@ func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainTotals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2846,7 +2940,78 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Totals) Msgsize() (s int) {
+func (z *plainTotals) Msgsize() (s int) {
 	s = 3 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size
 	return
+}
+
+type plainReply Reply
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Reply) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Roll.IsZero() {
+		return (*plainReply)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainReply)(z), format.SlotOf(&z.Roll))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reply) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Reply
+	z.Roll = unset.Roll
+	if !format.IsExtended(b) {
+		return (*plainReply)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainReply)(z), format.SlotOf(&z.Roll))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Reply) Msgsize() int { return format.SizeExtended((*plainReply)(z), format.SlotOf(&z.Roll)) }
+
+type plainReport Report
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Report) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Roll.IsZero() {
+		return (*plainReport)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainReport)(z), format.SlotOf(&z.Roll))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Report) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Report
+	z.Roll = unset.Roll
+	if !format.IsExtended(b) {
+		return (*plainReport)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainReport)(z), format.SlotOf(&z.Roll))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Report) Msgsize() int { return format.SizeExtended((*plainReport)(z), format.SlotOf(&z.Roll)) }
+
+type plainTotals Totals
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Totals) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Presplitting.IsZero() {
+		return (*plainTotals)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainTotals)(z), format.SlotOf(&z.Presplitting))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Totals) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Totals
+	z.Presplitting = unset.Presplitting
+	if !format.IsExtended(b) {
+		return (*plainTotals)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainTotals)(z), format.SlotOf(&z.Presplitting))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Totals) Msgsize() int {
+	return format.SizeExtended((*plainTotals)(z), format.SlotOf(&z.Presplitting))
 }

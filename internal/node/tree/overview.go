@@ -278,7 +278,9 @@ func (t *Tree) Mean() (fill, load, seats float64) {
 }
 
 func (t *Tree) ownTotals() Totals {
-	return Totals{Nodes: 1, Seats: t.machine.Seats, Fill: fill(&t.machine), Load: t.machine.Load, Upgraded: count(t.upgraded), Behind: t.behind}
+	own := Totals{Nodes: 1, Seats: t.machine.Seats, Fill: fill(&t.machine), Load: t.machine.Load, Upgraded: count(t.upgraded), Behind: t.behind}
+	own.addPresplitting(t.youth.own)
+	return own
 }
 
 // SetUpgrade gives this machine's part of Totals.Upgraded and Totals.Behind.

@@ -141,6 +141,7 @@ func (a *Totals) add(b Totals) {
 	a.Bytes += b.Bytes
 	a.ReadRate += b.ReadRate
 	a.WriteRate += b.WriteRate
+	a.addPresplitting(b.presplitting())
 	a.Height = max(a.Height, b.Height)
 	a.Relays = max(a.Relays, min(b.Relays, maxPath))
 }

@@ -75,6 +75,7 @@ type Tree struct {
 	// See SetUpgrade.
 	upgraded bool
 	behind   int
+	youth    youth
 
 	table     table
 	forwards  []forward // oldest first

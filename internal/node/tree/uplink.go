@@ -149,6 +149,7 @@ func (t *Tree) tickRelay() {
 		sum, alone := t.summarize(), t.now-r.aloneSince
 		// With more live partners than machines below it, it has not found the others yet.
 		t.conclude(sum, alone >= summitBeats*t.beat() && sum.Totals.Nodes > len(t.partners) || alone >= 4*summitBeats*t.beat())
+		t.youth.roll = t.rollBelow()
 		t.passDown()
 	}
 }
@@ -166,7 +167,7 @@ func (t *Tree) attach() {
 
 func (t *Tree) report() {
 	t.send(t.relay.path[0].Node, &Message{Report: &Report{
-		Rank: t.rank(), Beat: t.beat(), Summary: t.summarize(), Light: t.lightBelow(), TopHeld: t.top.request(),
+		Rank: t.rank(), Beat: t.beat(), Summary: t.summarize(), Light: t.lightBelow(), TopHeld: t.top.request(), Roll: t.rollBelow(),
 	}})
 }
 
@@ -300,6 +301,7 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 		t.adopt(reply.Overview)
 	}
 	t.hearLight(reply.Light)
+	t.youth.roll = reply.Roll
 	t.copyTop(reply)
 	if reply.Wave {
 		lead := time.Duration(len(r.path)) * reportLead % t.beat()

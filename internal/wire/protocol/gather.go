@@ -3,13 +3,14 @@ package protocol
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple GatherPlan GatherSpan GatherRequest GatherReply Stretch
+//msgp:tuple GatherPlan Youth GatherSpan GatherRequest GatherReply Stretch
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:1048576
 
@@ -25,7 +26,19 @@ type GatherPlan struct {
 	Pace   time.Duration
 	// Crews, if there are any, share the spans evenly and in order. Each has the addresses of the couriers through which its gatherers should be called.
 	Crews [][]string
+	Youth format.Field[format.V6, Youth]
 }
+
+// Youth is what a cluster with few ranges asks of large writes.
+type Youth struct {
+	// Nodes, unless zero, asks each to send a presplit.Sample for so many first.
+	Nodes int
+	// Presplitting asks them to wait.
+	Presplitting bool
+}
+
+// Presplitting says why they wait.
+const Presplitting = "the new cluster is cutting and placing its ranges, which takes some seconds"
 
 // GatherSpan is some neighbouring ranges, with the addresses of the nodes to try, in order.
 type GatherSpan struct {

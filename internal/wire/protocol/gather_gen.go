@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 
 	"github.com/tinylib/msgp/msgp"
@@ -38,175 +39,6 @@ func (z *Fate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Fate) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *GatherPlan) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0001 := range z.Spans {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Spans[za0001].Start.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "Start")
-			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Spans[za0001].Gatherers)))
-		for za0002 := range z.Spans[za0001].Gatherers {
-			o = msgp.AppendString(o, z.Spans[za0001].Gatherers[za0002])
-		}
-	}
-	o = msgp.AppendInt(o, z.Ranges)
-	o = msgp.AppendDuration(o, z.Pace)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Crews)))
-	for za0003 := range z.Crews {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Crews[za0003])))
-		for za0004 := range z.Crews[za0003] {
-			o = msgp.AppendString(o, z.Crews[za0003][za0004])
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GatherPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spans")
-		return
-	}
-	if zb0002 > z346cb9e2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Spans) >= int(zb0002) {
-		z.Spans = (z.Spans)[:zb0002]
-	} else {
-		z.Spans = make([]GatherSpan, zb0002)
-	}
-	for za0001 := range z.Spans {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = z.Spans[za0001].Start.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "Start")
-			return
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "Gatherers")
-			return
-		}
-		if zb0004 > z346cb9e2limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Spans[za0001].Gatherers) >= int(zb0004) {
-			z.Spans[za0001].Gatherers = (z.Spans[za0001].Gatherers)[:zb0004]
-		} else {
-			z.Spans[za0001].Gatherers = make([]string, zb0004)
-		}
-		for za0002 := range z.Spans[za0001].Gatherers {
-			z.Spans[za0001].Gatherers[za0002], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0001, "Gatherers", za0002)
-				return
-			}
-		}
-	}
-	z.Ranges, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ranges")
-		return
-	}
-	z.Pace, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pace")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Crews")
-		return
-	}
-	if zb0005 > z346cb9e2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Crews) >= int(zb0005) {
-		z.Crews = (z.Crews)[:zb0005]
-	} else {
-		z.Crews = make([][]string, zb0005)
-	}
-	for za0003 := range z.Crews {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Crews", za0003)
-			return
-		}
-		if zb0006 > z346cb9e2limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Crews[za0003]) >= int(zb0006) {
-			z.Crews[za0003] = (z.Crews[za0003])[:zb0006]
-		} else {
-			z.Crews[za0003] = make([]string, zb0006)
-		}
-		for za0004 := range z.Crews[za0003] {
-			z.Crews[za0003][za0004], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Crews", za0003, za0004)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GatherPlan) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Spans {
-		s += 1 + z.Spans[za0001].Start.Msgsize() + msgp.ArrayHeaderSize
-		for za0002 := range z.Spans[za0001].Gatherers {
-			s += msgp.StringPrefixSize + len(z.Spans[za0001].Gatherers[za0002])
-		}
-	}
-	s += msgp.IntSize + msgp.DurationSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Crews {
-		s += msgp.ArrayHeaderSize
-		for za0004 := range z.Crews[za0003] {
-			s += msgp.StringPrefixSize + len(z.Crews[za0003][za0004])
-		}
-	}
 	return
 }
 
@@ -563,4 +395,240 @@ func (z *Stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z Stretch) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint8Size
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Youth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Nodes)
+	o = msgp.AppendBool(o, z.Presplitting)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Youth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Nodes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nodes")
+		return
+	}
+	z.Presplitting, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Presplitting")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Youth) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainGatherPlan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Spans[za0001].Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "Start")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Spans[za0001].Gatherers)))
+		for za0002 := range z.Spans[za0001].Gatherers {
+			o = msgp.AppendString(o, z.Spans[za0001].Gatherers[za0002])
+		}
+	}
+	o = msgp.AppendInt(o, z.Ranges)
+	o = msgp.AppendDuration(o, z.Pace)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Crews)))
+	for za0003 := range z.Crews {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Crews[za0003])))
+		for za0004 := range z.Crews[za0003] {
+			o = msgp.AppendString(o, z.Crews[za0003][za0004])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainGatherPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spans")
+		return
+	}
+	if zb0002 > z346cb9e2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Spans) >= int(zb0002) {
+		z.Spans = (z.Spans)[:zb0002]
+	} else {
+		z.Spans = make([]GatherSpan, zb0002)
+	}
+	for za0001 := range z.Spans {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Spans[za0001].Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "Start")
+			return
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "Gatherers")
+			return
+		}
+		if zb0004 > z346cb9e2limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Spans[za0001].Gatherers) >= int(zb0004) {
+			z.Spans[za0001].Gatherers = (z.Spans[za0001].Gatherers)[:zb0004]
+		} else {
+			z.Spans[za0001].Gatherers = make([]string, zb0004)
+		}
+		for za0002 := range z.Spans[za0001].Gatherers {
+			z.Spans[za0001].Gatherers[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans", za0001, "Gatherers", za0002)
+				return
+			}
+		}
+	}
+	z.Ranges, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranges")
+		return
+	}
+	z.Pace, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crews")
+		return
+	}
+	if zb0005 > z346cb9e2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Crews) >= int(zb0005) {
+		z.Crews = (z.Crews)[:zb0005]
+	} else {
+		z.Crews = make([][]string, zb0005)
+	}
+	for za0003 := range z.Crews {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Crews", za0003)
+			return
+		}
+		if zb0006 > z346cb9e2limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Crews[za0003]) >= int(zb0006) {
+			z.Crews[za0003] = (z.Crews[za0003])[:zb0006]
+		} else {
+			z.Crews[za0003] = make([]string, zb0006)
+		}
+		for za0004 := range z.Crews[za0003] {
+			z.Crews[za0003][za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Crews", za0003, za0004)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainGatherPlan) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Spans {
+		s += 1 + z.Spans[za0001].Start.Msgsize() + msgp.ArrayHeaderSize
+		for za0002 := range z.Spans[za0001].Gatherers {
+			s += msgp.StringPrefixSize + len(z.Spans[za0001].Gatherers[za0002])
+		}
+	}
+	s += msgp.IntSize + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Crews {
+		s += msgp.ArrayHeaderSize
+		for za0004 := range z.Crews[za0003] {
+			s += msgp.StringPrefixSize + len(z.Crews[za0003][za0004])
+		}
+	}
+	return
+}
+
+type plainGatherPlan GatherPlan
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatherPlan) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Youth.IsZero() {
+		return (*plainGatherPlan)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatherPlan) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset GatherPlan
+	z.Youth = unset.Youth
+	if !format.IsExtended(b) {
+		return (*plainGatherPlan)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatherPlan) Msgsize() int {
+	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth))
 }

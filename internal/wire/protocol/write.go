@@ -81,7 +81,12 @@ type WritePiece struct {
 	Restore uint64
 	// Tickets are those of a wave's offers, of which the piece has every point in the range. A Recall has those that it settles.
 	Tickets *receipts.Tickets
+	// SampleWeight comes with the Kind Sample.
+	SampleWeight format.Field[format.V6, Weight]
 }
+
+// Weight is that of a presplit.Sample.
+type Weight float64
 
 // WriteReply has one result for each piece, in order.
 type WriteReply struct {

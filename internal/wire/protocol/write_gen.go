@@ -17,202 +17,30 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Weight) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Generation)
-	o, err = z.End.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Since))
-	o = msgp.AppendUint64(o, uint64(z.Seen))
-	o = msgp.AppendUint64(o, uint64(z.BeganBy))
-	o = msgp.AppendBool(o, z.Asks)
-	o = msgp.AppendUint64(o, uint64(z.Registered))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
-	for za0001 := range z.Joined {
-		o = msgp.AppendString(o, z.Joined[za0001])
-	}
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendBytes(o, z.Batch)
-	o = msgp.AppendUint64(o, z.Restore)
-	if z.Tickets == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Tickets.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tickets")
-			return
-		}
-	}
+	o = msgp.AppendFloat64(o, float64(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
-		return
-	}
-	bts, err = z.Range.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generation")
-		return
-	}
-	bts, err = z.End.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
-	}
+func (z *Weight) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0001 float64
+		zb0001, bts, err = msgp.ReadFloat64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Since")
+			err = msgp.WrapError(err)
 			return
 		}
-		z.Since = whereabouts.Stamp(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seen")
-			return
-		}
-		z.Seen = whereabouts.Stamp(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BeganBy")
-			return
-		}
-		z.BeganBy = whereabouts.Stamp(zb0004)
-	}
-	z.Asks, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Asks")
-		return
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registered")
-			return
-		}
-		z.Registered = whereabouts.Stamp(zb0005)
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Joined")
-		return
-	}
-	if zb0006 > z1ada6268limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Joined) >= int(zb0006) {
-		z.Joined = (z.Joined)[:zb0006]
-	} else {
-		z.Joined = make([]string, zb0006)
-	}
-	for za0001 := range z.Joined {
-		z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Joined", za0001)
-			return
-		}
-	}
-	{
-		var zb0007 uint8
-		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = whereabouts.Kind(zb0007)
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Batch")
-		return
-	}
-	if zb0008 > z1ada6268limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0008 {
-		z.Batch = make([]byte, zb0008)
-	} else {
-		z.Batch = z.Batch[:zb0008]
-	}
-	if uint32(len(bts)) < zb0008 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Batch, bts[:zb0008])
-	bts = bts[zb0008:]
-	z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Restore")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Tickets = nil
-	} else {
-		if z.Tickets == nil {
-			z.Tickets = new(receipts.Tickets)
-		}
-		bts, err = z.Tickets.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Tickets")
-			return
-		}
+		(*z) = Weight(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Joined {
-		s += msgp.StringPrefixSize + len(z.Joined[za0001])
-	}
-	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
-	if z.Tickets == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Tickets.Msgsize()
-	}
+func (z Weight) Msgsize() (s int) {
+	s = msgp.Float64Size
 	return
 }
 
@@ -368,6 +196,206 @@ func (z *WriteRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Pieces {
 		s += z.Pieces[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainWritePiece) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	o = msgp.AppendUint64(o, uint64(z.Seen))
+	o = msgp.AppendUint64(o, uint64(z.BeganBy))
+	o = msgp.AppendBool(o, z.Asks)
+	o = msgp.AppendUint64(o, uint64(z.Registered))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
+	for za0001 := range z.Joined {
+		o = msgp.AppendString(o, z.Joined[za0001])
+	}
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendBytes(o, z.Batch)
+	o = msgp.AppendUint64(o, z.Restore)
+	if z.Tickets == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tickets.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainWritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+		return
+	}
+	bts, err = z.Range.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	bts, err = z.End.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		z.Since = whereabouts.Stamp(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		z.Seen = whereabouts.Stamp(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BeganBy")
+			return
+		}
+		z.BeganBy = whereabouts.Stamp(zb0004)
+	}
+	z.Asks, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asks")
+		return
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registered")
+			return
+		}
+		z.Registered = whereabouts.Stamp(zb0005)
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Joined")
+		return
+	}
+	if zb0006 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Joined) >= int(zb0006) {
+		z.Joined = (z.Joined)[:zb0006]
+	} else {
+		z.Joined = make([]string, zb0006)
+	}
+	for za0001 := range z.Joined {
+		z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joined", za0001)
+			return
+		}
+	}
+	{
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		z.Kind = whereabouts.Kind(zb0007)
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Batch")
+		return
+	}
+	if zb0008 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0008 {
+		z.Batch = make([]byte, zb0008)
+	} else {
+		z.Batch = z.Batch[:zb0008]
+	}
+	if uint32(len(bts)) < zb0008 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Batch, bts[:zb0008])
+	bts = bts[zb0008:]
+	z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Restore")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Tickets = nil
+	} else {
+		if z.Tickets == nil {
+			z.Tickets = new(receipts.Tickets)
+		}
+		bts, err = z.Tickets.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainWritePiece) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Joined {
+		s += msgp.StringPrefixSize + len(z.Joined[za0001])
+	}
+	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	if z.Tickets == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tickets.Msgsize()
 	}
 	return
 }
@@ -616,6 +644,31 @@ func (z *plainWriteResult) Msgsize() (s int) {
 		s += z.Receipts[za0004].Msgsize()
 	}
 	return
+}
+
+type plainWritePiece WritePiece
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WritePiece) MarshalMsg(b []byte) ([]byte, error) {
+	if z.SampleWeight.IsZero() {
+		return (*plainWritePiece)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WritePiece) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset WritePiece
+	z.SampleWeight = unset.SampleWeight
+	if !format.IsExtended(b) {
+		return (*plainWritePiece)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WritePiece) Msgsize() int {
+	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
 }
 
 type plainWriteResult WriteResult

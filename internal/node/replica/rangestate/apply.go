@@ -157,6 +157,8 @@ func (s *State) change(c *Change) {
 		s.raise(format.Version(c.Number))
 	case Unname:
 		s.Changes.Unname()
+	case Presplit:
+		s.Presplit = c.Plan
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:
@@ -296,5 +298,8 @@ func (s *State) split(c *Change) *State {
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	s.Turns, right.Turns = s.Turns.Half(s.Descriptor.Span), s.Turns.Half(right.Descriptor.Span)
 	s.Changes, right.Changes = s.Changes.Part(s.Descriptor.Span, 0), s.Changes.Part(right.Descriptor.Span, 0)
+	if plan, planned := s.Presplit.Get(); planned { // and so the version allows one
+		_, _ = s.Presplit.Set(s, plan.Within(s.Descriptor.Span)), right.Presplit.Set(s, plan.Within(right.Descriptor.Span))
+	}
 	return &right
 }

@@ -4,6 +4,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
@@ -103,12 +104,14 @@ const (
 	SetVersion
 	// Unname takes the ids of meters out of the deletes in the record of changes. Since version 5.
 	Unname
+	// Presplit gives the range a Plan, or ends the one that it has. Since version 6.
+	Presplit
 
 	endOfActions
 )
 
 // addedIn has the version of each action that came after the first. No leader proposes one sooner.
-var addedIn = map[Action]format.Version{Unname: 5}
+var addedIn = map[Action]format.Version{Unname: 5, Presplit: 6}
 
 // Since returns the version that a range must have logged before it takes the action.
 func (a Action) Since() format.Version { return max(addedIn[a], format.First) }
@@ -148,6 +151,7 @@ type Change struct {
 	Unused uint64
 	// Turns is absent before format 4.
 	Turns *turns.Change
+	Plan  format.Field[format.V6, presplit.Plan]
 }
 
 // Raises returns the version that a SetVersion names, and zero for any other command.

@@ -3,6 +3,7 @@
 package rangestate
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/receipts"
@@ -44,349 +45,6 @@ func (z *Action) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Action) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
-	o = msgp.AppendUint8(o, uint8(z.Action))
-	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendUint64(o, z.Number)
-	o, err = z.Seat.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
-	for za0001 := range z.Seats {
-		o, err = z.Seats[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0001)
-			return
-		}
-	}
-	o, err = z.At.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	o = msgp.AppendUint8(o, z.Level)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Selections)))
-	for za0002 := range z.Selections {
-		o, err = z.Selections[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Selections", za0002)
-			return
-		}
-	}
-	if z.Retention == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Retention.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Retention")
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Epoch)
-	if z.Order == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Order.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Order")
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Branches)))
-	for za0003 := range z.Branches {
-		o, err = z.Branches[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Branches", za0003)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Unused)
-	if z.Turns == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Turns.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Turns")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Action")
-				return
-			}
-			z.Action = Action(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Generation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Number")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Seat.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seat")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seats")
-			return
-		}
-		if zb0003 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Seats) >= int(zb0003) {
-			z.Seats = (z.Seats)[:zb0003]
-		} else {
-			z.Seats = make([]cluster.Seat, zb0003)
-		}
-		for za0001 := range z.Seats {
-			bts, err = z.Seats[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seats", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.At.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "At")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Level, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Level")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Span.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Span")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Selections")
-			return
-		}
-		if zb0004 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Selections) >= int(zb0004) {
-			z.Selections = (z.Selections)[:zb0004]
-		} else {
-			z.Selections = make([]keys.Selection, zb0004)
-		}
-		for za0002 := range z.Selections {
-			bts, err = z.Selections[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Selections", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Retention = nil
-		} else {
-			if z.Retention == nil {
-				z.Retention = new(Retention)
-			}
-			bts, err = z.Retention.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Retention")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Order = nil
-		} else {
-			if z.Order == nil {
-				z.Order = new(restoring.Order)
-			}
-			bts, err = z.Order.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Order")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Branches")
-			return
-		}
-		if zb0005 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Branches) >= int(zb0005) {
-			z.Branches = (z.Branches)[:zb0005]
-		} else {
-			z.Branches = make([]lineage.Branch, zb0005)
-		}
-		for za0003 := range z.Branches {
-			bts, err = z.Branches[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Branches", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Unused, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unused")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Turns = nil
-		} else {
-			if z.Turns == nil {
-				z.Turns = new(turns.Change)
-			}
-			bts, err = z.Turns.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Turns")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Change) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + z.Seat.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Seats {
-		s += z.Seats[za0001].Msgsize()
-	}
-	s += z.At.Msgsize() + msgp.Uint8Size + z.Span.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.Selections {
-		s += z.Selections[za0002].Msgsize()
-	}
-	if z.Retention == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Retention.Msgsize()
-	}
-	s += msgp.Uint64Size
-	if z.Order == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Order.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Branches {
-		s += z.Branches[za0003].Msgsize()
-	}
-	s += msgp.Uint64Size
-	if z.Turns == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Turns.Msgsize()
-	}
 	return
 }
 
@@ -700,3 +358,369 @@ func (z *Write) Msgsize() (s int) {
 	s += msgp.BytesPrefixSize + len(z.Outline)
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 15
+	o = append(o, 0x9f)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.Number)
+	o, err = z.Seat.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
+	for za0001 := range z.Seats {
+		o, err = z.Seats[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0001)
+			return
+		}
+	}
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Level)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selections)))
+	for za0002 := range z.Selections {
+		o, err = z.Selections[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Selections", za0002)
+			return
+		}
+	}
+	if z.Retention == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Epoch)
+	if z.Order == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Branches)))
+	for za0003 := range z.Branches {
+		o, err = z.Branches[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Unused)
+	if z.Turns == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Turns.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = Action(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seat.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats")
+			return
+		}
+		if zb0003 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Seats) >= int(zb0003) {
+			z.Seats = (z.Seats)[:zb0003]
+		} else {
+			z.Seats = make([]cluster.Seat, zb0003)
+		}
+		for za0001 := range z.Seats {
+			bts, err = z.Seats[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Level, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selections")
+			return
+		}
+		if zb0004 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Selections) >= int(zb0004) {
+			z.Selections = (z.Selections)[:zb0004]
+		} else {
+			z.Selections = make([]keys.Selection, zb0004)
+		}
+		for za0002 := range z.Selections {
+			bts, err = z.Selections[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selections", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Retention = nil
+		} else {
+			if z.Retention == nil {
+				z.Retention = new(Retention)
+			}
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Order = nil
+		} else {
+			if z.Order == nil {
+				z.Order = new(restoring.Order)
+			}
+			bts, err = z.Order.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches")
+			return
+		}
+		if zb0005 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Branches) >= int(zb0005) {
+			z.Branches = (z.Branches)[:zb0005]
+		} else {
+			z.Branches = make([]lineage.Branch, zb0005)
+		}
+		for za0003 := range z.Branches {
+			bts, err = z.Branches[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Branches", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unused, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Turns = nil
+		} else {
+			if z.Turns == nil {
+				z.Turns = new(turns.Change)
+			}
+			bts, err = z.Turns.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turns")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainChange) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + z.Seat.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Seats {
+		s += z.Seats[za0001].Msgsize()
+	}
+	s += z.At.Msgsize() + msgp.Uint8Size + z.Span.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Selections {
+		s += z.Selections[za0002].Msgsize()
+	}
+	if z.Retention == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Retention.Msgsize()
+	}
+	s += msgp.Uint64Size
+	if z.Order == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Order.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Branches {
+		s += z.Branches[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size
+	if z.Turns == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Turns.Msgsize()
+	}
+	return
+}
+
+type plainChange Change
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Plan.IsZero() {
+		return (*plainChange)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Change
+	z.Plan = unset.Plan
+	if !format.IsExtended(b) {
+		return (*plainChange)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() int { return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan)) }

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/turns"
@@ -83,6 +84,8 @@ type State struct {
 	Changes *changes.Record
 	// Past has the branches before Branches.
 	Past format.Field[format.V5, lineage.Past]
+	// Presplit is set while the range is being cut and placed ahead of its points.
+	Presplit format.Field[format.V6, presplit.Plan]
 }
 
 // Genesis returns the first state of a founding range.

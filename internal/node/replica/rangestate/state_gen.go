@@ -589,21 +589,24 @@ type plainState State
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Past.IsZero() {
+	if z.Past.IsZero() && z.Presplit.IsZero() {
 		return (*plainState)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past))
+	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *State) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset State
 	z.Past = unset.Past
+	z.Presplit = unset.Presplit
 	if !format.IsExtended(b) {
 		return (*plainState)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past))
+	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *State) Msgsize() int { return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past)) }
+func (z *State) Msgsize() int {
+	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
+}
