@@ -10,6 +10,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	"meterline/client"
 )
@@ -121,6 +122,9 @@ type parquetResult struct {
 	bytes  int
 }
 
+// quickZstd takes about half the time of the usual level, for a twelfth more bytes; see journal/columns-in-sql.md.
+var quickZstd = &zstd.Codec{Level: zstd.SpeedFastest}
+
 func newParquetResult(out io.Writer, fields []Field) *parquetResult {
 	nodes := [...]parquet.Node{
 		TextKind: parquet.String(), IntegerKind: parquet.Int(64), BoolKind: parquet.Leaf(parquet.BooleanType),
@@ -130,7 +134,14 @@ func newParquetResult(out io.Writer, fields []Field) *parquetResult {
 	root := inOrder{Group: parquet.Group{}}
 	var floats []string
 	for _, f := range fields {
-		root.Group[f.Name] = parquet.Optional(nodes[f.Kind])
+		node := parquet.Compressed(nodes[f.Kind], quickZstd)
+		switch f.Kind {
+		case TextKind:
+			node = parquet.Encoded(node, &parquet.RLEDictionary)
+		case InstantKind, LocalKind:
+			node = parquet.Encoded(node, &parquet.DeltaBinaryPacked)
+		}
+		root.Group[f.Name] = parquet.Optional(node)
 		root.fields = slices.Concat(root.fields, parquet.Group{f.Name: root.Group[f.Name]}.Fields())
 		if f.Kind == FloatKind || f.Kind == DecimalKind {
 			floats = append(floats, f.Name)
