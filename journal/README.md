@@ -82,6 +82,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Errors that pass](errors-that-pass.md) | When may a file be deleted? |
 | **Interfaces** | [Text in and out](text-in-and-out.md), [what import believes](what-import-believes.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |
 | | [One query engine](one-query-engine.md) | What may a keeper finish by itself, and what do an analyst's jobs cost? |
+| | [Columns in SQL](columns-in-sql.md) | How are a utility's own jobs run in bounded memory, and at what cost beside DuckDB? |
 | | [SQL](sql.md) | Whose parser, how much is pushed to the keepers, and how is a near miss kept out? |
 | | [Outages in the console](console-outages.md) | How is a dark meter seen at any zoom? |
 | | [When import asks](import-asks.md) | What may decide between two readings of a file? |

@@ -47,7 +47,7 @@ The last two miss the aim of 1% at this size. A total's bytes go by feeders and 
 
 ## The catalogue
 
-Canned answers to the recorded look-ups would break with each client's next version. The catalogue is ordinary small tables, and the executor has joins and correlated subqueries for them alone.
+Canned answers to the recorded look-ups would break with each client's next version. The catalogue is ordinary small tables, and the executor has correlated subqueries for them alone.
 Functions that clients apply only to empty tables are declared, and fail by name if they are ever computed. psql 18, which had not been recorded, needed one more such function and one column.
 
 ## A meter's hour

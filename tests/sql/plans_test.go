@@ -23,6 +23,8 @@ func TestKeepersDoTheWork(t *testing.T) {
 		"select meter, min(time), max(time) from readings group by 1":                                                                                            `readings, every feeder; group by (meter) for (earliest, newest)`,
 		"select * from increases('1 day') where meter = '8812'":                                                                                                  `increases, every feeder of the condition's meters every 24h0m0s in UTC; filter`,
 		"select to_char(time, 'YYYY-MM-DD'), sum(case when value > 253 then 1 else 0 end), max(case when channel = 'v' then value end) from readings group by 1": `readings, every feeder; group by (channel) every 24h0m0s for (count, count, max); group`,
+		"select feeder, meter, last(value, time), arg_max(time, value), stddev(value) from readings group by 1, 2":                                               `readings, every feeder; group by (feeder, meter) for (last, time of max, squares, count)`,
+		"select meter, extract(hour from time) < 6, sum(sum) from increases('1h', '2026-01-01', '2026-02-01') group by 1, 2":                                     `increases, every feeder, from 2026-01-01T00:00:00Z, before 2026-02-01T00:00:00Z every 1h0m0s in UTC; group by (feeder, meter) every 1µs for (sum); merge the buckets of 62 bands; group`,
 		"select distinct channel from readings":                                                                                                                  `latest, every feeder; group by (channel) for (count)`,
 		"select * from readings where meter = '7' order by time desc limit 1":                                                                                    `latest, meter "7"; filter; sort; limit`,
 		"select feeder, max(sum) from totals('1h') where feeder = '9' group by 1":                                                                                `totals, feeder "9" every 1h0m0s in UTC; group by (feeder) for (max)`,
@@ -76,6 +78,7 @@ func TestPushingDownChangesNoTotalOrIncrease(t *testing.T) {
 		for _, text := range []string{
 			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated, round(covered::numeric, 9) from # where feeder in ('10', '') order by 1, 2, 3, 4",
 			"select feeder, meter, channel, time, count, round(sum::numeric, 6), estimated from # where meter in ('moved', '7', '') and channel = 'kw' order by 1, 2, 3, 4",
+			"select meter, extract(hour from time at time zone 'Europe/Berlin') < 6, count(*), round(sum(sum)::numeric, 6), max(time) from # group by 1, 2 order by 1, 2",
 			"select feeder, count(*), sum(estimated), round(min(covered)::numeric, 9), max(count), avg(count), round(sum(sum)::numeric, 6), round(max(mean)::numeric, 6) from # where time >= '2025-10-01' group by 1 order by 1",
 			"select meter, time::date, sum(estimated), max(count), avg(count), round(sum(sum)::numeric, 6) from # group by 1, 2 having sum(count) >= 1 or sum(estimated) > 2 order by sum(estimated) desc, 1, 2 limit 7",
 		} {

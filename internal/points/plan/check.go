@@ -29,7 +29,7 @@ func (s *Steps) check(figures int) error {
 	case s.Top.K < 0 || s.Top.K > MaxTop:
 		return fmt.Errorf("the top %d rows are asked for; the limit is %d", s.Top.K, MaxTop)
 	}
-	err := s.Filter.check()
+	err := cmp.Or(s.Filter.check(), s.checkBands())
 	for i := range s.Groups {
 		err, figures = cmp.Or(err, s.Groups[i].Buckets.CheckAny(), s.Groups[i].check(figures)), len(s.Groups[i].Measures)
 	}
@@ -41,7 +41,7 @@ func (g *Grouping) check(figures int) (err error) {
 		return fmt.Errorf("a group is by feeder, meter or channel, and has 1 to %d measures", MaxMeasures)
 	}
 	for _, m := range g.Measures {
-		if m.Op < Count || m.Op > PercentileCont {
+		if m.Op < Count || m.Op > Squares {
 			return fmt.Errorf("measure %d is unknown", m.Op)
 		}
 		if m.Fraction < 0 || m.Fraction > 1 || math.IsNaN(m.Fraction) {

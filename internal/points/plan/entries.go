@@ -77,8 +77,12 @@ func (p *pipeline) appendGroups(dst []byte, i int, series []byte, t *table) []by
 	for _, l := range t.lanes {
 		dst = appendTimes(appendCounted(appendCounted(append(dst, byte(groupsEntry+i)), l.key), series), l.times)
 		for at, c := range l.cells {
-			if dst = binary.AppendUvarint(dst, uint64(c.count)); c.count > 0 && p.stages[i].Measures[at%t.cells].Op != Count {
+			op := p.stages[i].Measures[at%t.cells].Op
+			if dst = binary.AppendUvarint(dst, uint64(c.count)); c.count > 0 && op != Count {
 				dst = appendFloat(dst, c.value)
+			}
+			if c.count > 0 && op >= First {
+				dst = appendFloat(dst, c.beside)
 			}
 		}
 		for at := range l.tallies {

@@ -3,7 +3,6 @@ package plan
 import (
 	"math"
 	"slices"
-	"time"
 
 	"meterline/internal/points/block"
 )
@@ -12,6 +11,8 @@ import (
 type cell struct {
 	count int64
 	value float64
+	// beside is what an Op from First on has picked its value by, or for Squares the sum.
+	beside float64
 }
 
 // include adds the figures of another cell.
@@ -19,6 +20,8 @@ func (c *cell) include(op Op, other cell, by *arithmetic) {
 	switch {
 	case other.count == 0:
 		return
+	case op >= First:
+		c.combine(op, other, by)
 	case c.count == 0, (op == Min || op == Earliest) && Compare(other.value, c.value) < 0, (op == Max || op == Newest) && Compare(other.value, c.value) > 0:
 		c.value = other.value
 	case op == Sum || op == Mean:
@@ -27,10 +30,10 @@ func (c *cell) include(op Op, other cell, by *arithmetic) {
 	c.count += other.count
 }
 
-func (m *Measure) isPercentile() bool { return m.Op >= PercentileDisc }
+func (m *Measure) isPercentile() bool { return m.Op == PercentileDisc || m.Op == PercentileCont }
 
 // isPlain reports whether it is of a row's first figure, as that is.
-func (m *Measure) isPlain() bool { return m.Of.isPlain() && !m.isOfTimes() }
+func (m *Measure) isPlain() bool { return m.Of.isPlain() && !m.isOfTimes() && m.Op < First }
 
 func (m *Measure) isOfTimes() bool { return m.Op == Earliest || m.Op == Newest }
 
@@ -69,9 +72,11 @@ func (s *stage) addFigure(g group, i int, at int64, x float64) {
 	case m.isPercentile():
 		g.tallies[s.tallies[i]].add(x, 1)
 	case m.isOfTimes():
-		g.cells[i].include(m.Op, cell{1, float64(time.Unix(0, at).UnixMicro())}, s.arithmetic)
+		g.cells[i].include(m.Op, cell{count: 1, value: micros(at)}, s.arithmetic)
+	case m.Op >= First:
+		g.cells[i].include(m.Op, cellOf(m.Op, []int64{at}, []float64{x}, s.arithmetic), s.arithmetic)
 	default:
-		g.cells[i].include(m.Op, cell{1, x}, s.arithmetic)
+		g.cells[i].include(m.Op, cell{count: 1, value: x}, s.arithmetic)
 	}
 }
 
@@ -89,6 +94,8 @@ func (s *stage) addValues(g group, times []int64, values []float64) {
 			g.tallies[s.tallies[i]].addAll(values)
 		case m.isPlain() && !m.isPercentile() && !math.IsNaN(summary.Min) && m.Where.shareOf(&summary) != someValues:
 			m.addSummary(&g.cells[i], &summary, s.arithmetic)
+		case m.Op >= First && m.Of.isPlain() && !m.Where.Only:
+			g.cells[i].include(m.Op, cellOf(m.Op, times, values, s.arithmetic), s.arithmetic)
 		default:
 			for at, value := range values {
 				s.addFigure(g, i, times[at], m.Of.eval([]float64{NotNull(value)}, s.arithmetic))
@@ -118,7 +125,7 @@ func (m *Measure) addSummary(c *cell, s *block.Summary, by *arithmetic) {
 			by.outOfRange = true
 		}
 	}
-	c.include(m.Op, cell{int64(s.Count), value}, by)
+	c.include(m.Op, cell{count: int64(s.Count), value: value}, by)
 }
 
 func (s *stage) appendFigures(figures []float64, g group) []float64 {

@@ -49,7 +49,7 @@ type Merger struct {
 }
 
 // NewMerger takes a plan's steps. shared has the meters, each under all its feeders, that may be on several of those selected.
-// inOrder says that keepers take the first step on all of the source.
+// inOrder says that all of the source comes in key order, and that keepers take the first step on all of it or on none.
 func NewMerger(p *Plan, steps Steps, shared digest.SeriesSet, inOrder bool) *Merger {
 	m := &Merger{sent: digest.Steps{Shared: shared}, inOrder: inOrder, strict: p.Strict, maxBytes: cmp.Or(p.MaxBytes, DefaultMaxBytes), width: p.Source.Figures()}
 	if m.init(&steps, m); len(steps.Groups) > 0 {
@@ -165,6 +165,9 @@ func (m *Merger) addGroups(e *entries, i int, key []byte) {
 			c := cell{count: int64(e.count())}
 			if c.count > 0 && measure.Op != Count {
 				c.value = e.float()
+			}
+			if c.count > 0 && measure.Op >= First {
+				c.beside = e.float()
 			}
 			cells[at].include(measure.Op, c, s.arithmetic)
 		}

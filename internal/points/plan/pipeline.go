@@ -57,6 +57,9 @@ type stage struct {
 	key []byte
 	// The latest bucket is start <= t < end.
 	start, end int64
+	// bands are those of Bands, and band is the latest.
+	bands Bands
+	band  int
 	// times and figures are the rows that it is giving out.
 	times   []int64
 	figures []float64
@@ -70,6 +73,7 @@ func (p *pipeline) init(steps *Steps, h half) {
 		g := &steps.Groups[i]
 		by &= g.By
 		p.stages[i] = stage{Grouping: g, arithmetic: &p.arithmetic, by: by, depth: by.depth(), waits: by.depth() == 0}
+		p.stages[i].bands, _ = g.Bands.Get()
 		p.stages[i].shareTallies()
 	}
 }
@@ -137,6 +141,8 @@ func (s *stage) bucketOf(t int64) int64 {
 func (s *stage) rowTime(start int64) int64 {
 	if s.Buckets.Endless {
 		return 0
+	} else if len(s.bands) > 0 {
+		return s.bands.timeOf(start, &s.band)
 	}
 	return start
 }

@@ -134,8 +134,10 @@ func (k Keys) Of(series keys.Series) keys.Series {
 // Group gives one row for all that have the same names By and the same Bucket. It has the bucket's
 // start as its time, or zero, and a figure for each measure. No group is empty.
 type Group struct {
-	By       Keys
-	Bucket   Bucket
+	By     Keys
+	Bucket Bucket
+	// Bands, if set, lets the buckets of one band be one group. They may also stay apart, so only the last step can have any. See Band.
+	Bands    Bands
 	Measures []Measure
 	// Having keeps some of the groups, by those figures.
 	Having Condition
@@ -167,6 +169,16 @@ const (
 	Newest
 	PercentileDisc
 	PercentileCont
+	// First is the figure at Earliest, and the least of any that tie. Since version 6.
+	First
+	// Last is that at Newest. Since version 6.
+	Last
+	// TimeOfMin is the Earliest of the rows that have that figure. Since version 6.
+	TimeOfMin
+	// TimeOfMax is its like. Since version 6.
+	TimeOfMax
+	// Squares is the sum of the squared distances from the Mean. Its last bits too depend on how points are stored. Since version 6.
+	Squares
 )
 
 // Top keeps the K rows that are greatest By something, and gives them in that order. Zero keeps all.

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o steps_gen.go
-//msgp:tuple Steps Grouping Measure Top Values Range Term Test Rank
+//msgp:tuple Steps Grouping Measure Top Values Range Term Test Rank Band
 //msgp:ignore Plan Select FeederSpan Source Per Bucket Group Rows Merger
 //msgp:limit arrays:2048
 
@@ -29,6 +30,7 @@ type Grouping struct {
 	Buckets  digest.Buckets
 	Measures []Measure
 	Having   Condition
+	Bands    format.Field[format.V6, Bands]
 }
 
 // Steps returns those of the plan, which are nil if it has none, or what is wrong with them.
@@ -48,7 +50,10 @@ func (p *Plan) Steps() (*Steps, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.Groups, from = append(s.Groups, Grouping{g.By, buckets, g.Measures, g.Having}), startOfRows(&buckets, from)
+		s.Groups, from = append(s.Groups, Grouping{By: g.By, Buckets: buckets, Measures: g.Measures, Having: g.Having}), startOfRows(&buckets, from)
+		if len(g.Bands) > 0 {
+			_ = s.Groups[len(s.Groups)-1].Bands.Set(format.V6{}, g.Bands) // whoever sends them asks AreOfVersion6
+		}
 		if buckets.Endless {
 			from, to = 0, 1
 		}

@@ -3,6 +3,8 @@
 package plan
 
 import (
+	"meterline/internal/base/format"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -10,6 +12,110 @@ import (
 const (
 	z0c6d1a7alimitArrays = 2048
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z Band) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Band) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.From, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Band) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Bands) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z[za0001].From)
+		o = msgp.AppendInt64(o, z[za0001].Time)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bands) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > z0c6d1a7alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Bands, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		(*z)[zb0001].From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "From")
+			return
+		}
+		(*z)[zb0001].Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Time")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bands) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (11 + msgp.Int64Size + msgp.Int64Size))
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z Clause) MarshalMsg(b []byte) (o []byte, err error) {
@@ -337,212 +443,6 @@ func (z *Expr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Expr) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (len(z) * (20 + msgp.Uint8Size + msgp.IntSize + msgp.Float64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Grouping) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint8(o, uint8(z.By))
-	o, err = z.Buckets.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Buckets")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Measures)))
-	for za0001 := range z.Measures {
-		o, err = z.Measures[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Measures", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Having)))
-	for za0002 := range z.Having {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Having[za0002])))
-		for za0003 := range z.Having[za0002] {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Having[za0002][za0003].Of)))
-			for za0004 := range z.Having[za0002][za0003].Of {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint8(o, uint8(z.Having[za0002][za0003].Of[za0004].Kind))
-				o = msgp.AppendInt(o, z.Having[za0002][za0003].Of[za0004].Figure)
-				o = msgp.AppendFloat64(o, z.Having[za0002][za0003].Of[za0004].Number)
-			}
-			o, err = z.Having[za0002][za0003].In.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Having", za0002, za0003, "In")
-				return
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Grouping) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "By")
-			return
-		}
-		z.By = Keys(zb0002)
-	}
-	bts, err = z.Buckets.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Buckets")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Measures")
-		return
-	}
-	if zb0003 > z0c6d1a7alimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Measures) >= int(zb0003) {
-		z.Measures = (z.Measures)[:zb0003]
-	} else {
-		z.Measures = make([]Measure, zb0003)
-	}
-	for za0001 := range z.Measures {
-		bts, err = z.Measures[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Measures", za0001)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Having")
-		return
-	}
-	if zb0004 > z0c6d1a7alimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Having) >= int(zb0004) {
-		z.Having = (z.Having)[:zb0004]
-	} else {
-		z.Having = make(Condition, zb0004)
-	}
-	for za0002 := range z.Having {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Having", za0002)
-			return
-		}
-		if zb0005 > z0c6d1a7alimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Having[za0002]) >= int(zb0005) {
-			z.Having[za0002] = (z.Having[za0002])[:zb0005]
-		} else {
-			z.Having[za0002] = make(Clause, zb0005)
-		}
-		for za0003 := range z.Having[za0002] {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Having", za0002, za0003)
-				return
-			}
-			if zb0006 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-				return
-			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Having", za0002, za0003, "Of")
-				return
-			}
-			if zb0007 > z0c6d1a7alimitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Having[za0002][za0003].Of) >= int(zb0007) {
-				z.Having[za0002][za0003].Of = (z.Having[za0002][za0003].Of)[:zb0007]
-			} else {
-				z.Having[za0002][za0003].Of = make(Expr, zb0007)
-			}
-			for za0004 := range z.Having[za0002][za0003].Of {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004)
-					return
-				}
-				if zb0008 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
-					return
-				}
-				{
-					var zb0009 uint8
-					zb0009, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Kind")
-						return
-					}
-					z.Having[za0002][za0003].Of[za0004].Kind = TermKind(zb0009)
-				}
-				z.Having[za0002][za0003].Of[za0004].Figure, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Figure")
-					return
-				}
-				z.Having[za0002][za0003].Of[za0004].Number, bts, err = msgp.ReadFloat64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Number")
-					return
-				}
-			}
-			bts, err = z.Having[za0002][za0003].In.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Having", za0002, za0003, "In")
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Grouping) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Buckets.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Measures {
-		s += z.Measures[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Having {
-		s += msgp.ArrayHeaderSize
-		for za0003 := range z.Having[za0002] {
-			s += 1 + msgp.ArrayHeaderSize + (len(z.Having[za0002][za0003].Of) * (20 + msgp.Uint8Size + msgp.IntSize + msgp.Float64Size)) + z.Having[za0002][za0003].In.Msgsize()
-		}
-	}
 	return
 }
 
@@ -1334,4 +1234,235 @@ func (z *Values) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Values) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ranges) * (10 + msgp.Float64Size + msgp.Float64Size)) + msgp.BoolSize
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainGrouping) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.By))
+	o, err = z.Buckets.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Buckets")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Measures)))
+	for za0001 := range z.Measures {
+		o, err = z.Measures[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Measures", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Having)))
+	for za0002 := range z.Having {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Having[za0002])))
+		for za0003 := range z.Having[za0002] {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Having[za0002][za0003].Of)))
+			for za0004 := range z.Having[za0002][za0003].Of {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint8(o, uint8(z.Having[za0002][za0003].Of[za0004].Kind))
+				o = msgp.AppendInt(o, z.Having[za0002][za0003].Of[za0004].Figure)
+				o = msgp.AppendFloat64(o, z.Having[za0002][za0003].Of[za0004].Number)
+			}
+			o, err = z.Having[za0002][za0003].In.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Having", za0002, za0003, "In")
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainGrouping) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		z.By = Keys(zb0002)
+	}
+	bts, err = z.Buckets.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Buckets")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Measures")
+		return
+	}
+	if zb0003 > z0c6d1a7alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Measures) >= int(zb0003) {
+		z.Measures = (z.Measures)[:zb0003]
+	} else {
+		z.Measures = make([]Measure, zb0003)
+	}
+	for za0001 := range z.Measures {
+		bts, err = z.Measures[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measures", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Having")
+		return
+	}
+	if zb0004 > z0c6d1a7alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Having) >= int(zb0004) {
+		z.Having = (z.Having)[:zb0004]
+	} else {
+		z.Having = make(Condition, zb0004)
+	}
+	for za0002 := range z.Having {
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Having", za0002)
+			return
+		}
+		if zb0005 > z0c6d1a7alimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Having[za0002]) >= int(zb0005) {
+			z.Having[za0002] = (z.Having[za0002])[:zb0005]
+		} else {
+			z.Having[za0002] = make(Clause, zb0005)
+		}
+		for za0003 := range z.Having[za0002] {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Having", za0002, za0003)
+				return
+			}
+			if zb0006 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				return
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Having", za0002, za0003, "Of")
+				return
+			}
+			if zb0007 > z0c6d1a7alimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Having[za0002][za0003].Of) >= int(zb0007) {
+				z.Having[za0002][za0003].Of = (z.Having[za0002][za0003].Of)[:zb0007]
+			} else {
+				z.Having[za0002][za0003].Of = make(Expr, zb0007)
+			}
+			for za0004 := range z.Having[za0002][za0003].Of {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004)
+					return
+				}
+				if zb0008 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+					return
+				}
+				{
+					var zb0009 uint8
+					zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Kind")
+						return
+					}
+					z.Having[za0002][za0003].Of[za0004].Kind = TermKind(zb0009)
+				}
+				z.Having[za0002][za0003].Of[za0004].Figure, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Figure")
+					return
+				}
+				z.Having[za0002][za0003].Of[za0004].Number, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Having", za0002, za0003, "Of", za0004, "Number")
+					return
+				}
+			}
+			bts, err = z.Having[za0002][za0003].In.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Having", za0002, za0003, "In")
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainGrouping) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Buckets.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Measures {
+		s += z.Measures[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Having {
+		s += msgp.ArrayHeaderSize
+		for za0003 := range z.Having[za0002] {
+			s += 1 + msgp.ArrayHeaderSize + (len(z.Having[za0002][za0003].Of) * (20 + msgp.Uint8Size + msgp.IntSize + msgp.Float64Size)) + z.Having[za0002][za0003].In.Msgsize()
+		}
+	}
+	return
+}
+
+type plainGrouping Grouping
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Grouping) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Bands.IsZero() {
+		return (*plainGrouping)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainGrouping)(z), format.SlotOf(&z.Bands))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Grouping) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Grouping
+	z.Bands = unset.Bands
+	if !format.IsExtended(b) {
+		return (*plainGrouping)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainGrouping)(z), format.SlotOf(&z.Bands))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Grouping) Msgsize() int {
+	return format.SizeExtended((*plainGrouping)(z), format.SlotOf(&z.Bands))
 }

@@ -13,6 +13,7 @@ import (
 var opNames = [...]string{
 	plan.Count: "count", plan.Min: "min", plan.Max: "max", plan.Sum: "sum", plan.Mean: "avg",
 	plan.PercentileDisc: "percentile_disc", plan.PercentileCont: "percentile_cont", plan.Earliest: "earliest", plan.Newest: "newest",
+	plan.First: "first", plan.Last: "last", plan.TimeOfMin: "time of min", plan.TimeOfMax: "time of max", plan.Squares: "squares",
 }
 
 // Describe gives a line for each step of a plan, for EXPLAIN.
@@ -31,6 +32,9 @@ func Describe(p *plan.Plan) []string {
 		}
 		measures := algebra.Map(g.Measures, func(m plan.Measure) string { return opNames[m.Op] })
 		lines = append(lines, fmt.Sprintf("group by (%s)%s for (%s)", strings.Join(by, ", "), describeBucket(g.Bucket), strings.Join(measures, ", ")))
+		if len(g.Bands) > 0 {
+			lines = append(lines, fmt.Sprintf("merge the buckets of %d bands", len(g.Bands)))
+		}
 		if len(g.Having) > 0 {
 			lines = append(lines, "filter the groups")
 		}

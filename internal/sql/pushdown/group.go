@@ -21,6 +21,7 @@ type split struct {
 	*pusher
 	measures []plan.Measure
 	counts   map[int]bool
+	bands    plan.Bands
 	// merge is the gateway's grouping, or nil if it needs none.
 	merge *algebra.Group
 	// single says that each of the query's groups is one of the plan's.
@@ -43,17 +44,23 @@ func (p *pusher) group(step algebra.Group) (finish []algebra.Step, pushed bool) 
 	}
 	used := slices.Concat(step.Keys, p.unchecked, besides)
 	needed := p.detailOf(used...)
-	if slices.ContainsFunc(used, hasFigure) || needed.grain != told.grain && needed.grain.width > 0 && needed.grain.width < value.Minute {
+	if slices.ContainsFunc(used, hasFigure) {
 		return nil, false
 	}
-	if needed.grain == finest && needed.names|plan.Feeder == plan.Series {
-		return nil, false // each group would be one reading
-	}
 	s := &split{pusher: p, counts: map[int]bool{}, single: needed == told}
+	if needed.grain != told.grain {
+		s.bands = p.bandsOf(used, needed.grain)
+	}
+	tooFine := needed.grain != told.grain && needed.grain.width > 0 && needed.grain.width < value.Minute
+	if eachAlone := needed.grain == finest && needed.names|plan.Feeder == plan.Series; s.bands == nil && (tooFine || eachAlone) {
+		return nil, false
+	} else if s.bands != nil && p.Source == plan.Increases {
+		needed.grain = finest // the bands go by the rows' own times
+	}
 	if !s.single || len(besides) > 0 || len(step.Keys) == 0 {
 		s.merge = &algebra.Group{Keys: step.Keys}
 	}
-	again := countGroups(aggregates, told, needed) && p.detailOf(slices.Concat(step.Keys, p.unchecked)...) == told
+	again := s.bands == nil && countGroups(aggregates, told, needed) && p.detailOf(slices.Concat(step.Keys, p.unchecked)...) == told
 	if !s.single && !again && needed.names&plan.Meter != 0 {
 		needed.names |= plan.Feeder // such groups end where they lie, and need no merging
 	}
@@ -84,7 +91,7 @@ func (s *split) push(by detail) bool {
 		s.measures = []plan.Measure{{Op: plan.Count}}
 	}
 	pushed := s.attempt(func(changed *plan.Plan) {
-		changed.Groups = append(changed.Groups, plan.Group{By: by.names, Bucket: by.grain.bucket(), Measures: s.measures})
+		changed.Groups = append(changed.Groups, plan.Group{By: by.names, Bucket: by.grain.bucket(), Bands: s.bands, Measures: s.measures})
 		if onlyNames {
 			changed.Source = plan.Latest // which has the same series
 		}
@@ -197,6 +204,9 @@ func (s *split) result(a aggregate, countGroups bool) *expr {
 	if m.Op = a.timeOp(); m.Op != 0 {
 		return timeOf(s.merged(a, a.Func.Name, s.measure(m, false)))
 	}
+	if sign, picks := builtin.PickSign(a.Func.Name); picks {
+		return s.picked(a, m, sign)
+	}
 	whole := false
 	if len(a.args) > 0 {
 		arg := a.args[len(a.args)-1]
@@ -235,6 +245,8 @@ func (s *split) measured(a aggregate, m plan.Measure, whole bool) *expr {
 		return unsignedZero(part(op, "max"))
 	case op == plan.Mean:
 		return call("/", unsignedZero(part(plan.Sum, "sum")), part(plan.Count, "sum"))
+	case a.Type == value.Float8 && s.single && isSpread(a.Func.Name):
+		return spread(a.Func.Name, part(plan.Squares, "max"), part(plan.Count, "sum"))
 	case builtin.IsPercentile(a.Func.Name) && s.single && !a.Over.Keys[0].Descending && a.args[0].Known():
 		return percentiles(a, func(fraction value.Value) *expr {
 			m.Fraction = builtin.Fraction(fraction)

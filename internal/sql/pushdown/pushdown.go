@@ -24,6 +24,7 @@ type expr = algebra.Expr
 type pusher struct {
 	plan.Plan
 	zone *time.Location
+	eval Eval
 	// columns are those of the steps taken so far.
 	columns []*expr
 	// unchecked has conditions on the plan's rows that the plan does not apply.
@@ -37,9 +38,9 @@ type pusher struct {
 }
 
 // Plan returns the source that stands for a scan, and the steps that are left. Constants must have been folded.
-func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location) (algebra.Source, []algebra.Step) {
+func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, eval Eval) (algebra.Source, []algebra.Step) {
 	all := scan.Columns()
-	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, columns: all, selectable: plan.Series}
+	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, eval: eval, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
 	if len(scan.Args) > 0 {
 		p.takeArguments(scan.Args)

@@ -66,6 +66,12 @@ func group(g plan.Group, rows []Row) (groups []Row) {
 		if cut, _ := g.Bucket.Cut(row.Time, row.Time); !cut.Endless {
 			k.time, _ = cut.Around(row.Time)
 		}
+		for i, band := range slices.Backward(g.Bands) {
+			if band.From <= k.time || i == 0 {
+				k.time = band.Time
+				break
+			}
+		}
 		if members[k] = append(members[k], row); len(members[k]) == 1 {
 			order = append(order, k)
 		}
@@ -84,11 +90,13 @@ func group(g plan.Group, rows []Row) (groups []Row) {
 
 func measure(m plan.Measure, rows []Row) float64 {
 	var values []float64
+	var pairs [][2]float64
 	sum := 0.0
 	for _, row := range rows {
 		if x := m.Of.Eval(row.Figures); !plan.IsNull(x) && m.Where.Has(x) {
-			if m.Op == plan.Earliest || m.Op == plan.Newest {
-				x = float64(time.Unix(0, row.Time).UnixMicro())
+			at := float64(time.Unix(0, row.Time).UnixMicro())
+			if pairs = append(pairs, [2]float64{at, x}); m.Op == plan.Earliest || m.Op == plan.Newest {
+				x = at
 			}
 			values, sum = append(values, x), sum+x
 		}
@@ -107,6 +115,17 @@ func measure(m plan.Measure, rows []Row) float64 {
 		return plan.NotNull(sum)
 	case m.Op == plan.Mean:
 		return plan.NotNull(sum / n)
+	case m.Op == plan.Squares:
+		squares := 0.0
+		for _, x := range values {
+			squares += (x - sum/n) * (x - sum/n)
+		}
+		return plan.NotNull(squares)
+	case m.Op >= plan.First:
+		by, sign := int(m.Op-plan.First)/2, 1-2*(int(m.Op-plan.First)%2)
+		return slices.MinFunc(pairs, func(a, b [2]float64) int {
+			return cmp.Or(sign*plan.Compare(a[by], b[by]), plan.Compare(a[1-by], b[1-by]))
+		})[1-by]
 	case m.Op == plan.PercentileDisc:
 		return values[max(int(math.Ceil(m.Fraction*n)), 1)-1]
 	}
@@ -144,8 +163,9 @@ func Differ(p *plan.Plan, got, want []Row) error {
 	if p.Top.K == 0 {
 		got, want = slices.SortedFunc(slices.Values(got), inKeyOrder), slices.SortedFunc(slices.Values(want), inKeyOrder)
 	}
+	rounds := len(p.Groups) > 0 && slices.ContainsFunc(p.Groups[len(p.Groups)-1].Measures, func(m plan.Measure) bool { return m.Op == plan.Squares })
 	same := func(a, b float64) bool {
-		return plan.Compare(a, b) == 0 && (len(p.Groups) == 0 || plan.IsNull(a) == plan.IsNull(b))
+		return (plan.Compare(a, b) == 0 || rounds && math.Abs(a-b) < 1e-9*(1+math.Abs(b))) && (len(p.Groups) == 0 || plan.IsNull(a) == plan.IsNull(b))
 	}
 	i := 0
 	for i < min(len(got), len(want)) && inKeyOrder(got[i], want[i]) == 0 && slices.EqualFunc(got[i].Figures, want[i].Figures, same) {

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+func TestPicksSquaresAndBandsGiveWhatTheirTwinsDo(t *testing.T) {
+	for seed := range uint64(3) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		f, c := start(t, 5)
+		f.BlockPoints, f.FrameBytes = 7, []int{100, 1500, 1 << 20}[seed]
+		for range 25 {
+			name := keys.Series{Feeder: []string{"1", "2", "10"}[r.IntN(3)], Meter: fmt.Sprint(r.IntN(20)), Channel: []string{"kw", "v"}[r.IntN(2)]}
+			f.loadEvery(name, planDay+r.Int64N(6)*600e9, []time.Duration{400, 10 * time.Minute, 7 * time.Minute}[r.IntN(3)], 1+r.IntN(40), func(int) float64 {
+				if r.IntN(300) == 0 {
+					return []float64{math.NaN(), math.Inf(1)}[r.IntN(2)]
+				}
+				return float64(r.IntN(12)) / 4
+			})
+			if r.IntN(8) == 0 {
+				f.Split(keys.Key{Series: name.Key(), Time: planDay + 3600e9})
+			}
+		}
+		for range 80 {
+			p := drawPlan(r)
+			g := plan.Group{By: plan.Keys(r.IntN(8)), Bucket: plan.Bucket{Every: []time.Duration{0, time.Hour, time.Minute}[r.IntN(3)]}}
+			for range 3 {
+				m := plan.Measure{Op: plan.First + plan.Op(r.IntN(5)), Of: []plan.Expr{nil, nil, plan.Figure(0).Times(plan.Number(-2))}[r.IntN(3)]}
+				if r.IntN(4) == 0 {
+					m.Where = plan.Above(1)
+				}
+				g.Measures = append(g.Measures, m)
+			}
+			if g.Bucket.Every > 0 && r.IntN(2) == 0 {
+				for hour := range int64(6) {
+					g.Bands = append(g.Bands, plan.Band{From: planDay + hour*3600e9, Time: planDay + r.Int64N(3)*3600e9})
+				}
+				g.Measures = [][]plan.Measure{g.Measures, {{Op: plan.Count}, {Op: plan.Max}}}[r.IntN(2)]
+			}
+			p.Groups, p.Top = []plan.Group{g}, plan.Top{}
+			wantTwin(t, c, p)
+		}
+	}
+}
