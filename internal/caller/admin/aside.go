@@ -104,7 +104,7 @@ func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
 func (r *AsideRows) Next() bool {
 	for r.nextBlock() {
 		c := &r.columns
-		if r.records.Series()[0] == keys.SpaceSettings {
+		if space := r.records.Series()[0]; space != keys.SpacePoints && space != keys.SpaceExchanges {
 			continue
 		}
 		if !keys.IsExchangeChannel(c.Channel) {

@@ -12,7 +12,6 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/backup"
-	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
@@ -175,7 +174,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if moved, err := c.moveExchangesIfDue(ctx); err != nil {
 		return report, err
 	} else if moved {
-		_ = m.ByMeter.Set(format.V6{}, []backup.Part{{Span: backup.Span(exchange.Space)}})
+		_ = m.ByMeter.Set(format.V6{}, backup.NewMeterParts())
 	}
 	if options.ReadBackOneIn > 1 {
 		if err := m.Sample.Set(c.remote.Router(), backup.Sample{OneIn: options.ReadBackOneIn}); err != nil {

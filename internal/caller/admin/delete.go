@@ -16,7 +16,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
-	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -41,7 +40,10 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return deleteOutcome(err)
 	}
-	return c.deleteExchanges(ctx, &q, nil)
+	if err := c.deleteExchanges(ctx, &q, nil); err != nil {
+		return err
+	}
+	return c.deleteAttributes(ctx, &q, keys.MaxTime)
 }
 
 // spareOldExchanges takes out of a delete the keys in which it cannot look for those, so that they hold up no others.
@@ -62,9 +64,7 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 	if d.Store = store; err != nil || len(q.Feeders) == 0 {
 		return d, err
 	}
-	facts, err := c.remote.DeclarationsBy(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
-		return setting.Get(ctx, c.remote.MarkedSetting(remote.DeclarationsSetting))
-	})
+	facts, err := c.markedDeclarations(ctx)
 	store.Declared, d.IDs, d.Feeders = facts.Channels, facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
 	return d, err
 }
@@ -75,7 +75,7 @@ func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, only func(
 	if d.Only = only; err == nil {
 		err = d.Run()
 	}
-	if err == nil || format.Require(c.remote.Router(), 6) != nil && errors.Is(err, route.ErrUnavailable) {
+	if c.unlessNoRecordsYet(err) == nil {
 		return nil
 	}
 	return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but exchanges may remain", write.CauseAlone(err)}

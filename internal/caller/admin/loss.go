@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
-	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
@@ -175,7 +174,7 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings 
 		nodes, err := c.roster(ctx, protocol.RosterRequest{})
 		requests, declarations := map[string]*protocol.ResentRequest{}, settingsSpace
 		if format.Require(c.remote.Router(), 6) == nil {
-			declarations = declarations.Hull(exchange.Space)
+			declarations = declarations.Hull(meterRecords)
 		}
 		for addr, reply := range nodes {
 			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
@@ -197,7 +196,7 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings 
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
 func (c *Client) mendDirectory(ctx context.Context, earlier roster) error {
 	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
-	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{directory, exchange.Space, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+	if _, err := query.LossOnly(query.Read(ctx, c.remote, read.Request{Spans: []keys.Span{directory, meterRecords, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})

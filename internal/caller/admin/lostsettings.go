@@ -19,6 +19,9 @@ import (
 
 var settingsSpace = keys.Space(keys.SpaceSettings)
 
+// meterRecords is the spaces of keys.MeterRecords that are in use.
+var meterRecords = exchange.Space.Hull(keys.Space(keys.SpaceAttributeIndex))
+
 // mendDeclared lifts the marks on all that admins have declared, and leaves that in doubt until they confirm it.
 func (c *Client) mendDeclared(ctx context.Context, marks []protocol.Loss, earlier roster) error {
 	if err := c.mendSettings(ctx, marks, earlier); err != nil {
@@ -27,10 +30,10 @@ func (c *Client) mendDeclared(ctx context.Context, marks []protocol.Loss, earlie
 	return c.doubtMeterRecords(ctx, marks)
 }
 
-// doubtMeterRecords is for ranges that have exchanges, but not the settings. Nothing can make those again.
+// doubtMeterRecords is for ranges that have exchanges or attributes, but not the settings. Nothing can make those again.
 func (c *Client) doubtMeterRecords(ctx context.Context, marks []protocol.Loss) error {
 	marks = slices.DeleteFunc(slices.Clone(marks), func(loss protocol.Loss) bool {
-		return !loss.Span.Overlaps(exchange.Space) || loss.Span.Overlaps(settingsSpace)
+		return !loss.Span.Overlaps(meterRecords) || loss.Span.Overlaps(settingsSpace)
 	})
 	if len(marks) == 0 || format.Require(c.remote.Router(), 6) != nil {
 		return nil

@@ -56,6 +56,14 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
 	}
+	loads, err := c.attributesInReach(ctx, &q)
+	if err != nil {
+		return Prepared{}, NothingDeleted(err)
+	}
+	act := fmt.Sprint("delete", exchanges)
+	if loads != 0 {
+		act += fmt.Sprint(loads)
+	}
 	if fresh {
 		format.Put(&request.Fresh, true)
 	}
@@ -63,7 +71,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
 	}
-	return Prepared{Fence: fenceOf(fmt.Sprint("delete", exchanges), tickets), do: func(ctx context.Context) error {
+	return Prepared{Fence: fenceOf(act, tickets), do: func(ctx context.Context) error {
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return NothingDeleted(err)
 		}
@@ -73,10 +81,13 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.useTickets(ctx, request, tickets); err != nil {
 			return deleteOutcome(err)
 		}
-		return c.deleteExchanges(ctx, &q, func(r exchange.Record) bool {
+		if err := c.deleteExchanges(ctx, &q, func(r exchange.Record) bool {
 			at, known := slices.BinarySearchFunc(exchanges, r, exchange.Record.Compare)
 			return known && exchanges[at].Equal(r)
-		})
+		}); err != nil || loads == 0 {
+			return err
+		}
+		return c.deleteAttributes(ctx, &q, loads)
 	}}, nil
 }
 
@@ -86,10 +97,10 @@ func (c *Client) exchangesInReach(ctx context.Context, q *plan.Select) (records 
 	if err == nil {
 		err = d.Reach(func(some []exchange.Record) { records = append(records, some...) })
 	}
-	if errors.Is(err, route.ErrUnavailable) && format.Require(c.remote.Router(), 6) != nil {
-		return nil, nil
+	if err != nil {
+		return nil, c.unlessNoRecordsYet(err)
 	}
-	return records, err
+	return records, nil
 }
 
 // PrepareRetention changes nothing, and needs the admin right. The points that it would remove are those older than period at a given time.

@@ -188,6 +188,9 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.planExchanges(ctx, len(marks) > 0); err != nil {
 		return err
 	}
+	if err := r.requireRoomForAttributes(); err != nil {
+		return err
+	}
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
 		return nil
 	}
@@ -405,6 +408,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	report, err := r.runOn(ctx, &r.crew.Crew, backup.Load, backup.Sliced(r.parts, len(r.crew.Machines), r.client.remote.Router()))
 	if err == nil {
 		err = r.bringExchanges(ctx, exchange.Restore.Lent)
+	}
+	if err == nil {
+		err = r.bringAttributes(ctx)
 	}
 	if err == nil && r.options.Overwrite {
 		if err = r.correctHidden(ctx); err == nil {

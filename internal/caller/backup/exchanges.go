@@ -15,7 +15,7 @@ func (a *Archive) Exchanges(ctx context.Context, m *Manifest) ([]exchange.Record
 	if err := sideBySide(ctx, m.MeterParts(), a.confirm); err != nil {
 		return nil, err
 	}
-	return a.exchangesIn(ctx, m.MeterParts(), func(keys.Span, int64, int64) bool { return true })
+	return a.exchangesIn(ctx, m.partsOf(exchange.Space), everyPiece)
 }
 
 // OldExchanges returns, in order, those that a backup from before version 6 has on some ascending spans of feeders. ids are the backup's.

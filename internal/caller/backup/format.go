@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/points/keys"
 )
@@ -85,7 +86,7 @@ type Manifest struct {
 	Settings  map[string]string `json:"settings,omitempty"`
 	// Parts tile the keys of points, in order.
 	Parts []Part `json:"parts"`
-	// ByMeter has a part for each space of keys.MeterRecords. Without it, exchanges are among the points.
+	// ByMeter has a part for the exchanges, and then one for the attributes. Without it, exchanges are among the points.
 	ByMeter format.Field[format.V6, []Part] `json:"by_meter,omitzero"`
 	// Compared says that the cluster hid no correction on the empty feeder, outside the keys that are Lost.
 	Compared format.Field[format.V5, bool] `json:"compared,omitzero"`
@@ -251,10 +252,22 @@ func (m *Manifest) check() error {
 	if next != allPoints.End {
 		return fmt.Errorf("it has no part from %s", next)
 	}
-	if parts, has := m.ByMeter.Get(); has && (len(parts) != 1 || parts[0].Span != Span(exchange.Space) || parts[0].Index != "" && !objectPattern.MatchString(parts[0].Index)) {
-		return errors.New("its part of exchanges is wrong")
+	parts, has := m.ByMeter.Get()
+	if all := NewMeterParts(); has && (len(parts) == 0 || !slices.EqualFunc(parts, all[:min(len(parts), len(all))], func(own, due Part) bool {
+		return own.Span == due.Span && (own.Index == "" || objectPattern.MatchString(own.Index))
+	})) {
+		return errors.New("its part of exchanges or of attributes is wrong")
 	}
 	return nil
+}
+
+// NewMeterParts returns an empty ByMeter.
+func NewMeterParts() []Part {
+	return []Part{{Span: Span(exchange.Space)}, {Span: Span(attributes.Space)}}
+}
+
+func (m *Manifest) partsOf(space keys.Span) []Part {
+	return slices.DeleteFunc(slices.Clone(m.MeterParts()), func(p Part) bool { return p.Span != Span(space) })
 }
 
 // MeterParts returns those of ByMeter, which may be changed in place.

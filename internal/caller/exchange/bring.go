@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/write"
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
 )
 
@@ -45,20 +45,7 @@ func (s *Store) amendOnce(of Selection, stands func() error, plan func(stored []
 		}
 		return err
 	}
-	var failure error
-	err = s.Cluster.Write(pointsOf(changes), (*write.Write).AsAmendment, func(write *write.Write, checks []write.Check) {
-		if failure = confirm(); failure != nil {
-			write.Stop(failure)
-			return
-		}
-		for _, check := range checks {
-			write.Checked(check, true)
-		}
-	})
-	if failure != nil {
-		return failure
-	}
-	return err
+	return settle.Amend(s.Cluster, pointsOf(changes), confirm)
 }
 
 // Restore brings a backup's exchanges.

@@ -67,6 +67,24 @@ func send(c Cluster, request protocol.EraseRequest) *write.Erase {
 	})
 }
 
+// Amend writes points that land only if none of their keys has been written or deleted since confirm last passed.
+func Amend(c Cluster, points *batch.Builder, confirm func() error) error {
+	var failure error
+	err := c.Write(points, (*write.Write).AsAmendment, func(write *write.Write, checks []write.Check) {
+		if failure = confirm(); failure != nil {
+			write.Stop(failure)
+			return
+		}
+		for _, check := range checks {
+			write.Checked(check, true)
+		}
+	})
+	if failure != nil {
+		return failure
+	}
+	return err
+}
+
 // LookUp reads points as they are stored. It passes over marks of loss, since those are lifted only once the lost data has been written again.
 type LookUp struct {
 	Cluster Cluster

@@ -88,6 +88,9 @@ func (b *Builder) sendExchanges(r *run.Run) error {
 	if err := points.Append(r); err != nil {
 		return err
 	}
-	b.addRowOfEach(r.Series, points.Between(b.selection.Window(r.Series)))
+	if points = points.Between(b.selection.Window(r.Series)); r.Series[0] == keys.SpaceAttributes {
+		points.Discard(max(len(points.Times)-1, 0)) // a row that is loaded every night has a point for each
+	}
+	b.addRowOfEach(r.Series, points)
 	return nil
 }

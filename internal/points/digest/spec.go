@@ -43,7 +43,7 @@ const (
 	Courses
 	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
 	Fringes
-	// ExchangePoints gives a row for each point that stores an exchange. No other kind sees those.
+	// ExchangePoints gives a row for each point that stores an exchange, and for the last of each run of attributes. No other kind sees those.
 	ExchangePoints
 	// SharedEntries gives the keys of the directory entries of all meters that have several, and of a few others.
 	SharedEntries

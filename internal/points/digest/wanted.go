@@ -79,7 +79,7 @@ func (k Kind) isStartOfMeter(key string) bool {
 		return keys.IsDirectoryPrefix(key) || whole && key[0] == keys.SpaceDirectory && channel == ""
 	}
 	if k == ExchangePoints {
-		return len(key) > 1 && key[0] == keys.SpaceExchanges && keys.FirstID(key) == key
+		return len(key) > 1 && keys.HoldsRecords(key[0]) && keys.FirstID(key) == key
 	}
 	_, _, channel, ok := keys.Cut(key)
 	return ok && channel == "" && key[0] == keys.SpacePoints

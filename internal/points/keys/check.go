@@ -15,8 +15,8 @@ func CheckSeries(series []byte) error {
 		return ErrMalformed
 	case series[0] == SpaceDirectory && len(channel) > 0:
 		return fmt.Errorf("%w: a directory entry has no channel", ErrMalformed)
-	case series[0] == SpaceExchanges && !IsExchangeChannel(channel):
-		return fmt.Errorf("%w: it is no channel of exchanges", ErrMalformed)
+	case HoldsRecords(series[0]) && !IsExchangeChannel(channel):
+		return fmt.Errorf("%w: it is no channel of a meter's records", ErrMalformed)
 	}
 	if series[0] != SpaceSettings && IsExchangeChannel(channel) && len(channel) <= MaxChannelLength {
 		channel = channel[len(exchangeMark):]

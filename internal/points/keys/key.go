@@ -196,6 +196,10 @@ func describeSeries(series string) string {
 		words, labels = []string{"directory"}, []string{"meter", "feeder"}
 	case series[0] == SpaceExchanges:
 		words, labels = []string{"exchanges"}, []string{"meter", "feeder"}
+	case series[0] == SpaceAttributes:
+		words, labels = []string{"attributes"}, []string{"meter", "feeder"}
+	case series[0] == SpaceAttributeIndex:
+		words, labels = []string{"index of attributes"}, []string{"value", "meter"}
 	case series[0] == SpaceSettings:
 		return fmt.Sprintf("settings %q", series[1:])
 	case series[0] == SpacePoints:

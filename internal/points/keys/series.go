@@ -10,6 +10,8 @@ const (
 	SpaceDirectory = 0x10
 	// SpaceExchanges holds (meter, feeder, channel) series, whose channels are those of ExchangeChannel. Since version 6.
 	SpaceExchanges = 0x14
+	// SpaceAttributes holds (meter, feeder, row) series, and SpaceAttributeIndex (value, meter) ones. Both are made by AppendRecord. Since version 6.
+	SpaceAttributes, SpaceAttributeIndex = 0x15, 0x16
 	// SpaceSettings holds the cluster's settings. A series is a name, the empty id
 	// and a value, and its times are the versions that have that value.
 	SpaceSettings = 0x18
@@ -42,9 +44,9 @@ func (s Series) Key() string {
 }
 
 // Cut takes a series key apart without decoding it. For points the ids are
-// feeder and meter; for a directory entry or an exchange they are meter and feeder.
+// feeder and meter; for a directory entry, an exchange or attributes they are meter and feeder.
 func Cut[T Text](series T) (first, second, channel T, ok bool) {
-	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory && series[0] != SpaceSettings && series[0] != SpaceExchanges {
+	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory && series[0] != SpaceSettings && !HoldsRecords(series[0]) {
 		return first, second, channel, false
 	}
 	a := 1 + idSize(series[1:])
@@ -64,7 +66,7 @@ func ParseSeries[T Text](series T) (Series, error) {
 	if !ok {
 		return Series{}, ErrMalformed
 	}
-	if series[0] == SpaceDirectory || series[0] == SpaceExchanges {
+	if series[0] == SpaceDirectory || HoldsRecords(series[0]) {
 		feeder, meter = meter, feeder
 	}
 	// Each id has its own buffer: Go may make both calls before either conversion.

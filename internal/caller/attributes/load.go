@@ -1,0 +1,123 @@
+package attributes
+
+import (
+	"fmt"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
+	"meterline/internal/points/attribute"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+)
+
+// common takes the place of meters in the index, for a value that one part gives to over MaxNarrowed.
+const common = ""
+
+// EntriesPerPart is a good size for a Part.
+const EntriesPerPart = 1 << 17
+
+// mostTries bounds the deletes in a row that have a part's index written again.
+const mostTries = 16
+
+// NextLoad returns a number above those of all loads that have begun. It is at least the seconds since 1970, in case a loss has taken the catalog.
+func (c *Catalog) NextLoad(now int64) int64 { return max(c.lastLoad+1, now/1e9) }
+
+// Admit says why the cluster has no room for some names.
+func (c *Catalog) Admit(names []string) error {
+	all := slices.Concat(c.Names, names)
+	if slices.Sort(all); len(slices.Compact(all)) > attribute.MaxNames {
+		return route.Invalid(fmt.Errorf("the cluster has %d attributes, and the limit is %d", len(c.Names), attribute.MaxNames))
+	}
+	return nil
+}
+
+// Begin comes before a load's parts.
+func (s *Store) Begin(names []string, load int64) error {
+	var points batch.Builder
+	for _, name := range names {
+		points.Add(keys.AppendRecord(nil, keys.SpaceAttributes, "", "", name), load, 0)
+	}
+	return s.write(&points)
+}
+
+// Part is some entries that are saved together. The zero value is empty.
+type Part struct {
+	entries batch.Builder
+	meters  map[attribute.Cell][]string
+	key     []byte
+}
+
+// Len counts the entries.
+func (p *Part) Len() int { return p.entries.Len() }
+
+// Add takes one.
+func (p *Part) Add(e attribute.Entry) {
+	p.key = e.AppendKey(p.key[:0])
+	if p.entries.Add(p.key, e.Load, float64(e.Line)); p.meters == nil {
+		p.meters = map[attribute.Cell][]string{}
+	}
+	for cell := range e.Cells {
+		if meters := p.meters[cell]; len(meters) <= MaxNarrowed {
+			p.meters[cell] = append(meters, e.Meter)
+		}
+	}
+}
+
+func (p *Part) index() *batch.Builder {
+	points := new(batch.Builder)
+	for cell, meters := range p.meters {
+		if _, value := cell.Split(); value == "" {
+			continue
+		}
+		if len(meters) > MaxNarrowed {
+			meters = []string{common}
+		}
+		id := cell.IndexID()
+		for _, meter := range meters {
+			p.key = keys.AppendRecord(p.key[:0], keys.SpaceAttributeIndex, id, meter, "")
+			points.Add(p.key, 0, 0)
+		}
+	}
+	return points
+}
+
+// Save stores a part, and is safe to repeat. Of two parts that have the very same entry, save the earlier first.
+// If stands is set, nothing lands that a delete has removed since it last passed.
+func (s *Store) Save(p *Part, stands func() error) error {
+	index := p.index()
+	before, err := s.Catalog()
+	if err == nil {
+		err = s.writeIf(index, stands)
+	}
+	if err == nil {
+		err = s.writeIf(&p.entries, stands)
+	}
+	// A delete between those two would have left entries that the index lacks.
+	for tries := 0; err == nil; tries++ {
+		now, err := s.Catalog()
+		switch {
+		case err != nil || now.lastDelete == before.lastDelete:
+			return err
+		case tries == mostTries:
+			return fmt.Errorf("%w: meters keep being deleted meanwhile", route.ErrUnavailable)
+		}
+		if before, err = now, s.writeIf(index, stands); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Store) write(points *batch.Builder) error { return s.writeIf(points, nil) }
+
+func (s *Store) writeIf(points *batch.Builder, stands func() error) error {
+	switch {
+	case points.Len() == 0:
+		return nil
+	case stands == nil:
+		return s.Cluster.Write(points, func(*write.Write) {}, nil)
+	}
+	return settle.Amend(s.Cluster, points, stands)
+}

@@ -1,0 +1,117 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"meterline/internal/base/format"
+	"meterline/internal/caller/attributes"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
+	"meterline/internal/points/attribute"
+	"meterline/internal/points/declared"
+)
+
+// attributeReader is what one answer knows of all meters' attributes.
+type attributeReader struct {
+	attributes.Store
+	catalog attributes.Catalog
+	facts   declared.Facts
+}
+
+// readAttributes fails for a name that has never been loaded.
+func (r *run) readAttributes(names []string) (a *attributeReader, err error) {
+	a = &attributeReader{Store: attributes.Store{Reader: r}}
+	if a.facts, r.shared = r.host.Declarations(r.ctx); a.facts.Unread {
+		return nil, fmt.Errorf("%w: the declarations cannot be read, and attributes go by those; see `meterline status`", route.ErrUnavailable)
+	}
+	if err := format.Require(r.host.Router(), 6); err != nil {
+		return nil, route.Invalid(err)
+	}
+	if a.facts.Unsure {
+		a.Lost = []scan.Gap{{Span: attributes.Space, Lost: true, Reason: "an accepted loss may have taken attributes; load them again, and run `meterline declare confirm`"}}
+	}
+	if a.catalog, err = a.Catalog(); err == nil && len(a.Lost) == 0 {
+		err = a.catalog.Require(names)
+	}
+	return a, err
+}
+
+// narrow does not trust an index that may have lost entries.
+func (a *attributeReader) narrow(where attribute.Where) (meters []string, narrowed bool, err error) {
+	meters, narrowed, err = a.Narrow(where)
+	return meters, narrowed && len(a.Lost) == 0, err
+}
+
+// requireWhole is for an answer that cannot be partial.
+func (a *attributeReader) requireWhole() error {
+	if len(a.Lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, a.Lost[0].Span, a.Lost[0].Reason)
+}
+
+// AttributeNames returns, in order, those of all the attributes that have been loaded. Before version 6 there are none.
+func AttributeNames(ctx context.Context, host Host) ([]string, error) {
+	catalog, err := (&attributes.Store{Reader: &run{host: host, ctx: ctx}}).Catalog()
+	return catalog.Names, err
+}
+
+// Attributes gives the periods of a selection, by meter, feeder and time. Their values may be kept. An error comes last.
+// It is a *PartialError if they are all that the cluster has, but an accepted loss may have taken some.
+func Attributes(ctx context.Context, host Host, of attribute.Selection) iter.Seq2[attribute.Period, error] {
+	return func(yield func(attribute.Period, error) bool) {
+		wanted := true
+		if err := eachPeriod(&run{host: host, ctx: ctx}, &of, func(p attribute.Period) bool {
+			wanted = yield(p, nil)
+			return wanted
+		}); err != nil && wanted {
+			yield(attribute.Period{}, err)
+		}
+	}
+}
+
+func eachPeriod(r *run, of *attribute.Selection, take func(attribute.Period) bool) error {
+	if err := of.Check(); err != nil {
+		return route.Invalid(err)
+	}
+	a, err := r.readAttributes(of.Where.Names(of.Names))
+	if err != nil {
+		return err
+	}
+	meters, few := of.Meters, len(of.Meters) > 0
+	if !few {
+		if meters, few, err = a.narrow(of.Where); err != nil {
+			return err
+		}
+	}
+	if give := a.periodsTo(of, take); few {
+		err = a.Each(meters, give)
+	} else {
+		err = a.EachWithin(attributes.Space, give)
+	}
+	return outcomeOf(err, a.Lost)
+}
+
+// periodsTo cuts periods by all attributes, so that they do not depend on which are asked for.
+func (a *attributeReader) periodsTo(of *attribute.Selection, take func(attribute.Period) bool) func(attribute.Meter) bool {
+	names := of.Where.Names(of.Names)
+	for _, name := range a.catalog.Names {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return func(m attribute.Meter) bool {
+		for _, p := range m.Periods(a.facts.IDs, names) {
+			if p.From >= of.To || p.To <= of.From || !of.Where.Holds(names, p.Values) {
+				continue
+			}
+			if p.Values = p.Values[:len(of.Names)]; !take(p) {
+				return false
+			}
+		}
+		return true
+	}
+}
