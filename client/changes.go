@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -45,7 +46,7 @@ func (c *Client) ExchangeChanges(ctx context.Context, q Query, cursor string) *C
 }
 
 func (c *Client) pull(ctx context.Context, q Query, cursor string, start func(context.Context, query.Host, plan.Select, string) *query.Pull) *Changes {
-	err := q.checkTimes()
+	err := cmp.Or(q.checkTimes(), q.refuseWhere("a pull"))
 	if q.Latest {
 		err = route.Invalid(errors.New("changes cannot be of the latest readings"))
 	}

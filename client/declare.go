@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -60,5 +61,5 @@ func (q *Query) validateForExchanges() error {
 	if q.Latest || q.Partial {
 		return fmt.Errorf("%w: a list of exchanges cannot be partial, or of the latest readings", ErrInvalid)
 	}
-	return q.Validate()
+	return cmp.Or(q.refuseWhere("a list of exchanges"), q.Validate())
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 // Delete removes the points that a query by meter or feeder selects, for good, and needs the admin right.
 // Once it has returned nil, no query shows a point that was written before the call. Later writes are kept.
+// One of all the channels and times of some meters removes their attributes too.
 //
 // It gives up when the context ends, or no range has taken its part for Config.Timeout. The error is
 // then ErrRefused if nothing was deleted, and otherwise ErrUnknown. It is safe to call it again.
@@ -48,5 +50,5 @@ func (q Query) ValidateDelete() error {
 	case len(q.Channels) > protocol.MaxEraseChannels:
 		return route.Invalid(fmt.Errorf("%d channels are listed; the limit for a delete is %d", len(q.Channels), protocol.MaxEraseChannels))
 	}
-	return q.Validate()
+	return cmp.Or(q.refuseWhere("a delete"), q.Validate())
 }

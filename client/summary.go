@@ -33,6 +33,9 @@ type SummaryQuery struct {
 	Total bool
 	// ByFeeder gives each feeder's Total, sorted by feeder, channel and time. It cannot go with Meters.
 	ByFeeder bool
+	// By gives a Total for each set of values of some attributes, sorted by those before the channel. It can go with ByFeeder.
+	// A meter counts towards the values that it had at each time.
+	By []string
 	// Increase treats each series as a register, and gives its growth in each bucket as Sum.
 	// A total adds up the meters' growth. Count is as in a total, but a bucket that lies
 	// wholly between two readings, or has a step that is in doubt, does not count the meter.
@@ -50,11 +53,14 @@ func (q *SummaryQuery) refusal() error {
 	return q.checkTimes()
 }
 
+// AddsMeters reports whether it is any kind of total.
+func (q *SummaryQuery) AddsMeters() bool { return q.Total || q.ByFeeder || len(q.By) > 0 }
+
 func (q *SummaryQuery) plan() *plan.Plan {
-	p := &plan.Plan{Select: q.selection(), Source: plan.Summaries, Bucket: plan.Bucket{Every: q.Every, Months: q.Months, Zone: q.Zone}, Per: plan.PerMeter}
+	p := &plan.Plan{Select: q.selection(), Source: plan.Summaries, Bucket: plan.Bucket{Every: q.Every, Months: q.Months, Zone: q.Zone}, Per: plan.PerMeter, Where: q.Where, By: q.By}
 	if q.ByFeeder {
 		p.Source, p.Per = plan.Loads, plan.PerFeeder
-	} else if q.Total {
+	} else if q.AddsMeters() {
 		p.Source, p.Per = plan.Loads, plan.PerSelection
 	}
 	if q.Increase {
@@ -93,6 +99,8 @@ func (s Summary) Mean() float64 {
 type SummaryRun struct {
 	Feeder, Meter, Channel string
 	Summaries              []Summary
+	// Attributes are the values of the query's By. An empty one is none.
+	Attributes []string
 }
 
 // Summaries streams the answer to a SummaryQuery, and is for one goroutine at a time.
@@ -113,7 +121,7 @@ func (s *Summaries) Next() bool {
 		return false
 	}
 	d := s.rows.Digested()
-	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
+	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows)), d.Attributes}
 	for i := range d.Rows {
 		r := &d.Rows[i]
 		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), plainNaN(r.Min), plainNaN(r.Max), plainNaN(r.Sum), r.First, r.Last, 0, 0, 0})
@@ -151,6 +159,8 @@ func (s *Summaries) Explain() Explanation { return s.rows.Explain() }
 // Count returns how many points a query would give. The keepers do the counting.
 func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
 	if err := (&SummaryQuery{Query: q}).refusal(); err != nil {
+		return 0, err
+	} else if err := q.refuseWhere("a count"); err != nil {
 		return 0, err
 	}
 	return query.Count(ctx, c.remote, q.selection())

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"path/filepath"
@@ -17,14 +18,14 @@ import (
 type changesOptions struct {
 	params.Selection
 	destination
-	cursorFile string
-	exchanges  bool
+	cursorFile            string
+	exchanges, attributes bool
 }
 
 func changesCommand() *cobra.Command {
 	var o changesOptions
 	cmd := &cobra.Command{
-		Use:   "changes (--all | --feeder F) --cursor FILE",
+		Use:   "changes (--all | --feeder F | --attributes) --cursor FILE",
 		Short: "Read what has been written or deleted since the last time",
 		Long: `Read what has changed since the cursor in a file, or every point if there is no such file. The file is replaced once all is written.
 A row with no value is a deletion. Apply all of those first, and then the points. A change may come again.`,
@@ -38,6 +39,10 @@ A row with no value is a deletion. Apply all of those first, and then the points
 	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
 	flags.StringVar(&o.cursorFile, "cursor", "", "the `file` that remembers how far this selection has been read")
 	flags.BoolVar(&o.exchanges, "exchanges", false, "the declared exchanges, in place of the readings")
+	flags.BoolVar(&o.attributes, "attributes", false, "all meters' attributes, in place of the readings")
+	cmd.MarkFlagsMutuallyExclusive("attributes", "exchanges")
+	cmd.MarkFlagsMutuallyExclusive("attributes", "feeder")
+	cmd.MarkFlagsMutuallyExclusive("attributes", "channel")
 	o.addFlags(cmd)
 	strict(flags)
 	_ = cmd.MarkFlagRequired("cursor") // the flag exists
@@ -45,6 +50,7 @@ A row with no value is a deletion. Apply all of those first, and then the points
 }
 
 func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
+	o.All = o.All || o.attributes
 	query, err := o.Changes(time.Now())
 	if err != nil {
 		return usageError{err}
@@ -68,13 +74,16 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
-	pull := c.Changes
-	if o.exchanges {
-		pull = c.ExchangeChanges
-	}
-	changes := pull(ctx, query, cursor)
-	defer changes.Close()
-	err = o.write(func(out io.Writer) error { return o.answer(out, changes, cursor == "") })
+	var next string
+	err = o.write(func(out io.Writer) (err error) {
+		// A first pull leaves a cursor before its output gets a name and can be applied.
+		// If it died with none, the next would be a first pull too, and lack the deletions in between.
+		next, err = o.pull(ctx, out, c, query, cursor)
+		if err = cmp.Or(err, syncIfFile(o.stdout)); err != nil || cursor != "" {
+			return err
+		}
+		return saveUnread(o.cursorFile, next)
+	})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete, so the cursor is as it was")
@@ -83,17 +92,27 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	case err != nil:
 		return err
 	}
-	return saveCursor(o.cursorFile, changes.Cursor())
+	return saveCursor(o.cursorFile, next)
 }
 
-// answer writes the changes. A first pull then leaves a cursor, before its output gets a name and can be applied.
-// If it died with none, the next would be a first pull too, and lack the deletions in between.
-func (o *changesOptions) answer(out io.Writer, changes *client.Changes, first bool) error {
-	_, err := export.CopyChanges(out, o.format, changes, false)
-	if err = cmp.Or(err, syncIfFile(o.stdout)); err != nil || !first {
-		return err
+// pull writes the changes, and returns the next cursor.
+func (o *changesOptions) pull(ctx context.Context, out io.Writer, c *client.Client, query client.Query, cursor string) (next string, err error) {
+	if o.attributes {
+		pull, err := c.AttributeChanges(ctx, cursor)
+		if err != nil {
+			return "", err
+		}
+		_, err = export.CopyAttributes(out, o.format, time.UTC, pull.Names, pull.Periods(), true)
+		return pull.Cursor, err
 	}
-	return saveUnread(o.cursorFile, changes.Cursor())
+	start := c.Changes
+	if o.exchanges {
+		start = c.ExchangeChanges
+	}
+	changes := start(ctx, query, cursor)
+	defer changes.Close()
+	_, err = export.CopyChanges(out, o.format, changes, false)
+	return changes.Cursor(), err
 }
 
 func samePath(a, b string) bool {

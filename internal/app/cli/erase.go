@@ -20,6 +20,7 @@ func deleteCommand() *cobra.Command {
 		Use:   "delete (--meter M | --feeder F)",
 		Short: "Remove points for good",
 		Long: `Remove the points with from <= time < to, on every feeder that a meter has been on. Later writes are kept.
+A delete of all of a meter's channels and times removes its attributes too.
 Without --yes it says how many, and asks. A delete that fails is safe to repeat.`,
 		Example: `  meterline delete --meter 8812
   meterline delete --feeder 14 --channel power.kw --from 2026-01-01 --to 2026-02-01 --yes`,

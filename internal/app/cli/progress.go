@@ -21,16 +21,24 @@ func newProgress(out io.Writer, in io.Reader) *progress {
 }
 
 func (p *progress) show(saved int) {
+	p.say(func() string {
+		line := fmt.Sprintf("%s saved, %.1f million a second", count(saved, "point"), float64(saved)/1e6/time.Since(p.start).Seconds())
+		if info, err := p.file.Stat(); err == nil && info.Size() > 0 {
+			if read, err := p.file.Seek(0, io.SeekCurrent); err == nil && read > 0 {
+				line = fmt.Sprintf("%d%% read, %s", 100*read/info.Size(), line)
+			}
+		}
+		return line
+	})
+}
+
+// say asks for the line only if one is due.
+func (p *progress) say(text func() string) {
 	if !p.redraw && time.Since(p.shown) < 5*time.Second {
 		return
 	}
 	p.shown = time.Now()
-	line := fmt.Sprintf("%s saved, %.1f million a second", count(saved, "point"), float64(saved)/1e6/time.Since(p.start).Seconds())
-	if info, err := p.file.Stat(); err == nil && info.Size() > 0 {
-		if read, err := p.file.Seek(0, io.SeekCurrent); err == nil && read > 0 {
-			line = fmt.Sprintf("%d%% read, %s", 100*read/info.Size(), line)
-		}
-	}
+	line := text()
 	if p.redraw {
 		fmt.Fprint(p.out, "\x1b[K", line, "\r")
 		p.drawn = true

@@ -29,7 +29,7 @@ type queryOptions struct {
 func queryCommand() *cobra.Command {
 	var o queryOptions
 	cmd := &cobra.Command{
-		Use:   "query (--meter M | --feeder F | --all)",
+		Use:   "query (--meter M | --feeder F | --where NAME=VALUE | --all)",
 		Short: "Read points, or summaries of them",
 		Long: `Read the points with from <= time < to. A time is RFC 3339, a date or a local time in --tz, or like now-90d.
 The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
@@ -38,18 +38,21 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
   meterline query --meter 8812 --every 1d --tz Europe/Berlin
   meterline query --feeder 14 --last 1h --every 1m --total
   meterline query --feeder 14..20 --channel energy.kwh --last 7d --every 1d --increase --by-feeder
-  meterline query --feeder 14..20 --latest`,
+  meterline query --feeder 14..20 --latest
+  meterline query --where tariff=night --last 1d --every 15m --by transformer,phase`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
 	o.addSelectionFlags(flags)
 	flags.BoolVar(&o.All, "all", false, "every feeder")
+	flags.StringArrayVar(&o.Where, "where", nil, whereUsage)
 	flags.StringVar(&o.Last, "last", "", "the `duration` that ends now, or at --to")
 	flags.BoolVar(&o.Latest, "latest", false, "only each series' last reading before --to or now, however old")
 	flags.StringVar(&o.summary.Every, "every", "", "summarize in buckets of this `length`, such as 15m, 1h, 1d or 1mo")
 	flags.StringVar(&o.Zone, "tz", "", "the time `zone` of dates, local times and buckets (default UTC)")
 	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters")
 	flags.BoolVar(&o.summary.ByFeeder, "by-feeder", false, "with --every, add up each feeder's meters")
+	flags.StringArrayVar(&o.summary.By, "by", nil, "with --every, add up the meters by these `attributes`, as in transformer,phase")
 	flags.BoolVar(&o.summary.Increase, "increase", false, "with --every, give a register's growth, as the sum")
 	o.addFlags(cmd)
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
@@ -110,7 +113,7 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		return partial
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete")
-	case err == nil && (o.summary.Total || o.summary.ByFeeder):
+	case err == nil && (o.summary.Total || o.summary.ByFeeder || len(o.summary.By)+len(o.Where) > 0):
 		unmatched.lookUpAndSay(ctx, c, cmd.ErrOrStderr())
 	case err == nil:
 		unmatched.say(cmd.ErrOrStderr())
@@ -158,7 +161,7 @@ type answer interface {
 
 func (o *queryOptions) start(ctx context.Context, c *client.Client, query client.Query, names *unmatched) (_ answer, copyTo func(io.Writer) (int64, error), _ error) {
 	zone, _ := o.Location() // checked with the query
-	if o.summary == (params.Summary{}) {
+	if !o.summary.IsGiven() {
 		rows := watchedRows{c.Query(ctx, query), names}
 		if o.format == export.Table {
 			return rows, func(out io.Writer) (int64, error) { return export.CopyTable(out, zone, rows) }, nil

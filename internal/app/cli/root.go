@@ -40,7 +40,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		SilenceUsage:  true,
 	}
 	root.AddCommand(upCommand(), nodeCommand(), gatewayCommand(), initCommand(), writeCommand(), importCommand(),
-		queryCommand(), changesCommand(), sqlCommand(), listCommand(), statusCommand(), queriesCommand(), balanceCommand(), upgradeCommand(), shutdownCommand(), lossCommand(), asideCommand(), bucketsCommand(), declareCommand(),
+		queryCommand(), changesCommand(), sqlCommand(), listCommand(), metersCommand(), statusCommand(), queriesCommand(), balanceCommand(), upgradeCommand(), shutdownCommand(), lossCommand(), asideCommand(), bucketsCommand(), declareCommand(),
 		deleteCommand(), retentionCommand(), purgeCommand(), backupCommand(), restoreCommand(), credentialsCommand(), versionCommand())
 
 	// Whatever fails before a command starts is a mistake in the command line.

@@ -102,6 +102,8 @@ func newAPI(config Config, l limits) *API {
 	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.whileSenderWaits(a.deletePoints))
 	a.routeQuery("/v1/points", "GET, POST, DELETE", a.read(a.points))
 	a.routeQuery("/v1/summary", "GET, POST", a.read(a.summary))
+	a.routeQuery("/v1/attributes", "GET, POST", a.read(a.attributes))
+	a.route("POST /v1/attributes", "POST", auth.Admin, a.whileSenderWaits(a.postAttributes))
 	a.routeQuery("/v1/changes", "GET, POST", a.changes)
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
 		a.routeQuery("/v1/"+string(level), "GET", a.read(a.list(level)))

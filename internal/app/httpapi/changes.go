@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -16,11 +17,14 @@ const cursorGrowth = 16
 
 // changes takes the cursor from the address or, since it grows with the ranges, from the body of a POST.
 func (a *API) changes(w http.ResponseWriter, r *http.Request, lease *lease) (plan, bool) {
-	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "exchanges", "cursor", "format")
+	form, formErr := parseForm(r.URL.RawQuery, []string{"feeder", "channel"}, "all", "exchanges", "attributes", "cursor", "format")
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow, export.Parquet)
 	selection := form.selection()
-	var exchanges bool
-	flagErr := form.flags(map[string]*bool{"all": &selection.All, "exchanges": &exchanges})
+	var exchanges, attributes bool
+	flagErr := form.flags(map[string]*bool{"all": &selection.All, "exchanges": &exchanges, "attributes": &attributes})
+	if selection.All = selection.All || attributes; attributes && (exchanges || len(selection.Channels) > 0) {
+		flagErr = errors.New("attributes are pulled for all meters, and by themselves")
+	}
 	query, err := selection.Changes(time.Now())
 	if err = cmp.Or(formErr, formatErr, flagErr, err); err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
@@ -45,6 +49,9 @@ func (a *API) changes(w http.ResponseWriter, r *http.Request, lease *lease) (pla
 	p := plan{format: format, class: flow.Bulk, memory: cursorGrowth * len(cursor), write: func(ctx context.Context, out *answer) (int64, error) {
 		return export.CopyChanges(out, out.format, pull(ctx, query, cursor), true)
 	}}
+	if attributes {
+		p.write = a.attributeChanges(w, cursor)
+	}
 	if format == export.Parquet {
 		p.memory += parquetMemory
 	}

@@ -38,12 +38,17 @@ func (a *API) postExchanges(w http.ResponseWriter, r *http.Request) {
 	if withdraw {
 		act = a.config.Client.WithdrawExchanges
 	}
+	a.actInParts(w, r, func(ctx context.Context) error { return act(ctx, exchanges) })
+}
+
+// actInParts answers with the outcome of an act that goes on for as long as it makes progress.
+func (a *API) actInParts(w http.ResponseWriter, r *http.Request, act func(context.Context) error) {
 	deadline, err := a.deadlineOf(r.Context())
 	if err != nil {
 		unavailable(w, err)
 		return
 	}
-	if err := a.inParts(r.Context(), deadline, func(ctx context.Context) error { return act(ctx, exchanges) }); err != nil {
+	if err := a.inParts(r.Context(), deadline, act); err != nil {
 		failRead(w, err)
 		return
 	}

@@ -67,7 +67,7 @@ func (f form) flags(targets map[string]*bool) (err error) {
 
 func (f form) selection() params.Selection {
 	return params.Selection{
-		Meters: f.Values["meter"], Feeders: f.Values["feeder"], Channels: f.Values["channel"],
+		Meters: f.Values["meter"], Feeders: f.Values["feeder"], Channels: f.Values["channel"], Where: f.Values["where"],
 		From: f.Get("from"), To: f.Get("to"), Last: f.Get("last"), Zone: f.Get("tz"),
 	}
 }

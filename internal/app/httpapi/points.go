@@ -8,7 +8,7 @@ import (
 )
 
 func (a *API) points(rawQuery string, meters []string) (plan, error) {
-	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "tz", "latest", "format", "partial")
+	form, err := parseForm(rawQuery, append([]string{"where"}, listParameters...), "all", "from", "to", "last", "tz", "latest", "format", "partial")
 	if err != nil {
 		return plan{}, err
 	}

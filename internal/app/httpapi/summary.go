@@ -19,7 +19,7 @@ const totalOverhead = 64 << 20
 func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 	query, format, err := parseSummary(rawQuery, meters)
 	p := plan{format: format, class: max(classOf(&query.Query), flow.Scan), query: &query.Query}
-	if query.Total || query.ByFeeder || query.Increase {
+	if query.AddsMeters() || query.Increase {
 		p.overhead = totalOverhead
 	}
 	p.write = probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool, first firstGaps) (int64, error) {
@@ -30,13 +30,13 @@ func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 }
 
 func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, format export.Format, err error) {
-	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "every", "tz", "total", "by_feeder", "increase", "format", "partial")
+	form, err := parseForm(rawQuery, append([]string{"where", "by"}, listParameters...), "all", "from", "to", "last", "every", "tz", "total", "by_feeder", "increase", "format", "partial")
 	if err != nil {
 		return q, "", err
 	}
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow)
 	points, queryErr := form.query(meters)
-	summary := params.Summary{Every: form.Get("every")}
+	summary := params.Summary{Every: form.Get("every"), By: form.Values["by"]}
 	flagErr := form.flags(map[string]*bool{"total": &summary.Total, "by_feeder": &summary.ByFeeder, "increase": &summary.Increase})
 	if err = cmp.Or(formatErr, queryErr, flagErr); err != nil {
 		return q, "", err

@@ -19,6 +19,10 @@ type Answer struct {
 	given        int64
 	began, ended time.Duration
 	closed       bool
+	// attributed is set if the plan has attributes. Then summand is for the totals that go into it, and label for those of feeders.
+	attributed *attributed
+	summand    bool
+	label      func(*run, *read.Request) error
 }
 
 // Next moves to the next rows. After it returns false, check Err.
@@ -40,6 +44,9 @@ func (a *Answer) Next() bool {
 
 func (a *Answer) advance() (rows int, more bool) {
 	switch s := &a.source; {
+	case a.attributed != nil && a.attributed.rows != nil:
+		more = a.attributed.rows.next()
+		return s.size(), more
 	case s.steps == nil && s.next():
 		return s.size(), true
 	case s.steps != nil && s.steps.next():
@@ -60,6 +67,7 @@ func (a *Answer) Rows() *plan.Rows {
 	default:
 		d := s.digested()
 		a.rows.SetBuckets(d.Series, d.Rows, d.Loads)
+		a.rows.Attributes = d.Attributes
 	}
 	return &a.rows
 }
@@ -99,6 +107,7 @@ func (a *Answer) Drain() error {
 func (a *Answer) End() {
 	if !a.closed {
 		a.source.conclude()
+		a.attributed.conclude()
 	}
 	a.Close()
 }
@@ -106,6 +115,9 @@ func (a *Answer) End() {
 // Close ends the query early. It may be repeated, and is not an error.
 func (a *Answer) Close() {
 	if !a.closed {
+		if a.attributed != nil {
+			_ = a.attributed.rows.close() // closing is no error
+		}
 		a.source.stop(nil)
 		a.closed, a.ended, a.rows = true, a.run.host.Now(), plan.Rows{}
 	}

@@ -62,10 +62,14 @@ func AttributeNames(ctx context.Context, host Host) ([]string, error) {
 // Attributes gives the periods of a selection, by meter, feeder and time. Their values may be kept. An error comes last.
 // It is a *PartialError if they are all that the cluster has, but an accepted loss may have taken some.
 func Attributes(ctx context.Context, host Host, of attribute.Selection) iter.Seq2[attribute.Period, error] {
+	return periodsOf(func(take func(attribute.Period) bool) error { return eachPeriod(&run{host: host, ctx: ctx}, &of, take) })
+}
+
+func periodsOf(each func(take func(attribute.Period) bool) error) iter.Seq2[attribute.Period, error] {
 	return func(yield func(attribute.Period, error) bool) {
 		wanted := true
-		if err := eachPeriod(&run{host: host, ctx: ctx}, &of, func(p attribute.Period) bool {
-			wanted = yield(p, nil)
+		if err := each(func(p attribute.Period) bool {
+			wanted = wanted && yield(p, nil)
 			return wanted
 		}); err != nil && wanted {
 			yield(attribute.Period{}, err)

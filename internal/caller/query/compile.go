@@ -51,7 +51,7 @@ var kinds = [...]digest.Kind{
 
 // compile returns the read of a plan's source, as far as that is known without asking the cluster.
 func compile(p *plan.Plan) (request read.Request, err error) {
-	if err := p.Select.Check(); err != nil {
+	if err := cmp.Or(p.Select.Check(), checkAttributes(p)); err != nil {
 		return request, route.Invalid(err)
 	}
 	if p.Source > plan.ChannelNames {

@@ -43,23 +43,33 @@ func (p *Pull) askForExchanges() (written []keys.Selection, removed bool, err er
 	if len(marks) == 0 {
 		marks = []changes.Mark{{Span: exchange.Space}}
 	}
+	after, written, gone, err := p.askForRecords(marks)
+	x.after = append(x.after, after...)
+	return written, len(gone) > 0, err
+}
+
+// askForRecords is for the marks of some of keys.MeterRecords. It returns what they become, and selections that cover what has been written and removed since.
+func (p *Pull) askForRecords(marks []changes.Mark) (after []changes.Mark, written, removed []keys.Selection, err error) {
 	err = p.ask(marks, func(old changes.Mark, report *changes.Report) error {
 		// A restore's marks on the directory say nothing of these keys, and whatever cannot be told can be read again.
 		forgotten := old.Index < report.Record.Since
 		report.Restored, report.Record.Since = 0, 0
-		after, err := report.After(p.cursor.Cluster, old)
+		mark, err := report.After(p.cursor.Cluster, old)
 		if err != nil {
 			return err
 		}
 		all := keys.All(old.Span)
-		if p.cursor.Cluster, x.after = report.Cluster, append(x.after, after); old.Index == 0 || old.Unread || forgotten {
-			written, removed = append(written, all), removed || old.Index != 0
-		} else {
-			written, removed = append(written, report.Record.Reads(all)...), removed || len(report.Record.Deletions(all)) > 0
+		switch p.cursor.Cluster, after = report.Cluster, append(after, mark); {
+		case old.Index == 0:
+			written = append(written, all)
+		case old.Unread || forgotten:
+			written, removed = append(written, all), append(removed, all)
+		default:
+			written, removed = append(written, report.Record.Reads(all)...), append(removed, report.Record.Deletions(all)...)
 		}
 		return nil
 	})
-	return written, removed, err
+	return after, written, removed, err
 }
 
 // findBesideExchanges comes before all else.

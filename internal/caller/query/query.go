@@ -59,6 +59,8 @@ func Run(ctx context.Context, host Host, p *plan.Plan) *Answer {
 	request, err := compile(p)
 	if err != nil {
 		return Failed(err)
+	} else if p.HasAttributes() {
+		return runAttributed(ctx, host, p, request)
 	}
 	return start(ctx, host, p, request)
 }
@@ -80,6 +82,7 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 		*a = *Failed(route.Invalid(err))
 		return
 	}
+	request.Summand = a.summand
 	addHints(&request, time.Unix(0, a.run.host.TimeOfDay()))
 	a.source = source{run: &a.run, request: request, near: p.Select.Near, enough: enoughOf(p), charged: a.source.charged, listsCharged: a.source.listsCharged}
 	a.source.namesShared = p.NamesShared
@@ -88,9 +91,18 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 	}
 	if err := a.source.prepare(p, facts); err != nil {
 		a.source.lackAll(err)
-	} else {
-		a.source.begin()
+		return
 	}
+	a.source.undeclared = a.source.undeclared && !a.summand // it keeps to the declarations that it was given
+	if search := a.source.search; a.label != nil {
+		a.source.search = func(total *read.Request) error {
+			if err := a.label(&a.run, total); err != nil {
+				return err
+			}
+			return search(total)
+		}
+	}
+	a.source.begin()
 }
 
 // redeclare is for an answer that has given nothing yet, and would be estimated throughout for want of the declarations.

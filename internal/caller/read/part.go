@@ -14,8 +14,10 @@ import (
 // In a listing it is one name, with neither.
 type Digested struct {
 	keys.Series
-	Rows  []digest.Row
-	Loads []digest.Load
+	// Attributes are the values of a total by those.
+	Attributes []string
+	Rows       []digest.Row
+	Loads      []digest.Load
 	// Edges are those of a part of the series, which may go on in the next run.
 	Edges digest.Edges
 	// Adjoins says that few points lie between it and the run before.
@@ -80,11 +82,14 @@ func (q *Query) prepareDigest(request *Request) {
 	}
 }
 
-// cutForNames divides spans so that no call has too many of the meters that a total sets aside, or that a listing is narrowed to.
+// cutForNames divides spans so that no call has too many of the meters that a total sets aside or labels, or that a listing is narrowed to.
 func (q *Query) cutForNames(spans []keys.Span) []keys.Span {
 	switch spec := q.digest; {
 	case spec != nil && len(spec.Aside) > 0:
 		return cutAmong(spans, spec.Aside)
+	case digest.KindOf(spec) == digest.Totals && !spec.Labels.IsZero():
+		labels, _ := spec.Labels.Get()
+		return cutAmong(spans, labels.Meters)
 	case digest.KindOf(spec) == digest.Meters && spec.Listed:
 		return partsWith(spans, spec.Meters)
 	}

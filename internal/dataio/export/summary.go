@@ -32,11 +32,16 @@ const (
 // CopySummaries is Copy for the answer to q.
 func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer Summaries) (rows int64, err error) {
 	defer answer.Close()
-	total, binary, text := q.Total || q.ByFeeder || q.Increase, layoutOf(q), withNames(summaryColumns...)
+	total, binary, text := q.AddsMeters() || q.Increase, layoutOf(q), withNames(summaryColumns...)
 	if total {
 		text = append(text, column{"covered", 7})
 	}
-	if format.Binary() {
+	for _, name := range q.By {
+		text = append(text, column{name, 8})
+	}
+	if format.Binary() && len(q.By) > 0 {
+		return copyAttributedColumns(out, format, q.By, answer)
+	} else if format.Binary() {
 		return copySummaryColumns(newColumnWriter(out, format, binary, q.Partial), binary, answer)
 	}
 	w := summaryWriter{sheet: newSheet(out, format, "summaries", text), total: total, zone: cmp.Or(q.Zone, time.UTC)}
@@ -48,7 +53,11 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 		run := answer.Run()
 		names = w.appendNames(names[:0], run.Feeder, run.Meter, run.Channel)
 		for i := 0; i < len(run.Summaries) && err == nil; i++ {
-			err = w.endRow(w.appendSummary(append(w.beginRow(), names...), &run.Summaries[i]))
+			row := w.appendSummary(append(w.beginRow(), names...), &run.Summaries[i])
+			for at, value := range run.Attributes {
+				row = w.appendName(row, coveredColumn+1+at, value)
+			}
+			err = w.endRow(row)
 		}
 	}
 	return w.rows, conclude(w, cmp.Or(err, answer.Err()))

@@ -16,8 +16,10 @@ import (
 // Selection is a query as a user types it. An empty string field counts as not given.
 type Selection struct {
 	Meters, Feeders, Channels []string
-	All, Latest               bool
-	From, To, Last            string
+	// Where has conditions on attributes, as NAME=VALUE.
+	Where          []string
+	All, Latest    bool
+	From, To, Last string
 	// Zone is the clock of dates, local times and buckets.
 	Zone string
 }
@@ -30,7 +32,10 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	if q.Feeders, err = feederList(s.Feeders); err != nil {
 		return q, fmt.Errorf("feeder: %w", err)
 	}
-	if q.All = s.All; !q.All && len(q.Meters)+len(q.Feeders) == 0 {
+	if q.Where, err = conditions(s.Where); err != nil {
+		return q, err
+	}
+	if q.All = s.All || len(q.Where) > 0 && len(q.Meters)+len(q.Feeders) == 0; !q.All && len(q.Meters)+len(q.Feeders) == 0 {
 		return q, errors.New("give a meter or a feeder, or ask for all")
 	}
 	if q.Channels, err = channelList(s.Channels); err != nil {

@@ -14,11 +14,18 @@ import (
 type Summary struct {
 	Every                     string
 	Total, ByFeeder, Increase bool
+	// By has lists of attributes.
+	By []string
+}
+
+// IsGiven reports whether any of it is.
+func (s Summary) IsGiven() bool {
+	return s.Every != "" || s.Total || s.ByFeeder || s.Increase || len(s.By) > 0
 }
 
 // Query checks the summary of q's points. Each error names the parameter at fault.
 func (s Summary) Query(q client.Query, zone *time.Location) (summary client.SummaryQuery, err error) {
-	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total, ByFeeder: s.ByFeeder, Increase: s.Increase}
+	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total, ByFeeder: s.ByFeeder, Increase: s.Increase, By: items(s.By)}
 	if s.Every == "" {
 		return summary, errors.New("every: give the length of a bucket, such as 15m, 1h, 1d or 1mo")
 	}

@@ -25,7 +25,7 @@ var namePattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
 
 // reserved are the other columns of the answers that have attributes.
 var reserved = []string{
-	"meter", "feeder", "valid_from", "valid_to", "channel", "time", "value", "count", "min", "max", "sum", "mean", "first", "last", "held", "estimated", "covered", "missing",
+	"meter", "feeder", "valid_from", "valid_to", "channel", "time", "value", "count", "min", "max", "sum", "mean", "first", "last", "held", "estimated", "covered", "missing", "deleted",
 }
 
 // CheckNames reports why some names cannot be the columns of one table.

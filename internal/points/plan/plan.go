@@ -5,6 +5,7 @@ package plan
 import (
 	"time"
 
+	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 )
 
@@ -20,6 +21,10 @@ type Plan struct {
 	// Bucket is for Summaries, Loads and Increases, and Per for the last two.
 	Bucket Bucket
 	Per    Per
+	// Where keeps the readings of the meters and times at which their attributes meet it. Unless meters are added up, rows then come by meter.
+	// By gives a total for each set of values of some attributes. Neither goes with a further step.
+	Where attribute.Where
+	By    []string
 	// Filter keeps some of the rows of Readings or Latest, by their value.
 	Filter Values
 	// Each of Groups reduces the rows of the step before.
@@ -34,6 +39,9 @@ type Plan struct {
 	// MaxBytes bounds the groups and rows that the caller holds at once. Zero means DefaultMaxBytes.
 	MaxBytes int
 }
+
+// HasAttributes reports whether it goes by any.
+func (p *Plan) HasAttributes() bool { return len(p.Where)+len(p.By) > 0 }
 
 // HasSteps reports whether any follows the source.
 func (p *Plan) HasSteps() bool { return p.Filter.Only || len(p.Groups) > 0 || p.Top.K != 0 }

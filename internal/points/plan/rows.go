@@ -10,6 +10,8 @@ import (
 // Rows is consecutive rows that have the same names. Those that do not tell rows apart are empty.
 type Rows struct {
 	keys.Series
+	// Attributes are the values of the plan's By.
+	Attributes []string
 	// Times has one for each row, and so has each column of Figures. A listing has only names.
 	Times   []int64
 	Figures [][]float64

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/base/flow"
+	"meterline/internal/dataio/export"
+	"meterline/internal/dataio/params"
+)
+
+// maxAttributesBody has room for some 500,000 rows.
+const maxAttributesBody = 16 << 20
+
+var attributeFormats = []export.Format{export.CSV, export.JSON, export.Arrow, export.PlainArrow}
+
+func (a *API) attributes(rawQuery string, _ []string) (plan, error) {
+	f, formErr := parseForm(rawQuery, []string{"meter", "where"}, "at", "tz", "format")
+	format, formatErr := f.format(attributeFormats...)
+	q, err := f.selection().Attributes(f.Get("at"), time.Now())
+	return plan{format: format, class: flow.Scan, write: func(ctx context.Context, out *answer) (_ int64, err error) {
+		if q.Names, err = a.config.Client.AttributeNames(ctx); err != nil {
+			return 0, err
+		}
+		// The status cannot say that it is partial, so it fails.
+		return export.CopyAttributes(out, out.format, time.UTC, q.Names, func(yield func(client.AttributePeriod, error) bool) {
+			for p, err := range a.config.Client.Attributes(ctx, q) {
+				if missing, _ := export.Gaps(err); len(missing) > 0 {
+					err = fmt.Errorf("%w: cannot read %s", client.ErrUnavailable, missing[0])
+				}
+				if !yield(p, err) {
+					return
+				}
+			}
+		}, false)
+	}}, cmp.Or(formErr, formatErr, err)
+}
+
+// attributeChanges has the next cursor before its first row.
+func (a *API) attributeChanges(w http.ResponseWriter, cursor string) producer {
+	return func(ctx context.Context, out *answer) (int64, error) {
+		pull, err := a.config.Client.AttributeChanges(ctx, cursor)
+		if err != nil {
+			return 0, err
+		}
+		w.Header().Set("Meterline-Cursor", pull.Cursor)
+		return export.CopyAttributes(out, out.format, time.UTC, pull.Names, pull.Periods(), true)
+	}
+}
+
+func (a *API) postAttributes(w http.ResponseWriter, r *http.Request) {
+	table, err := readAttributes(w, r)
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	a.actInParts(w, r, func(ctx context.Context) error {
+		_, err := a.config.Client.LoadAttributes(ctx, table)
+		return err
+	})
+}
+
+func readAttributes(w http.ResponseWriter, r *http.Request) (table client.AttributeTable, err error) {
+	f, err := parseForm(r.URL.RawQuery, nil, "tz")
+	if err != nil {
+		return table, err
+	}
+	zone, err := f.selection().Location()
+	if err != nil {
+		return table, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAttributesBody))
+	if err != nil {
+		return table, fmt.Errorf("%w; the limit is %d MiB, and `meterline meters load` has none", err, maxAttributesBody>>20)
+	}
+	return params.AttributeFile{File: bytes.NewReader(body), Size: int64(len(body)), Zone: zone, Whole: true}.Table()
+}
