@@ -37,6 +37,13 @@ func Put[T any](f *Field[V5, T], value T) { f.value, f.isSet = value, true }
 // Get returns the value, if the sender set one.
 func (f Field[V, T]) Get() (value T, isSet bool) { return f.value, f.isSet }
 
+// Change changes a value that is set.
+func (f *Field[V, T]) Change(change func(*T)) {
+	if f.isSet {
+		change(&f.value)
+	}
+}
+
 // IsZero reports whether the field is left out.
 func (f Field[V, T]) IsZero() bool { return !f.isSet }
 

@@ -66,6 +66,7 @@ type fleet struct {
 
 // sweep makes the first read of a searched request, and returns the second.
 func (f *fleet) sweep(total read.Request) (second read.Request, err error) {
+	f.sums.most = total.Digest.MostRows()
 	total.Summand, total.Newcomer = true, nil // it follows a meter to any feeder
 	if f.total = total; total.Digest.Group == digest.EachMeter {
 		f.steps = f.source.steps

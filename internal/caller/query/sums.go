@@ -13,6 +13,8 @@ import (
 type sums struct {
 	of    map[string]*digest.Total
 	bytes int
+	// most bounds the loads of each.
+	most int
 }
 
 func (s *sums) sumOf(feeder string) *digest.Total {
@@ -29,7 +31,7 @@ func (s *sums) add(d *read.Digested) error {
 	if s.bytes += rowBytes * (sum.Len() - before); sum.Len()-before == len(d.Loads) {
 		s.bytes += pieceBytes + len(d.Feeder) + len(d.Channel)
 	}
-	if sum.Len() > digest.MaxRows {
+	if sum.Len() > s.most {
 		return read.ErrTotalTooLarge
 	}
 	return nil

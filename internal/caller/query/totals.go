@@ -25,6 +25,10 @@ type totals struct {
 	lanes      *lanes.Lanes
 	mask       digest.Mask
 	key        []byte
+	// own has the series' loads in a total with labels, until its label is sure. labelled says that it has one.
+	own      digest.Total
+	label    uint32
+	labelled bool
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -37,10 +41,18 @@ type totals struct {
 
 func newTotals(q *read.Query, request *read.Request) *totals {
 	t := &totals{query: q, request: request, spec: q.Spec(), state: waiting}
-	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, &t.total, q.FollowsMeters())
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, t.ofSeries(), q.FollowsMeters())
 	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t
+}
+
+// ofSeries returns where the loads of the series that is being read go.
+func (t *totals) ofSeries() *digest.Total {
+	if t.spec.Labels.IsZero() {
+		return &t.total
+	}
+	return &t.own
 }
 
 func (t *totals) next(out *read.Digested) progress {
@@ -120,6 +132,10 @@ func (t *totals) add(p *read.Part) {
 		t.endSeries()
 		t.series = name
 	}
+	// A meter that is merged has one label on all the feeders where it was listed.
+	if labels, set := t.spec.Labels.Get(); set && !t.labelled {
+		t.label, t.labelled = labels.Of(keyOfMeter(p.Series))
+	}
 	if p.Crowded {
 		t.integrator.DoubtSilences()
 		t.lanes.DoubtSilences()
@@ -158,7 +174,15 @@ func (t *totals) endSeries() {
 		}
 		t.stays[t.series.Channel] = stays
 	}
-	t.total.AddShares(t.spec, []byte(t.series.Channel), t.integrator.Finish())
+	t.ofSeries().AddShares(t.spec, []byte(t.series.Channel), t.integrator.Finish())
+	if t.check(); !t.spec.Labels.IsZero() {
+		for _, c := range t.own.Take() {
+			if t.labelled {
+				t.total.AddLoads(digest.AppendLabelled(nil, t.label, c.Channel), c.Loads)
+			}
+		}
+		t.labelled = false
+	}
 	if err := t.integrator.Err(); err != nil {
 		t.query.Fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}
@@ -167,7 +191,7 @@ func (t *totals) endSeries() {
 }
 
 func (t *totals) check() {
-	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
+	if t.total.Len() > t.spec.MostRows() || t.own.Len() > digest.MaxRows || t.integrator.Overflowed() {
 		t.query.Fail(read.ErrTotalTooLarge)
 	}
 	if err := t.lanes.Err(); err != nil {

@@ -111,6 +111,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		if skipTo = b.skipAside(r.Series); skipTo != nil {
 			return skipTo, nil
 		}
+		if skipTo = b.skipUnlabelled(r.Series); skipTo != nil {
+			return skipTo, nil
+		}
 		if keys.HoldsExchanges(r.Series) {
 			return nil, b.passExchanges(r)
 		}
@@ -241,6 +244,9 @@ func (b *Builder) Size() int {
 	series, stepped := &b.totaler.series, 0
 	if b.stepper != nil {
 		stepped = b.stepper.Size()
+	}
+	if !b.spec.Labels.IsZero() {
+		stepped = b.totaler.total.Len() * bytesPerLabelledLoad / b.workPerByte
 	}
 	return max(stepped, b.work/b.workPerByte, len(b.body)+len(b.rows)*rowBytes, len(series.List)*bytesPerShare, series.register.bytes/storedBytesPerByte)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks Labels
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -116,6 +116,17 @@ type Spec struct {
 	Valid format.Field[format.V6, Bounds]
 	// Present is for an increase and its Ends, which then also gives the series that are thin.
 	Present format.Field[format.V6, Time]
+	// Labels has a total leave out all other meters, and add up those of each label by themselves.
+	Labels format.Field[format.V6, Labels]
+}
+
+// Labels gives some meters a number each.
+type Labels struct {
+	// Meters ascend, and each is the start of a meter's keys under a feeder.
+	Meters  []string
+	Numbers []uint32
+	// LeftOutFrom, if set, is the first that did not fit the call. From there on, keepers leave the adding up to the client.
+	LeftOutFrom string
 }
 
 // Time is nanoseconds since 1970, as the value of a format.Field.
@@ -255,7 +266,8 @@ const (
 
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
-	if err := cmp.Or(s.checkRules(), s.checkProbes()); err != nil {
+	labels, _ := s.Labels.Get()
+	if err := cmp.Or(s.checkRules(), s.checkProbes(), labels.check()); err != nil {
 		return err
 	}
 	switch {

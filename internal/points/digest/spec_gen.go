@@ -439,6 +439,98 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Labels) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Meters)))
+	for za0001 := range z.Meters {
+		o = msgp.AppendString(o, z.Meters[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
+	for za0002 := range z.Numbers {
+		o = msgp.AppendUint32(o, z.Numbers[za0002])
+	}
+	o = msgp.AppendString(o, z.LeftOutFrom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Labels) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Meters")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Meters) >= int(zb0002) {
+		z.Meters = (z.Meters)[:zb0002]
+	} else {
+		z.Meters = make([]string, zb0002)
+	}
+	for za0001 := range z.Meters {
+		z.Meters[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Meters", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Numbers")
+		return
+	}
+	if zb0003 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Numbers) >= int(zb0003) {
+		z.Numbers = (z.Numbers)[:zb0003]
+	} else {
+		z.Numbers = make([]uint32, zb0003)
+	}
+	for za0002 := range z.Numbers {
+		z.Numbers[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Numbers", za0002)
+			return
+		}
+	}
+	z.LeftOutFrom, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeftOutFrom")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Labels) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Meters {
+		s += msgp.StringPrefixSize + len(z.Meters[za0001])
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint32Size)) + msgp.StringPrefixSize + len(z.LeftOutFrom)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -1571,10 +1663,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1584,13 +1676,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Coverage = unset.Coverage
 	z.Valid = unset.Valid
 	z.Present = unset.Present
+	z.Labels = unset.Labels
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
 }

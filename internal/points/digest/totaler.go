@@ -20,7 +20,7 @@ type totaler struct {
 	// group is the key of the series in total, with no channel.
 	group, nextGroup []byte
 	overflowed       bool
-	key              []byte
+	key, labelled    []byte
 	payload          []byte
 }
 
@@ -51,8 +51,8 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
-	if ended && !g.cut && g.Spec.Exchanges.cover(series) {
-		t.total.AddShares(g.Spec, channel, g.Finish())
+	if name, known := t.nameOf(series, channel); known && ended && !g.cut && g.Spec.Exchanges.cover(series) {
+		t.total.AddShares(g.Spec, name, g.Finish())
 	} else {
 		part := g.part()
 		t.payload = appendPart(t.payload[:0], &part)
