@@ -103,5 +103,6 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Estimates](estimates.md) | Which figures are guesses, how long does an uneven reading hold, and what do declared ids change? |
 | | [No short figure looks whole](short-figures.md) | What does `covered` mean, which values are no readings, and which steps are marked? |
 | | [Exchanges by meter](exchanges-by-meter.md) | Where is an exchange stored, so that no refiling parts it from its readings? |
+| | [Attributes](attributes.md) | How are meters' dated attributes stored, and how do keepers add up by them? |
 | | [Trying to break exchanges and pins](breaking-exchanges-and-pins.md) | What broke on real processes, and what held? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |
