@@ -76,13 +76,8 @@ func (o *changesOptions) run(cmd *cobra.Command, c *client.Client) error {
 	defer stop()
 	var next string
 	err = o.write(func(out io.Writer) (err error) {
-		// A first pull leaves a cursor before its output gets a name and can be applied.
-		// If it died with none, the next would be a first pull too, and lack the deletions in between.
 		next, err = o.pull(ctx, out, c, query, cursor)
-		if err = cmp.Or(err, syncIfFile(o.stdout)); err != nil || cursor != "" {
-			return err
-		}
-		return saveUnread(o.cursorFile, next)
+		return err
 	})
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -103,7 +98,7 @@ func (o *changesOptions) pull(ctx context.Context, out io.Writer, c *client.Clie
 			return "", err
 		}
 		_, err = export.CopyAttributes(out, o.format, time.UTC, pull.Names, pull.Periods(), true)
-		return pull.Cursor, err
+		return pull.Cursor, o.conclude(err, pull.Cursor, cursor == "")
 	}
 	start := c.Changes
 	if o.exchanges {
@@ -111,8 +106,22 @@ func (o *changesOptions) pull(ctx context.Context, out io.Writer, c *client.Clie
 	}
 	changes := start(ctx, query, cursor)
 	defer changes.Close()
-	_, err = export.CopyChanges(out, o.format, changes, false)
+	err = o.answer(out, changes, cursor == "")
 	return changes.Cursor(), err
+}
+
+func (o *changesOptions) answer(out io.Writer, changes *client.Changes, first bool) error {
+	_, err := export.CopyChanges(out, o.format, changes, false)
+	return o.conclude(err, changes.Cursor(), first)
+}
+
+// conclude has a first pull leave a cursor, before its output gets a name and can be applied.
+// If it died with none, the next would be a first pull too, and lack the deletions in between.
+func (o *changesOptions) conclude(err error, next string, first bool) error {
+	if err = cmp.Or(err, syncIfFile(o.stdout)); err != nil || !first {
+		return err
+	}
+	return saveUnread(o.cursorFile, next)
 }
 
 func samePath(a, b string) bool {
