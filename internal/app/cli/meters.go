@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meterline/client"
+	"meterline/internal/base/scratch"
 	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/params"
 )
@@ -112,15 +113,13 @@ func openToReadTwice(path string, in io.Reader) (file *os.File, size int64, err 
 		defer file.Close()
 		in = file
 	}
-	spool, err := os.CreateTemp("", "meterline-meters-")
+	spool, err := scratch.File()
 	if err != nil {
 		return nil, 0, err
 	}
-	if err = os.Remove(spool.Name()); err == nil {
-		size, err = io.Copy(spool, in)
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, spool.Close())
+	if size, err = io.Copy(spool, in); err != nil {
+		scratch.Discard(spool)
+		return nil, 0, err
 	}
 	return spool, size, nil
 }

@@ -174,5 +174,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/changes, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/queries, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/changes, /v1/attributes, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/queries, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

@@ -64,7 +64,7 @@ func (d Delete) spansOf(m attribute.Meter) (index, rows keys.Spans) {
 			rows = append(rows, keys.RecordsOn(keys.SpaceAttributes, e.Meter, e.Feeder))
 		}
 		for cell := range e.Cells {
-			index = append(index, keys.RecordsOn(keys.SpaceAttributeIndex, cell.IndexID(), e.Meter))
+			index = append(index, indexSpan(cell, e.Meter))
 		}
 	}
 	if !whole {

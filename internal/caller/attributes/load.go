@@ -12,9 +12,6 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// common takes the place of meters in the index, for a value that one part gives to over MaxNarrowed.
-const common = ""
-
 // EntriesPerPart is a good size for a Part.
 const EntriesPerPart = 1 << 17
 
@@ -76,8 +73,9 @@ func (p *Part) index() *batch.Builder {
 		}
 		id := cell.IndexID()
 		for _, meter := range meters {
-			p.key = keys.AppendRecord(p.key[:0], keys.SpaceAttributeIndex, id, meter, "")
-			points.Add(p.key, 0, 0)
+			var time int64
+			p.key, time = appendIndexKey(p.key[:0], id, meter)
+			points.Add(p.key, time, 0)
 		}
 	}
 	return points

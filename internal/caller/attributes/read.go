@@ -23,9 +23,6 @@ var (
 	entries = keys.Span{Start: catalog.End, End: Space.End}
 )
 
-// MaxNarrowed bounds the meters that the index gives. A commoner value is not worth following.
-const MaxNarrowed = 8192
-
 // Store reads and changes the attributes of a cluster that has reached version 6.
 type Store struct {
 	// Reader is enough for reading.
@@ -35,12 +32,12 @@ type Store struct {
 	Lost []scan.Gap
 }
 
-// scan gives the last point of each series of some spans, or of those under some ascending ids. The two ids come in the order of the key.
-func (s *Store) scan(spans []keys.Span, starts []string, take func(first, second, channel string, last *digest.Row) (goOn bool)) error {
+// scan gives the runs of some spans, or those under some ascending ids. The two ids come in the order of the key.
+func (s *Store) scan(spans []keys.Span, starts []string, take func(first, second, channel string, points []digest.Row) (goOn bool)) error {
 	spec := &digest.Spec{Kind: digest.ExchangePoints, Meters: starts, Listed: len(starts) > 0}
 	query := s.Reader.Read(read.Request{Spans: append(spans, scan.SpansOfFew(starts)...), From: keys.MinTime, To: keys.MaxTime, Digest: spec, Partial: true}, func(q *read.Query) bool {
 		d := q.Digested()
-		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d.Feeder, d.Meter, d.Channel, &d.Rows[len(d.Rows)-1]))
+		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d.Feeder, d.Meter, d.Channel, d.Rows))
 	})
 	for _, gap := range query.Gaps() {
 		if isDown(gap) {
@@ -73,8 +70,8 @@ type Catalog struct {
 
 // Catalog reads it.
 func (s *Store) Catalog() (c Catalog, err error) {
-	err = s.scan([]keys.Span{catalog}, nil, func(_, _, channel string, last *digest.Row) bool {
-		if name := keys.Exchanged(channel); name == "" {
+	err = s.scan([]keys.Span{catalog}, nil, func(_, _, channel string, points []digest.Row) bool {
+		if name, last := keys.Exchanged(channel), &points[len(points)-1]; name == "" {
 			c.lastDelete = last.First
 		} else {
 			c.Names, c.lastLoad = append(c.Names, name), max(c.lastLoad, last.Start)
@@ -120,7 +117,8 @@ func (s *Store) EachWithin(span keys.Span, take func(attribute.Meter) (goOn bool
 func (s *Store) each(spans []keys.Span, starts []string, take func(attribute.Meter) bool) error {
 	var own []attribute.Entry
 	wanted := true
-	err := s.scan(spans, starts, func(meter, feeder, channel string, last *digest.Row) bool {
+	err := s.scan(spans, starts, func(meter, feeder, channel string, points []digest.Row) bool {
+		last := &points[len(points)-1]
 		if len(own) > 0 && own[0].Meter != meter {
 			wanted, own = take(attribute.MeterOf(own)), nil
 		}
@@ -131,40 +129,4 @@ func (s *Store) each(spans []keys.Span, starts []string, take func(attribute.Met
 		take(attribute.MeterOf(own))
 	}
 	return err
-}
-
-// Narrow returns ascending meters, among which are all that ever meet some conditions. It reports false if the index knows of no few such.
-func (s *Store) Narrow(where attribute.Where) (meters []string, narrowed bool, err error) {
-	for _, c := range where {
-		some, few, err := s.having(c)
-		switch {
-		case err != nil:
-			return nil, false, err
-		case few && narrowed:
-			meters = slices.DeleteFunc(meters, func(meter string) bool {
-				_, has := slices.BinarySearch(some, meter)
-				return !has
-			})
-		case few:
-			meters, narrowed = some, true
-		}
-	}
-	return meters, narrowed, nil
-}
-
-func (s *Store) having(c attribute.Condition) (meters []string, few bool, err error) {
-	var ids []string
-	for _, value := range c.Values {
-		if value == "" {
-			return nil, false, nil // it is also that of meters with no entry
-		}
-		ids = append(ids, attribute.CellOf(c.Name, value).IndexID())
-	}
-	few = true
-	err = s.scan(nil, startsOf(keys.SpaceAttributeIndex, ids), func(_, meter, _ string, _ *digest.Row) bool {
-		meters, few = append(meters, meter), meter != common && len(meters) < MaxNarrowed
-		return few
-	})
-	slices.Sort(meters)
-	return slices.Compact(meters), few, err
 }

@@ -199,7 +199,7 @@ func describeSeries(series string) string {
 	case series[0] == SpaceAttributes:
 		words, labels = []string{"attributes"}, []string{"meter", "feeder"}
 	case series[0] == SpaceAttributeIndex:
-		words, labels = []string{"index of attributes"}, []string{"value", "meter"}
+		words, labels = []string{"index of attributes"}, []string{"value", "stem"}
 	case series[0] == SpaceSettings:
 		return fmt.Sprintf("settings %q", series[1:])
 	case series[0] == SpacePoints:
