@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -157,11 +158,8 @@ func (c *clerk) refileMeter() {
 		if err == nil {
 			err = c.client.Delete(ctx, wholeMeter(meter, c.on[meter]...))
 		}
-		if stop(); err == nil {
-			return route.Invalid(<-wrong)
-		}
-		<-wrong
-		return err
+		stop()
+		return cmp.Or(route.Invalid(<-wrong), err)
 	})
 	c.on[meter] = []string{feeder}
 }
@@ -291,7 +289,8 @@ func (c *clerk) wantedTotal(p *plan.Plan) rowSums {
 				}
 				if p.Per == plan.PerSelection {
 					name.Feeder = ""
-				} else if p.Per == plan.PerMeter {
+				}
+				if p.Per == plan.PerMeter {
 					name.Meter = meterName(meter)
 				}
 				want.add(name, values[len(values)-len(p.By):], bucket, sum)

@@ -10,8 +10,10 @@ const (
 	SpaceDirectory = 0x10
 	// SpaceExchanges holds (meter, feeder, channel) series, whose channels are those of ExchangeChannel. Since version 6.
 	SpaceExchanges = 0x14
-	// SpaceAttributes holds (meter, feeder, row) series, and SpaceAttributeIndex (value, stem of meters' ids) ones. Both are made by AppendRecord. Since version 6.
-	SpaceAttributes, SpaceAttributeIndex = 0x15, 0x16
+	// SpaceAttributes holds (meter, feeder, row) series. Since version 6.
+	SpaceAttributes = 0x15
+	// SpaceAttributeIndex holds (value, stem of meters' ids) series. Since version 6.
+	SpaceAttributeIndex = 0x16
 	// SpaceSettings holds the cluster's settings. A series is a name, the empty id
 	// and a value, and its times are the versions that have that value.
 	SpaceSettings = 0x18
