@@ -45,7 +45,7 @@ func (r *Request) query() (q query, err error) {
 	if q.points, err = r.Query(time.Unix(0, r.Now)); err != nil {
 		return q, invalid(err)
 	}
-	if q.points.Partial = r.Partial; r.Summary != (params.Summary{}) {
+	if q.points.Partial = r.Partial; r.Summary.IsGiven() {
 		zone, _ := r.Location() // checked with the query
 		q.summary = new(client.SummaryQuery)
 		*q.summary, err = r.Summary.Query(q.points, zone)
