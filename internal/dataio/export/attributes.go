@@ -18,7 +18,7 @@ func CopyAttributes(out io.Writer, format Format, zone *time.Location, names []s
 	if pulled {
 		fields = append(fields, Field{"deleted", BoolKind})
 	}
-	w, cells := NewResult(out, format, fields, zone), make([]Cell, 0, len(fields))
+	w, cells := newRowResult(out, format, fields, zone), make([]Cell, 0, len(fields))
 	for p, failure := range periods {
 		if err = failure; err != nil {
 			break
@@ -30,11 +30,11 @@ func CopyAttributes(out io.Writer, format Format, zone *time.Location, names []s
 		} else if pulled {
 			cells = append(cells, Cell{})
 		}
-		if rows, err = rows+1, w.Write(cells); err != nil {
+		if rows, err = rows+1, w.add(cells); err != nil {
 			break
 		}
 	}
-	return rows, concludeResult(w, format, err)
+	return rows, w.conclude(err)
 }
 
 func textFields(names []string) (fields []Field) {
@@ -53,10 +53,38 @@ func appendTextCells(cells []Cell, texts []string) []Cell {
 	return cells
 }
 
-// concludeResult fails a partial answer in a format that has no column to mark it.
-func concludeResult(w Result, format Format, err error) error {
-	if partial, is := errors.AsType[*client.PartialError](err); is && format.Binary() {
+// rowResult gives a Result its rows some at a time.
+type rowResult struct {
+	Result
+	binary  bool
+	columns []Column
+	rows    int
+}
+
+func newRowResult(out io.Writer, format Format, fields []Field, zone *time.Location) *rowResult {
+	return &rowResult{Result: NewResult(out, format, fields, zone), binary: format.Binary(), columns: make([]Column, len(fields))}
+}
+
+func (w *rowResult) add(cells []Cell) error {
+	const rowsAtOnce = 256
+	for i, cell := range cells {
+		c, n := &w.columns[i], w.rows
+		c.Nulls, c.Ints, c.Floats, c.Texts = append(c.Nulls[:n], cell.Null), append(c.Ints[:n], cell.Int), append(c.Floats[:n], cell.Float), append(c.Texts[:n], cell.Text)
+	}
+	if w.rows++; w.rows < rowsAtOnce {
+		return nil
+	}
+	w.rows = 0
+	return w.Write(rowsAtOnce, w.columns)
+}
+
+// conclude fails a partial answer in a format that has no column to mark it.
+func (w *rowResult) conclude(err error) error {
+	partial, isPartial := errors.AsType[*client.PartialError](err)
+	if isPartial && w.binary {
 		err = errors.New("with attributes, only CSV, JSON and a table can mark a " + partial.Error())
+	} else if w.rows > 0 && (err == nil || isPartial) {
+		err = cmp.Or(w.Write(w.rows, w.columns), err)
 	}
 	return conclude(w, err)
 }
@@ -67,7 +95,7 @@ func copyAttributedColumns(out io.Writer, format Format, by []string, answer Sum
 	for _, c := range totalLayout.numbers {
 		fields = append(fields, Field{c.name, [...]Kind{timeKind: InstantKind, integerKind: IntegerKind, floatKind: FloatKind}[c.kind]})
 	}
-	w := NewResult(out, format, append(fields, textFields(by)...), time.UTC)
+	w := newRowResult(out, format, append(fields, textFields(by)...), time.UTC)
 	var cells []Cell
 	for err == nil && answer.Next() {
 		run := answer.Run()
@@ -75,8 +103,8 @@ func copyAttributedColumns(out io.Writer, format Format, by []string, answer Sum
 			s := &run.Summaries[i]
 			cells = append(cells[:0], Cell{Text: run.Feeder}, Cell{}, Cell{Text: run.Channel}, Cell{Int: s.Time / 1000}, Cell{Int: s.Count},
 				Cell{Float: s.Min}, Cell{Float: s.Max}, Cell{Float: s.Sum}, Cell{Float: s.Mean()}, Cell{Float: math.NaN()}, Cell{Float: math.NaN()}, Cell{Int: s.Estimated}, Cell{Float: s.Covered})
-			rows, err = rows+1, w.Write(appendTextCells(cells, run.Attributes))
+			rows, err = rows+1, w.add(appendTextCells(cells, run.Attributes))
 		}
 	}
-	return rows, concludeResult(w, format, cmp.Or(err, answer.Err()))
+	return rows, w.conclude(cmp.Or(err, answer.Err()))
 }

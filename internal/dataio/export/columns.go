@@ -56,7 +56,7 @@ func layoutOf(summary *client.SummaryQuery) layout {
 	switch {
 	case summary == nil:
 		return pointLayout
-	case summary.Total || summary.ByFeeder || summary.Increase:
+	case summary.AddsMeters() || summary.Increase:
 		return totalLayout
 	}
 	return summaryLayout
