@@ -148,4 +148,4 @@ Five nodes on four busy cores held 24 readings of each of 6,000 meters with no f
 | A summary of `all` | 41 of 44 refused | 1 of 80 refused | 83 right |
 | SQL's count for 40 meters | **7 of 12 wrong** | 10 right, in one run | 21 right |
 
-Two more runs of 95adf3b refused 187 of 189. Of the three refusals that were left, we read one. Its range had owed for some meter whenever it was asked, for 3 s. A scan now ends before the first meter that is owed for, so its sender waits for one debt at a time.
+Two more runs of 95adf3b refused 187 of 189. Of the three refusals that were left, we read one. Its range had owed for some meter whenever it was asked, for 3 s. A keeper now [holds the frame back](turns-by-time.md#readers) instead.

@@ -8,9 +8,10 @@ import (
 )
 
 func main() {
+	stays := check(stayScenarios, greedyTake, wideningJoin, trustedJoin, silentMerge, silentYield, lastingGap, lateOutcome, yieldUnpaid)
 	changes := check(idsScenarios, hastyChange, unpaidChange, earlyPayer, anyTarget, lastingCheck)
 	writes := check(scenarios, yieldAtOnce, anyRegistration, anyTenure, noSecondLook, ackAtOnce, trustedPayer, blindPayer, hastyDelete, hastyScan, anyOrder, noClosingLook)
-	if !writes || !changes {
+	if !writes || !changes || !stays {
 		os.Exit(1)
 	}
 }

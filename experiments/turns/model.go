@@ -89,6 +89,8 @@ type readerState struct {
 	owed, dropped bool
 	read          [feeders]bool
 	got           [feeders]uint8
+	// held says that a frame waits for the debt that it met. No later debt holds it up.
+	held [feeders]bool
 }
 
 type state struct {
@@ -228,7 +230,7 @@ func (s state) pay(i int, sc *scenario, next func(state)) {
 		return
 	case p.next == feeders:
 		if !p.paid && !p.grown {
-			own.owes, own.owesLive = false, false
+			own.owes, own.owesLive, s.reader.held[p.own] = false, false, false
 			if other := &s.payers[1-i]; other.step > 0 && other.own == p.own {
 				other.paid = true
 			}
@@ -283,11 +285,12 @@ func (s state) read(sc *scenario, next func(state)) {
 	case q.step == 2:
 	case slices.Contains(q.read[:], false):
 		for feeder, r := range s.ranges {
-			if after := s; !q.read[feeder] && (feeder == empty || q.read[empty] || sc.flaw == anyOrder) && (!r.owes || sc.flaw == hastyScan) {
-				after.reader.read[feeder], after.reader.got[feeder] = true, r.value
+			if after := s; !q.read[feeder] && (feeder == empty || q.read[empty] || sc.flaw == anyOrder) {
+				after.reader.read[feeder], after.reader.got[feeder], after.reader.held[feeder] = true, r.value, r.owes && sc.flaw != hastyScan
 				next(after)
 			}
 		}
+	case slices.Contains(q.held[:], true):
 	default:
 		switch named := q.got[feederF] != 0 || q.got[feederG] != 0; {
 		case q.dropped && sc.flaw != noClosingLook:

@@ -20,7 +20,9 @@ func (n *Node) Erase(now time.Duration, method protocol.Method, request *protoco
 }
 
 func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {
-	switch {
+	switch onsets, hasOnsets := request.Onsets.Get(); {
+	case hasOnsets && len(onsets) != len(request.Spans):
+		return errors.New("it does not say of each span when its yield begins")
 	case len(request.Spans) == 0 || len(request.Spans) > request.Room(request.Spans):
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
 	case request.Method() != method || request.OfTurns() && (request.Retention != nil || request.Mark != nil) ||

@@ -106,6 +106,10 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 	// A caller may vanish without a word, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()
+		if frames.Hold() != nil {
+			disk.End() // a payer may need it
+			turn.Aside(func() { awaitPayment(frames, reply) })
+		}
 		var parts [][]byte
 		parts, last = frames.Next(made-began > flow.Silence || reply.GivenUp())
 		reply.Congested = reply.Congested || disk.Congested()
@@ -122,5 +126,17 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 		r.metrics.scans.Inc()
 		r.metrics.scanPauses.Add(reply.Pause.Seconds())
 		r.metrics.pointsRead.Add(float64(frames.Points()))
+	}
+}
+
+func awaitPayment(frames *node.Frames, reply *transport.Reply) {
+	patience := time.NewTimer(replica.DebtPatience)
+	defer patience.Stop()
+	for news := frames.Hold(); news != nil && !reply.GivenUp(); news = frames.Hold() {
+		select {
+		case <-news:
+		case <-patience.C:
+			return
+		}
 	}
 }

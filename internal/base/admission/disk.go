@@ -47,6 +47,7 @@ func (u *DiskUse) Congested() bool { return u.place != nil && u.disk.gate.Load(u
 func (u *DiskUse) End() {
 	if u.place != nil {
 		u.place.Leave()
+		u.place = nil
 	}
 }
 

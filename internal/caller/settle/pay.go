@@ -34,6 +34,8 @@ type payer struct {
 	// pairs ascend. owing has their feeders, by meter.
 	pairs []string
 	owing map[string][]string
+	// overlaps says that another named feeder holds some of the readings.
+	overlaps bool
 }
 
 func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
@@ -55,11 +57,19 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 	if err := p.payInSlices(); err != nil {
 		return nil, err
 	}
-	ends, err := p.endsOn(p.joined)
+	ends, err := p.endsOn(p.joined, keys.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := p.findGaps(ends)
 	for _, pair := range p.pairs {
 		name, _ := keys.ParseSeries(pair)
 		rivalled := name.Feeder != "" && slices.ContainsFunc(p.joined[name.Meter], func(feeder string) bool { return feeder != "" })
-		payment.Outcomes = append(payment.Outcomes, turns.Outcome{Pair: pair, From: ends[name.Meter], Rivalled: rivalled})
+		outcome := turns.Outcome{Pair: pair, From: ends[name.Meter], Rivalled: rivalled}
+		if gap, found := gaps[pair]; found {
+			_ = outcome.Gap.Set(job, gap) // it only saves work
+		}
+		payment.Outcomes = append(payment.Outcomes, outcome)
 	}
 	return payment, err
 }
@@ -154,6 +164,7 @@ func (p *payer) amend() error {
 	if err != nil || len(holders) == 0 {
 		return err
 	}
+	p.overlaps = true
 	held := slices.SortedFunc(maps.Keys(holders), Reading.Compare)
 	values, err := p.ownValues(held)
 	if err != nil {
@@ -205,8 +216,8 @@ func (p *payer) stillDue(points *batch.Builder, checks []write.Check, named map[
 	return err
 }
 
-// endsOn returns for each meter a time from which its given feeders have no reading.
-func (l *LookUp) endsOn(feeders map[string][]string) (map[string]int64, error) {
+// endsOn returns for each meter a time from which its given feeders have no reading, up to another.
+func (l *LookUp) endsOn(feeders map[string][]string, until int64) (map[string]int64, error) {
 	ends, spans := map[string]int64{}, map[string][]keys.Span{}
 	for _, meter := range slices.Sorted(maps.Keys(feeders)) {
 		if ends[meter] = keys.MinTime; l.Lost.Overlaps(keys.Directory(meter)) {
@@ -227,7 +238,7 @@ func (l *LookUp) endsOn(feeders map[string][]string) (map[string]int64, error) {
 	}
 	for _, group := range groups {
 		request := allTimes(group...)
-		request.Digest = &digest.Spec{Kind: digest.Latest}
+		request.To, request.Digest = until, &digest.Spec{Kind: digest.Latest}
 		if _, err := l.readMany(request, func(last *read.Columns) (keys.Span, bool) {
 			if slices.Contains(feeders[last.Meter], last.Feeder) {
 				ends[last.Meter] = max(ends[last.Meter], last.Times[0]+1)

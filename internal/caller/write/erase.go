@@ -61,6 +61,8 @@ type Erase struct {
 	rule turns.Rule
 	// inOrder is set by StepInOrder.
 	inOrder bool
+	// onsets are those of a yield.
+	onsets onsets
 }
 
 // erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
@@ -212,6 +214,7 @@ func (e *Erase) advance(p *erasePart) error {
 		// The spans only pick the ranges. Each takes the whole order, and answers with all its marks.
 		request.Spans, covered = []keys.Span{keys.Spans(p.spans).Hull()}, len(p.spans)
 	}
+	request.Onsets = e.onsets.ofSpans(request.Spans)
 	call := e.Send(&route.Call{Addr: to.addr, Method: request.Method(), Class: flow.Write}, &request)
 	p.attempts = append(p.attempts, eraseAttempt{call, at.Route, covered})
 	p.sent(&e.Env, call)

@@ -98,6 +98,9 @@ type newcomers struct {
 	// ids says which of those must yield. joined are the ascending pairs that have had any, and may reach beyond the piece.
 	ids    declared.IDs
 	joined []string
+	// onsets has the time from which the others have yielded to such a pair, unless they have yielded all. reachesBack has it ask for all.
+	onsets      onsets
+	reachesBack bool
 	// after, if set, is a piece that is to be registered first.
 	after *Piece
 }

@@ -224,9 +224,10 @@ func (g *Registration) stepLookUp() (done bool) {
 			}
 		}
 	}
-	if spans := g.planTurns(l.joins); len(spans) > 0 {
+	if spans, from := g.planTurns(l.joins); len(spans) > 0 {
 		request := protocol.EraseRequest{Spans: spans, Yield: &protocol.Claimant{Tries: g.rounds.tries, Writer: g.rounds.Identity.ID}}
 		g.yielding = g.job.writer.Erase(g.job.Net, request, g.job.Deadline-g.job.Now+2*verdictTime)
+		g.yielding.onsets = from
 	}
 	g.lookUp, g.rows = nil, l.rows
 	return true

@@ -191,6 +191,7 @@ func (r *Rounds) Send() {
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
 		next.End, next.Restore, next.Joined, next.SampleWeight = r.reach(p, at), r.restore, r.joinedIn(p), r.sampleWeight
+		next.Onsets = p.onsets.of(next.Joined)
 		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
 		}
@@ -200,7 +201,7 @@ func (r *Rounds) Send() {
 		a.request.Pieces = append(a.request.Pieces, next)
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.Route), a.bytes+len(next.Batch)
 		for _, pair := range next.Joined {
-			a.bytes += len(pair)
+			a.bytes += len(pair) + onsetBytes
 		}
 	}
 	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
@@ -274,7 +275,7 @@ func (r *Rounds) cut(i int, at route.Place) {
 		return
 	}
 	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
-	half.size, half.HeardAt, half.Registered, half.joined = min(p.size, sized), r.Job.Now, p.Registered, p.joined
+	half.size, half.HeardAt, half.Registered, half.joined, half.onsets = min(p.size, sized), r.Job.Now, p.Registered, p.joined, p.onsets
 	if half.outcome = p.outcome; half.outcome == indexTold { // of the range before it was cut
 		half.outcome = nothingSaved
 	}
@@ -456,6 +457,7 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 			p.failed(addr, "asks again for directory entries")
 		} else if p.Unregistered == nil {
 			p.Unregistered, p.AskedAt, p.notify, p.ids = result.Unregistered, result.Index, result.Notify, result.IDs
+			p.reachesBack = p.reachesBack || !result.ReachesBack.IsZero()
 		}
 	case protocol.Forgotten:
 		p.proviso.refused(rt.ID, result.Index, false)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
@@ -19,6 +20,59 @@ func (w *Write) AsAmendment() { w.rounds.Kind, w.rounds.needsChecks = whereabout
 type join struct {
 	pair   string
 	others []string
+}
+
+// onsets has, for some pairs, the time from which their turn changes hands. That of any other does for all times.
+type onsets map[string]int64
+
+// onsetBytes is what one takes in a call.
+const onsetBytes = 9
+
+// of returns those of some pairs. There are none before version 6.
+func (o onsets) of(pairs []string) (field format.Field[format.V6, turns.Onsets]) {
+	if len(o) > 0 && len(pairs) > 0 {
+		all := make(turns.Onsets, len(pairs))
+		for i, pair := range pairs {
+			if onset, has := o[pair]; has {
+				all[i] = onset
+			} else {
+				all[i] = keys.MinTime
+			}
+		}
+		_ = field.Set(format.V6{}, all)
+	}
+	return field
+}
+
+func (o onsets) ofSpans(spans []keys.Span) format.Field[format.V6, turns.Onsets] {
+	var pairs []string
+	for i := 0; len(o) > 0 && i < len(spans); i++ {
+		pairs = append(pairs, turns.PairOf(spans[i].Start.Series))
+	}
+	return o.of(pairs)
+}
+
+// lower sets those of some pairs, unless they are earlier.
+func (o onsets) lower(pairs []string, to int64) {
+	for _, pair := range pairs {
+		if onset, has := o[pair]; !has || to < onset {
+			o[pair] = to
+		}
+	}
+}
+
+// onsetOf returns the time from which a piece asks for a pair's turn. Points that are looked up after the yields need all times.
+func (g *Registration) onsetOf(p *Piece, pair string) int64 {
+	r := g.rounds
+	if p.reachesBack || r.restore != 0 || turns.Unnamed(pair) {
+		return keys.MinTime
+	}
+	earliest := int64(keys.MaxTime)
+	for i, to := r.IndexesOf(pair); i < to; i++ {
+		_, at, _ := r.Points.Point(i)
+		earliest = min(earliest, at)
+	}
+	return earliest
 }
 
 // IndexesOf returns where the write has the points of a pair.
@@ -41,20 +95,23 @@ func (r *Rounds) endOfDebt(from, to int) int {
 	return to
 }
 
-// planTurns returns the pairs that must yield to the registration's pieces.
+// planTurns returns the pairs that must yield to the registration's pieces, and from when.
 //
 // A write may have a meter under two joined feeders, which cannot both have the turn. The later one then waits.
 // So do those whose yields a range might have no room to keep apart.
-func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Span) {
+func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Span, from onsets) {
 	if len(found) == 0 {
-		return nil
+		return nil, nil
 	}
 	r := g.rounds
 	if r.Proxy != nil {
 		for pair := range found {
 			r.Proxy.Bar(r.IndexesOf(pair))
 		}
-		return nil
+		return nil, nil
+	}
+	if g.IDs == declared.IDsUnique && format.Require(g.job.Router, 6) == nil {
+		from = onsets{}
 	}
 	var joins []join
 	for _, pair := range slices.Sorted(maps.Keys(found)) {
@@ -79,12 +136,16 @@ func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Spa
 			p.after = latest
 			return true
 		}
-		p.joined = slices.Clone(p.joined) // the other half of a cut shares them
+		p.joined, p.onsets = slices.Clone(p.joined), maps.Collect(maps.All(p.onsets)) // the other half of a cut shares them
 		for _, j := range own {
 			if yieldsTo[j.pair] != nil || room < 0 && len(p.open) == 0 && !p.MaybeSaved() {
-				from, _ := r.IndexesOf(j.pair)
-				r.leaveForLater(p, from)
+				first, _ := r.IndexesOf(j.pair)
+				r.leaveForLater(p, first)
 				break
+			}
+			if delete(p.onsets, j.pair); from != nil {
+				p.onsets[j.pair] = g.onsetOf(p, j.pair)
+				from.lower(j.others, p.onsets[j.pair])
 			}
 			for _, other := range j.others {
 				if yielding = append(yielding, keys.Under(other)); !outOfTurn {
@@ -101,7 +162,7 @@ func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Spa
 		p.joined = slices.Compact(p.joined)
 		return false
 	})
-	return yielding
+	return yielding, from
 }
 
 // within returns those of some ascending pairs that a piece has points of.

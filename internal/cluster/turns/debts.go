@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
@@ -70,9 +71,12 @@ func (r *Record) Owes(selection keys.Selection) bool {
 	return slices.ContainsFunc(r.Debts, func(d Debt) bool { return d.Meets(selection) })
 }
 
-// Clear returns a selection's keys up to the first meter that a named feeder owes for. They may be none.
-func (r *Record) Clear(selection keys.Selection) keys.Span {
+// Clear returns a selection's keys up to the first meter that a named feeder has owed for since some entry. They may be none.
+func (r *Record) Clear(selection keys.Selection, since uint64) keys.Span {
 	for _, d := range r.Debts {
+		if d.Index > since {
+			break
+		}
 		for owed := range d.in(new(selection)) {
 			if meter := keys.First(PairOf(owed.Series)); !Unnamed(owed.Series) {
 				selection.Span.End = meter
@@ -81,6 +85,16 @@ func (r *Record) Clear(selection keys.Selection) keys.Span {
 		}
 	}
 	return selection.Span
+}
+
+// DebtsIn returns the ascending indexes of the debts that have a point of the selection.
+func (r *Record) DebtsIn(selection keys.Selection) (indexes []uint64) {
+	for _, d := range r.Debts {
+		if d.Meets(selection) {
+			indexes = append(indexes, d.Index)
+		}
+	}
+	return indexes
 }
 
 // DebtsOn returns the indexes of the debts that have a point in some spans.
@@ -106,10 +120,14 @@ func (r *Record) paying(at whereabouts.Stamp, p *Payment) *Record {
 	for i, outcome := range p.Outcomes {
 		pairs[i] = outcome.Pair
 	}
-	next := r.withRows(pairs, func(i int, row *Row) {
+	next := r.withRows(at, pairs, func(i int, row *Row) {
 		// Only while the turn has stayed here can no other feeder have gained a reading.
-		if !row.Yielded && row.Turn <= p.Began {
+		if stay := stayOf(row, row.Start); !stay.Times.empty() && row.Turn <= p.Began {
 			row.From = p.Outcomes[i].From
+			if gap, isSet := p.Outcomes[i].Gap.Get(); isSet {
+				stay.Gap = gap
+				row.setStay(stay)
+			}
 		}
 		if p.Outcomes[i].Rivalled {
 			row.Moved, row.MovedBefore = at, keys.MaxTime
@@ -137,7 +155,12 @@ type Job struct {
 	// Upgraded and Disputed are the record's.
 	Upgraded bool
 	Disputed keys.Spans
+	// Logged is the range's version.
+	Logged format.Version
 }
+
+// Version implements format.Speaker.
+func (j *Job) Version() format.Version { return j.Logged }
 
 // Owed returns the part of some debts that lies in a span.
 func (r *Record) Owed(debts []uint64, span keys.Span) (owed []Owed) {

@@ -49,7 +49,7 @@ func (f *fleet) raise() {
 
 // take saves a registered poll and pays for it, where the pairs' other feeders have no reading from ended on.
 func (f *fleet) take(ended int64, pairs ...string) {
-	f.Record = f.Saving(f.next(), pollOf(ended, pairs...), pairs, keys.MinTime)
+	f.Record = f.Saving(f.next(), pollOf(ended, pairs...), pairs, noOnsets, keys.MinTime)
 	payment := &Payment{Began: f.at, Debts: f.Unpaid()}
 	for _, owed := range f.Owed(payment.Debts, keys.Everything) {
 		payment.Outcomes = append(payment.Outcomes, Outcome{Pair: PairOf(owed.Series), From: ended})
@@ -87,7 +87,7 @@ func TestAMeterDoesNotInheritItsNeighboursTime(t *testing.T) {
 
 func TestARestoredMeterDoesNotInheritItsNeighboursTurn(t *testing.T) {
 	f, pair := crowd(t, "7", true), pairOf("7", stranger)
-	if f.Joining([]string{pair}).Needs(pollOf(crowdEnded, pair)).Registered == 0 {
+	if f.Joining(f.next(), []string{pair}).Needs(pollOf(crowdEnded, pair)).Registered == 0 {
 		t.Error("its next write need not take the turn")
 	}
 }
@@ -98,8 +98,8 @@ func TestAMergedRowHidesNoDelete(t *testing.T) {
 	f.take(crowdEnded, pairOf("", stranger-1), pairOf("", stranger+1))
 	deleted, selection := f.next(), keys.All(keys.Under(pair))
 	f.Record = f.Removing(deleted, []keys.Selection{selection}, false)
-	f.Rows = Room{}.fit(f.Rows)
-	if moved := f.yielding(f.next(), []keys.Span{selection.Span}).Moved(&selection); moved < deleted {
+	f.Rows = Room{}.fit(f.Rows, f.at)
+	if moved := f.yielding(f.next(), []keys.Span{selection.Span}, noOnsets).Moved(&selection); moved < deleted {
 		t.Errorf("a query is told of entry %d, and not of the delete at %d", moved, deleted)
 	}
 }
@@ -124,7 +124,7 @@ func moveCrowds(t *testing.T, f *fleet) error {
 		}
 		slices.Sort(pairs)
 		registered := f.at
-		f.Record = f.yielding(f.next(), yields.Disjoint())
+		f.Record = f.yielding(f.next(), yields.Disjoint(), noOnsets)
 		if needs := f.Needs(pollOf(crowdEnded, pairs...)); needs.Registered > registered {
 			return fmt.Errorf("write %d was registered at %d, and needs %+v", round, registered, needs)
 		}
@@ -138,7 +138,7 @@ func moveCrowds(t *testing.T, f *fleet) error {
 func TestVersion4ReplaysAsItDidAndVersion5EndsItsFalseTurns(t *testing.T) {
 	for feeder, join := range map[string]func(f *fleet, pair string){
 		"":  func(f *fleet, pair string) { f.take(2*crowdEnded, pair) },
-		"7": func(f *fleet, pair string) { f.Record = f.Joining([]string{pair}) },
+		"7": func(f *fleet, pair string) { f.Record = f.Joining(f.next(), []string{pair}) },
 	} {
 		f, pair := crowd(t, feeder, false), pairOf(feeder, stranger)
 		join(f, pair)

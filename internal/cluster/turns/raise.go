@@ -33,7 +33,7 @@ func (r *Record) AtVersion5(at whereabouts.Stamp, span keys.Span, restored bool)
 	rows := next.rowsIn(keys.NamedFeeders)
 	for i := range rows {
 		if restored && r.Rule.IDs == declared.IDsUnique && rows[i].merged() {
-			rows[i].Yielded, rows[i].Turn = true, at
+			rows[i].yieldAll(at)
 		}
 	}
 	if r.inFirstSurvey() || len(r.rowsIn(keys.EmptyFeeder)) == 0 && r.Rule.Version == 0 && r.Resurveyed == 0 && !r.Forgetful {

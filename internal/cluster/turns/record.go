@@ -1,7 +1,7 @@
 // Package turns is a range's part in giving one reading one value.
 //
-// A meter's feeders are joined if a reading on one is the same reading on another. Of joined feeders, one at a time has
-// the turn to write the meter. A writer takes it by having the others yield. A write at a time that the meter may have
+// A meter's feeders are joined if a reading on one is the same reading on another. Of joined feeders, at most one has
+// the turn to write each of the meter's times. A writer takes it by having the others yield. A write at a time that the meter may have
 // elsewhere leaves a debt, which the range's leader pays by dropping the copy on the empty feeder, and setting the value
 // of any other. Until then the write is not acknowledged, and no yield, delete or scan that could tell is answered.
 //
@@ -18,7 +18,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room Disputes Review Times
+//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey Room Disputes Review Times Stay
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:4194304
@@ -82,7 +82,7 @@ var LastToHear = keys.Span{Start: keys.Space(keys.SpaceDirectory).Start, End: ke
 // A merged row also covers pairs that never had one. So it may add to a pair's duties, but never spares it any.
 type Row struct {
 	Start, End string
-	// Yielded means that another feeder may have the turn. Turn is the latest entry that took or yielded it.
+	// Yielded means that another feeder may have the turn for the latest times, and unless Stay is set for all. Turn is the latest entry that took or yielded it.
 	Yielded bool
 	Turn    whereabouts.Stamp
 	// From is a time from which no joined feeder has a reading.
@@ -91,7 +91,21 @@ type Row struct {
 	// All such readings are from before MovedBefore.
 	Moved       whereabouts.Stamp
 	MovedBefore int64
+	// Stay means nothing for the empty feeder, which has the turn for all times or for none.
+	Stay format.Field[format.V6, Stay]
 }
+
+// Stay is the times for which a pair has the turn. Its row's From then speaks only of those.
+type Stay struct {
+	Times Times
+	// No joined feeder has a reading in the part of Gap that lies in Times.
+	Gap Times
+	// Narrowed is the latest merge that took times from a turn which did not have them all.
+	Narrowed whereabouts.Stamp
+}
+
+// Onsets has, for each pair of a list, the time from which its turn changes hands.
+type Onsets []int64
 
 // Debt is the readings of one write that joined feeders may hold too.
 type Debt struct {
@@ -106,7 +120,7 @@ type Owed struct {
 	Times  []int64
 }
 
-// Change is a log entry's change to a record. One of its fields is set.
+// Change is a log entry's change to a record. It is of one kind.
 type Change struct {
 	// Yield has ascending spans, each within one pair.
 	Yield []keys.Span
@@ -117,6 +131,8 @@ type Change struct {
 	Surveyed *Survey
 	// Dispute adds to the disputed keys, and has those of the empty feeder surveyed.
 	Dispute format.Field[format.V5, Disputes]
+	// Onsets may go with Yield.
+	Onsets format.Field[format.V6, Onsets]
 }
 
 // Payment ends the debts of some entries.
@@ -133,6 +149,8 @@ type Outcome struct {
 	From int64
 	// Rivalled says that one of them is named. A query may have read the readings there, even if they have been deleted since.
 	Rivalled bool
+	// Gap is some times before From at which they have no reading.
+	Gap format.Field[format.V6, Times]
 }
 
 // Survey says that the keys before Until hold no replaced copy, and that their joined feeders have rows.
@@ -197,7 +215,7 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 	case c.Surveyed != nil:
 		return r.surveying(c.Surveyed)
 	}
-	return r.yielding(at, c.Yield)
+	return r.yielding(at, c.Yield, c.Onsets)
 }
 
 func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Record {
@@ -226,7 +244,7 @@ func (r *Record) Resurveying(at whereabouts.Stamp, points keys.Selection) *Recor
 	next.Resurveyed, next.Rows = at, slices.Clone(r.Rows)
 	rows := next.rowsIn(span)
 	for i := range rows {
-		rows[i].Yielded, rows[i].Turn = true, at
+		rows[i].yieldAll(at)
 	}
 	return next
 }

@@ -255,55 +255,37 @@ func (z Flag) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Onsets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Pair)
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendBool(o, z.Rivalled)
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendInt64(o, z[za0001])
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+func (z *Onsets) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Pair, bts, err = msgp.ReadStringBytes(bts)
+	if zb0002 > z89264a71limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Onsets, zb0002)
+	}
+	for zb0001 := range *z {
+		(*z)[zb0001], bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pair")
+			err = msgp.WrapError(err, zb0001)
 			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.From, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Rivalled, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rivalled")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
 		}
 	}
 	o = bts
@@ -311,8 +293,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Outcome) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pair) + msgp.Int64Size + msgp.BoolSize
+func (z Onsets) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Int64Size))
 	return
 }
 
@@ -401,11 +383,11 @@ func (z *Payment) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
 	for za0002 := range z.Outcomes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Outcomes[za0002].Pair)
-		o = msgp.AppendInt64(o, z.Outcomes[za0002].From)
-		o = msgp.AppendBool(o, z.Outcomes[za0002].Rivalled)
+		o, err = z.Outcomes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes", za0002)
+			return
+		}
 	}
 	return
 }
@@ -472,44 +454,10 @@ func (z *Payment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Outcomes = make([]Outcome, zb0004)
 		}
 		for za0002 := range z.Outcomes {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Outcomes[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes", za0002)
 				return
-			}
-			for zb0005 > 0 {
-				z.Outcomes[za0002].Pair, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0002, "Pair")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Outcomes[za0002].From, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0002, "From")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Outcomes[za0002].Rivalled, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outcomes", za0002, "Rivalled")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -531,7 +479,7 @@ func (z *Payment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Payment) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Debts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Outcomes {
-		s += 1 + msgp.StringPrefixSize + len(z.Outcomes[za0002].Pair) + msgp.Int64Size + msgp.BoolSize
+		s += z.Outcomes[za0002].Msgsize()
 	}
 	return
 }
@@ -717,112 +665,6 @@ func (z Room) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Row) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendString(o, z.Start)
-	o = msgp.AppendString(o, z.End)
-	o = msgp.AppendBool(o, z.Yielded)
-	o = msgp.AppendUint64(o, uint64(z.Turn))
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendUint64(o, uint64(z.Moved))
-	o = msgp.AppendInt64(o, z.MovedBefore)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Row) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Start, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.End, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Yielded, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Yielded")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Turn")
-				return
-			}
-			z.Turn = whereabouts.Stamp(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.From, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moved")
-				return
-			}
-			z.Moved = whereabouts.Stamp(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MovedBefore, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MovedBefore")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Row) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -885,6 +727,130 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Rule) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stay) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Times.From)
+	o = msgp.AppendInt64(o, z.Times.To)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Gap.From)
+	o = msgp.AppendInt64(o, z.Gap.To)
+	o = msgp.AppendUint64(o, uint64(z.Narrowed))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stay) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Times")
+			return
+		}
+		for zb0002 > 0 {
+			z.Times.From, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Times", "From")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Times.To, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Times", "To")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gap")
+			return
+		}
+		for zb0003 > 0 {
+			z.Gap.From, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gap", "From")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Gap.To, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gap", "To")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Narrowed")
+				return
+			}
+			z.Narrowed = whereabouts.Stamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stay) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -1156,6 +1122,68 @@ func (z *plainChange) Msgsize() (s int) {
 	} else {
 		s += z.Surveyed.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z plainOutcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Pair)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendBool(o, z.Rivalled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pair, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pair")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rivalled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rivalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z plainOutcome) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pair) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1474,6 +1502,112 @@ func (z *plainRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *plainRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendBool(o, z.Yielded)
+	o = msgp.AppendUint64(o, uint64(z.Turn))
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendUint64(o, uint64(z.Moved))
+	o = msgp.AppendInt64(o, z.MovedBefore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Yielded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Yielded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turn")
+				return
+			}
+			z.Turn = whereabouts.Stamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved")
+				return
+			}
+			z.Moved = whereabouts.Stamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MovedBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MovedBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainRow) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *plainSurvey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1560,25 +1694,51 @@ type plainChange Change
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() {
+	if z.Dispute.IsZero() && z.Onsets.IsZero() {
 		return (*plainChange)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute))
+	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Onsets))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Change
 	z.Dispute = unset.Dispute
+	z.Onsets = unset.Onsets
 	if !format.IsExtended(b) {
 		return (*plainChange)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute))
+	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Onsets))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() int {
-	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Dispute))
+	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Onsets))
+}
+
+type plainOutcome Outcome
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Outcome) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Gap.IsZero() {
+		return (*plainOutcome)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainOutcome)(z), format.SlotOf(&z.Gap))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outcome) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Outcome
+	z.Gap = unset.Gap
+	if !format.IsExtended(b) {
+		return (*plainOutcome)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainOutcome)(z), format.SlotOf(&z.Gap))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outcome) Msgsize() int {
+	return format.SizeExtended((*plainOutcome)(z), format.SlotOf(&z.Gap))
 }
 
 type plainRecord Record
@@ -1609,6 +1769,29 @@ func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 func (z *Record) Msgsize() int {
 	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
 }
+
+type plainRow Row
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Row) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Stay.IsZero() {
+		return (*plainRow)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainRow)(z), format.SlotOf(&z.Stay))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Row) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Row
+	z.Stay = unset.Stay
+	if !format.IsExtended(b) {
+		return (*plainRow)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainRow)(z), format.SlotOf(&z.Stay))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Row) Msgsize() int { return format.SizeExtended((*plainRow)(z), format.SlotOf(&z.Stay)) }
 
 type plainSurvey Survey
 

@@ -41,11 +41,12 @@ func (r *Record) WithRoomFor(bytes int) *Record {
 
 // fit merges neighbours until the rows fit. A merged row also covers the keys between its meters, where no write ever takes the turn
 // and no payment lowers From. So rows that are settled go first, then those that have yielded, and those that await a payment last.
-func (room Room) fit(rows []Row) []Row {
+func (room Room) fit(rows []Row, at whereabouts.Stamp) []Row {
 	if bytesOf(rows) <= room.Rows {
 		return rows
 	}
 	unpaid := func(row *Row) bool { return !row.Yielded && row.From == keys.MaxTime }
+	merge := func(a, b Row) Row { return a.with(b, at) }
 	spared, limit := room.latestYields(rows)
 	limit += room.Rows + min(bytesOf(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !unpaid(&row) })), room.Unpaid)
 	for _, alike := range []func(a, b *Row) bool{
@@ -57,7 +58,7 @@ func (room Room) fit(rows []Row) []Row {
 		func(_, _ *Row) bool { return true },
 	} {
 		for before := 0; before != len(rows) && bytesOf(rows) > limit; {
-			before, rows = len(rows), mergePairs(rows, Row.with, func(a, b *Row) bool { return alike(a, b) && !spared(a) && !spared(b) })
+			before, rows = len(rows), mergePairs(rows, merge, func(a, b *Row) bool { return alike(a, b) && !spared(a) && !spared(b) })
 		}
 	}
 	return rows
@@ -98,7 +99,9 @@ func mergePairs[T any](all []T, merge func(a, b T) T, alike func(a, b *T) bool) 
 
 func bytesOf(rows []Row) (bytes int) {
 	for i := range rows {
-		bytes += rowBytes + len(rows[i].Start) + len(rows[i].End)
+		if bytes += rowBytes + len(rows[i].Start) + len(rows[i].End); !rows[i].Stay.IsZero() {
+			bytes += stayBytes
+		}
 	}
 	return bytes
 }

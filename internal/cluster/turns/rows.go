@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
@@ -12,8 +13,13 @@ import (
 func (row *Row) merged() bool { return row.End != keys.Under(row.Start).End.Series }
 
 // with returns a row from the start of one to the end of another, with the duties of both.
-func (row Row) with(b Row) Row {
-	return Row{row.Start, b.End, row.Yielded || b.Yielded, max(row.Turn, b.Turn), max(row.From, b.From), max(row.Moved, b.Moved), max(row.MovedBefore, b.MovedBefore)}
+func (row Row) with(b Row, at whereabouts.Stamp) Row {
+	both := Row{
+		Start: row.Start, End: b.End, Yielded: row.Yielded || b.Yielded, Turn: max(row.Turn, b.Turn), From: max(row.From, b.From),
+		Moved: max(row.Moved, b.Moved), MovedBefore: max(row.MovedBefore, b.MovedBefore),
+	}
+	both.setStay(row.stayWith(&b, at))
+	return both
 }
 
 func (r *Record) rowsIn(span keys.Span) []Row {
@@ -25,7 +31,7 @@ func (r *Record) rowsIn(span keys.Span) []Row {
 func (r *Record) HasRows(span keys.Span) bool { return len(r.rowsIn(span)) > 0 }
 
 // withRows gives each of some ascending pairs a row of its own, which edit may change.
-func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
+func (r *Record) withRows(at whereabouts.Stamp, pairs []string, edit func(i int, row *Row)) *Record {
 	if len(pairs) == 0 {
 		return r
 	}
@@ -40,7 +46,7 @@ func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
 				rows = append(rows, row)
 			}
 			if old[0].merged() && !r.ofVersion4() {
-				row = row.with(r.newRow(pair))
+				row = row.with(r.newRow(pair), at)
 			}
 			if old[0].Start = end; end == old[0].End {
 				old = old[1:]
@@ -51,7 +57,7 @@ func (r *Record) withRows(pairs []string, edit func(i int, row *Row)) *Record {
 		rows = append(rows, row)
 	}
 	next := r.edit()
-	next.Rows = r.room().fit(append(rows, old...))
+	next.Rows = r.room().fit(append(rows, old...), at)
 	return next
 }
 
@@ -63,16 +69,17 @@ func (r *Record) newRow(pair string) Row {
 	return Row{From: keys.MinTime, MovedBefore: keys.MinTime}
 }
 
-func (r *Record) turning(at whereabouts.Stamp, pairs []string, yielded bool) *Record {
-	return r.withRows(slices.Compact(pairs), func(_ int, row *Row) { row.Yielded, row.Turn, row.From = yielded, at, keys.MaxTime })
-}
-
-func (r *Record) yielding(at whereabouts.Stamp, spans []keys.Span) *Record {
-	pairs := make([]string, len(spans))
+func (r *Record) yielding(at whereabouts.Stamp, spans []keys.Span, onsets format.Field[format.V6, Onsets]) *Record {
+	var pairs []string
+	var earliest Onsets
 	for i, span := range spans {
-		pairs[i] = PairOf(span.Start.Series)
+		if pair, last := PairOf(span.Start.Series), len(pairs)-1; last >= 0 && pairs[last] == pair {
+			earliest[last] = min(earliest[last], onsetOf(onsets, i))
+		} else {
+			pairs, earliest = append(pairs, pair), append(earliest, onsetOf(onsets, i))
+		}
 	}
-	return r.turning(at, pairs, true)
+	return r.withRows(at, pairs, func(i int, row *Row) { row.yield(at, earliest[i]) })
 }
 
 // AfterLoss yields every turn, since an accepted loss may have taken the entries that did.
@@ -80,7 +87,7 @@ func (r *Record) AfterLoss(at whereabouts.Stamp) *Record {
 	next := r.edit()
 	next.Rows, next.Forgetful = slices.Clone(r.Rows), true
 	for i := range next.Rows {
-		next.Rows[i].Yielded, next.Rows[i].Turn = true, at
+		next.Rows[i].yieldAll(at)
 	}
 	return next
 }

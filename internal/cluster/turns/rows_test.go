@@ -27,7 +27,7 @@ func TestMoreMetersThanTheRowsHoldComeToOweNothing(t *testing.T) {
 		for first := 0; first < meters; first += perWrite {
 			points, pairs := poll(feeder, first, ended)
 			at += 2
-			r = r.Saving(at-1, points, pairs, keys.MinTime)
+			r = r.Saving(at-1, points, pairs, noOnsets, keys.MinTime)
 			payment := &Payment{Began: at - 1, Debts: r.Unpaid()}
 			for _, pair := range pairs {
 				payment.Outcomes = append(payment.Outcomes, Outcome{Pair: pair, From: ended})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -29,11 +30,25 @@ func (r *Record) eachWithRow(points batch.Batch, visit func(position uint32, rea
 
 // needsYields is also true of a point with no feeder that another may hold, since that must be looked up after the others have yielded.
 func (row *Row) needsYields(reader *batch.Reader) bool {
-	if row.Yielded || !Unnamed(reader.Series()) {
+	if !Unnamed(reader.Series()) && row.Stay.IsZero() {
 		return row.Yielded
 	}
 	times, _ := reader.Points()
+	if !Unnamed(reader.Series()) {
+		return !row.stay().Times.covers(times)
+	} else if row.Yielded {
+		return true
+	}
 	return times[0] < row.From
+}
+
+// owed returns those of a series' ascending times that a joined feeder may have too.
+func (row *Row) owed(series []byte, times []int64) []int64 {
+	shared, _ := slices.BinarySearch(times, row.From)
+	gap := stayOf(row, series).Gap
+	from, _ := slices.BinarySearch(times[:shared], gap.From)
+	to, _ := slices.BinarySearch(times[:shared], gap.To)
+	return slices.Concat(times[:from], times[to:shared])
 }
 
 // MayLackRows reports whether a batch has points with no feeder, of which the record cannot tell that their meters have had none.
@@ -59,10 +74,11 @@ type Needs struct {
 func (r *Record) Needs(points batch.Batch) (needs Needs) {
 	r.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
 		if row.needsYields(reader) {
-			needs.Registered, needs.Debt = max(needs.Registered, row.Turn, 1), needs.Debt || row.Yielded
+			needs.Registered = max(needs.Registered, row.Turn, row.stay().Narrowed, 1)
+			needs.Debt = needs.Debt || row.Yielded || !Unnamed(reader.Series())
 		} else {
 			times, _ := reader.Points()
-			needs.Since, needs.Debt = max(needs.Since, row.Turn.Index()), needs.Debt || times[0] < row.From
+			needs.Since, needs.Debt = max(needs.Since, row.Turn.Index()), needs.Debt || len(row.owed(reader.Series(), times)) > 0
 		}
 	})
 	return needs
@@ -85,14 +101,24 @@ func (r *Record) WithoutTurn(points batch.Batch, restored bool) (positions []uin
 	return positions, slices.Compact(pairs)
 }
 
-// Saving returns the record after a write that has all it needs. joined are the pairs whose writer has found joined feeders.
-// The points from before oldest are not stored.
-func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []string, oldest int64) *Record {
+// ReachesBack reports whether a batch has readings from before some turn that their feeder has.
+func (r *Record) ReachesBack(points batch.Batch) (reaches bool) {
+	r.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
+		times, _ := reader.Points()
+		turn := stayOf(row, reader.Series()).Times
+		reaches = reaches || !turn.empty() && times[0] < turn.From
+	})
+	return reaches
+}
+
+// Saving returns the record after a write that has all it needs. joined are the pairs whose writer has found joined feeders,
+// and had them yield from the onsets on. The points from before oldest are not stored.
+func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []string, onsets format.Field[format.V6, Onsets], oldest int64) *Record {
 	if len(r.Rows) == 0 && len(joined) == 0 {
 		return r
 	}
-	_, taken := r.WithoutTurn(points, false)
-	taken = append(taken, joined...)
+	_, lacking := r.WithoutTurn(points, false)
+	taken := slices.Concat(lacking, joined)
 	slices.Sort(taken)
 	// The empty feeder keeps a turn that it has, or writers with no feeder would turn each other back.
 	var unproven []string
@@ -105,22 +131,29 @@ func (r *Record) Saving(at whereabouts.Stamp, points batch.Batch, joined []strin
 		return keeps
 	})
 	// But a merged row's From may be that of the pair's neighbours alone, so a payer must find its own.
-	next := r.withRows(unproven, func(_ int, row *Row) { row.From = keys.MaxTime }).turning(at, taken, false)
+	next := r.withRows(at, unproven, func(_ int, row *Row) { row.From = keys.MaxTime }).withRows(at, taken, func(i int, row *Row) {
+		onset := int64(keys.MinTime)
+		if position, isJoined := slices.BinarySearch(joined, taken[i]); isJoined && !Unnamed(taken[i]) {
+			onset = onsetOf(onsets, position)
+		}
+		_, lacked := slices.BinarySearch(lacking, taken[i])
+		row.take(at, onset, lacked || r.holdsAll(taken[i])) // its row may have been merged just now
+	})
 
 	debt := Debt{Index: at.Index()}
 	next.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {
 		times, _ := reader.Points()
 		from, _ := slices.BinarySearch(times, oldest)
-		to, _ := slices.BinarySearch(times, row.From)
+		owed := row.owed(reader.Series(), times[from:])
 		// Points with no feeder have been looked up. One of them is owed when they take the turn, only so that a payer finds From.
 		if Unnamed(reader.Series()) {
 			_, isUnproven := slices.BinarySearch(unproven, string(PairOf(reader.Series())))
-			if to = min(to, from+1); row.Turn != at && !isUnproven {
+			if owed = owed[:min(len(owed), 1)]; row.Turn != at && !isUnproven {
 				return
 			}
 		}
-		if from < to {
-			debt.Series = append(debt.Series, Owed{string(reader.Series()), slices.Clone(times[from:to])})
+		if len(owed) > 0 {
+			debt.Series = append(debt.Series, Owed{string(reader.Series()), owed})
 		}
 	})
 	if len(debt.Series) > 0 {
@@ -138,14 +171,20 @@ func (r *Record) rowOf(pair string) *Row {
 	return nil
 }
 
+// holdsAll reports whether a pair has the turn for all times, or has no row.
+func (r *Record) holdsAll(pair string) bool {
+	row := r.rowOf(pair)
+	return row == nil || stayOf(row, pair).Times == AllTimes
+}
+
 // Joining returns the record after a restore has found joined feeders for some ascending pairs.
 // A row that is there already keeps its stamp, or its writes would turn each other back.
-func (r *Record) Joining(pairs []string) *Record {
+func (r *Record) Joining(at whereabouts.Stamp, pairs []string) *Record {
 	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair string) bool {
 		row := r.rowOf(pair)
-		return row != nil && (row.Yielded || r.ofVersion4())
+		return row != nil && (row.Yielded && row.Stay.IsZero() || r.ofVersion4())
 	})
-	return r.withRows(pairs, func(_ int, row *Row) { row.Yielded = true })
+	return r.withRows(at, pairs, func(_ int, row *Row) { row.yieldAll(row.Turn) })
 }
 
 // Amending returns the record after a payer or a restore has set the values of some points.

@@ -115,7 +115,7 @@ var boundBugs = []plantedBug{
 	},
 	{
 		name: "take a round for each move", file: "caller/write/twins.go", old: "moves > fewMoves",
-		new: "!BUG && moves > fewMoves", story: "TestAChainOfMovesTakesFewRounds",
+		new: "!BUG && moves > fewMoves", story: "TestAChainOfMovesToAndFroTakesFewRounds",
 	},
 	{
 		name: "ask for any number of yields", file: "caller/write/turns.go", old: "room := turns.RoomOfRegistration",

@@ -30,6 +30,7 @@ var casts = []struct {
 	{"upgrade", RunUpgrading, "add an operator who swaps programs back and forth, and then finishes an upgrade"},
 	{"mirror", RunMirroring, "as --erase or --join, with a copy of all points that is fed only by changes"},
 	{"polls", RunPolling, "add whole polls of meters that lose their feeder, with little room for rows of turns"},
+	{"switch", RunSwitching, "add meters with unique ids that switch feeder and send their backlogs, with little room for rows of turns"},
 }
 
 // variants are the flags that set bits of the seed. They go with any cast.

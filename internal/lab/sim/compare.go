@@ -17,7 +17,7 @@ import (
 
 // comparedModes are the flags of the runs that are compared.
 var comparedModes = []string{
-	"", "--erase", "--join", "--ids", "--plans", "--upgrade", "--mirror", "--polls", "--reserves", "--wide",
+	"", "--erase", "--join", "--ids", "--plans", "--upgrade", "--mirror", "--polls", "--switch", "--reserves", "--wide",
 	"--gather", "--gather --erase", "--gather --join", "--carry", "--carry --erase", "--carry --join",
 }
 

@@ -22,8 +22,8 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 
 var turnBugs = []plantedBug{
 	{
-		name: "wait for a moment with no debt at all", file: "node/frames.go", old: "&& !span.Empty() {",
-		new: "&& !BUG && !span.Empty() {", story: "TestAScanGetsPastDebtsThatFollowEachOtherWithNoBreak",
+		name: "read nothing beside an overdue debt", file: "node/frames.go", old: "&& !span.Empty() {",
+		new: "&& !BUG && !span.Empty() {", story: "TestAPartialAnswerGoesAsFarAsAnOverdueDebt",
 	},
 	{
 		name: "tell no query of a reading that was deleted elsewhere", unchecked: true, file: "cluster/turns/debts.go", old: "if p.Outcomes[i].Rivalled {",
@@ -42,8 +42,8 @@ var turnBugs = []plantedBug{
 		new: "&& !BUG && l.mayRepeat(", story: "TestAReadingThatGetsItsFeederComesOnceInEveryQueryOfItsMeter",
 	},
 	{
-		name: "tell only of moves from before a scan", file: "node/frames.go", old: "} else if f.settled != nil {",
-		new: "} else if !BUG && f.settled != nil {", story: "TestAnOpenScanTellsOfADebtThatHasComeAndGone",
+		name: "tell only of moves from before a scan", file: "node/frames.go", old: "} else if f.settled != nil { // a debt",
+		new: "} else if !BUG && f.settled != nil { // a debt", story: "TestAnOpenScanTellsOfADebtThatHasComeAndGone",
 	},
 	{
 		name: "look for a debt in another range", file: "caller/settle/cluster.go", old: "if l.only != nil {",
@@ -54,8 +54,8 @@ var turnBugs = []plantedBug{
 		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
 	},
 	{
-		name: "scan beside a debt", unchecked: true, file: "node/frames.go", old: "&& f.settled.Turns()",
-		new: "&& !BUG && f.settled.Turns()", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
+		name: "scan beside a debt", unchecked: true, file: "node/frames.go", old: "if view == protocol.Settled {",
+		new: "if !BUG && view == protocol.Settled {", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
 	},
 	{
 		name: "delete beside a debt", file: "node/replica/turns.go", old: "case request.Ticket != 0 &&",

@@ -266,6 +266,16 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 
 // stream sends frames with pauses, during which the store may split, compact or be dropped.
 func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) {
+	m.streamOncePaid(x, frames, pause, replica.DebtPatience)
+}
+
+func (m *machine) streamOncePaid(x *exchange, frames *node.Frames, pause, patience time.Duration) {
+	const poll = 5 * time.Millisecond
+	if frames.Hold() != nil && patience > 0 && !x.closed {
+		m.w.counts["waits for debts"]++
+		m.after(poll, func() { m.streamOncePaid(x, frames, pause, patience-poll) })
+		return
+	}
 	parts, last := frames.Next(x.class == flow.Small || m.w.chance(0.02))
 	m.sendFrame(x, parts, func() {
 		if last || x.closed {

@@ -7,7 +7,6 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/restoring"
-	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/readcheck"
 	"meterline/internal/points/batch"
@@ -37,11 +36,12 @@ type ReadGrant struct {
 	UnexpiredFrom int64
 	// Stirred is the range's latest stir, or a later entry.
 	Stirred whereabouts.Stamp
+	// Overdue is the index of the latest debt that had outlasted DebtPatience, or zero.
+	Overdue uint64
 	// Counter takes what the read cost, for the balancer.
 	Counter *ReadCounter
 	record  *whereabouts.Record
-	turns   *atomic.Pointer[turns.Record]
-	expiry  *atomic.Pointer[protocol.Expiry]
+	shown   *atomic.Pointer[shown]
 }
 
 // Read starts a read check for all that the range holds from start on. It calls done exactly once.
@@ -130,7 +130,7 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 func (s *seat) grant(start keys.Key) ReadGrant {
 	grant := ReadGrant{
 		Fault: s.readFault(start), Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores,
-		Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, expiry: &s.expiry, UnexpiredFrom: s.retention().UnexpiredFrom(), Stirred: s.stirred,
+		Counter: s.usage.Reads, record: s.state.Whereabouts, shown: &s.shown, Overdue: s.overdue(), UnexpiredFrom: s.retention().UnexpiredFrom(), Stirred: s.stirred,
 	}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes

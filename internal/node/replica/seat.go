@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"meterline/internal/cluster"
-	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/replica/ordering"
@@ -42,9 +41,9 @@ type seat struct {
 	checkpoints []checkpoint
 	bases       []base
 	legacy      ordering.Legacy
-	// turns and oldest are those of the state, for scans on other goroutines. They are set before the store is fed.
-	turns     atomic.Pointer[turns.Record]
-	expiry    atomic.Pointer[protocol.Expiry]
+	// shown is set before the store is fed. debtsSeen has its debts.
+	shown     atomic.Pointer[shown]
+	debtsSeen []arrival
 	changedAt time.Duration
 	// contacts are seats that have written to this one and that its descriptor does not list.
 	contacts []cluster.Seat

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"meterline/internal/cluster"
@@ -77,9 +76,6 @@ func (s *seat) putsOff(isStir func() bool) bool {
 
 // Pinned returns a grant that stays as this one is now, for a pin of its store.
 func (g ReadGrant) Pinned(pin *store.Store) *ReadGrant {
-	record, expiry := new(atomic.Pointer[turns.Record]), new(atomic.Pointer[protocol.Expiry])
-	record.Store(g.turns.Load())
-	expiry.Store(g.expiry.Load())
-	g.Store, g.Holes, g.turns, g.expiry, g.record = pin, nil, record, expiry, nil
-	return &g
+	g.Store, g.Holes, g.record = pin, nil, nil
+	return g.frozen()
 }

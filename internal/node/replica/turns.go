@@ -62,7 +62,11 @@ func (s *seat) outOfTurn(w *Write) protocol.WriteResult {
 	if s.state.Turns.MayLackRows(w.Batch) {
 		return s.unregistered(PointSeries(w.Batch)) // a gatherer looks up only those that it is asked for
 	}
-	return s.unregistered(append(positions, w.Unregistered...))
+	result := s.unregistered(append(positions, w.Unregistered...))
+	if s.state.Turns.ReachesBack(w.Batch) {
+		_ = result.ReachesBack.Set(s.state, true) // it only saves work
+	}
+	return result
 }
 
 func (t *turning) endClaim(writer uint64) {
@@ -97,6 +101,9 @@ func (s *seat) advanceTurns() {
 		change := &turns.Change{Rule: request.Rule, Resurvey: request.Resurvey}
 		if request.Yield != nil {
 			change.Yield = request.Spans
+			if onsets, isSet := request.Onsets.Get(); isSet {
+				_ = change.Onsets.Set(s.state, onsets) // or else it yields all times
+			}
 		} else if !request.Dispute.IsZero() {
 			format.Put(&change.Dispute, turns.Disputes{Spans: request.Spans})
 		}
@@ -274,17 +281,3 @@ func (s *seat) judgeDelete(request *protocol.EraseRequest) (_ protocol.WriteResu
 	}
 	return protocol.WriteResult{}, false
 }
-
-func (s *seat) showToScans() {
-	s.turns.Store(s.state.Turns)
-	held := s.state.Erased.Retention
-	if shown, now := s.expiry.Load(), (protocol.Expiry{Version: held.Version, Oldest: held.Oldest()}); shown == nil || *shown != now {
-		s.expiry.Store(new(now))
-	}
-}
-
-// Expiry is like Turns, for the retention.
-func (g *ReadGrant) Expiry() protocol.Expiry { return *g.expiry.Load() }
-
-// Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has read so far.
-func (g *ReadGrant) Turns() *turns.Record { return g.turns.Load() }

@@ -162,7 +162,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case w.Kind == whereabouts.Sample && !w.Asks:
 		return s.takeSample(w), true
 	case owes:
-	case w.Exchanges && !w.Readings && format.Require(s.state, 6) != nil:
+	case (w.Exchanges && !w.Readings || !w.Onsets.IsZero()) && format.Require(s.state, 6) != nil:
 		return refuse(protocol.Unavailable, "it has yet to log version 6")
 	case s.refusesOldExchanges(w):
 		return refuse(protocol.Invalid, "exchanges are now stored under their meters; run the command again")

@@ -67,6 +67,8 @@ type EraseRequest struct {
 	Watch format.Field[format.V5, Flag]
 	// Watched is such a ticket. Unless that stands, the delete gets none of its own, and is Overtaken.
 	Watched format.Field[format.V5, Ticket]
+	// Onsets may go with Yield, and has a time for each span. Their pairs keep the turn for earlier ones.
+	Onsets format.Field[format.V6, turns.Onsets]
 }
 
 // Flag is the value of a format.Field that need only be set.

@@ -915,10 +915,10 @@ type plainEraseRequest EraseRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() && z.Watch.IsZero() && z.Watched.IsZero() {
+	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() && z.Watch.IsZero() && z.Watched.IsZero() && z.Onsets.IsZero() {
 		return (*plainEraseRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -929,13 +929,14 @@ func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Fresh = unset.Fresh
 	z.Watch = unset.Watch
 	z.Watched = unset.Watched
+	z.Onsets = unset.Onsets
 	if !format.IsExtended(b) {
 		return (*plainEraseRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() int {
-	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched))
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets))
 }

@@ -83,6 +83,8 @@ type WritePiece struct {
 	Tickets *receipts.Tickets
 	// SampleWeight comes with the Kind Sample.
 	SampleWeight format.Field[format.V6, Weight]
+	// Onsets has a time for each of Joined, from which the others have yielded. Without it they have yielded all.
+	Onsets format.Field[format.V6, turns.Onsets]
 }
 
 // Weight is that of a presplit.Sample.
@@ -124,4 +126,6 @@ type WriteResult struct {
 	Receipts []receipts.Page
 	// Rule answers a call that brings one, with the one that the range then holds.
 	Rule format.Field[format.V5, turns.Rule]
+	// ReachesBack may come with Unregistered. The piece is earlier than its feeder's turn, as the next may be, so it should ask for all times.
+	ReachesBack format.Field[format.V6, Flag]
 }

@@ -650,48 +650,50 @@ type plainWritePiece WritePiece
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) ([]byte, error) {
-	if z.SampleWeight.IsZero() {
+	if z.SampleWeight.IsZero() && z.Onsets.IsZero() {
 		return (*plainWritePiece)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
+	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *WritePiece) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset WritePiece
 	z.SampleWeight = unset.SampleWeight
+	z.Onsets = unset.Onsets
 	if !format.IsExtended(b) {
 		return (*plainWritePiece)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
+	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() int {
-	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight))
+	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
 }
 
 type plainWriteResult WriteResult
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Rule.IsZero() {
+	if z.Rule.IsZero() && z.ReachesBack.IsZero() {
 		return (*plainWriteResult)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule))
+	return format.AppendExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *WriteResult) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset WriteResult
 	z.Rule = unset.Rule
+	z.ReachesBack = unset.ReachesBack
 	if !format.IsExtended(b) {
 		return (*plainWriteResult)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule))
+	return format.ReadExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() int {
-	return format.SizeExtended((*plainWriteResult)(z), format.SlotOf(&z.Rule))
+	return format.SizeExtended((*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
 }

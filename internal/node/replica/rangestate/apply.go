@@ -74,11 +74,11 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 				s.note(w)
 			}
 			if s.noteClaims(w); w.takesTurns() {
-				s.Turns = s.Turns.Saving(s.Stamp(), w.Batch, w.Joined, s.Erased.Retention.Oldest())
+				s.Turns = s.Turns.Saving(s.Stamp(), w.Batch, w.Joined, w.Onsets, s.Erased.Retention.Oldest())
 			} else if w.Kind == whereabouts.Amend {
 				s.Turns = s.Turns.Amending(s.Stamp(), w.Batch)
 			} else if s.restoresUnique(w) {
-				s.Turns = s.Turns.Joining(w.Joined).Amending(s.Stamp(), w.Batch)
+				s.Turns = s.Turns.Joining(s.Stamp(), w.Joined).Amending(s.Stamp(), w.Batch)
 			}
 		}
 	}

@@ -45,6 +45,8 @@ type Write struct {
 	Tickets *receipts.Tickets
 	// Outline is the changes.Outline of Batch. If it is absent, as before format 4, each seat makes it.
 	Outline []byte `msg:",zerocopy"`
+	// Onsets go with Joined.
+	Onsets format.Field[format.V6, turns.Onsets]
 }
 
 // Action is the kind of a Change. The numbers are stored.

@@ -148,218 +148,6 @@ func (z *Command) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint64(o, z.Writer)
-	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendUint64(o, z.Since)
-	o = msgp.AppendBytes(o, z.Batch)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendUint64(o, uint64(z.Checked))
-	o = msgp.AppendUint64(o, z.Restore)
-	o = msgp.AppendBool(o, z.Registered)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
-	for za0001 := range z.Joined {
-		o = msgp.AppendString(o, z.Joined[za0001])
-	}
-	if z.Tickets == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Tickets.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tickets")
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, z.Outline)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writer")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Since")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Batch")
-			return
-		}
-		if zb0002 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if uint32(len(bts)) < zb0002 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		z.Batch = bts[:zb0002]
-		bts = bts[zb0002:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Kind")
-				return
-			}
-			z.Kind = whereabouts.Kind(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Checked")
-				return
-			}
-			z.Checked = whereabouts.Stamp(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Restore")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Registered, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registered")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Joined")
-			return
-		}
-		if zb0005 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Joined) >= int(zb0005) {
-			z.Joined = (z.Joined)[:zb0005]
-		} else {
-			z.Joined = make([]string, zb0005)
-		}
-		for za0001 := range z.Joined {
-			z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Joined", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Tickets = nil
-		} else {
-			if z.Tickets == nil {
-				z.Tickets = new(receipts.Tickets)
-			}
-			bts, err = z.Tickets.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tickets")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outline")
-			return
-		}
-		if zb0006 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if uint32(len(bts)) < zb0006 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		z.Outline = bts[:zb0006]
-		bts = bts[zb0006:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Joined {
-		s += msgp.StringPrefixSize + len(z.Joined[za0001])
-	}
-	if z.Tickets == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Tickets.Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Outline)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 15
@@ -702,6 +490,218 @@ func (z *plainChange) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *plainWrite) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendUint64(o, z.Writer)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendBytes(o, z.Batch)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendUint64(o, uint64(z.Checked))
+	o = msgp.AppendUint64(o, z.Restore)
+	o = msgp.AppendBool(o, z.Registered)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
+	for za0001 := range z.Joined {
+		o = msgp.AppendString(o, z.Joined[za0001])
+	}
+	if z.Tickets == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tickets.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+	}
+	o = msgp.AppendBytes(o, z.Outline)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Batch")
+			return
+		}
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		z.Batch = bts[:zb0002]
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = whereabouts.Kind(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked")
+				return
+			}
+			z.Checked = whereabouts.Stamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Registered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joined")
+			return
+		}
+		if zb0005 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Joined) >= int(zb0005) {
+			z.Joined = (z.Joined)[:zb0005]
+		} else {
+			z.Joined = make([]string, zb0005)
+		}
+		for za0001 := range z.Joined {
+			z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Joined", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tickets = nil
+		} else {
+			if z.Tickets == nil {
+				z.Tickets = new(receipts.Tickets)
+			}
+			bts, err = z.Tickets.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tickets")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outline")
+			return
+		}
+		if zb0006 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if uint32(len(bts)) < zb0006 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		z.Outline = bts[:zb0006]
+		bts = bts[zb0006:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainWrite) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Joined {
+		s += msgp.StringPrefixSize + len(z.Joined[za0001])
+	}
+	if z.Tickets == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tickets.Msgsize()
+	}
+	s += msgp.BytesPrefixSize + len(z.Outline)
+	return
+}
+
 type plainChange Change
 
 // MarshalMsg implements msgp.Marshaler
@@ -724,3 +724,26 @@ func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() int { return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan)) }
+
+type plainWrite Write
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Write) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Onsets.IsZero() {
+		return (*plainWrite)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Write) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Write
+	z.Onsets = unset.Onsets
+	if !format.IsExtended(b) {
+		return (*plainWrite)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Write) Msgsize() int { return format.SizeExtended((*plainWrite)(z), format.SlotOf(&z.Onsets)) }

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"meterline/internal/caller/read"
+	"meterline/internal/points/declared"
+)
+
+// switchers are joiners whose meters have unique ids, and go from feeder to feeder. Beside the live readings they send earlier
+// ones, mostly under the feeder that the meter was then on.
+type switchers struct {
+	*joiners
+	// stays has how many slots each meter spends on a feeder.
+	stays []int
+}
+
+const switchedMeters, switchGap = 6, 400 * time.Millisecond
+
+var switchedFeeders = []string{"20", "30", "25"}
+
+// RunSwitching is Run with switchers beside the other clients. In most runs a range has room for only a few rows of turns.
+func RunSwitching(seed uint64, trace io.Writer) (Counts, error) {
+	return play(seed, trace, func(w *world) {
+		w.shape.tuning.RowBytes = pick(w, 150, 400, 800, 0)
+		w.scaleIndexLife()
+		w.found()
+		s := switchers{joiners: w.newJoiners(declared.IDsUnique)}
+		s.declare(1, declared.IDsUnique)
+		for range switchedMeters {
+			s.stays = append(s.stays, pick(w, 3, 8, 8, 20))
+		}
+		for _, c := range s.clients {
+			s.work(c)
+		}
+		w.storm()
+		w.heal()
+		w.runFor(5 * time.Second)
+		s.finish()
+	})
+}
+
+func (s *switchers) work(c *client) {
+	w := s.w
+	w.after(w.upTo(150*time.Millisecond), func() {
+		if s.stopped {
+			return
+		}
+		next, now := func(error) { s.work(c) }, int(w.now/switchGap)
+		c.restartIfStranded()
+		switch draw, p := w.rand.IntN(20), s.point("20", w.rand.IntN(switchedMeters), now); {
+		case draw < 5:
+			s.write(c, s.poll(now), next)
+		case draw < 14:
+			c.straggles, c.timeout = w.chance(0.2), pick(w, writeTimeout, writeTimeout, w.upTo(200*time.Millisecond))
+			s.write(c, s.poll(now-w.rand.IntN(pick(w, 3, 10))), next)
+		case draw == 14 && w.chance(0.3):
+			s.delete(c, p, next)
+		case draw < 18:
+			s.read(c, read.Request{Meters: []string{p.Meter}}, next)
+		default:
+			if w.chance(0.2) {
+				w.splitAnyAt(s.point(pick(w, switchedFeeders...), w.rand.IntN(switchedMeters), now).key())
+			}
+			s.read(c, allJoined(), next)
+		}
+	})
+}
+
+// poll returns some meters' readings of one slot. A few are under another feeder than their meter was on, or under none.
+func (s *switchers) poll(slot int) (points []point) {
+	w, slot := s.w, max(slot, 0)
+	for _, meter := range w.rand.Perm(switchedMeters)[:1+w.rand.IntN(switchedMeters)] {
+		feeder := switchedFeeders[slot/s.stays[meter]%len(switchedFeeders)]
+		if w.chance(0.08) {
+			feeder = pick(w, "", "20", "25", "30")
+		}
+		points = append(points, s.point(feeder, meter, slot))
+	}
+	return points
+}
