@@ -31,8 +31,10 @@ type Reader struct {
 	last string
 	// at is the place of the next, while the table has among series.
 	at, among int
-	done      bool
-	err       error
+	// fetching is how many series it notes at a time.
+	fetching int
+	done     bool
+	err      error
 
 	// These are the table's as of the last fetch. The series before next have been begun.
 	series []series
@@ -53,10 +55,16 @@ func (t *Table) Read(sel keys.Selection) *Reader {
 		return nil
 	}
 	r := readers.Get().(*Reader)
-	if r.table, r.sel, r.window.From = t, sel, sel.From; keys.OneMeter(sel.Span) {
+	if r.table, r.sel, r.window.From, r.fetching = t, sel, sel.From, fetchSeries; keys.OneMeter(sel.Span) {
 		r.under = sel.Span.Start.Series[len(t.prefix):]
 	}
 	return r
+}
+
+// Freeze is for before the first Next. The reader then gives nothing that the table takes in later.
+func (r *Reader) Freeze() {
+	r.fetching = maxTableBytes
+	r.fetch()
 }
 
 // Next sets out to a run that is valid until the next call. It returns false at the end, or after an error.
@@ -118,8 +126,8 @@ func (r *Reader) fetch() bool {
 	if r.under == "" && slices.ContainsFunc(r.series, lacksLatest) {
 		t.change(r.makeLatest) // if it fails, what has been noted is still right
 	}
-	if r.done = len(r.series) < fetchSeries; !r.done {
-		r.last, r.at = r.series[fetchSeries-1].key(r.names), r.at+fetchSeries
+	if r.done = len(r.series) < r.fetching; !r.done {
+		r.last, r.at = r.series[r.fetching-1].key(r.names), r.at+r.fetching
 	}
 	return len(r.series) > 0
 }
@@ -147,7 +155,7 @@ func (r *Reader) ahead() []series {
 			r.at++
 		}
 	}
-	ahead := t.series[r.at:min(r.at+fetchSeries, len(t.series))]
+	ahead := t.series[r.at:min(r.at+r.fetching, len(t.series))]
 	for i := 0; r.under != "" && i < len(ahead); i++ {
 		if !strings.HasPrefix(ahead[i].key(names), r.under) {
 			return ahead[:i]

@@ -25,7 +25,9 @@ type Waiter struct {
 	// span is a meter's keys.
 	span keys.Span
 	// lookUp is its entries in the directory, unless its range is expected to vouch for it. It is checked once they show one feeder.
-	lookUp  *Part
+	lookUp *Part
+	// bound, if set, is the only copy that may answer.
+	bound   *Copy
 	feeder  *feeder
 	table   *Table
 	decided atomic.Bool
@@ -99,6 +101,27 @@ func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
 	return s.join(now, w, s.feeders[w.Feeder])
 }
 
+// JoinAll is Join for a query of several feeders, whose copies must all be there at this moment. No other copies will answer it.
+// For a second round of checks, it takes the waiters of the first, and the copies must still be theirs.
+func (s *Shelf) JoinAll(now time.Duration, waiters, earlier []Waiter) (joined bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	joined = true
+	for i := range waiters {
+		w := &waiters[i]
+		f := s.feeders[w.Feeder]
+		if f.serves(w.From) && (earlier == nil || earlier[i].bound == f.copy) {
+			w.bound = f.copy
+		} else if joined = false; earlier == nil && !f.awaits(w.From) {
+			s.miss(now, w.Feeder, w.From, false)
+		}
+	}
+	for i := 0; joined && i < len(waiters); i++ {
+		joined = s.join(now, &waiters[i], s.feeders[waiters[i].Feeder])
+	}
+	return joined
+}
+
 func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
 		return false
@@ -170,6 +193,9 @@ func (s *Shelf) dismiss(w *Waiter) bool {
 func (s *Shelf) end(w *Waiter, c *Copy) bool {
 	if w.decided.Load() {
 		return false
+	}
+	if w.bound != nil && c != w.bound {
+		c = nil
 	}
 	if w.table, w.decidedAt = c.table(), s.settledAt; c == nil {
 		s.stats.Detours++

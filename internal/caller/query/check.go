@@ -85,7 +85,7 @@ func (s *source) hasNewFeeders() bool {
 
 // conclude ends a read whose reader has all the rows that it wants.
 func (s *source) conclude() {
-	if s.rows == nil || !s.streaming {
+	if s.rows == nil || !s.streaming || s.lacksCopies() {
 		return // what has been given was sure
 	}
 	if s.rows.Close(); s.filing != nil {

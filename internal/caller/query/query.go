@@ -93,6 +93,10 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 		a.source.lackAll(err)
 		return
 	}
+	if feeders := districtOf(p); feeders != nil && request.Recent && a.run.host.Router().Follows() {
+		a.source.beginFromCopies(feeders)
+		return
+	}
 	a.source.undeclared = a.source.undeclared && !a.summand // it keeps to the declarations that it was given
 	if search := a.source.search; a.label != nil {
 		a.source.search = func(total *read.Request) error {

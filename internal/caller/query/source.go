@@ -256,7 +256,10 @@ func (s *source) next() bool {
 		if s.streaming && s.rows.Next() {
 			return true
 		}
-		if ended := s.streaming || s.holdBack(); ended && s.endRead(s.outcome()) {
+		if s.lacksCopies() {
+			s.reads, s.rows = 0, nil
+			s.begin()
+		} else if ended := s.streaming || s.holdBack(); ended && s.endRead(s.outcome()) {
 			s.read()
 		}
 	}
@@ -334,7 +337,11 @@ func (s *source) size() int {
 
 func (s *source) stop(cause error) {
 	if s.rows != nil {
-		s.rows.Close()
+		if s.rows.Close(); s.lacksCopies() {
+			s.rows = nil
+		}
+	}
+	if s.rows != nil {
 		cause, s.gaps, s.rows = cmp.Or(cause, s.rows.Query.Err()), s.rows.Gaps(), nil
 	}
 	if errors.Is(cause, plan.ErrTooLarge) {

@@ -32,6 +32,8 @@ type Request struct {
 	Selections []keys.Selection
 	// Inquiry, in place of all three, makes an answer with no points.
 	Inquiry *scan.Inquiry
+	// District, in place of all four, has ascending feeders whose copies are to answer. Otherwise it ends with ErrNoCopies.
+	District []string
 	// Skipped are keys to leave out, which a partial answer names as gaps.
 	Skipped []scan.Gap
 	// Doubted are gaps too, but their keys are read.
@@ -135,6 +137,7 @@ type Query struct {
 	census *census
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
+	district *district
 	// rereads says that a meter has been read again, since a reading has moved.
 	rereads      bool
 	deletions    *scan.DeletionWatch
@@ -201,6 +204,8 @@ func (r *Reader) Query(net route.Network, request Request) *Query {
 
 func (q *Query) start(request *Request) {
 	switch {
+	case request.District != nil:
+		q.district = newDistrict(q.Net, request)
 	case request.Inquiry != nil:
 		s, spans := q.NewInquiry(q.selection, request.Inquiry)
 		q.spans = keys.Union(spans)
@@ -324,7 +329,10 @@ func (q *Query) Step(now time.Duration) {
 	if q.done {
 		return
 	}
-	if q.Begin(now); q.followed.step(q) {
+	if q.Begin(now); q.district != nil {
+		q.district.step(q)
+		return
+	} else if q.followed.step(q) {
 		return
 	}
 	inLine := !q.Admitted
@@ -377,6 +385,8 @@ func (q *Query) nextMeter() *meterRead {
 func (q *Query) Next() bool {
 	if !q.done && q.followed.active() {
 		return q.followed.next(q)
+	} else if !q.done && q.district != nil {
+		return q.district.next(q)
 	}
 	if !q.readable() || !q.settle(q.read()) {
 		return false
@@ -486,7 +496,7 @@ func (q *Query) Opened() keys.Span { return q.opened }
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.
 func (q *Query) Begun() bool {
-	return q.Admitted && (!q.QueuedSearch || q.Tally.Hops+q.Tally.Scans > 0) || q.done || q.followed.active()
+	return q.Admitted && (!q.QueuedSearch || q.Tally.Hops+q.Tally.Scans > 0) || q.done || q.followed.active() || q.district != nil
 }
 
 // Done reports whether the answer has ended, in full or with an error.
@@ -509,7 +519,9 @@ func (q *Query) Close(cause error) {
 	if q.done {
 		return
 	}
-	q.followed.close(q)
+	if q.followed.close(q); q.district != nil {
+		q.district.close(q)
+	}
 	q.done, q.Failure, q.columns = true, cause, Columns{}
 	q.Leave()
 	if q.census != nil {

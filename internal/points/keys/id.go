@@ -98,6 +98,22 @@ func CompareIDs(a, b string) int {
 	return strings.Compare(string(AppendID(x[:0], a)), string(AppendID(y[:0], b)))
 }
 
+// IDsThrough lists the ids from first through last. It returns nil unless those are one id, or numbers of one length and no more than most.
+func IDsThrough(first, last string, most int) (ids []string) {
+	if first == last {
+		return []string{first}
+	}
+	from, fromIsNumber := numberOf(first)
+	to, toIsNumber := numberOf(last)
+	if !fromIsNumber || !toIsNumber || len(first) != len(last) || len(first) >= len(packedWidth) || to-from >= uint64(most) {
+		return nil
+	}
+	for number := from; number <= to; number++ {
+		ids = append(ids, fmt.Sprintf("%0*d", len(first), number))
+	}
+	return ids
+}
+
 // idSize returns the length of the encoded id at the front of b, or 0 if there is none.
 func idSize[T Text](b T) int {
 	if len(b) == 0 {
