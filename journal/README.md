@@ -97,6 +97,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
 | | [Figures and windows](figures-and-windows.md) | What must be read on each side, so that a bucket is the same in every window? |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
+| | [The Python package](python.md) | How does the Go client fill Arrow's memory, and survive Ctrl-C and a fork? |
 | | [Turns by time](turns-by-time.md) | Why does a switched meter's backlog owe nothing, and no debt starve a reader? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
 | | [Batches of moved meters](batches-of-moves.md) | How does a slow write get more time, and a stuck one none? |

@@ -167,3 +167,52 @@ some 13,000 calls a second served 18,000 queries. Three things had added to that
 - Where a district lies on many one-core machines, a wave shares few calls. A relay that takes a whole wave would mend that.
 - A wider copy fetches its last 15 minutes again, a quarter of the bytes.
 - A meter that has been on several feeders still goes the plain way.
+
+## The benchmark's pacing
+
+The driver slept in a system call before each request, since Go's timers can be a millisecond late. That kept one of Go's processors for each stream. It now waits for a kernel timer through Go's poller, with a Go timer behind it.
+**This gain is the benchmark's, and not the product's.** Five nodes and a driver with three processors each, on an idle AMD EPYC machine, took 7,000 queries a second about 80,000 stricken meters. Each cell has three runs, in turn.
+
+    GOMAXPROCS=3 meterlab bench --mix outage --meters 160000 --stricken 50 --long-meters 8 --past-feeders 4 --past-hours 1 --fleet-history 10m \
+        --collectors scattered --check-share 0.02 --rate 700 --warmup 3s --duration 15s --burst-at 5s
+
+| the burst's first 10 s | asleep in a system call | now |
+|---|---|---|
+| On time | 48 to 63% | 94 to 97% |
+| Requests began late by, at p50 | 1.5 to 3.0 ms | 0.14 ms |
+| The driver's cores in use | 81 to 83% | 80 to 81% |
+
+All six runs were void, since 1% of requests still began over 10 ms late.
+
+## A district from copies
+
+A read of several feeders must not miss a reading that is refiled among them, or give it twice. So it went the plain way, and past a megabyte began again from pins.
+But refiling takes a delete, and no copy outlasts one. So the copies are checked, frozen and checked again, and answer if they are still the same (`caller/read/district.go`).
+Freezing copies only the list of a table's series, since blocks are never overwritten.
+
+Four feeders' five minutes, 134,000 points, were asked 100 times a second on six idle cores, with `--mix outage-district-5m --meters 12000 --stricken 50`. Each cell has three runs.
+
+| | `--follow=false` | from copies |
+|---|---|---|
+| The median wait | 20 to 22 ms | 3.5 ms |
+| Nodes' CPU a query | 12 to 14 ms | 5.4 to 6.2 ms |
+| The driver's CPU in all | 15.8 to 16.3 s | 5.6 to 5.8 s |
+
+A quarter of those queries still went the plain way, most after waiting for a copy in vain. The cause was not looked for. `TestSeedsWithDistricts` refiles readings under faults, and two stories each need one of the steps.
+
+## Why the client's CPU is not halved
+
+Three of 16 drivers were profiled in the whole burst, with scattered collectors.
+
+| | share of a driver |
+|---|---|
+| Reading copies, of which 25 points are decoding | 30% |
+| Decoding plain answers | 10% |
+| Writing to copies. With the waves, finding each point's series takes 5%. | 7% |
+| Waves | 8% |
+| The chain of calls behind each `Next` | 2% |
+| The benchmark's checks and writes | 10% |
+| Sockets, scheduling, memory and the rest | 33% |
+
+Flat copies, with a 16-bit time and value for each point, were tried before: reading them cost about half, for two to four times the memory. By this profile that would take the driver to 0.85, and a burst's copies past their budget. So they were not built.
+No part is large enough to give a half. What stands in the way is that each query decodes every series again, though most have not changed since the last query of that feeder.

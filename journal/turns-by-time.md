@@ -2,7 +2,7 @@
 
 ## The problem
 
-With unique ids, 1,500 meters came back on another feeder and sent twelve hours under the old one. That feeder's queries then waited up to 20 s, on idle cores. There were two causes.
+With unique ids, 1,500 meters came back on another feeder and sent twelve hours under the old one. That feeder's queries then waited over 10 s, on idle cores. There were two causes.
 
 1. [A turn](one-reading-one-value.md) was for all of a meter's times, and a row knew only when the other feeders' readings *ended*. So the backlog and the live readings took the turn from each other,
    and every batch of the backlog left a debt, for times at which no other feeder had a reading.
@@ -54,6 +54,18 @@ Corrections still leave debts, and may do so with no break.
 
 A held frame gives up its core and its place at the disk, since the payer may need both. It fails if the range splits, as each half then pays its own part.
 A debt that has stood for a second is overdue, and is refused at once, so that a feeder which is down fills no keeper with waiting frames.
+
+## What it gains
+
+Five nodes on four idle cores of an AMD EPYC machine took twelve hours of 1,500 meters over HTTP, beside their live readings and four kinds of query. Each cell has three runs, in turn with the other commit.
+
+| | before | now | now, with no switch |
+|---|---|---|---|
+| The backlog takes | 15.4 to 17.8 s | 5.5 to 5.7 s | 3.9 to 4.4 s |
+| The slowest query | 9.7 to 12.4 s | 0.09 to 0.12 s | 0.17 to 0.18 s |
+| Runs in which a call failed | 2 of 3 | none | none |
+
+That is the writers' part by itself, since this backlog leaves no debt to wait for. The readers' part has not been timed: its story starves without it.
 
 ## What is left
 
