@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -52,6 +53,9 @@ func runTests(m *testing.M) error {
 	rows := sampleRows()
 	if err := fillCluster(ctx, rows); err != nil {
 		return err
+	}
+	if output, err := exec.CommandContext(ctx, binary, "meters", "load", "testdata/meters.csv", "--addr", node).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
 	}
 	if server := os.Getenv("METERLINE_TEST_POSTGRES"); server != "" {
 		drop, err := fillPostgres(ctx, server, rows)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,6 +87,41 @@ func TestPushingDownChangesNoTotalOrIncrease(t *testing.T) {
 			if err := got.differs(want); err != nil || len(got.rows) == 0 {
 				t.Errorf("%s in %s: %v %v", source, text, got.failure, err)
 			}
+		}
+	}
+}
+
+func TestTotalsByAttributesAreThoseOfQuery(t *testing.T) {
+	const window = "'3 hours', '2025-10-25', '2025-11-03'"
+	for from, flags := range map[string]string{
+		"totals(" + window + ", by => '{transformer,phase}')":                                             "--all --total --by transformer,phase",
+		"increases(" + window + ", by => array['phase'], per => 'feeder')":                                "--all --increase --by-feeder --by phase",
+		"totals(" + window + ", by => '{transformer}') where transformer = 'T1' and channel = 'kw'":       "--where transformer=T1 --channel kw --total --by transformer",
+		"totals(" + window + ", by => '{transformer}') where transformer || '' = 'T2' and channel = 'kw'": "--where transformer=T2 --channel kw --total --by transformer",
+	} {
+		var want []string
+		for line := range strings.Lines(run(t, "", binary, strings.Fields("query --every 3h --from 2025-10-25 --to 2025-11-03 --tz UTC --format csv --addr "+node+" "+flags)...)) {
+			want = append(want, strings.Join(slices.Delete(strings.Split(line, ","), 9, 11), ",")) // first and last
+		}
+		if slices.Sort(want); len(want) < 3 {
+			t.Errorf("%s has too few rows", from)
+		}
+		equal(t, strings.Join(slices.Sorted(strings.Lines(post(t, http.StatusOK, "csv", "select * from "+from))), ""), strings.Join(want, ""))
+	}
+	for _, arguments := range []string{"by => '{nothing}'", "by => '{phase,phase}'", "by => '{phase}', per => 'meter'", "by => string_to_array('phase', ',')", "by => null"} {
+		post(t, http.StatusBadRequest, "csv", "select * from increases('1 day', "+arguments+")")
+	}
+}
+
+func TestAJoinReadsOnlyTheMetersThatItNeeds(t *testing.T) {
+	for text, want := range map[string]string{
+		"select * from readings join meters using (meter) where transformer = 'T1'": `(?s)in lots.*meters, 1 of transformer.*readings`,
+		"select * from readings r join meters using (meter) where r.feeder = '9'":   `(?s)in lots.*readings, feeder.*Keepers: meters`,
+		"select * from readings left join meters using (meter)":                     `(?s)in lots.*readings, every feeder.*Keepers: meters`,
+		"select * from readings join meters using (meter) where meters.meter = '7'": `(?s)meters, meter ""7.*readings, meter ""7`,
+	} {
+		if plan := post(t, http.StatusOK, "csv", "explain "+text); !regexp.MustCompile(want).MatchString(plan) {
+			t.Errorf("%s\n%s", text, plan)
 		}
 	}
 }

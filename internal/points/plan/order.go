@@ -10,7 +10,7 @@ import (
 // KeepsTogether reports whether the rows of each feeder, or of each feeder's meter, come with no others between them.
 func (p *Plan) KeepsTogether(names Keys) bool {
 	switch {
-	case p.Top.K > 0 || len(p.Select.Meters) > 0 || !p.keeps(names):
+	case p.Top.K > 0 || p.HasAttributes() || len(p.Select.Meters) > 0 || !p.keeps(names):
 		return false
 	case p.Source == Readings || !p.HasSteps():
 		return true // in key order

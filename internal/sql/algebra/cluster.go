@@ -25,7 +25,7 @@ func FigureParameters() []value.Column {
 	texts := value.Text.Array()
 	return []value.Column{
 		{Name: "every", Type: value.Interval}, {Name: "since", Type: value.TimestampTZ}, {Name: "until", Type: value.TimestampTZ},
-		{Name: "per", Type: value.Text}, {Name: "feeders", Type: texts}, {Name: "meters", Type: texts}, {Name: "tz", Type: value.Text},
+		{Name: "per", Type: value.Text}, {Name: "feeders", Type: texts}, {Name: "meters", Type: texts}, {Name: "tz", Type: value.Text}, {Name: "by", Type: texts},
 	}
 }
 
@@ -49,7 +49,28 @@ func (s Scan) Columns() (columns []*Expr) {
 			Apply(builtin.Resolve("<>", value.Float8, value.Float8), weight, NewConstant(value.Float8, value.OfFloat(0))),
 			Apply(builtin.Resolve("/", value.Float8, value.Float8), sum, weight))
 	}
-	return append(columns, named("count", count.Cast(value.Int8, 0)), Figure(plan.FigureMin, "min"), Figure(plan.FigureMax, "max"), sum,
+	columns = append(columns, named("count", count.Cast(value.Int8, 0)), Figure(plan.FigureMin, "min"), Figure(plan.FigureMax, "max"), sum,
 		named("mean", New(Case, value.Float8, append(means, NewConstant(value.Float8, value.Null))...)),
 		named("estimated", Figure(plan.FigureEstimated, "estimated").Cast(value.Int8, 0)), Figure(plan.FigureCovered, "covered"))
+	for i, name := range s.By {
+		columns = append(columns, NewColumn(FirstFigure+s.Of.Figures()+i, value.Column{Name: name, Type: value.Text}))
+	}
+	return columns
+}
+
+// The columns of Meters.
+const (
+	MeterOfPeriod = iota
+	FeederOfPeriod
+	ValidFrom
+	ValidTo
+	FirstAttribute
+)
+
+// MetersColumns returns them, for some attributes.
+func MetersColumns(names []string) []value.Column {
+	columns := []value.Column{
+		{Name: "meter", Type: value.Text}, {Name: "feeder", Type: value.Text}, {Name: "valid_from", Type: value.TimestampTZ}, {Name: "valid_to", Type: value.TimestampTZ},
+	}
+	return append(columns, Map(names, func(name string) value.Column { return value.Column{Name: name, Type: value.Text} })...)
 }

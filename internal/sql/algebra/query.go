@@ -1,6 +1,7 @@
 package algebra
 
 import (
+	"meterline/internal/points/attribute"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/value"
 )
@@ -28,8 +29,12 @@ type (
 		Of plan.Source
 		// Args are those of totals and increases, in the order of FigureParameters. One that is not given is nil.
 		Args []*Expr
+		// By are the attributes that they add up by.
+		By []string
 	}
-	// Remote is the rows of a plan: feeder, meter, channel, time, and then its figures.
+	// Meters is periods of attributes. Its columns are those of MetersColumns, for the Names.
+	Meters attribute.Selection
+	// Remote is the rows of a plan: feeder, meter, channel, time, its figures, and the attributes that it is By.
 	Remote struct{ Plan *plan.Plan }
 	// Table is rows that are at hand.
 	Table struct {
@@ -67,6 +72,7 @@ type With struct {
 
 func (Scan) source()   {}
 func (Remote) source() {}
+func (Meters) source() {}
 func (Table) source()  {}
 func (Values) source() {}
 func (Unnest) source() {}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/catalog"
@@ -81,6 +82,10 @@ func (s *scope) table(n node) *algebra.Query {
 		return &algebra.Query{Source: algebra.Common{Query: q, With: common.with}, Columns: slices.Clone(q.Columns)}
 	}
 	switch table := catalog.Find(schema, name); {
+	case name == "meters" && (schema == "" || schema == "public"):
+		s.scans++
+		names := s.env.Attributes()
+		return &algebra.Query{Source: algebra.Meters{Names: names, From: keys.MinTime, To: keys.MaxTime}, Columns: algebra.MetersColumns(names)}
 	case table == nil && (strings.HasPrefix(name, "pg_") || schema == "information_schema"):
 		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" of the catalogue is not supported`, name))
 	case table == nil:
@@ -105,9 +110,9 @@ func (s *scope) tableFunction(call node, name string) *algebra.Query {
 	}
 	switch call.Name("funcname") {
 	case "totals":
-		return s.scan(algebra.Scan{Of: plan.Loads, Args: s.figureArguments(call)})
+		return s.figures(plan.Loads, call)
 	case "increases":
-		return s.scan(algebra.Scan{Of: plan.Increases, Args: s.figureArguments(call)})
+		return s.figures(plan.Increases, call)
 	case "generate_series":
 		series := s.series(algebra.Map(call.List("args"), func(n node) *expr { return s.plain(n, place) }))
 		return single(series, series.First.Type)
@@ -127,12 +132,33 @@ func (s *scope) series(args []*expr) algebra.Series {
 	return algebra.Series{First: args[0], Last: args[1], Step: args[2], Next: s.call("+", args[0].At(0), args[2].At(1))}
 }
 
-func (s *scope) figureArguments(call node) []*expr {
+func (s *scope) figures(of plan.Source, call node) *algebra.Query {
 	parameters := algebra.FigureParameters()
 	args := s.byName(call, parameters, func(n node) *expr { return s.plain(n, "functions in FROM") })
 	if args == nil || args[0] == nil {
 		list := algebra.Map(parameters, func(p value.Column) string { return p.Name + " " + p.Type.String() })
 		panic(sqlerr.New(sqlerr.NoFunction, "%s takes %s, and then any of %s", call.Name("funcname"), list[0], strings.Join(list[1:], ", ")))
 	}
-	return args
+	return s.scan(algebra.Scan{Of: of, Args: args, By: s.attributesIn(args[len(args)-1])})
+}
+
+// attributesIn reads the argument by, which may be nil. It names columns, so it must be known now.
+func (s *scope) attributesIn(by *expr) (names []string) {
+	if by == nil {
+		return nil
+	}
+	elements := by.Value.Elements()
+	if by.Kind == algebra.Array && !slices.ContainsFunc(by.Args, func(e *expr) bool { return !e.Known() }) {
+		elements = algebra.Map(by.Args, func(e *expr) value.Value { return e.Value })
+	} else if !by.Known() {
+		panic(sqlerr.New(sqlerr.BadParameter, "by must be written out, as in by => '{transformer}'"))
+	}
+	known := s.env.Attributes()
+	for _, element := range elements {
+		if !slices.Contains(known, element.Text) || slices.Contains(names, element.Text) {
+			panic(sqlerr.New(sqlerr.NoColumn, `attribute "%.64s" does not exist, or is named twice`, element.Text))
+		}
+		names = append(names, element.Text)
+	}
+	return names
 }

@@ -23,8 +23,8 @@ import (
 	"meterline/internal/sql/vector"
 )
 
-func newRun(ctx context.Context, engine Engine) *Run {
-	return &Run{Context: ctx, Engine: engine, Env: &value.Env{Budget: budget.New(ctx), Zone: time.UTC, ExtraFloatDigits: 1}}
+func newRun(ctx context.Context, run func(context.Context, *plan.Plan) Answer) *Run {
+	return &Run{Context: ctx, Engine: Engine{Run: run}, Env: &value.Env{Budget: budget.New(ctx), Zone: time.UTC, ExtraFloatDigits: 1}}
 }
 
 func (r *Run) analyzed(t testing.TB, text string) (q *algebra.Query) {

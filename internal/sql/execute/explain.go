@@ -42,6 +42,8 @@ func (r *Run) describe(q *algebra.Query) (lines []string) {
 	switch source := q.Source.(type) {
 	case algebra.Remote:
 		lines = algebra.Map(pushdown.Describe(source.Plan), func(line string) string { return "Keepers: " + line })
+	case algebra.Meters:
+		lines = []string{"Keepers: " + pushdown.DescribeMeters(source)}
 	case algebra.Join:
 		j, how := r.joining(source), "hold the first, and read the second"
 		if j.ofMeters != nil {

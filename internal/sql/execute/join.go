@@ -70,13 +70,21 @@ const (
 	someRows
 	someMeters
 	eachMeter
+	someFeeders
+	allAttributes
 	eachReading
 )
+
+func isOfReadings(w weight) bool { return w == someFeeders || w == eachReading }
 
 func weightOf(q *algebra.Query) (w weight) {
 	switch source := q.Source.(type) {
 	case algebra.Remote:
 		w = weightOfPlan(source.Plan)
+	case algebra.Meters:
+		if w = someMeters; len(source.Meters)+len(source.Where) == 0 {
+			w = allAttributes
+		}
 	case algebra.Common:
 		w = someRows
 	case algebra.Join:
@@ -108,6 +116,8 @@ func weightOfPlan(p *plan.Plan) weight {
 		return someMeters
 	case !timed:
 		return eachMeter
+	case !p.Select.All:
+		return someFeeders
 	}
 	return eachReading
 }
@@ -122,15 +132,25 @@ func narrower(q *algebra.Query, column int) func(meters []string) *algebra.Query
 			return nil
 		}
 	}
-	remote, ok := q.Source.(algebra.Remote)
-	if !ok || !sources.has(algebra.MeterColumn) || !remote.Plan.IsByMeter() || len(remote.Plan.Select.Meters) > 0 {
-		return nil
-	}
-	return func(meters []string) *algebra.Query {
+	from := func(source algebra.Source) *algebra.Query {
 		narrowed := *q
-		narrowed.Source = algebra.Remote{Plan: remote.Plan.OfMeters(meters)}
+		narrowed.Source = source
 		return &narrowed
 	}
+	switch source := q.Source.(type) {
+	case algebra.Remote:
+		if sources.has(algebra.MeterColumn) && source.Plan.IsByMeter() && len(source.Plan.Select.Meters) == 0 {
+			return func(meters []string) *algebra.Query { return from(algebra.Remote{Plan: source.Plan.OfMeters(meters)}) }
+		}
+	case algebra.Meters:
+		if sources.has(algebra.MeterOfPeriod) && len(source.Meters) == 0 {
+			return func(meters []string) *algebra.Query {
+				source.Meters = meters
+				return from(source)
+			}
+		}
+	}
+	return nil
 }
 
 // of returns those of a side's columns that are equal to some of the join's.
@@ -185,10 +205,10 @@ func (j *joining) takeHeld(in batches, inParts bool, use func(*store) bool) {
 	defer keys.close()
 	defer rows.empty()
 	var keyed, trimmed batch
-	stretch, stretches := 0, 0
+	stretch, stretches, weight := 0, 0, weightOf(j.held.query)
 	for b := range in {
 		if inParts && b.Stretch != stretch {
-			if stretch, stretches = b.Stretch, stretches+1; stretches > metersPerRead || rows.memory.bytes > lookUpBytes {
+			if stretch, stretches = b.Stretch, stretches+1; stretches > lotMeters || rows.memory.bytes > lookUpBytes || !isOfReadings(weight) && rows.Len >= metersPerRead {
 				if !use(rows) {
 					return
 				}
@@ -217,7 +237,7 @@ func (j *joining) meterByMeter(apart columns) stream {
 	held := r.open(j.held.query, demand{j.held.used.and(columnsIn(j.held.keys...)), by})
 	wants := demand{used: j.passing.used.and(columnsIn(j.passing.keys...))}
 	// A lot of readings is small enough as it is.
-	if byMeter && !j.held.kept && weightOf(j.held.query) < eachReading && len(j.of(&j.passing, apart).listed) > 0 {
+	if byMeter && !j.held.kept && !isOfReadings(weightOf(j.held.query)) && len(j.of(&j.passing, apart).listed) > 0 {
 		wants.apart = only(j.passing.keys[j.meterKey].Index)
 	}
 	return stream{

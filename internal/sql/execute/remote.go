@@ -93,7 +93,7 @@ func (r *Run) run(p *plan.Plan, take func(Answer, *plan.Rows) bool) bool {
 		r.totalled = true
 		r.Env.Budget.Charge(totalBytes)
 	}
-	answer := r.Engine(r.Context, p)
+	answer := r.Engine.Run(r.Context, p)
 	defer func() {
 		r.read.Add(answer.Explain())
 		answer.Close()
@@ -109,7 +109,7 @@ func (r *Run) run(p *plan.Plan, take func(Answer, *plan.Rows) bool) bool {
 			return false
 		}
 	}
-	r.checkWhole(answer)
+	checkRead(r.Env, answer.Err())
 	return true
 }
 
@@ -129,7 +129,7 @@ func (r *Run) receiver(p *plan.Plan, used columns) *receiver {
 
 func (c *receiver) give(rows *plan.Rows, by plan.Keys, yield func(*batch) bool) bool {
 	if c.vectors == nil {
-		c.vectors = make([]vector.Vector, algebra.FirstFigure+len(rows.Figures))
+		c.vectors = make([]vector.Vector, algebra.FirstFigure+len(rows.Figures)+len(rows.Attributes))
 		c.out.Columns = make([]*vector.Vector, len(c.vectors))
 		for i := range c.vectors {
 			if c.used.has(i) {
@@ -145,13 +145,18 @@ func (c *receiver) give(rows *plan.Rows, by plan.Keys, yield func(*batch) bool) 
 			v.Set(vector.Texts, value.OfText(name))
 		}
 	}
+	for i, text := range rows.Attributes {
+		if v := c.out.Columns[algebra.FirstFigure+len(rows.Figures)+i]; v != nil {
+			v.Set(vector.Texts, textOrNull(text))
+		}
+	}
 	for from := 0; from < len(rows.Times); from += c.out.Len {
 		c.out.Len = min(len(rows.Times)-from, vector.MaxRows)
 		if v := c.out.Columns[algebra.TimeColumn]; v != nil {
 			v.Words = vector.Sized(v.Words, c.out.Len)
 			toMicros(v.Words, rows.Times[from:])
 		}
-		for i, v := range c.out.Columns[algebra.FirstFigure:] {
+		for i, v := range c.out.Columns[algebra.FirstFigure:][:len(rows.Figures)] {
 			if v != nil {
 				c.setFigures(v, rows.Figures[i][from:][:c.out.Len])
 			}
@@ -211,19 +216,20 @@ func limitedSource(q *algebra.Query) algebra.Source {
 func (r *Run) endEarly(answer Answer) {
 	if r.Context.Err() == nil {
 		answer.End()
-		r.checkWhole(answer)
+		checkRead(r.Env, answer.Err())
 	}
 }
 
-func (r *Run) checkWhole(answer Answer) {
-	if err := answer.Err(); errors.Is(err, route.ErrInvalid) {
+// checkRead ends a statement unless a read of the cluster was whole.
+func checkRead(env *value.Env, err error) {
+	if errors.Is(err, route.ErrInvalid) {
 		panic(sqlerr.From(sqlerr.PastLimit, err))
 	} else if errors.Is(err, plan.ErrOutOfRange) {
 		panic(sqlerr.From(sqlerr.OutOfRange, err))
 	} else if errors.Is(err, admission.ErrBusy) {
 		panic(sqlerr.From(sqlerr.Busy, err))
 	} else if err != nil {
-		r.Env.Budget.Check()
+		env.Budget.Check()
 		panic(sqlerr.From(sqlerr.Unavailable, err))
 	}
 }

@@ -25,7 +25,7 @@ func (*overtaken) Shared() *digest.SeriesSet  { return nil }
 func (*overtaken) Close()                     {}
 
 func TestAStepThatWantsNoMoreRowsStillHasThemChecked(t *testing.T) {
-	r := &Run{Context: t.Context(), Env: &value.Env{Budget: budget.New(t.Context())}, Engine: func(context.Context, *plan.Plan) Answer { return new(overtaken) }}
+	r := &Run{Context: t.Context(), Env: &value.Env{Budget: budget.New(t.Context())}, Engine: Engine{Run: func(context.Context, *plan.Plan) Answer { return new(overtaken) }}}
 	failure := sqlerr.Try(func() {
 		for range r.remote(new(plan.Plan), demand{}).batches {
 			break

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/query"
+	"meterline/internal/points/attribute"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
@@ -31,8 +32,15 @@ type Answer interface {
 	Close()
 }
 
-// Engine starts a plan.
-type Engine func(context.Context, *plan.Plan) Answer
+// Engine is the cluster.
+type Engine struct {
+	// Run starts a plan.
+	Run        func(context.Context, *plan.Plan) Answer
+	Attributes interface {
+		AttributeNames(context.Context) ([]string, error)
+		SelectAttributes(context.Context, attribute.Selection) iter.Seq2[attribute.Period, error]
+	}
+}
 
 type (
 	expr  = algebra.Expr

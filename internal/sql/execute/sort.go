@@ -74,7 +74,8 @@ func (c *choosing) take(b *batch) {
 		c.keys[i] = b.Columns[key.Index]
 	}
 	kinds := c.kinds.number(c.keys, b.Len)
-	for from, to := 0, 0; from < b.Len; from = to {
+	for to := 0; to < b.Len; {
+		from := to
 		kind := int(kinds.Words[kinds.Entry(from)])
 		if to = from + 1; kinds.Constant {
 			to = b.Len

@@ -16,6 +16,8 @@ func (r *Run) source(source algebra.Source, d demand) stream {
 	switch source := source.(type) {
 	case algebra.Remote:
 		return r.remote(source.Plan, d)
+	case algebra.Meters:
+		return stream{r.meters(source), cutBy(algebra.MeterOfPeriod)}
 	case algebra.Join:
 		return r.join(source, d)
 	}
@@ -76,10 +78,12 @@ type maker struct {
 	account
 	out   batch
 	yield func(*batch) bool
+	// keepsOn leaves it to the caller to end a batch.
+	keepsOn bool
 }
 
 func (r *Run) maker(types []value.Type, yield func(*batch) bool) *maker {
-	return &maker{account{run: r}, *vector.Of(types, nil), yield}
+	return &maker{account: account{run: r}, out: *vector.Of(types, nil), yield: yield}
 }
 
 // add and flush report whether more rows are wanted.
@@ -91,8 +95,10 @@ func (m *maker) add(lent row) bool {
 	m.account.add(bytes)
 	m.run.Env.Budget.Step(bytes)
 	m.out.Len++
-	return m.out.Len < vector.MaxRows && m.bytes < ripeBytes || m.flush()
+	return m.keepsOn || !m.full() || m.flush()
 }
+
+func (m *maker) full() bool { return m.out.Len >= vector.MaxRows || m.bytes >= ripeBytes }
 
 func (m *maker) flush() bool {
 	if m.out.Len > 0 && !m.yield(&m.out) {

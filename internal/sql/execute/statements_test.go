@@ -34,10 +34,10 @@ func (*oneReading) Close()                     {}
 // countRows runs a statement on a cluster whose one reading is corrected after each read.
 func countRows(t *testing.T, text string) (count, reads int) {
 	env := &value.Env{Budget: budget.New(t.Context()), Zone: time.UTC}
-	r := &Run{Context: t.Context(), Env: env, Engine: func(context.Context, *plan.Plan) Answer {
+	r := &Run{Context: t.Context(), Env: env, Engine: Engine{Run: func(context.Context, *plan.Plan) Answer {
 		reads++
 		return &oneReading{value: float64(reads)}
-	}}
+	}}}
 	if failure := sqlerr.Try(func() {
 		q, _ := analyze.Select(syntax.Parse(t.Context(), env.Budget, text)[0].Node, nil, env)
 		for b := range r.Batches(q) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
@@ -20,6 +21,9 @@ var opNames = [...]string{
 func Describe(p *plan.Plan) []string {
 	source := map[plan.Source]string{plan.Readings: "readings", plan.Latest: "latest", plan.Loads: "totals", plan.Increases: "increases"}[p.Source]
 	lines := []string{source + describeSelection(&p.Select) + describeBucket(p.Bucket)}
+	if p.HasAttributes() {
+		lines[0] += fmt.Sprintf(", by %v", p.By) + describeWhere(p.Where)
+	}
 	if p.Filter.Only {
 		lines = append(lines, "filter by value")
 	}
@@ -43,6 +47,18 @@ func Describe(p *plan.Plan) []string {
 		lines = append(lines, fmt.Sprint("top ", p.Top.K))
 	}
 	return lines
+}
+
+// DescribeMeters is Describe for that table.
+func DescribeMeters(m algebra.Meters) string {
+	return "meters" + describeSelection(&plan.Select{Meters: m.Meters, From: m.From, To: m.To}) + describeWhere(m.Where)
+}
+
+func describeWhere(where attribute.Where) (text string) {
+	for _, c := range where {
+		text += fmt.Sprintf(", %d of %s", len(c.Values), c.Name)
+	}
+	return text
 }
 
 func describeSelection(s *plan.Select) (text string) {

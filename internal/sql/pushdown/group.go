@@ -30,6 +30,9 @@ type split struct {
 
 // group returns the steps that finish a grouping, if the plan has taken any of it.
 func (p *pusher) group(step algebra.Group) (finish []algebra.Step, pushed bool) {
+	if len(p.By) > 0 {
+		return nil, false
+	}
 	var told detail
 	for _, key := range step.Keys {
 		if g, exact := p.grainOf(key); exact && told.grain.and(g) == g {

@@ -42,12 +42,13 @@ func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, eval Eva
 	all := scan.Columns()
 	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, eval: eval, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
-	if len(scan.Args) > 0 {
+	if p.By = scan.By; len(scan.Args) > 0 {
 		p.takeArguments(scan.Args)
 	}
 	if steps = p.take(steps); p.Source == plan.Increases && p.Per == plan.PerMeter && p.selectable&plan.Feeder != 0 {
 		p.narrowToFeeders()
 	}
+	p.Where = whereOf(allOf(p.unchecked), algebra.FirstFigure+p.Source.Figures(), p.By)
 	var left []algebra.Step
 	if len(p.unchecked) > 0 {
 		left = append(left, algebra.Filter{Condition: allOf(p.unchecked)})
@@ -105,7 +106,7 @@ func (p *pusher) take(steps []algebra.Step) []algebra.Step {
 func (p *pusher) attempt(change func(*plan.Plan)) bool {
 	changed := p.Plan
 	changed.Groups = slices.Clone(p.Groups)
-	if change(&changed); changed.CheckSteps() != nil {
+	if change(&changed); len(p.By) > 0 || changed.CheckSteps() != nil {
 		return false
 	}
 	p.Plan = changed
@@ -134,7 +135,11 @@ func (p *pusher) top(order algebra.Sort, later []algebra.Step) {
 
 func isTime(e *expr) bool { return e.Kind == algebra.Column && e.Index == algebra.TimeColumn }
 
-func isFigure(e *expr) bool { return e.Kind == algebra.Column && e.Index >= algebra.FirstFigure }
+func isFigure(e *expr) bool {
+	return e.Kind == algebra.Column && e.Index >= algebra.FirstFigure && e.Type == value.Float8
+}
+
+func isColumn(e *expr, index int) bool { return e.Kind == algebra.Column && e.Index == index }
 
 // nameOf returns which name of a series an expression is, if any.
 func nameOf(e *expr) plan.Keys {

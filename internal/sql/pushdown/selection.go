@@ -43,7 +43,7 @@ func (p *pusher) filter(condition *expr) (applied bool) {
 		return true
 	}
 	for column := range p.only {
-		if set, exact := namesIn(condition, 1<<column); p.selectable&(1<<column) != 0 {
+		if set, exact := namesIn(condition, column); p.selectable&(1<<column) != 0 {
 			p.only[column], applied = p.only[column].and(set), applied || exact
 		}
 	}
@@ -66,19 +66,19 @@ func comparison(e *expr) (subject *expr, operator string, constant *expr) {
 	return e, "", nil
 }
 
-// namesIn returns names of which a row must have one to pass a condition, and whether that is also enough.
-func namesIn(e *expr, name plan.Keys) (set nameSet, exact bool) {
+// namesIn returns texts of which a column must have one to pass a condition, and whether that is also enough.
+func namesIn(e *expr, column int) (set nameSet, exact bool) {
 	switch subject, operator, constant := comparison(e); {
-	case operator == "=" && nameOf(subject) == name:
+	case operator == "=" && isColumn(subject, column):
 		return setOf(constant.Value), true
-	case e.Kind == algebra.Any && e.Func.Name == "=" && nameOf(e.Args[0]) == name && e.Args[1].Kind == algebra.Constant:
+	case e.Kind == algebra.Any && e.Func.Name == "=" && isColumn(e.Args[0], column) && e.Args[1].Kind == algebra.Constant:
 		return setOf(e.Args[1].Value.Elements()...), true
 	case e.Kind != algebra.And && e.Kind != algebra.Or:
 		return nil, false
 	}
 	exact = true
 	for i, arg := range e.Args {
-		part, partExact := namesIn(arg, name)
+		part, partExact := namesIn(arg, column)
 		if exact = exact && partExact; e.Kind == algebra.Or && part == nil {
 			return nil, false
 		} else if e.Kind == algebra.Or && i > 0 {
@@ -172,7 +172,7 @@ func (s nameSet) storable(column int) []string {
 
 // narrowToFeeders is for a condition on meters that cannot be a selection.
 func (p *pusher) narrowToFeeders() {
-	meters, _ := namesIn(allOf(p.unchecked), plan.Meter)
+	meters, _ := namesIn(allOf(p.unchecked), algebra.MeterColumn)
 	p.Select.Near = meters.storable(algebra.MeterColumn)
 }
 
@@ -194,7 +194,9 @@ func (p *pusher) selectNames() bool {
 // takeArguments reads those of totals or increases.
 func (p *pusher) takeArguments(args []*expr) {
 	p.whole, p.Per, p.Bucket.Zone = map[int]bool{plan.FigureCount: true, plan.FigureEstimated: true}, plan.PerFeeder, p.zone
-	if p.Source == plan.Increases {
+	if len(p.By) > 0 {
+		p.Per = plan.PerSelection
+	} else if p.Source == plan.Increases {
 		p.Per = plan.PerMeter
 	}
 	for i, parameter := range algebra.FigureParameters() {
@@ -213,8 +215,8 @@ func (p *pusher) takeArguments(args []*expr) {
 			p.Select.To = nanoseconds(v.Int)
 		case "per":
 			per := slices.Index([]string{plan.PerSelection: "all", plan.PerFeeder: "feeder", plan.PerMeter: "meter"}, v.Text)
-			if p.Per = plan.Per(per); per < 0 || p.Per == plan.PerMeter && p.Source == plan.Loads {
-				panic(sqlerr.New(sqlerr.BadParameter, "per must be 'all', 'feeder' or, for increases, 'meter'"))
+			if p.Per = plan.Per(per); per < 0 || p.Per == plan.PerMeter && (p.Source == plan.Loads || len(p.By) > 0) {
+				panic(sqlerr.New(sqlerr.BadParameter, "per must be 'all', 'feeder' or, for increases with no by, 'meter'"))
 			}
 		case "feeders":
 			p.only[algebra.FeederColumn] = setOf(v.Elements()...)

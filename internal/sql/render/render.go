@@ -24,7 +24,7 @@ import (
 
 // Engine runs plans on a client's cluster.
 func Engine(c *client.Client) execute.Engine {
-	return func(ctx context.Context, p *plan.Plan) execute.Answer { return c.Run(ctx, p) }
+	return execute.Engine{Run: func(ctx context.Context, p *plan.Plan) execute.Answer { return c.Run(ctx, p) }, Attributes: c}
 }
 
 // Write runs a text in a session of its own. Its last statement, and no other, must return rows.

@@ -17,6 +17,7 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/dataio/export"
+	"meterline/internal/sql/execute"
 	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/syntax"
 )
@@ -64,7 +65,7 @@ func checkCost(t *testing.T, name, text string, timeLimit time.Duration) {
 	defer cancel()
 	var outcome atomic.Pointer[error]
 	go func() {
-		_, err := Write(ctx, nil, text, io.Discard, export.CSV)
+		_, err := Write(ctx, execute.Engine{}, text, io.Discard, export.CSV)
 		outcome.Store(&err)
 	}()
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

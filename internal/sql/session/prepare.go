@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"sync"
 
 	"meterline/internal/base/admission"
 	"meterline/internal/sql/algebra"
@@ -78,7 +79,11 @@ func (s *Session) analyzing(ctx context.Context, text string, work func(context.
 	s.beforeQuery(ctx, text, len(text) <= shortBytes, work)
 }
 
-func (s *Session) beforeQuery(ctx context.Context, text string, mayBeSlight bool, work func(context.Context, *value.Env)) {
+func (s *Session) beforeQuery(ctx context.Context, text string, mayBeSlight bool, analysis func(context.Context, *value.Env)) {
+	work := func(ctx context.Context, env *value.Env) {
+		env.Attributes = sync.OnceValue(func() []string { return s.config.Engine.AttributeNames(ctx, env) })
+		analysis(ctx, env)
+	}
 	failure := errNotSlight
 	if mayBeSlight && s.config.Admit != nil {
 		failure = Door(nil).run(admission.WithAccount(ctx, noCredit{}), text, s.Env, work)

@@ -37,6 +37,8 @@ type Env struct {
 	Setting          func(name string) (string, bool)
 	// The rest is set only in the copy that one statement works with.
 	Budget *budget.Budget
+	// Attributes asks the cluster for the names of its meters' attributes.
+	Attributes func() []string
 	// Patterns has those lately compiled, by operator and text.
 	Patterns map[[2]string]Pattern
 }
