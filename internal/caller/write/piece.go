@@ -79,7 +79,7 @@ type replies struct {
 	// evicted means that a leader has refused it because it no longer knows the writer.
 	evicted bool
 	// overtakenAt is the entry that range overtakenIn named when it last refused the piece.
-	// nextBeganBy is that answer's BeganBy, and beganBy that of the answer before, if any.
+	// nextBeganBy is that answer's BeganBy, and beganBy the one that goes with the next attempt.
 	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
 	overtakenIn                       cluster.RangeID
 	refusedAt                         time.Duration

@@ -23,6 +23,8 @@ const (
 	firstPieceBytes = protocol.MaxPieceBytes * 3 / 4
 	// maxOpenAttempts bounds the calls of one write.
 	maxOpenAttempts = 4096
+	// Up to fewContended pieces are worth a call each.
+	fewContended = 16
 	// A request of over maxUnhurriedBytes is worth packets of its own.
 	maxUnhurriedBytes = 64 << 10
 	// reviewEvery is how often a write looks for new routes for the pieces that are out. Each
@@ -181,12 +183,18 @@ func (r *Rounds) Send() {
 			continue
 		}
 		a, redirected := filling[to], p.size != unsized && len(p.open) == 0
+		alone := r.mayBeContended(p)
+		if alone {
+			a = nil
+		}
 		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
 			continue
 		}
 		if a == nil || a.bytes+len(p.Batch) > protocol.MaxRequestBytes/2 || len(a.pieces) == protocol.MaxPieces {
 			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.Identity.ID, Sequence: r.Identity.sequence, Tries: r.tries, Relay: to.relay}}
-			filling[to], due = a, append(due, a)
+			if due = append(due, a); !alone {
+				filling[to] = a
+			}
 		}
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
@@ -231,6 +239,12 @@ func (r *Rounds) Send() {
 		}
 	}
 	r.attempts = append(r.attempts, due...)
+}
+
+// mayBeContended picks the pieces that get a call each: a few that have been turned back, or that gatherers have left.
+// A call is answered once all its pieces are. So word that one was turned back would wait for the others' commits, and be stale by then.
+func (r *Rounds) mayBeContended(p *Piece) bool {
+	return r.Proxy == nil && len(r.Pieces) <= fewContended && (p.overtakenIn != 0 || r.Saved && r.width == 0)
 }
 
 // place finds the range of pieces[i], and cuts the piece if it reaches beyond.
@@ -446,7 +460,8 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 		}
 		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		p.complaints.Note(addr, route.FaultText(fault))
-		if p.beganBy = result.BeganBy; p.overtakenIn == rt.ID {
+		// The latest lets it follow all that were then in flight. Only a piece that leaders do not rank needs an earlier one, to take a rival's value.
+		if p.beganBy = result.BeganBy; p.overtakenIn == rt.ID && (r.Kind != whereabouts.Points || r.restore != 0) {
 			p.beganBy = min(p.beganBy, p.nextBeganBy)
 		}
 		p.overtakenIn, p.overtakenAt, p.nextBeganBy, p.NextAt, p.relayed = rt.ID, result.Index, result.BeganBy, 0, false
