@@ -25,6 +25,10 @@ The third build also sent a new gatherer's senders to the ranges, which `TestANe
 **Still open.** In the slow writes that we traced, the sender was turned back only once, but began after 1.5 to 2.4 s of waves.
 A story in the simulator did not show it: with six senders and such syncs, the slowest of 1,384 writes took 2.8 s.
 
+**A second look.** Traces of each piece showed two more causes, both in the sender. A call is answered once all its pieces are, so word that one was turned back waited for the others' commits, and was stale when it came.
+And from its second repeat on, a piece named its leader's answer before the last, so it could not follow the writes then in flight. A few contended pieces now get a call each, and name the latest answer.
+In two runs each, in turn, the slowest of 236 writes took 2.7 s, and of 254 without those changes 2.8. None failed either way, so the gain is shown only by `TestAWriteThatIsTurnedBackTwiceWaitsForNoCommit`.
+
 **Cost.** A leader remembers up to 1,024 writes. Contended keys take more calls, and fewer commits.
 
 **Tests.** `TestAContendedKeyGoesRoundOnlyTwoWaves`, `TestWritesThatWereTurnedBackTogetherWaitForNoCommit` and `TestAWriteFollowsOnlyThoseInFlightWhenThisLeaderTurnedItBack` were seen to fail without the fix.
