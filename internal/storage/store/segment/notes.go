@@ -51,31 +51,20 @@ func (w *notesWriter) appendPages(dst []byte, lo, hi int) []byte {
 
 // notesOfBlocks has both kinds.
 type notesOfBlocks struct {
-	hours, figures notesWriter
-	// maker is nil in a file that is to have no figures.
-	maker   *figures.Maker
+	hours   notesWriter
+	figures figuresWriter
 	scratch []byte
 }
 
 func (n *notesOfBlocks) add(record int, b block.Block) {
 	n.scratch = b.AppendHours(n.scratch[:0])
-	if n.hours.add(record, n.scratch); n.maker != nil {
-		n.scratch = n.maker.Append(n.scratch[:0], b)
-		n.figures.add(record, n.scratch)
-	}
+	n.hours.add(record, n.scratch)
+	n.figures.queueBlock(record, b)
 }
 
-// A page's figures, if it has any, end with a byte that says whether it has one series, and figures for every block.
-const describesSome, describesAll = 0, 1
-
 func (n *notesOfBlocks) closePage(records int, oneSeries bool) {
-	if f := &n.figures; f.filled == records && oneSeries {
-		f.data = append(f.data, describesAll)
-	} else if f.filled > 0 {
-		f.data = append(f.data, describesSome)
-	}
 	n.hours.closePage()
-	n.figures.closePage()
+	n.figures.queuePageEnd(records, oneSeries)
 }
 
 // appendTrailer appends nothing if the pages lo <= i < hi have no notes.

@@ -7,7 +7,6 @@ import (
 
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
-	"meterline/internal/points/figures"
 	"meterline/internal/points/keys"
 )
 
@@ -78,7 +77,7 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 }
 
 // StoreFigures has the file keep those of its long blocks. Call it before the first Add.
-func (w *Writer) StoreFigures() { w.notes.maker = new(figures.Maker) }
+func (w *Writer) StoreFigures() { w.notes.figures.ring = new([lots]lot) }
 
 // Add appends a verified block, which must follow all earlier ones.
 func (w *Writer) Add(series []byte, b block.Block) error {
@@ -134,6 +133,7 @@ func (w *Writer) Finish() (*Index, error) {
 	if w.pageRecords > 0 {
 		w.closePage()
 	}
+	w.notes.figures.finish()
 	dataBytes := w.Size()
 	w.pages.add(w.series, entry{offset: dataBytes, time: w.last + 1})
 	count := w.pages.len()
