@@ -10,8 +10,9 @@ package main
 
 typedef struct {
 	int64_t rows;
-	// For each column of names, names has that many 32-bit offsets and one more, and then the text. Each part begins at a multiple of 8.
-	int64_t counts[3], texts[3], size;
+	// For each dictionary, names has its count and the size of its text, so many offsets and one more, and then the text.
+	// The numbers have 32 bits, and the text begins and ends at a multiple of 8.
+	int64_t size;
 	void *names;
 	// ending is set in the last batch.
 	char *ending;
@@ -109,10 +110,10 @@ func meterline_start(connection, id C.int64_t, request *C.char) *C.char {
 	})
 }
 
-// meterline_next reports whether a batch has come in time. It first lends the columns, if there are any, each with room for so many rows.
+// meterline_next reports whether a batch has come in time. It first lends the columns, if there are any, each with room for so many rows. Those of indexes come first.
 //
 //export meterline_next
-func meterline_next(id C.int64_t, columns *unsafe.Pointer, count, rows, milliseconds C.int64_t, out *C.meterline_batch) C.int {
+func meterline_next(id C.int64_t, columns *unsafe.Pointer, count, indexes, rows, milliseconds C.int64_t, out *C.meterline_batch) C.int {
 	found, open := streams.Load(id)
 	if !open {
 		*out = C.meterline_batch{ending: toJSON(library.Ending{Failure: library.FailureOf(client.ErrClosed)})}
@@ -120,7 +121,7 @@ func meterline_next(id C.int64_t, columns *unsafe.Pointer, count, rows, millisec
 	}
 	s := found.(*library.Stream)
 	if count > 0 {
-		s.Lend(roomOf(unsafe.Slice(columns, count), int(rows)))
+		s.Lend(roomOf(unsafe.Slice(columns, count), int(indexes), int(rows)))
 	}
 	batch, ending := s.Await(time.Duration(milliseconds) * time.Millisecond)
 	if batch == nil {
@@ -140,10 +141,10 @@ func meterline_close(id C.int64_t) {
 	}
 }
 
-func roomOf(columns []unsafe.Pointer, rows int) (room export.Room) {
+func roomOf(columns []unsafe.Pointer, indexes, rows int) (room export.Room) {
 	for i, column := range columns {
-		if i < len(room.Indexes) {
-			room.Indexes[i] = unsafe.Slice((*int32)(column), rows)
+		if i < indexes {
+			room.Indexes = append(room.Indexes, unsafe.Slice((*int32)(column), rows))
 		} else {
 			room.Numbers = append(room.Numbers, unsafe.Slice((*uint64)(column), rows))
 		}
@@ -155,9 +156,9 @@ func describe(batch *export.Batch) C.meterline_batch {
 	out := C.meterline_batch{rows: C.int64_t(batch.Rows)}
 	var data []byte
 	pad := func() { data = append(data, make([]byte, -len(data)&7)...) }
-	for i, names := range batch.Names {
-		end := 0
-		data = binary.NativeEndian.AppendUint32(data, 0)
+	for _, names := range batch.Names {
+		start, end := len(data), 0
+		data = append(binary.NativeEndian.AppendUint32(data, uint32(len(names))), make([]byte, 8)...)
 		for _, name := range names {
 			end += len(name)
 			data = binary.NativeEndian.AppendUint32(data, uint32(end))
@@ -167,7 +168,7 @@ func describe(batch *export.Batch) C.meterline_batch {
 			data = append(data, name...)
 		}
 		pad()
-		out.counts[i], out.texts[i] = C.int64_t(len(names)), C.int64_t(end)
+		binary.NativeEndian.PutUint32(data[start+4:], uint32(end))
 	}
 	out.names, out.size = C.CBytes(data), C.int64_t(len(data))
 	return out

@@ -35,8 +35,8 @@ _schemas: dict[Hashable, pa.Schema] = {}
 class Answer:
     """Each reading of it runs the query again, over the same window. pyarrow, pandas, Polars and DuckDB take it as it is."""
 
-    def __init__(self, connection: "Connection", request: bytes, shape: Hashable) -> None:
-        self._connection, self._request = connection, request
+    def __init__(self, connection: "Connection", request: bytes, partial: bool, shape: Hashable) -> None:
+        self._connection, self._request, self._partial = connection, request, partial
         library = _library.current()
         if shape in _schemas:
             library.raise_if(library.check(request))
@@ -51,7 +51,7 @@ class Answer:
         self.ahead = False
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
-        return Stream(self._connection, self._request, self.schema, self._note_ending)
+        return Stream(self._connection, self._request, self.schema, self._partial, self._note_ending)
 
     def _note_ending(self, ending: dict[str, Any]) -> None:
         self.missing = [Gap(gap["from"], gap["to"], gap["reason"], gap["directory"], gap["lost"]) for gap in ending["gaps"] or []]

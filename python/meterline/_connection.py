@@ -6,7 +6,7 @@ import math
 import os
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, Self
 
 from . import _library, _options
@@ -97,6 +97,7 @@ class Connection:
         feeder: Ids | None = None,
         all: bool = False,
         channel: str | Iterable[str] | None = None,
+        where: str | Mapping[str, Ids] | None = None,
         from_: Time | None = None,
         to: Time | None = None,
         last: Length | None = None,
@@ -105,23 +106,27 @@ class Connection:
         tz: str | datetime.tzinfo | None = None,
         total: bool = False,
         by_feeder: bool = False,
+        by: str | Iterable[str] | None = None,
         increase: bool = False,
         partial: bool = False,
     ) -> Answer:
         """Checks a query, whose keywords are the flags of `meterline query`. It runs when its answer is read."""
+        attributes = _options.attributes(by)
+        summary = {"Every": _options.length("every", every), "Total": total, "ByFeeder": by_feeder, "By": attributes, "Increase": increase}
         request = {
             "Meters": _options.ids("meter", meter),
             "Feeders": _options.ids("feeder", feeder),
             "All": all,
             "Channels": _options.channels(channel),
+            "Where": _options.conditions(where),
             "From": _options.time("from", from_),
             "To": _options.time("to", to),
             "Last": _options.length("last", last),
             "Latest": latest,
             "Zone": "" if tz is None else str(tz),
-            "Summary": {"Every": _options.length("every", every), "Total": total, "ByFeeder": by_feeder, "Increase": increase},
+            "Summary": summary,
             "Partial": partial,
             "Now": time.time_ns(),
         }
         self._open()
-        return Answer(self, json.dumps(request).encode(), shape=(every is not None and every != "", total or by_feeder or increase, partial))
+        return Answer(self, json.dumps(request).encode(), partial, shape=(bool(summary["Every"]), total or by_feeder or increase, partial, *attributes))

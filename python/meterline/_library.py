@@ -19,7 +19,7 @@ new_id = itertools.count(1).__next__
 
 
 class Batch(ctypes.Structure):
-    _fields_ = [("rows", c_int64), ("counts", c_int64 * 3), ("texts", c_int64 * 3), ("size", c_int64), ("names", c_void_p), ("ending", c_void_p)]
+    _fields_ = [("rows", c_int64), ("size", c_int64), ("names", c_void_p), ("ending", c_void_p)]
 
 
 class Library:
@@ -38,7 +38,7 @@ class Library:
         self.check = function("check", c_void_p, c_char_p)
         self.schema = function("schema", c_void_p, c_char_p, POINTER(c_void_p), POINTER(c_int64))
         self.start = function("start", c_void_p, c_int64, c_int64, c_char_p)
-        self.next = function("next", c_int, c_int64, POINTER(c_void_p), c_int64, c_int64, c_int64, POINTER(Batch))
+        self.next = function("next", c_int, c_int64, POINTER(c_void_p), c_int64, c_int64, c_int64, c_int64, POINTER(Batch))
         self.close = function("close", None, c_int64)
 
     def is_own(self) -> bool:

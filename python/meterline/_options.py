@@ -3,7 +3,7 @@
 import datetime
 import operator
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from ._errors import Invalid
 
@@ -20,8 +20,12 @@ def ids(name: str, given: Ids | None) -> list[str]:
         return []
     if isinstance(given, str):
         return [given]
-    members = given if isinstance(given, Iterable) and not isinstance(given, bytes) else [given]
-    return _some(name, [_SPECIAL.sub(r"\\\g<0>", _id(name, member)) or '""' for member in members])
+    return [_SPECIAL.sub(r"\\\g<0>", member) or '""' for member in _members(name, given)]
+
+
+def _members(name: str, given: Ids) -> list[str]:
+    members = given if isinstance(given, Iterable) and not isinstance(given, str | bytes) else [given]
+    return _some(name, [_id(name, member) for member in members])
 
 
 def _id(name: str, given: object) -> str:
@@ -37,7 +41,20 @@ def channels(given: str | Iterable[str] | None) -> list[str]:
         return []
     if isinstance(given, str):
         return [given]
-    return _some("channel", [f'"{_id("channel", member)}"' for member in given])
+    return [f'"{member}"' for member in _members("channel", given)]
+
+
+def conditions(given: str | Mapping[str, Ids] | None) -> list[str]:
+    """A mapping gives each attribute a value, or several of which any will do."""
+    if given is None or isinstance(given, str):
+        return [] if given is None else [given]
+    if not isinstance(given, Mapping) or any("=" in str(name) for name in given):
+        raise Invalid(f"where: {given!r:.64} does not map names of attributes to values")
+    return _some("where", [f"{name}={value}" for name, values in given.items() for value in _members("where", values)])
+
+
+def attributes(given: str | Iterable[str] | None) -> list[str]:
+    return [] if given is None else _members("by", given)
 
 
 def _some(name: str, members: list[str]) -> list[str]:

@@ -3,6 +3,7 @@
 import collections
 import ctypes
 import json
+import struct
 import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Self
@@ -36,10 +37,12 @@ def _close(library: Library, id: int) -> None:
 class Stream:
     """Once it has failed it fails for good, where a generator would next seem to have ended."""
 
-    def __init__(self, connection: "Connection", request: bytes, schema: pa.Schema, on_ending: Callable[[dict[str, Any]], None]) -> None:
+    def __init__(self, connection: "Connection", request: bytes, schema: pa.Schema, partial: bool, on_ending: Callable[[dict[str, Any]], None]) -> None:
         self._connection, self._request, self._schema, self._on_ending = connection, request, schema, on_ending
         self._types = schema.types
-        self._numbers = self._types[_NAMES:-1] if schema.names[-1] == "missing" else self._types[_NAMES:]
+        self._numbers = [kind for kind in self._types[_NAMES:] if kind != pa.string()]
+        # Attributes come as dictionaries too. Only the column of gaps does not.
+        self._dictionaries = len(self._types) - len(self._numbers) - partial
         self._id = _library.new_id()
         self._library: Library | None = None
         self._close: Callable[[], object] = lambda: None
@@ -80,26 +83,30 @@ class Stream:
         library = self._library = self._library or self._start()
         if not library.is_own():
             raise Closed("this answer was being read when the process forked; read it from its start")
-        widths = [4] * _NAMES + [8] * len(self._numbers)
+        widths = [4] * self._dictionaries + [8] * len(self._numbers)
         buffers = _lent[self._id] = [pa.allocate_buffer(width * BATCH_ROWS, resizable=True) for width in widths]
         columns, count, filled = (ctypes.c_void_p * len(buffers))(*[buffer.address for buffer in buffers]), len(buffers), Batch()
-        while not library.next(self._id, columns, count, BATCH_ROWS, _WAIT_MILLISECONDS, filled):
+        while not library.next(self._id, columns, count, self._dictionaries, BATCH_ROWS, _WAIT_MILLISECONDS, filled):
             count = 0
         names = library.take(filled.names, filled.size)
         if filled.rows:
-            self._ready.append(self._batch_of(filled, pa.py_buffer(names), buffers))
+            self._ready.append(self._batch_of(filled.rows, pa.py_buffer(names), buffers))
         if filled.ending:
             self._end(json.loads(library.take(filled.ending)))
 
-    def _batch_of(self, filled: Batch, names: pa.Buffer, buffers: list[pa.ResizableBuffer]) -> pa.RecordBatch:
-        rows, at, columns = filled.rows, 0, []
-        for kind, count, text, indexes in zip(self._types, filled.counts, filled.texts, buffers):
-            text_at = at + _padded(4 * count + 4)
-            dictionary = pa.Array.from_buffers(kind.value_type, count, [None, names.slice(at, 4 * count + 4), names.slice(text_at, text)])
-            columns.append(pa.DictionaryArray.from_buffers(kind, rows, [None, _shrunk(indexes, 4 * rows) if count > 1 else _ZEROS], dictionary))
-            at = text_at + _padded(text)
-        for kind, numbers in zip(self._numbers, buffers[_NAMES:]):
+    def _batch_of(self, rows: int, names: pa.Buffer, buffers: list[pa.ResizableBuffer]) -> pa.RecordBatch:
+        at, texts = 0, []
+        for indexes in buffers[: self._dictionaries]:
+            count, size = struct.unpack_from("ii", names, at)
+            text_at = at + _padded(8 + 4 * count + 4)
+            dictionary = pa.Array.from_buffers(pa.string(), count, [None, names.slice(at + 8, 4 * count + 4), names.slice(text_at, size)])
+            texts.append(pa.DictionaryArray.from_buffers(self._types[0], rows, [None, _shrunk(indexes, 4 * rows) if count > 1 else _ZEROS], dictionary))
+            at = text_at + _padded(size)
+        columns = texts[:_NAMES]
+        for kind, numbers in zip(self._numbers, buffers[self._dictionaries :]):
             columns.append(pa.Array.from_buffers(kind, rows, [None, _shrunk(numbers, 8 * rows)]))
+        for attribute in texts[_NAMES:]:
+            columns.append(pa.array([value or None for value in attribute.dictionary.to_pylist()], pa.string()).take(attribute.indices))
         columns += [pa.nulls(rows, kind) for kind in self._types[len(columns) :]]
         return pa.RecordBatch.from_arrays(columns, schema=self._schema)
 

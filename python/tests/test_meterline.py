@@ -9,6 +9,7 @@ import os
 import pickle
 import signal
 import subprocess
+import tempfile
 import threading
 import unittest
 import warnings
@@ -69,6 +70,10 @@ def setUpModule():
     lines += ['e,feeder=91,meter=a\\,\\ "b"..c* kwh=1 1767225600', "e,feeder=92,meter=902 kwh=1 1767225600"]
     lines += [f"e,feeder=92,meter=902 kwh=2 {int(datetime.datetime.now().timestamp()) + 1800}"]
     command("write", "--precision", "s", input="\n".join(lines).encode() + b"\n")
+    with tempfile.NamedTemporaryFile(suffix=".csv") as attributes:
+        attributes.write(b"meter,transformer,phase\n900,T1,a\n901,T2,\n")
+        attributes.flush()
+        command("meters", "load", attributes.name)
     fleet_rows = rows_of(db.query(**FLEET))
     assert fleet_rows > 2 * meterline._stream.BATCH_ROWS, fleet_rows
 
@@ -83,6 +88,7 @@ class Answers(unittest.TestCase):
             {"meter": "3", "from_": "2026-01-01T02:00", "to": "2026-01-01T03:00", "tz": "Europe/Berlin"},
             {"feeder": "0..90", "latest": True},
             {"feeder": "90", "partial": True},
+            {"where": "transformer=T2"},
             hours,
             {**hours, "total": True},
             {**hours, "by_feeder": True, "increase": True, "partial": True},
@@ -112,6 +118,12 @@ class Answers(unittest.TestCase):
         self.assertEqual(rows_of(db.query(meter=pandas.Series([900]), from_=start.date(), every=datetime.timedelta(hours=1))), 5)
         self.assertEqual(db.query(meter=[ODD_ID]).to_arrow()["meter"].to_pylist(), [ODD_ID])
 
+    def test_attributes_select_and_add_up(self):
+        for partial in False, True:
+            total = db.query(where={"transformer": ["T1", "T2"]}, from_="2026-01-01", to="2026-01-01T02:00", every="1h", by=["transformer", "phase"], partial=partial)
+            rows = [(row["transformer"], row["phase"], row["count"], row["sum"]) for row in total.to_arrow().to_pylist()]
+            self.assertEqual(rows, [("T1", "a", 1, 2.5), ("T1", "a", 1, 8.5), ("T2", None, 1, 2.5), ("T2", None, 1, 8.5)])
+
     def test_latest_warns_of_readings_ahead(self):
         answer = db.query(meter=902, latest=True)
         with self.assertWarns(meterline.AheadWarning):
@@ -136,6 +148,7 @@ class Answers(unittest.TestCase):
 class Failures(unittest.TestCase):
     def test_a_bad_request_is_refused_at_once(self):
         for options in [{}, {"meter": []}, {"feeder": 1, "meter": []}, {"meter": 1.5}, {"meter": b"1"}, {"meter": "1", "channel": []}, {"meter": "a\0"},
+                        {"all": True, "where": {}}, {"all": True, "where": {"phase": []}}, {"all": True, "every": "1h", "by": []},
                         {"meter": "1", "last": "soon"}, {"meter": "1", "from_": 5}, {"meter": "1", "total": True}, {"all": "yes"}, {"meter": "1", "tz": "Mars"}]:
             with self.subTest(options), self.assertRaises(meterline.Invalid):
                 db.query(**options)

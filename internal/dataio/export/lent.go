@@ -12,8 +12,8 @@ import (
 
 // Room is the memory of one batch. All its slices have the same length.
 type Room struct {
-	// Indexes has the columns of names, and Numbers the others, as their bits.
-	Indexes [len(nameColumns)][]int32
+	// Indexes has the columns of names and then of attributes, and Numbers the others, as their bits.
+	Indexes [][]int32
 	Numbers [][]uint64
 }
 
@@ -21,7 +21,7 @@ type Room struct {
 type Batch struct {
 	Rows int
 	// Names are the dictionaries. The indexes of one that has a single name are all zero, and are not written.
-	Names [len(nameColumns)][]string
+	Names [][]string
 }
 
 // A Lender lends one Room at a time.
@@ -38,14 +38,18 @@ type Ending struct {
 	Missing []string
 }
 
-// Schema returns the message that begins a stream of Arrow. summary is nil for points.
+// Schema returns the message that begins a stream of Arrow. summary is nil for points. Its attributes follow the numbers.
 func Schema(summary *client.SummaryQuery, mayBePartial bool) []byte {
-	return arrowSchema(layoutOf(summary), mayBePartial)
+	l := layoutOf(summary)
+	for i := 0; summary != nil && i < len(summary.By); i++ {
+		l.rare = append(l.rare, numberColumn{summary.By[i], textKind})
+	}
+	return arrowSchema(l, mayBePartial)
 }
 
 // Fill is Copy for lent memory.
 func Fill(lender Lender, rows Rows) (Ending, error) {
-	w := &roomWriter{lender: lender}
+	w := &roomWriter{lender: lender, dictionaries: make([]dictionary, len(nameColumns))}
 	_, err := copyTo(rows, func() Writer { return &pointColumns{columnWriter: w} })
 	return w.ending, err
 }
@@ -53,7 +57,7 @@ func Fill(lender Lender, rows Rows) (Ending, error) {
 // FillSummaries is CopySummaries for lent memory.
 func FillSummaries(lender Lender, q *client.SummaryQuery, answer Summaries) (Ending, error) {
 	defer answer.Close()
-	w := &roomWriter{lender: lender}
+	w := &roomWriter{lender: lender, dictionaries: make([]dictionary, len(nameColumns)+len(q.By)), summaries: answer}
 	_, err := copySummaryColumns(w, layoutOf(q), answer)
 	return w.ending, err
 }
@@ -62,13 +66,15 @@ type roomWriter struct {
 	lender       Lender
 	room         Room
 	rows         int
-	dictionaries [len(nameColumns)]dictionary
-	ending       Ending
+	dictionaries []dictionary
+	// summaries, if set, has the attributes of the rows that are being written.
+	summaries Summaries
+	ending    Ending
 }
 
 func (w *roomWriter) writeColumns(s keys.Series, columns []numbers) error {
 	for from := 0; from < len(columns[0].integers); {
-		if w.rows == len(w.room.Indexes[0]) {
+		if w.rows == 0 || w.rows == len(w.room.Indexes[0]) {
 			if err := w.nextRoom(); err != nil {
 				return err
 			}
@@ -77,6 +83,9 @@ func (w *roomWriter) writeColumns(s keys.Series, columns []numbers) error {
 		copyNumbers(columns, from, n, func(i int) []uint64 { return w.room.Numbers[i][w.rows:] })
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
 			w.dictionaries[i].extend(name, n)
+		}
+		for i := len(nameColumns); i < len(w.dictionaries); i++ {
+			w.dictionaries[i].extend(w.summaries.Run().Attributes[i-len(nameColumns)], n)
 		}
 		from, w.rows = from+n, w.rows+n
 	}
@@ -92,7 +101,7 @@ func (w *roomWriter) nextRoom() (err error) {
 }
 
 func (w *roomWriter) endBatch() Batch {
-	batch := Batch{Rows: w.rows}
+	batch := Batch{Rows: w.rows, Names: make([][]string, len(w.dictionaries))}
 	for i := range w.dictionaries {
 		d := &w.dictionaries[i]
 		if batch.Names[i] = slices.Clone(d.names); len(d.names) > 1 {
