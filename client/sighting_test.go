@@ -147,7 +147,7 @@ func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 	f.file("99999911111111199")
 	reads := 0
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Digest == nil && scan.Selection.Span == keys.Meter("1", "0") {
+		if fetchesPoints(scan) && scan.Selection.Span.Covers(keys.Meter("1", "0")) {
 			if reads++; reads == 2 {
 				f.Remove(func(row routetest.Row) bool { return row.Feeder == "1" })
 			}

@@ -308,3 +308,18 @@ func TestALongStepIsEstimatedWhileItsNeighboursAreRestored(t *testing.T) {
 		t.Errorf("got %+v", rows)
 	}
 }
+
+// An hourly register uses thirty times as much at each noon. It moves on day 28, and is last read on day 29.
+func TestASteepRiseHasItsPrecedentsOnAnEarlierFeederInEveryWindow(t *testing.T) {
+	s, c := newDistrict(t, 1, 500*oneDay)
+	for hour := range 30 * 24 {
+		s.add(fmt.Sprint(1+hour/(28*24+18)), "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+hour+29*((hour+12)/24)))
+	}
+	p := plan.Plan{Source: plan.Increases, Select: plan.Select{Feeders: []plan.FeederSpan{{First: "2", Last: "2"}}}, Bucket: plan.Bucket{Every: oneDay}}
+	last := bucketOfGroup{start: s.begins.Add(29 * oneDay).UnixNano()}
+	for _, from := range []time.Duration{0, 29 * oneDay} {
+		if got := s.bucketsOf(t, c, p, s.begins.Add(from), s.begins.Add(30*oneDay))[last]; describe(got) != "52 (52 to 52) by 1, 0 estimated" {
+			t.Errorf("from %v on, the day has %s", from, describe(got))
+		}
+	}
+}

@@ -95,6 +95,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Odd replies from S3](odd-replies-from-s3.md) | What may be concluded from one reply? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
+| | [Switched meters](switched-meters.md) | How can a meter that no one keeper has whole cost little more than any other? |
 | | [Figures and windows](figures-and-windows.md) | What must be read on each side, so that a bucket is the same in every window? |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [The Python package](python.md) | How does the Go client fill Arrow's memory, and survive Ctrl-C and a fork? |

@@ -45,7 +45,9 @@ Giving it rows of zero needs the client's own marks again, so the increase fails
 
 ## Steep rises
 
-The pace came from 128 changes on each side, at any distance, while a short window reads four days. So a daily register's steep rise was in doubt alone, and measured among a hundred days. Where it lay between two feeders, its figure was 0 or 1,206.
+A unique id's earlier feeder was left out if it had no step in the window, so a rise whose precedents lay there was in doubt only in a short one. It is now read whenever it has readings in the margins.
+
+One cause is still open. The pace comes from 128 changes on each side, at any distance, while a short window reads four days. So a daily register's steep rise can be in doubt alone, and measured among a hundred days.
 
 | option | |
 |---|---|
@@ -55,9 +57,8 @@ The pace came from 128 changes on each side, at any distance, while a short wind
 
 ## What remains
 
-- A fall is still judged by the pace of all that is read. It is marked in every window, but its estimate can differ.
-  So can the mark of a rise whose only precedents are jumps themselves, at the edge of its sight.
-  A register that stands still for days is left out of the rule, since it put a sound pump in doubt in every window. So it still is in a short one.
+- A steep rise, and what a fall is booked as, still go by the pace of all that is read. The first option above is the one that keeps the better answer.
+  Keepers could name the sparse registers that have a steep rise, and the search could fetch the stays of those that have moved.
 - Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes.
 - A step that a meter spends on another feeder, all through the window, is not followed to its ends. Otherwise two polls with no feeder, a year apart, would have every window between read a year of each meter.
   A long window marks the old feeder for all of that step if the stay was a small part of it.

@@ -63,7 +63,11 @@ func (r *run) findFar(total *read.Request) error {
 	suspects := inKeyOrder(s.suspects)
 	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
-		far, err = s.misfits(nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
+		if meters := s.listOf(far.Series); meters != nil {
+			far, err = s.misfits(meters, total.Spans, horizon)
+		} else {
+			far, err = s.misfits(nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
+		}
 	}
 	if err == nil && !s.unsure && s.merges {
 		err = s.addOtherFeeders(&far, slices.Concat(suspects, s.suspects), horizon)
@@ -72,6 +76,14 @@ func (r *run) findFar(total *read.Request) error {
 		total.Far.Series, total.Far.Runs, total.Far.Reach = inKeyOrder(far.Series), far.Runs, far.Reach
 	}
 	return err
+}
+
+// listOf returns the meters of some series, if they are many of a list. Those share scans, and still need none of the keys between them.
+func (s *farSearch) listOf(series []keys.Series) (meters []string) {
+	for i := 0; len(s.total.Meters) > 0 && len(series) > 2*read.FewListed && i < len(series); i++ {
+		meters = append(meters, series[i].Meter)
+	}
+	return meters
 }
 
 func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
@@ -161,10 +173,6 @@ func (s *farSearch) judge(far *read.Far, lanes []keys.Series, edges map[keys.Ser
 		if first, end := own.Inside(margins); first < end {
 			inMargins++
 		}
-		if last, holds := own.LastThatMayHold(w); holds && last < margins.From && len(lanes) > 1 {
-			reach := timeline.Period{From: last, To: w.To}
-			far.Reach[meter] = cmp.Or(far.Reach[meter], reach).With(reach)
-		}
 		nearest = append(nearest, own...)
 	}
 	slices.Sort(nearest)
@@ -174,8 +182,15 @@ func (s *farSearch) judge(far *read.Far, lanes []keys.Series, edges map[keys.Ser
 	plain := alone >= 0 && nearest.SilencesFit(spec, lanes[0].Key(), horizon.to) && !slices.ContainsFunc(lanes, func(lane keys.Series) bool {
 		return !edges[lane].HoldsFit(spec, lane.Key(), horizon.from, horizon.to)
 	})
+	if plain && inMargins < 2 {
+		return
+	}
 	for _, lane := range lanes {
-		if !plain && inMargins < 2 && !named[lane] {
+		if last, holds := edges[lane].LastThatMayHold(w); holds && last < margins.From && len(lanes) > 1 {
+			reach := timeline.Period{From: last, To: w.To}
+			far.Reach[meter] = cmp.Or(far.Reach[meter], reach).With(reach)
+		}
+		if inMargins < 2 && !named[lane] {
 			far.Series, named[lane] = s.hold(far.Series, lane), true
 		}
 	}
@@ -227,6 +242,14 @@ func (s *farSearch) asked(spans keys.Spans) (parts keys.Spans) {
 
 // readSeries is read for some series in key order. Keepers skip the meters between them, so that they take few scans however they are scattered.
 func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.Spec, take func(keys.Series, *read.Digested)) error {
+	takeWanted := func(part *read.Digested) {
+		if at, wanted := slices.BinarySearchFunc(series, part.Series, compareSeries); wanted {
+			take(series[at], part)
+		}
+	}
+	if meters := s.listOf(series); meters != nil {
+		return s.read(meters, s.total.Spans, times, &spec, takeWanted)
+	}
 	var spans keys.Spans
 	// A total of some meters must not need the ranges between them.
 	perSpan := 1
@@ -240,11 +263,7 @@ func (s *farSearch) readSeries(series []keys.Series, times stretch, spec digest.
 	for some := range slices.Chunk(series, perSpan) {
 		spans = append(spans, some[0].Span().Hull(some[len(some)-1].Span()))
 	}
-	return s.read(nil, s.asked(spans), times, &spec, func(part *read.Digested) {
-		if at, wanted := slices.BinarySearchFunc(series, part.Series, compareSeries); wanted {
-			take(series[at], part)
-		}
-	})
+	return s.read(nil, s.asked(spans), times, &spec, takeWanted)
 }
 
 // read gives each part of a digest to take, until the search is unsure.

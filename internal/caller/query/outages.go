@@ -394,12 +394,13 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough
 	return found, nil
 }
 
-// edgesOf takes series in key order. It goes round the feeders between them, and the meters that were not asked for, which may be down.
+// edgesOf takes series in key order. It goes round the feeders between them, which may be down, and in a short list round the other meters too.
 func (s *outageSearch) edgesOf(some []keys.Series, times stretch) read.Request {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: times.from, To: times.to}, Group: digest.EachFeeder, Listed: true}
 	request := read.Request{From: times.from, To: times.to, Digest: spec}
+	few := len(s.increase.Meters) > 0 && len(s.increase.Meters) <= read.FewListed
 	for i, series := range some {
-		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && len(s.increase.Meters) == 0)
+		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && !few)
 		request.Channels = append(request.Channels, series.Channel)
 		spec.Meters = append(spec.Meters, keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key())
 	}

@@ -20,7 +20,7 @@ const nameBytes = 24
 var ErrManyMeters = fmt.Errorf("%w: the meters are too many to list", route.ErrUnavailable)
 
 // census lists the meters of a total over several feeders, and the total then reads those and no others. Keepers would count a
-// meter once for each feeder that it is on, so they add up only those that were listed on one. The rest are read one by one.
+// meter once for each feeder that it is on, so they add up only those that were listed on one. The rest are read by meter.
 //
 // A meter that comes to a feeder after the listing is left out there. All its points on that feeder were written during the
 // query, so none is owed. No move or delete can therefore count a meter twice, and nothing is read again.
@@ -40,9 +40,9 @@ type census struct {
 	// inDirectory says that the scan is of entries, and entries is the part of the directory that is left for later scans.
 	inDirectory bool
 	entries     keys.Span
-	// moved has the names, by meter, of those on several feeders whose reads have yet to begin.
-	moved []string
-	// shared is set while the scan is of the horizon, for the other feeders of these meters. Readings there may decide how their loads are told apart.
+	// moved has the names of each meter that is on several feeders, until its read is to be fetched. Those of one feeder lie together.
+	moved [][]string
+	// shared has the loads that have been put off. The horizon is listed for their other feeders, whose readings may decide how they are told apart.
 	shared map[string]bool
 }
 
@@ -68,29 +68,24 @@ func (c *census) list(times keys.Selection) {
 	c.cursor = cursor{scan: q.NewScan(times, spec, spans...)}
 }
 
-// listHorizon takes names that are by meter, and reports whether any needs it.
-func (c *census) listHorizon() (begun bool) {
-	q := c.query
-	if c.shared != nil || c.inDirectory || q.digest.Increase || q.far.All {
-		return false
-	}
-	for i := 1; i < len(c.names); i++ {
-		if meter := meterOf(c.names[i]); meter == meterOf(c.names[i-1]) {
-			if c.shared == nil {
-				c.shared = map[string]bool{}
-			}
-			c.shared[nameOf(c.names[i]).Meter] = true
-		}
-	}
+// putOff takes a load that its margins do not settle.
+func (c *census) putOff(each *share) {
 	if c.shared == nil {
-		return false
+		c.shared = map[string]bool{}
 	}
+	c.shared[each.meter] = true
+	for _, feeder := range each.feeders {
+		c.names = append(c.names, keys.Series{Feeder: feeder, Meter: each.meter}.Key())
+	}
+}
+
+// listHorizon finds the other feeders of those.
+func (c *census) listHorizon() {
+	q := c.query
 	times := q.selection
 	times.From, times.To = q.digest.Horizon()
 	q.reached = q.reached.With(q.farTimes(""))
 	c.list(times)
-	c.scan.Step()
-	return true
 }
 
 func (c *census) listDirectory() {
@@ -165,7 +160,7 @@ func sameMeter(names []string) (n int) {
 // end begins the read of what has been listed.
 func (c *census) end() {
 	c.close()
-	if !c.inDirectory {
+	if !c.inDirectory && c.shared == nil {
 		// The listing was of the margins, in which these may have no reading.
 		for _, series := range c.query.far.Series {
 			if name := (keys.Series{Feeder: series.Feeder, Meter: series.Meter}).Key(); c.query.admits(keys.Under(name)) && (c.known == nil || c.known.has(name)) {
@@ -174,22 +169,28 @@ func (c *census) end() {
 		}
 	}
 	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
-	if c.names = slices.Compact(c.names); c.listHorizon() {
-		return
-	}
-	single := c.names[:0]
-	for len(c.names) > 0 {
+	var single []string
+	for c.names = slices.Compact(c.names); len(c.names) > 0; {
 		n := sameMeter(c.names)
 		if n == 1 {
 			single = append(single, c.names[0])
 		} else {
-			c.moved = append(c.moved, c.names[:n]...)
+			c.moved = append(c.moved, slices.Clone(c.names[:n]))
 		}
 		c.names = c.names[n:]
 	}
 	slices.Sort(single)
+	slices.SortFunc(c.moved, func(a, b []string) int { return cmp.Compare(a[0], b[0]) })
 
+	// The feeders that were not asked for may matter too, and only the directory has them.
 	q := c.query
+	if q.sharing = newSharing(q, q.unsurveyed != nil); c.shared != nil {
+		q.sharing.toHorizon, c.names, c.shared = true, nil, nil
+		return
+	}
+	if !c.inDirectory && !q.digest.Increase {
+		q.sharing.putOff = c.putOff
+	}
 	spans := c.known.narrow(without(q.spans, q.holes))
 	if c.names = nil; q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans, &Known{Meters: single, counted: true})
@@ -225,25 +226,15 @@ func onlyOf(total *digest.Spec, meters []string) *digest.Spec {
 	return &spec
 }
 
-// nextMoved begins the read of a meter that was listed on several feeders.
-func (c *census) nextMoved() *meterRead {
-	feeders := make([]string, sameMeter(c.moved))
-	for i := range feeders {
-		feeders[i] = nameOf(c.moved[i]).Feeder
+// nextMoved takes a meter that was listed on several feeders.
+func (c *census) nextMoved() *share {
+	each := new(share)
+	for _, name := range c.moved[0] {
+		series := nameOf(name)
+		each.meter, each.feeders = series.Meter, append(each.feeders, series.Feeder)
 	}
-	q, meter := c.query, nameOf(c.moved[0]).Meter
-	c.moved = c.moved[len(feeders):]
-	if q.unsurveyed == nil {
-		m := &meterRead{query: q, meter: meter, told: true}
-		m.settle(feeders)
-		return m
-	}
-	// The feeders that were not asked for matter too, and only the directory has them.
-	m := newMeterRead(q, meter)
-	for _, feeder := range feeders {
-		m.fetch(feeder)
-	}
-	return m
+	c.moved[0], c.moved = nil, c.moved[1:]
+	return each
 }
 
 func (c *census) close() {

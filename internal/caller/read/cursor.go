@@ -26,6 +26,9 @@ var decodedPool = sync.Pool{New: func() any { return new(block.Window) }}
 // cursor decodes a scan a block at a time.
 type cursor struct {
 	scan *scan.Scan
+	// blocks or parts come first, if they have been fetched in its place.
+	blocks []stayBlock
+	parts  []Part
 	// Columns holds the points of the current block that have not been taken.
 	Columns
 	buffer *block.Window
@@ -47,6 +50,14 @@ func (c *cursor) step() { c.scan.Step() }
 
 // fill makes sure that the cursor holds a point.
 func (c *cursor) fill() scan.Progress {
+	for ; len(c.Times) == 0 && len(c.blocks) > 0; c.blocks = c.blocks[1:] {
+		if b := &c.blocks[0].Clipped; b.From < b.To {
+			if err := c.decode(b); err != nil {
+				c.scan.Env.Doom(err)
+				return scan.Waiting
+			}
+		}
+	}
 	for len(c.Times) == 0 {
 		if state := c.scan.Next(); state != scan.Ready {
 			return state
@@ -118,6 +129,10 @@ func (c *cursor) endLesson() {
 
 // nextPart moves the next record of a digest into out.
 func (c *cursor) nextPart(out *Part) scan.Progress {
+	if len(c.parts) > 0 {
+		*out, c.parts = c.parts[0], c.parts[1:]
+		return scan.Ready
+	}
 	state := c.scan.Next()
 	if state != scan.Ready {
 		return state

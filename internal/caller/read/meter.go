@@ -62,6 +62,8 @@ func (m *meterRead) fetch(feeder string) {
 
 func (m *meterRead) crowded() bool { return len(m.others) > MaxOtherFeeders }
 
+func (m *meterRead) readsPoints() bool { return len(m.cursors) > 0 && m.cursors[0].scan.Digest == nil }
+
 func (m *meterRead) read(feeder string) {
 	i, found := slices.BinarySearchFunc(m.feeders, feeder, m.query.copies.compareFeeders)
 	if found || len(m.spansOn(feeder)) == 0 {
@@ -312,7 +314,7 @@ func (m *meterRead) nextPart(out *Part) scan.Progress {
 	if !m.settled {
 		return scan.Waiting
 	}
-	if len(m.cursors) > 0 && m.cursors[0].scan.Digest == nil {
+	if m.readsPoints() {
 		state := m.next(&out.Points)
 		out.Form, out.Series = PointsForm, keys.Series{Feeder: out.Points.Feeder, Meter: out.Points.Meter, Channel: out.Points.Channel}
 		out.Billed = slices.Contains(m.billed, out.Feeder)

@@ -17,7 +17,7 @@ const (
 
 // beginPeek is for a query of one meter. Those of a list wait together.
 func (m *meterRead) beginPeek() {
-	if q := m.query; len(m.guess.feeders) == 0 && q.census == nil && len(q.meters)+len(q.reads) == 0 && q.reader.peeks() {
+	if q := m.query; len(m.guess.feeders) == 0 && q.sharing == nil && len(q.meters)+len(q.reads) == 0 && q.reader.peeks() {
 		m.peek = q.NewPeek(keys.Directory(m.meter))
 	}
 }

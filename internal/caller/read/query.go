@@ -150,6 +150,8 @@ type Query struct {
 	survey *survey
 	reads  []*meterRead
 	meters []string
+	// sharing, if set, fetches those.
+	sharing *sharing
 
 	columns Columns
 	opened  keys.Span
@@ -271,6 +273,9 @@ func (r *Request) gaps() []scan.Gap {
 func (q *Query) readMeters(meters []string) {
 	slices.SortFunc(meters, keys.CompareIDs)
 	q.meters = slices.DeleteFunc(slices.Compact(meters), func(meter string) bool { return q.isNewcomer(keys.Series{Meter: meter}) })
+	if q.sharesScans() {
+		q.sharing = newSharing(q, true)
+	}
 }
 
 func (q *Query) isNewcomer(meter keys.Series) bool { return q.newcomer != nil && q.newcomer(meter) }
@@ -353,10 +358,7 @@ func (q *Query) Step(now time.Duration) {
 		spans.step()
 	}
 	room := scan.QueryBytes
-	for i := 0; q.Failure == nil && (i < len(q.reads) || room > 0 && q.hasMeters()); i++ {
-		if i == len(q.reads) {
-			q.reads = append(q.reads, q.nextMeter())
-		}
+	for i := 0; q.Failure == nil && (i < len(q.reads) || room > 0 && q.beginMeter()); i++ {
 		q.reads[i].step()
 		room -= q.reads[i].share()
 	}
@@ -367,18 +369,38 @@ func (q *Query) Step(now time.Duration) {
 
 func (q *Query) lane() uint64 { return q.reader.LaneOf(q.spans, q.meters) }
 
-// hasMeters reports whether any is still to be read by itself.
+// hasMeters reports whether the read of any has yet to begin.
 func (q *Query) hasMeters() bool {
-	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0 && !q.census.counting()
+	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0 || q.sharing != nil && len(q.sharing.queue) > 0
 }
 
-func (q *Query) nextMeter() *meterRead {
-	if q.census != nil {
-		return q.census.nextMoved()
+// beginMeter adds the next of reads, unless there is none or it is being fetched.
+func (q *Query) beginMeter() (begun bool) {
+	if q.sharing == nil {
+		if begun = len(q.meters) > 0; begun {
+			meter := q.meters[0]
+			q.meters = q.meters[1:]
+			q.reads = append(q.reads, newMeterRead(q, meter))
+		}
+		return begun
 	}
-	meter := q.meters[0]
-	q.meters = q.meters[1:]
-	return newMeterRead(q, meter)
+	for q.hasMeters() {
+		for ; len(q.meters) > 0 && !q.sharing.isFull(); q.meters = q.meters[1:] {
+			q.sharing.add(&share{meter: q.meters[0]})
+		}
+		for q.census != nil && len(q.census.moved) > 0 && !q.sharing.isFull() {
+			q.sharing.add(q.census.nextMoved())
+		}
+		q.sharing.step()
+		switch fetched := q.sharing.take(); {
+		case fetched == nil:
+			return false
+		case fetched.read != nil:
+			q.reads = append(q.reads, fetched.read)
+			return true
+		}
+	}
+	return false
 }
 
 // Next moves to the next run of points, if one has arrived.
@@ -441,6 +463,11 @@ func (q *Query) nextPart(out *Part) scan.Progress {
 		}
 	}
 	state := q.eachMeter(func(m *meterRead) scan.Progress { return m.nextPart(out) })
+	if state == scan.Finished && q.census != nil && q.census.shared != nil {
+		q.census.listHorizon()
+		q.StepAgain()
+		return scan.Waiting
+	}
 	if state == scan.Finished && q.census != nil && !q.census.entries.Empty() {
 		q.closeSpans()
 		q.all, q.survey = nil, nil // they hold the last part's names
@@ -527,7 +554,9 @@ func (q *Query) Close(cause error) {
 	if q.census != nil {
 		q.census.close()
 	}
-	q.closeSpans()
+	if q.closeSpans(); q.sharing != nil {
+		q.sharing.close()
+	}
 	for _, m := range q.reads {
 		m.close()
 	}

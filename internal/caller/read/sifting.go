@@ -30,7 +30,7 @@ func newSifting(q *Query, meters []keys.Series) *sifting {
 	slices.Sort(wanted)
 	wanted = slices.Compact(wanted)
 	// The feeders between them may be down or marked.
-	found := q.newFarScan((&digest.Spec{Kind: digest.Courses, Meters: wanted}).WithBoundsOf(q.digest), without(SpansByFeeder(wanted), q.holes))
+	found := q.newFarScan((&digest.Spec{Kind: digest.Courses, Meters: wanted, IDs: q.digest.IDs}).WithBoundsOf(q.digest), without(SpansByFeeder(wanted), q.holes))
 	return &sifting{cursor: cursor{scan: found}, query: q, courses: map[keys.Series]map[string]digest.Course{}}
 }
 
@@ -72,17 +72,13 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 	others := s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}]
 	spec := s.query.digest
 	// Readings with no feeder give way to those at the same times, whatever their values.
-	// A unique id's may be sent again under either of two feeders while those are read, so both must go by one sighting.
-	if unique := spec.HasUniqueIDs(); own.Feeder == "" && !unique || unique && s.query.admits(keys.Meter(feeder, own.Meter)) {
+	// A unique id's steps are judged by its readings on all feeders.
+	if own.Feeder == "" || spec.HasUniqueIDs() {
 		return len(others) == 0
 	}
 	for channel, course := range s.courses[own] {
 		other, beside := others[channel]
-		apart := course.ApartFrom(other, spec.Window)
-		if !spec.HasUniqueIDs() {
-			apart = course.ClearOf(other, spec.Window) && (!beside || !spec.MayFall(keys.Series{Feeder: own.Feeder, Meter: own.Meter, Channel: channel}))
-		}
-		if !apart {
+		if !course.ClearOf(other, spec.Window) || beside && spec.MayFall(keys.Series{Feeder: own.Feeder, Meter: own.Meter, Channel: channel}) {
 			return false
 		}
 	}

@@ -75,7 +75,7 @@ func TestAMeterThatReturnsDuringAnIncreaseLeavesItsStayBehind(t *testing.T) {
 	w.loadHours("14", "1", -24, 7, steadily)
 	w.loadHours("15", "1", 7, 18, steadily)
 	w.Serve = func(call *route.Call) callertest.Reply {
-		if scan := scanOf(call); scan != nil && (scan.Digest == nil || scan.Digest.Kind == digest.Totals) {
+		if scan := scanOf(call); scan != nil && (scan.Digest == nil || scan.Digest.Kind == digest.Totals || scan.Digest.Kind == digest.Stays) {
 			w.loadHours("14", "1", 18, 25, steadily)
 		}
 		return w.Honest(call)

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 )
 
 // An increase by feeder shares a meter's steps among its feeders, and reads each at another moment.
@@ -31,6 +32,11 @@ type sighting struct {
 }
 
 type track struct{ feeder, channel string }
+
+// liesWithin reports whether all that has been seen of a track does. A later read would take any other readings for deleted. The sighting may be nil.
+func (s *sighting) liesWithin(name track, times timeline.Period) bool {
+	return s == nil || !slices.ContainsFunc(s.tracks[name], func(seen stay) bool { return seen.count > 0 && (seen.first < times.From || seen.last >= times.To) })
+}
 
 // sightedRead is a meter's read that adds to a sighting, or goes by it. A meter's reads are taken in the order of their feeders.
 type sightedRead struct {

@@ -73,6 +73,8 @@ type survey struct {
 	looks     firstLooks
 	// reads are in key order of their starts, and only the first few have begun.
 	reads []*surveyRead
+	// sharing fetches those of meters.
+	sharing *sharing
 	// ahead is the next part of the first read, if holds is set. It waits for the meters before it that were set aside.
 	ahead Part
 	holds bool
@@ -106,7 +108,7 @@ type partReader interface {
 
 func newSurvey(q *Query, spans []keys.Span, known *Known) *survey {
 	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
-	if known != nil {
+	if s.sharing = newSharing(q, false); known != nil {
 		s.known, s.all = *known, known
 	} else {
 		s.listing = &cursor{scan: q.newFarScan(&digest.Spec{Kind: digest.Meters}, spans)}
@@ -127,28 +129,43 @@ func (s *survey) step() {
 		s.batch, s.names, s.sifting, s.feeders = s.batch[:0], nil, nil, nil
 		s.query.StepAgain()
 	}
+	s.sharing.step()
 	for i, scans := 0, 0; i < len(s.reads) && scans < scansAhead && s.query.Failure == nil; i++ {
 		r := s.reads[i]
-		if r.reader == nil {
-			if r.follows && !slices.Contains(r.sighting.seen, r.meter.Feeder) {
-				continue // or it might lack readings that the earlier read has
-			}
-			r.reader = r.begin(s.query)
+		if r.reader == nil && !s.begin(r) {
+			return
 		}
 		r.reader.step()
 		scans += 2 + len(r.others)
 	}
 }
 
-func (r *surveyRead) begin(q *Query) partReader {
+// begin takes the reads in their order. It reports false if one has yet to be fetched.
+func (s *survey) begin(r *surveyRead) bool {
 	if r.spec != nil {
-		return &cursor{scan: q.newFarScan(r.spec, r.spans)}
+		r.reader = &cursor{scan: s.query.newFarScan(r.spec, r.spans)}
+		return true
 	}
-	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others, billed: r.billed, asPoints: true}
-	if m.settle([]string{r.meter.Feeder}); r.sighting != nil {
-		return newSightedRead(m, r.sighting)
+	s.sharing.step()
+	fetched := s.sharing.take()
+	if fetched == nil {
+		return false
 	}
-	return m
+	if r.reader = fetched.read; r.sighting != nil {
+		r.reader = newSightedRead(fetched.read, r.sighting)
+	}
+	return true
+}
+
+func (r *surveyRead) share(q *Query) *share {
+	begin := func() *meterRead {
+		m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others, billed: r.billed, asPoints: true}
+		m.settle([]string{r.meter.Feeder})
+		return m
+	}
+	// Any sooner, it might lack readings that the earlier read has.
+	due := func() bool { return !r.follows || slices.Contains(r.sighting.seen, r.meter.Feeder) }
+	return &share{meter: r.meter.Meter, begin: begin, due: due, sighting: r.sighting}
 }
 
 // list fills the batch, and then begins its look-up.
@@ -236,7 +253,9 @@ func (s *survey) lookUp() {
 		for _, feeder := range others {
 			meters = append(meters, keys.Series{Feeder: feeder, Meter: name.Meter})
 		}
-		if len(others) > 0 {
+		// A unique id's own readings rule out no other feeder, and matter only to its reads there.
+		isRead := func(feeder string) bool { return s.query.admits(keys.Meter(feeder, name.Meter)) }
+		if len(others) > 0 && (!s.query.digest.HasUniqueIDs() || slices.ContainsFunc(others, isRead)) {
 			meters = append(meters, name)
 		}
 	}
@@ -316,6 +335,7 @@ func (s *survey) plan() {
 		if len(r.others) > 0 || r.sighting != nil || !r.owed {
 			if spec.Aside = append(spec.Aside, key); r.owed {
 				asides = append(asides, new(r))
+				s.sharing.add(asides[len(asides)-1].share(s.query))
 			}
 		}
 	}
@@ -429,6 +449,7 @@ func (s *survey) drop(at int) {
 }
 
 func (s *survey) close() {
+	s.sharing.close()
 	if s.listing != nil {
 		s.listing.close()
 	}

@@ -94,14 +94,19 @@ func (w *DeletionWatch) ExchangesFrom() int64 {
 	return w.expiry.Oldest
 }
 
+// NoteRead gives some keys to Opened. The watch may be nil.
+func (w *DeletionWatch) NoteRead(span keys.Span) {
+	if w != nil && w.Opened != nil {
+		w.Opened(span)
+	}
+}
+
 // Hear takes a frame that is about to be read. The watch may be nil.
 func (w *DeletionWatch) Hear(f *Frame) {
 	if w == nil || f.report != nil || !keys.PointSpace.Overlaps(f.Selection.Span) {
 		return
 	}
-	if w.Opened != nil {
-		w.Opened(f.Selection.Span)
-	}
+	w.NoteRead(f.Selection.Span)
 	if e := f.expiry; e.Version > w.expiry.Version || e.Version == w.expiry.Version && e.Oldest > w.expiry.Oldest {
 		w.expiry = e
 	}

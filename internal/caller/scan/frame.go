@@ -40,6 +40,9 @@ type Frame struct {
 	expiry protocol.Expiry
 }
 
+// IsMarked reports whether some of its keys may lack points.
+func (f *Frame) IsMarked() bool { return f.lost != nil }
+
 // Clipped is a stored block and the times from <= t < to that count in it.
 type Clipped struct {
 	// Series is valid as long as the block is.

@@ -140,6 +140,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 		}
 	}
 	if l.skipUnwanted(); l.fetched() {
+		l.hangUp()
 		return rest, nil
 	}
 	span := &l.selection.Span

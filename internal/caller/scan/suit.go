@@ -31,7 +31,7 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *route.Costs {
 		return end > sel.From && uint64(end-sel.From) > uint64(d)
 	}
 	from := sel.From
-	if spec != nil && (spec.Kind == digest.Totals || spec.Kind == digest.Fringes || spec.Kind == digest.Ends) {
+	if spec != nil && (spec.Kind == digest.Totals || spec.Kind == digest.Fringes || spec.Kind == digest.Ends || spec.Kind == digest.Stays) {
 		from, _ = spec.Margins() // all who watch a feeder read the same beyond them, and must spread
 	}
 	switch one := keys.OneMeter(sel.Span); {

@@ -24,7 +24,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-var kindsWithValues = []digest.Kind{0, digest.Summaries, digest.Totals, digest.Latest, digest.Stepped}
+var kindsWithValues = []digest.Kind{0, digest.Summaries, digest.Totals, digest.Latest, digest.Stepped, digest.Stays}
 
 // race runs a plan, and has something happen after it has read the keys outside late, and before it reads the values there.
 func (j *joiners) race(p *plan.Plan, late keys.Span, meanwhile func(), each func(*plan.Rows)) (answer *query.Answer) {

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxElsewhere bounds the readings that are kept of an id's other feeders.
 	MaxElsewhere = 1 << 19
-	// A feeder that differs from, or repeats, a copyShare-th of the absenceReach readings on each side of a step has a namesake or a mirror.
-	absenceReach, copyShare = 32, 8
+	// AbsenceReach is how many readings on each side of a step are compared. A feeder that differs from, or repeats, a copyShare-th of them has a namesake or a mirror.
+	AbsenceReach, copyShare = 32, 8
 	// A reading is a stray if no other of its feeder is within strayReach times the step that it falls in.
 	strayReach = 4
 	// ClashShare says that two feeders have two meters if more than that part of the steps between them clash. One clash is a replaced meter.
@@ -74,11 +74,16 @@ func (e *Elsewhere) ForgetBefore(time int64) {
 
 // touches reports whether the meter may have been elsewhere in the step after reading i.
 func (e *Elsewhere) touches(times []int64, i int) bool {
-	if e.blindAt(times, i) || !e.Named && len(e.readings) > 0 || len(e.Billed)+len(e.Given) > 0 {
+	return e.blindAt(times, i) || e.hasBetween(times[i], times[i+1])
+}
+
+// hasBetween reports whether another feeder may have a claim on the time between two readings.
+func (e *Elsewhere) hasBetween(from, to int64) bool {
+	if !e.Named && len(e.readings) > 0 || len(e.Billed)+len(e.Given) > 0 {
 		return true
 	}
 	for _, p := range e.readings {
-		if len(p.Between(times[i]+1, times[i+1]).Times) > 0 {
+		if len(p.Between(from+1, to).Times) > 0 {
 			return true
 		}
 	}
@@ -95,7 +100,7 @@ func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest esti
 		return estimator.UnknownGrowth, true
 	}
 	from, to, silent := own.At(i), own.At(i+1), cadence.SilenceAfter(own.Times, i)
-	near := own.Cut(max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
+	near := own.Cut(max(i+1-AbsenceReach, 0), min(i+1+AbsenceReach, len(own.Times)))
 	away := 0
 	for k, other := range e.readings {
 		if (!e.Named || slices.Contains(e.Billed, e.feeders[k]) && !mirrors(other, from, to)) && spans(other, from, to) {
@@ -194,12 +199,12 @@ func runsAlongside(other, own run.Points) bool {
 }
 
 // keepsReporting reports whether another feeder is not silent at most of own's readings on each side of step i,
-// for a day and for absenceReach readings.
+// for a day and for AbsenceReach readings.
 func keepsReporting(other, own []int64, i int) bool {
 	first, _ := slices.BinarySearch(own, timeline.Before(own[i], cadence.LongestInterval))
 	end, _ := slices.BinarySearch(own, timeline.After(own[i+1], cadence.LongestInterval))
-	for _, side := range [...][]int64{own[max(min(first, i+1-absenceReach), 0) : i+1], own[i+1 : min(max(end, i+1+absenceReach), len(own))]} {
-		samples, heard := min(len(side), absenceReach), 0
+	for _, side := range [...][]int64{own[max(min(first, i+1-AbsenceReach), 0) : i+1], own[i+1 : min(max(end, i+1+AbsenceReach), len(own))]} {
+		samples, heard := min(len(side), AbsenceReach), 0
 		for sample := range samples {
 			k, same := slices.BinarySearch(other, side[sample*len(side)/samples])
 			if same || 0 < k && k < len(other) && !cadence.SilenceAfter(other, k-1) {

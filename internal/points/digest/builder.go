@@ -44,6 +44,7 @@ type Builder struct {
 	outliner outliner
 	edger    edger
 	ender    ender
+	trimmer  Trimmer
 	sharer   sharer
 	mask     Mask
 	// stepper is set if the spec has Steps.
@@ -153,6 +154,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.work += bytesPerRun
 		return b.addToEnds(r)
 	}
+	if b.kind == Stays {
+		return nil, b.addToStays(r)
+	}
 	if b.kind == Latest {
 		b.work += bytesPerRun + len(r.Block)
 		return nil, b.last.addRun(r, b.from, b.to)
@@ -167,7 +171,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
 	if b.kind == Courses {
-		return nil, b.outliner.addRun(r, b.from, b.to)
+		return nil, b.outliner.addRun(r, b.from, b.to, b.spec.HasUniqueIDs())
 	}
 	if b.passHours && r.Hours != nil && b.from <= r.First && r.Last < b.to {
 		if count, _, _ := r.Hours.Extent(); count > 0 {
@@ -220,6 +224,8 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		err = b.sendLatest(ended && !b.beganEarlier())
 	case b.kind == Courses:
 		b.body = b.outliner.endSeries(b.body, b.series)
+	case b.kind == Stays:
+		err = b.sendStays()
 	case b.kind == Ends:
 		b.sendEnds(ended && !b.beganEarlier())
 	case b.kind == Fringes:
@@ -264,6 +270,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
 	b.edger.reset()
+	b.trimmer.reset()
 	b.spec, b.stepper, b.totaler.stepper, b.aside, b.ender.seen = nil, nil, nil, nil, ends{}
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.Spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}

@@ -1,6 +1,8 @@
 package digest
 
 import (
+	"slices"
+
 	"meterline/internal/points/run"
 )
 
@@ -41,11 +43,6 @@ func (c Course) ClearOf(other Course, w Window) bool {
 	return other.high < c.low || c.high < other.low
 }
 
-// ApartFrom is ClearOf for a unique id, whose values say nothing.
-func (c Course) ApartFrom(other Course, w Window) bool {
-	return !c.begun || !other.begun || c.EndsWindowBefore(other, w) || other.last < c.first && c.first <= w.From
-}
-
 // EndsWindowBefore reports whether it has a reading at or past a window's end, and has had them all before another begins.
 func (c Course) EndsWindowBefore(other Course, w Window) bool {
 	return c.begun && w.To <= c.last && c.last < other.first
@@ -71,19 +68,35 @@ type outliner struct {
 	decoded run.Points
 }
 
-// addRun takes those points of the series' next run with from <= time < to.
-func (o *outliner) addRun(r *run.Run, from, to int64) error {
+// addRun takes those points of the series' next run with from <= time < to. With onlyTimes, the course need say nothing of their values.
+func (o *outliner) addRun(r *run.Run, from, to int64, onlyTimes bool) error {
+	if onlyTimes && from <= r.First && r.Last < to && (r.Hours != nil || r.Block != nil && r.Block.HasOnlyDecimals()) {
+		o.course.Join(Course{first: r.First, last: r.Last, begun: true})
+		return nil
+	}
 	o.decoded.Reset()
 	if err := o.decoded.Append(r); err != nil {
 		return err
 	}
-	p := o.decoded.Between(from, to)
-	for i, value := range p.Values {
-		if run.Finite(value) {
-			o.course.Join(Course{first: p.Times[i], last: p.Times[i], low: value, high: value, begun: true})
+	inside := o.decoded.Between(from, to)
+	for p := range run.FiniteRuns(inside.Times, inside.Values) {
+		last := len(p.Times) - 1
+		c := Course{first: p.Times[0], last: p.Times[last], low: p.Values[0], high: p.Values[last], begun: true}
+		if c.fell = falls(p.Values); c.fell {
+			c.low, c.high = slices.Min(p.Values), slices.Max(p.Values)
 		}
+		o.course.Join(c)
 	}
 	return nil
+}
+
+func falls(values []float64) bool {
+	for i := 1; i < len(values); i++ {
+		if values[i] < values[i-1] {
+			return true
+		}
+	}
+	return false
 }
 
 // endSeries appends the series' record to body, if it has a reading.

@@ -2,8 +2,9 @@ package digest
 
 import (
 	"bytes"
-	"slices"
+	"math"
 
+	"meterline/internal/points/block"
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/keys"
@@ -17,37 +18,86 @@ func (s *Spec) Flanks(since int64) Flanks {
 	return Flanks{From: max(since, timeline.Before(s.Window.From, cadence.LongestHold)), To: s.Window.To, Readings: cadence.PauseLead, Valid: valid}
 }
 
-// Trimmer finds the Flanks of the series in a chunk.
+// Trimmer finds the Flanks of one series after another.
 type Trimmer struct {
 	Flanks
-	mask  Mask
-	edger edger
-	body  []byte
+	// rising is for registers. Their flanks count changes, and end only where all earlier readings are lower, or all later ones higher.
+	rising  bool
+	blocks  []block.Block
+	mask    Mask
+	decoded run.Points
+	body    []byte
 }
 
 // Narrow takes a reader at a series' first record, whose times from <= t < to count. It returns those of them that are needed.
 // A block that cannot be decoded is left for the reader to meet.
 func (t *Trimmer) Narrow(r chunk.Reader, from, to int64) (int64, int64) {
-	g := &t.edger
-	defer g.reset()
+	defer t.reset()
 	t.mask.begin(t.Valid, r.Series())
 	for series, more := r.Series(), true; more && bytes.Equal(r.Series(), series); more = r.Next() {
-		if masked, err := t.mask.run(new(run.OfBlock(series, r.Block()))); err != nil || g.addRun(masked) != nil {
-			return from, to
-		}
+		t.blocks = append(t.blocks, r.Block())
 	}
-	isFull := func(side edgeSide) bool {
-		g.edges = g.edges[:0]
-		return g.gather(side) == nil && len(g.edges) == t.Readings && t.Readings > 0
+	return t.narrow(from, to)
+}
+
+func (t *Trimmer) reset() {
+	clear(t.blocks)
+	t.blocks = t.blocks[:0]
+}
+
+func (t *Trimmer) narrow(from, to int64) (int64, int64) {
+	if first, ends := t.flank(from, min(t.From, to), -1); ends {
+		from = first
 	}
-	earlier, later := edgeSide{from, min(t.From, to), t.Readings, true}, edgeSide{max(t.To, from), to, t.Readings, false}
-	if isFull(earlier) {
-		from = slices.Min(g.edges)
-	}
-	if isFull(later) {
-		to = slices.Max(g.edges) + 1
+	if last, ends := t.flank(max(t.To, from), to, 1); ends {
+		to = last + 1
 	}
 	return from, to
+}
+
+// flank goes through some times in one direction. It returns that of the last reading that is needed, if any other lies beyond.
+func (t *Trimmer) flank(from, to int64, direction int) (time int64, ends bool) {
+	start := func(n int) int { return (n - 1) * oneIf(direction < 0) }
+	left, value := t.Readings, math.NaN()
+	// A NaN may stand for any value.
+	isBeyond := func(other float64) bool {
+		return !t.rising || direction < 0 && other <= value || direction > 0 && other >= value
+	}
+	for at := start(len(t.blocks)); 0 <= at && at < len(t.blocks) && t.Readings > 0; at += direction {
+		b := t.blocks[at]
+		if first, last := b.Times(); last < from || first >= to {
+			continue
+		}
+		if left == 0 && !t.rising {
+			return time, true
+		}
+		if left == 0 {
+			if low, high := extremes([]clippedBlock{{Block: b}}); !isBeyond(low) || !isBeyond(high) {
+				return 0, false
+			}
+			ends = true
+			continue
+		}
+		if t.decoded.Reset(); t.decoded.Append(&run.Run{Block: b}) != nil {
+			return 0, false
+		}
+		p := t.decoded.Between(from, to)
+		values := t.mask.Values(p.Values)
+		for i := start(len(values)); 0 <= i && i < len(values); i += direction {
+			switch {
+			case left > 0 && run.Finite(values[i]) && (!t.rising || values[i] != value):
+				left, time, value = left-1, p.Times[i], values[i]
+			case left > 0:
+			case !t.rising:
+				return time, true
+			case !isBeyond(values[i]):
+				return 0, false
+			default:
+				ends = true
+			}
+		}
+	}
+	return time, ends
 }
 
 // Trim returns a chunk without the blocks that are not needed. It is valid until the next call.

@@ -2,7 +2,6 @@ package digest
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"meterline/internal/points/block"
@@ -211,7 +210,7 @@ func (g *Integrator) addHolds(limit int) {
 	begun, _ := slices.BinarySearch(times, w.From)
 	for i := max(first, begun-1); i < limit && times[i] < w.To && len(g.List) <= MaxRows; i++ {
 		if cadence.Reach <= i && i < followed && times[i] >= w.From {
-			if i += g.addSteady(times[i:followed+1], values[i:followed], rule.SteadyBand(times[i-cadence.Reach:i+1])); i == limit {
+			if i += g.AddSteady(times[i:followed+1], values[i:followed], rule.SteadyBand(times[i-cadence.Reach:i+1])); i == limit {
 				return
 			}
 		}
@@ -227,32 +226,6 @@ func (g *Integrator) addHolds(limit int) {
 			g.AddHold(times[i], values[i], h)
 			g.MarkSilence(rule, times[i], h, cadence.NextAfter(times, i))
 		}
-	}
-}
-
-// addSteady is a faster add for as many readings as have gaps within usual, in buckets that are known and whole. It returns how many.
-func (g *Integrator) addSteady(times []int64, values []float64, usual cadence.Band) (n int) {
-	t, next, now := times[0], times[1:][:len(values)], g.Spec.Window.Now
-	b := g.BucketOf(t)
-	if t >= min(b.to, now) {
-		return 0
-	}
-	share := g.of(b)
-	for since, area := t, 0.0; ; n++ {
-		for to := b.to; n < len(values) && next[n] < to && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue; n++ {
-			area, t = area+values[n]*float64(next[n]-t), next[n]
-		}
-		goesOn := n < len(values) && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue && b.to == b.End && b.End != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
-		if goesOn {
-			area, t = area+values[n]*float64(b.End-t), b.End
-		}
-		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(t-since), true
-		if !goesOn {
-			return n
-		}
-		g.at++
-		b = &g.known[g.at]
-		share, since, area, t = g.begun(b), t, values[n]*float64(next[n]-t), next[n]
 	}
 }
 

@@ -29,6 +29,14 @@ func (o *Outage) Note(all *Outages, series string) {
 	o.ahead = o.ahead || all.Ahead.Has(series)
 }
 
+// IsRuledOut reports whether the register is known to have no step before its first reading, or after its last.
+func (o *Outage) IsRuledOut(later bool) bool {
+	if later {
+		return !o.after && o.ended && !o.ahead
+	}
+	return !o.before && o.begun
+}
+
 // HasForgotten reports whether a series is of one of those meters.
 func (s *Spec) HasForgotten(series string) bool {
 	n := sort.Search(len(s.Forgotten), func(i int) bool { return s.Forgotten[i] > series })
@@ -66,10 +74,10 @@ func onEmptyFeeder(series []byte) bool {
 // It is in doubt if there is an outage, and estimated if none has been ruled out.
 func (r *Register) markOutage(s *Spreader, p run.Points, last bool) {
 	found, cleared := r.Outage.before, r.Outage.begun
-	near, end := p.Cut(0, min(absenceReach, len(p.Times))), p.At(0)
+	near, end := p.Cut(0, min(AbsenceReach, len(p.Times))), p.At(0)
 	if n := len(p.Times); last {
 		found, cleared = r.Outage.after, r.Outage.ended && !r.Outage.ahead
-		near, end = p.Cut(max(n-absenceReach, 0), n), p.At(n-1)
+		near, end = p.Cut(max(n-AbsenceReach, 0), n), p.At(n-1)
 	}
 	if w := &s.Spec.Window; !found && (cleared || r.isForeign(end.Time)) || end.Time <= w.From || end.Time >= w.To {
 		return

@@ -39,7 +39,8 @@ func (r *Register) Add(time int64, value float64) {
 	}
 }
 
-func (r *Register) addAll(p run.Points) {
+// AddAll is Add for each of some points.
+func (r *Register) AddAll(p run.Points) {
 	if own := &r.Readings; len(p.Times) > 0 && (len(own.Times) == 0 || own.Times[len(own.Times)-1] < p.Times[0]) && run.Finite(block.SumOf(p.Values)) {
 		own.Times, own.Values = append(own.Times, p.Times...), append(own.Values, p.Values...)
 		return
@@ -138,8 +139,11 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 		case times[i] >= w.From:
 			// Plain steps within a bucket add up to one subtraction.
 			to := s.BucketOf(times[i]).to
-			if a.Verdicts == nil && guessed < i && r.Elsewhere == nil && len(r.Foreign) == 0 {
+			if a.Verdicts == nil && guessed < i {
 				inside, _ := slices.BinarySearch(times[i+1:limit+1], to)
+				if !r.isUnshared(times[i], times[i+inside]) {
+					inside = 0
+				}
 				if end += inside; inside > 0 && a.AsRead != nil {
 					s.addRises(a.Cut(i, end+1))
 					r.booked = end
@@ -184,6 +188,11 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 		copy(r.Readings.Times, times[:r.booked])
 		copy(r.Readings.Values, a.Values[:r.booked])
 	}
+}
+
+// isUnshared is a quick way to tell that no other feeder has a claim on the steps between two readings.
+func (r *Register) isUnshared(from, to int64) bool {
+	return !r.Foreign.Meet(from, to) && (r.Elsewhere == nil || !r.Elsewhere.blind && !r.Elsewhere.hasBetween(from, to))
 }
 
 // isForeign reports whether the reading at a time is on a feeder that was not asked for.

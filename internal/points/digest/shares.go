@@ -143,6 +143,32 @@ func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
 	}
 }
 
+// AddSteady is a faster AddHold for as many readings as have gaps within usual, in buckets that are known and whole. It returns how many.
+func (s *Spreader) AddSteady(times []int64, values []float64, usual cadence.Band) (n int) {
+	t, next, now := times[0], times[1:][:len(values)], s.Spec.Window.Now
+	b := s.BucketOf(t)
+	if t >= min(b.to, now) {
+		return 0
+	}
+	share := s.of(b)
+	for since, area := t, 0.0; ; n++ {
+		for to := b.to; n < len(values) && next[n] < to && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue; n++ {
+			area, t = area+values[n]*float64(next[n]-t), next[n]
+		}
+		goesOn := n < len(values) && usual.Has(next[n]-t) && math.Abs(values[n]) < vastValue && b.to == b.End && b.End != now && s.at+1 < len(s.known) && next[n] < s.known[s.at+1].to
+		if goesOn {
+			area, t = area+values[n]*float64(b.End-t), b.End
+		}
+		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(t-since), true
+		if !goesOn {
+			return n
+		}
+		s.at++
+		b = &s.known[s.at]
+		share, since, area, t = s.begun(b), t, values[n]*float64(next[n]-t), next[n]
+	}
+}
+
 // spread takes a register's growth between two readings, which is taken to be even.
 func (s *Spreader) spread(time, next int64, v estimator.Verdict, silent bool) {
 	w, length := &s.Spec.Window, timeline.Between(time, next)

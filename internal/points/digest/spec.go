@@ -54,11 +54,14 @@ const (
 	// Ends is what an increase needs to know first. It gives the first and last time of each series that may be among the Outages of the Window,
 	// and all that ExchangePoints does. It also gives the key of a series of each of Meters, or with the Group EachMeter of every meter.
 	Ends
+	// Stays gives each series' blocks, as far as the flanks of the Window, which for an Increase are a register's. Since version 6.
+	Stays
 )
 
 var kindNames = [...]string{
 	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
 	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps", "probed points", "registers' ends and exchanges",
+	"moved meters' stays",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -271,7 +274,7 @@ func (s *Spec) Check() error {
 		return err
 	}
 	switch {
-	case s.Kind < Summaries || s.Kind > Ends:
+	case s.Kind < Summaries || s.Kind > Stays:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")

@@ -81,7 +81,7 @@ func (r *storedRegister) take(b clippedBlock) (values []float64, err error) {
 		return fresh.Values, nil
 	}
 	*own = own.Cut(0, had)
-	r.addAll(fresh.Between(b.from, b.to)) // which only moves them down
+	r.AddAll(fresh.Between(b.from, b.to)) // which only moves them down
 	return own.Values[had:], nil
 }
 

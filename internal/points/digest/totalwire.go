@@ -142,6 +142,18 @@ func (r *Reader) AppendLoads(dst []Load) []Load {
 	return dst
 }
 
+// Clone returns one that outlasts its frame.
+func (p *Part) Clone() Part {
+	clone := func(p run.Points) run.Points {
+		return run.Points{Times: slices.Clone(p.Times), Values: slices.Clone(p.Values)}
+	}
+	blocks := slices.Clone(p.blocks)
+	for i := range blocks {
+		blocks[i].Block = slices.Clone(blocks[i].Block)
+	}
+	return Part{Head: clone(p.Head), Shares: slices.Clone(p.Shares), Tail: clone(p.Tail), blocks: blocks}
+}
+
 func appendPart(dst []byte, p *Part) []byte {
 	for _, points := range []run.Points{p.Head, p.Tail} {
 		dst = appendWords(binary.AppendUvarint(dst, uint64(len(points.Times))), points.Times, points.Values...)

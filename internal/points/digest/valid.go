@@ -44,7 +44,9 @@ func (s *Spec) WithBoundsOf(total *Spec) *Spec {
 	return &with
 }
 
-func (k Kind) judgesReadings() bool { return k == Totals || k == Fringes || k == Ends || k == Courses }
+func (k Kind) judgesReadings() bool {
+	return k == Totals || k == Fringes || k == Ends || k == Courses || k == Stays
+}
 
 // Mask hides the values of one series after another that are no readings.
 type Mask struct {

@@ -95,6 +95,9 @@ func cutCounted(b []byte, itemBytes int) (items, rest []byte, ok bool) {
 	return b[width:end], b[end:], true
 }
 
+// Size returns the bytes of the current record.
+func (r *Reader) Size() int { return len(r.key) + len(r.rows) + len(r.payload) }
+
 // Series returns the current record's key, which points into the body.
 func (r *Reader) Series() []byte { return r.key }
 
@@ -147,6 +150,8 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*pointWords
 		case kind == Courses:
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*courseWords
+		case kind == Stays:
+			sound = sound && r.within(covered) && r.hasStays()
 		case kind == Fringes, kind == Ends && len(r.rows) == 0:
 			sound = sound && r.within(covered) && r.hasEdges()
 		case kind.Lists() || kind == Entries || kind == SharedEntries:

@@ -44,6 +44,10 @@ type Lanes struct {
 	// series has the times of a unique id on all its feeders.
 	series track
 
+	// stay is the readings from stayFrom on, as columns, as far as they have one lane to themselves.
+	stay     run.Points
+	stayFrom int
+
 	overlaps  overlaps
 	elsewhere digest.Elsewhere
 	outage    digest.Outage
@@ -120,7 +124,12 @@ func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
 			add = l.add
 			l.overlaps.add(own.feeder, p.Times, p.Values)
 		}
-		for i := range p.Times {
+		// Only the first can be at the time of another feeder's.
+		if add(own, p.At(0)); !l.spec.HasUniqueIDs() || !slices.Contains(l.elsewhere.Billed, own.feeder) {
+			l.addRest(own, p.Cut(1, len(p.Times)))
+			continue
+		}
+		for i := 1; i < len(p.Times); i++ {
 			add(own, p.At(i))
 		}
 	}
@@ -200,7 +209,7 @@ func (l *Lanes) giveOut(limit int) {
 	if limit > 0 {
 		l.overlaps.settle(l.readings[limit-1].Time)
 	}
-	if l.spec.Increase && !l.spec.HasUniqueIDs() {
+	if l.stay.Reset(); l.spec.Increase && !l.spec.HasUniqueIDs() {
 		l.identify(limit)
 	}
 	for ; l.done < limit && l.err == nil && l.total.Len() <= digest.MaxRows; l.done++ {
@@ -212,6 +221,7 @@ func (l *Lanes) giveOut(limit int) {
 		default:
 			l.giveHold(l.done)
 		}
+		l.done += l.giveRest(l.done, limit)
 	}
 }
 
@@ -275,7 +285,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	}
 	clear(l.lanes)
 	l.overlaps.reset()
-	stays, l.outage, l.latest, l.series = l.stays, digest.Outage{}, nil, track{}
+	stays, l.outage, l.latest, l.series = l.stays, digest.Outage{}, nil, track{times: l.series.times[:0]}
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, digest.Elsewhere{}
 	return stays
 }

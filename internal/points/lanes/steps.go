@@ -25,6 +25,14 @@ const (
 
 // identify finds the meter of each feeder whose first reading comes before limit, and where that is in doubt.
 func (l *Lanes) identify(limit int) {
+	if moved, plainly := l.plainMoves(); plainly {
+		for _, i := range moved {
+			if own := l.readings[i].lane; own.meter == nil && own.feeder != "" && i < limit {
+				own.meter = l.nearestMeter(0)
+			}
+		}
+		return
+	}
 	var all, fresh []*lane
 	// Each lane's readings are in sent as they came, and in counted as they count.
 	sent, counted, meters := map[*lane]*digest.Register{}, map[*lane][]run.Reading{}, map[*meter][]run.Reading{}

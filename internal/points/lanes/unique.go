@@ -37,6 +37,9 @@ func (l *Lanes) giveToSeries(i int) {
 	r, m := &l.readings[i], l.nearestMeter(0)
 	if !l.spec.Increase {
 		at := r.place - l.series.spent
+		if w := &l.spec.Window; r.Time >= w.To || cadence.NextAfter(l.series.times, at) <= w.From {
+			return
+		}
 		h := r.lane.declared.Hold(l.series.times, at)
 		if r.clashes {
 			h.Estimated, h.Measured = true, 0

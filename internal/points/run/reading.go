@@ -3,6 +3,8 @@ package run
 import (
 	"iter"
 	"math"
+
+	"meterline/internal/points/block"
 )
 
 // Reading is one point of a series.
@@ -17,6 +19,10 @@ func Finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
 // FiniteRuns gives the stretches of some points that have only finite values.
 func FiniteRuns(times []int64, values []float64) iter.Seq[Points] {
 	return func(yield func(Points) bool) {
+		if len(times) > 1 && Finite(block.SumOf(values)) {
+			yield(Points{Times: times, Values: values})
+			return
+		}
 		for end := 0; end < len(times); end++ {
 			first := end
 			for end < len(times) && Finite(values[end]) {
