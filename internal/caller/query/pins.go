@@ -101,6 +101,27 @@ func (s *source) pin() error {
 	return err
 }
 
+// looksLong reports whether a total of each meter has too many rows to be held back. It then begins with pins, or its search would be made twice.
+func (s *source) looksLong() bool {
+	request, spec := &s.request, s.request.Digest
+	if s.search == nil || spec.Group != digest.EachMeter || s.steps != nil || s.enough > 0 || !s.run.canPin() || request.From == keys.MinTime || request.To == keys.MaxTime {
+		return false
+	}
+	room := s.run.host.HeldBytes() / (pieceBytes + rowBytes*int(spec.Buckets.Count(request.From, request.To)))
+	switch {
+	case len(request.Meters) > 0:
+		return len(request.Meters) > max(room, read.FewListed)
+	case !spec.JoinsFeeders() || !request.ManyFeeders && (!spec.Absences || !spec.HasUniqueIDs()):
+		return false // it needs none
+	}
+	rows := s.run.readWhatIsLeft(read.Request{Spans: request.Spans, Channels: request.Channels, From: request.From, To: request.To, Digest: &digest.Spec{Kind: digest.Channels}})
+	defer rows.Close()
+	for room >= 0 && rows.Next() {
+		room--
+	}
+	return room < 0
+}
+
 // checkForgone is for an answer that has lost its pins and gone on without them.
 func (s *source) checkForgone() error {
 	pins := s.run.pins

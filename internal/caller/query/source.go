@@ -143,6 +143,9 @@ func (s *source) read() {
 
 // nextRequest does all that comes before a read.
 func (s *source) nextRequest() (request read.Request, err error) {
+	if s.reads == 1 && s.looksLong() {
+		return request, errSuspect
+	}
 	// Meters that keep moving cannot upset the last read.
 	if request = s.request; len(s.near) > 0 && s.reads < maxReads-1 {
 		if spans, known := s.run.feedersOf(s.near, request.Spans); known {
