@@ -85,7 +85,8 @@ func (s *steps) share(request *read.Request) (shared digest.SeriesSet, pushed bo
 // next moves to the next rows of the answer.
 func (s *steps) next() bool {
 	for src := s.source; src.err == nil && s.merger != nil; s.fetch() {
-		if !src.streaming && s.merger.Ready() > src.run.host.HeldBytes() {
+		// A fleet's sweep has been held whole already, and to stream it would be to make it again from pins.
+		if ready := s.merger.Ready(); !src.streaming && ready > src.run.host.HeldBytes() && (src.fleet == nil || ready > FleetBytes) {
 			src.streaming = src.mayStream()
 		}
 		if err := cmp.Or(src.stopped(), src.charge(s.merger.Bytes())); err != nil {

@@ -26,6 +26,8 @@ type Total struct {
 	first  *channelTotal
 	others map[string]*channelTotal
 	rows   int
+	// spare is memory for the loads of first.
+	spare []Load
 }
 
 type channelTotal struct {
@@ -99,8 +101,8 @@ func (t *Total) channel(name []byte) *channelTotal {
 	switch {
 	case c != nil:
 	case t.first == nil:
-		c = &channelTotal{name: string(name)}
-		t.first = c
+		c = &channelTotal{name: string(name), loads: t.spare}
+		t.first, t.spare = c, nil
 	default:
 		if t.others == nil {
 			t.others = map[string]*channelTotal{}

@@ -64,6 +64,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 
 func (t *totaler) sendLoads(body []byte) []byte {
 	for _, total := range t.total.Take() {
+		t.total.spare = total.Loads[:0] // the next meter will likely have as many
 		if t.stepper != nil {
 			t.key = append(append(t.key[:0], t.group...), total.Channel...)
 			t.stepper.AddLoads(t.key, total.Loads)
