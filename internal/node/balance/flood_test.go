@@ -21,6 +21,8 @@ type scene struct {
 	machines []cluster.Machine
 	ranges   int
 	work     replica.WriteWork
+	// reads is the work of those that m0 serves.
+	reads float64
 	// changes are those that the leader has begun.
 	changes []string
 }
@@ -57,6 +59,7 @@ func (s *scene) run(limit time.Duration) (took time.Duration) {
 				led.Descriptor.Seats = append(led.Descriptor.Seats, seat)
 				led.Members = append(led.Members, replica.Member{Seat: seat, Machine: m, Running: true, Whole: seat.Keeper})
 			}
+			led.Members[0].ReadLoad = s.reads
 			ranges[id] = Range{LedRange: led, Do: s}
 		}
 		s.balancer.Plan(s.now, ranges, &Surroundings{Self: s.machines[0], Partners: s.machines[1:], Nodes: len(s.machines), MeanLoad: 0.1})
@@ -112,15 +115,14 @@ func TestTwoHalvesLeaveAFullLeaderForDifferentMachines(t *testing.T) {
 
 func TestOnSlowMachinesAHotRangeSplitsAndAMonitoredOneDoesNot(t *testing.T) {
 	for name, c := range map[string]struct {
-		work   float64
+		reads  float64
 		splits bool
-	}{"slow": {0.005, true}, "monitored": {0.0005, false}} {
+	}{"slow": {0.01, true}, "monitored": {0.001, false}} {
 		s := newScene(1, 1)
-		s.load(c.work)
 		for i := range s.machines {
 			s.machines[i].Load = 0.05
 		}
-		s.machines[0].Load = 0.17
+		s.reads, s.machines[0].Work, s.machines[0].Load = c.reads, c.reads, 0.17
 		for end := s.now + time.Minute; s.now < end && !slices.Contains(s.changes, "split"); s.run(end - s.now) {
 			s.changes = nil // moves for balance, which the scene ignores
 		}

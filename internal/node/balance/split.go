@@ -116,8 +116,9 @@ func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
 	present := r.layout()
 	for i, p := range present {
 		work := r.burden(&present, i)[coresBusy] - apart.Seat(p.keeper, p.leader)*r.workPrice()
-		counted := r.Writes.Seat(p.keeper, p.leader) - apart.Seat(p.keeper, p.leader) + r.Members[i].ReadLoad
-		if max(work, counted*r.marginalPrice(p.machine)) > hotShare*b.scale.means[coresBusy] && b.level(p.machine, coresBusy) > hotLevel {
+		// Most of a small read's cost is in waking and in system calls, whose price differs most between machines.
+		reads := r.Members[i].ReadLoad * r.marginalPrice(p.machine)
+		if max(work, reads) > hotShare*b.scale.means[coresBusy] && b.level(p.machine, coresBusy) > hotLevel {
 			return true
 		}
 	}
