@@ -39,7 +39,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Zones, drains and health](zones.md), [pausing](pausing.md) | What does a fleet wait for, and how is it held still? |
 | | [Rolling upgrades](rolling-upgrades.md) | How do two programs share a cluster, and how is a new field held back? |
 | | [The end of version 4](end-of-version-4.md) | How does an old folder reach version 5 if no range serves before that? |
-| | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md), [separate machines](separate-machines.md) | What broke as the cluster grew? |
+| | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
 | | [The trail](ordering-trail.md) | How does a leader order writes cheaply, and starve no slow one? |

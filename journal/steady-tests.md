@@ -117,7 +117,7 @@ We also suspected that the body of a pipelined request could pass for a request.
 
 | test | how it was reproduced | cause | fix |
 |---|---|---|---|
-| `TestHotRangeIsSplitAndSpread` | Nodes built with `-race`, on four cores beside four busy loops: it failed after 97 s | A keeper used 0.36 cores where an idle node used 0.14, but counted 0.018. At `workPrice`'s cap of 2, that is under 0.3 of the mean of 0.23, so no range was ever hot. | Heat also goes by what the machine uses beyond the range's idlest one, up to 16 times the count, and by the reads that this keeper really serves. The same run then passed in 10 s. |
+| `TestHotRangeIsSplitAndSpread` | Nodes built with `-race`, on four cores beside four busy loops: it failed after 97 s | A keeper used 0.36 cores where an idle node used 0.14, but counted 0.018. At `workPrice`'s cap of 2, that is under 0.3 of the mean of 0.23, so no range was ever hot. | A keeper's own reads are also priced by what its machine uses beyond the range's idlest one, up to 16 times the count. Pricing writes so too split a flooded range further, and failed `TestAnOverloadedRangeKeepsItsLeaderAndSpreads`. |
 | `TestScrubFindsACorruptBlockBeforeAQueryDoes` | Eight at once on four cores: 2 of 16 failed with "a query came first" | A new leader of the first range reads a setting, which counted in `meterline_points_read_total`. | Settings no longer count there. |
 | `TestAFloodOverHTTPIsServedAtCapacity` | By reading: its 900 connections are all new | Each earned 1,000 prompt refusals, which its sender spent in a tight loop. | Only a connection that comes while refusals are held earns any. |
 

@@ -11,3 +11,43 @@ One 32-core machine carries a fifth of the utility at most, since its drivers ne
 **As near to 1,000 one-core machines as can be had.** Processes on one machine share its cores and pay nothing for a packet, and the model only assumes those prices.
 
 2. Do 40 million new meters get saved from a cold start, are queries on time through churn, and where does the time go there?
+
+## Method
+
+[sample.py](../experiments/where-time-goes/sample.py) reads each machine's kernel counters and its node's metrics every 5 s, and [table.py](../experiments/where-time-goes/table.py) sums them by phase.
+*Computing* is the node's or driver's user time. *Sending* is its system calls, plus the rest of the machine, which is nearly all the tunnel that carries its packets. *Withheld* is time that the host gave to others.
+Each run is one run, on a fresh store with TLS, five zones and default settings. Waits count from when a request was due.
+
+## The whole utility on 16 servers
+
+Commit c0ebab2b, seed 7101. All 40 million meters report as scattered lines in batches of 5,000, beside `daily` queries through the Go client. Earlier runs had scattered lines or the queries, and never both.
+
+    meterlab bench --shards 16 --whole-fleet --timeout 5s --check-share 0.02 --workers 6 --meters 40000000 --fleet-history 5m --past-hours 1 --long-meters 162 --past-feeders 82 \
+      --mix outage --collectors scattered --write-via line --batch 5000 --resend 30s --warmup 30s --duration 80s --burst-at 30s --rates $(seq -s, 20000 20007)
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | servers: computing, sending, on disk, withheld, idle | drivers, likewise | why the last were last |
+|---|---|---|---|---|---|---|
+| Loading 1.9 billion points by district | 190 s | 27 s: the servers' CPU for it, over their 128 cores | Drivers ended at 183; 188; 190 s | 11, 10, 2, 14, **63%** | | No tail. Each driver had six batches in flight, so all waited for replies. |
+| 20,000 queries a second, for 30 s | 84 to 98% on time | 4 ms, and 43 at p99: the bare network with answers of those sizes, at the median driver | Typical **27 to 52 ms**; slowest 1% **179 to 510** | 27, 18, 2, 23, 29% | 19, 14, 0, 18, 48% | Slower machines: the host withheld 46 to 51% of two servers. The worst one's syncs took 15 ms against the median's 5. |
+| 800 batches a second beside them | 2% were sent again | About 12 ms: three round trips of 2 ms, a sync of 5, and sending 250 KB | Typical **0.3 to 1.6 s**; slowest 1% **0.9 to 3.4 s** | The same | | Waiting for others. Five of the 16 gather, an offer spends 420 ms there, and a batch needs the slowest of all ranges. |
+| The burst's first 10 s | **54% served, 4% on time** | About 2 s: the clients' copies grew by 6 GB, and the servers sent 3.6 GB a second | Typical **458 ms**; slowest 1% **3.5 s**, of those served | 44, 18, 2, 17, 20% | 49, 20, 0, 13, 17% | All were late, as each client filled about 550 copies at once. |
+| Its next 20 s | **87 to 92% served, 34 to 50% on time** | About a core a driver, of the 4.5 used: 7 billion points a second are 112 GB of times and values, at 7 GB/s a core. The bare network cannot carry plain answers (p99 2.6 s). | Typical **91 to 137 ms**; slowest 1% **1.0 to 1.2 s** | 36, 20, 2, 12, 29% | 52, 14, 0, 11, 22% | Slower machines. In the last 10 s, the six drivers that lost 4% or less to the host failed no query of a stricken meter. Eight of the other ten did. |
+| Then with two servers killed, for 20 s | **75 to 85% served, 6 to 12% on time**; 40% of batches sent again, none given up | As above, on 14 servers | Typical **269 to 359 ms**; slowest 1% **1.5 s**. Batches that were sent again took up to 20 s. | 38, 18, 1, 17, 25%, of the living | | A fault, and waiting: an offer now spent 770 ms at its gatherer. |
+
+No checked answer was wrong. From the burst on, the drivers began requests late, so the benchmark calls the run void and those waits are partly theirs.
+A recorder made 31,207 calls beside the load, and found no lost point or wrong answer. **It found 102 of 15,029 owed calls refused as busy,** 90 of them in the first 19 s of the warm-up, and one key was not read back at the end. The two servers were not started again.
+
+Where the CPU went, in 8 s on three machines of each kind:
+
+| | calm | burst |
+|---|---|---|
+| Servers: scans | 27% | 18% |
+| Servers: telling clients' copies what has changed | 16% | 29% |
+| Of that, picking one feeder's points out of whole batches | 13% | 16% |
+| Servers: the node's loop; taking lines over HTTP; applying them | 10%; 7%; 7% | 9%; 7%; 7% |
+| Drivers: decoding blocks; stepping queries and copies | | 34%; 23% |
+
+**What to do about it.** In the burst the drivers are busy, so each needs less to do: decoding comes first. On the servers, a follower's call parses every recent batch again, which costs most when batches are scattered.
+Writes mostly wait, so their pacing must change. The host's throttle begins when a machine is about two thirds busy, so these machines cannot show more than that.
+
+A first try was void: we allowed 160 s for loading. The run above reused its history.
