@@ -121,8 +121,10 @@ func (r *parser) readPair() {
 	rest := r.extent(len(r.key) - start).of(r.data)
 	r.require(bytes.Compare(rest, r.key[start:r.pairEnd]) > 0)
 	r.pairEnd = start + copy(r.key[start:], rest)
-	r.tail = binary.BigEndian.Uint64(r.key[r.pairEnd-8:])
+	r.loadTail()
 }
+
+func (r *parser) loadTail() { r.tail = binary.BigEndian.Uint64(r.key[r.pairEnd-8:]) }
 
 func (r *parser) readChannel(how uint) {
 	switch how {

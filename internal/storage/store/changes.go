@@ -47,15 +47,13 @@ type change struct {
 
 type keptChange struct {
 	change
-	// extent is noted by the first reader, so that the others pass over a batch of other feeders, or a backlog, at a glance.
+	// extent is noted by the first reader, so that the others pass over a batch of other feeders at a glance.
 	extent atomic.Pointer[extent]
+	// series is made by the first reader that needs any, since a scattered batch has a few of each feeder.
+	series atomic.Pointer[batch.Index]
 }
 
-type extent struct {
-	first, last keys.Key
-	// newest is a time that no point is after.
-	newest int64
-}
+type extent struct{ first, last keys.Key }
 
 func (e *Engine) changeShare() int64 {
 	return e.options.ChangeBytes / int64(max(len(e.Stores()), leastChangeShares))
@@ -197,32 +195,31 @@ func (c *keptChange) addSelected(out *batch.Builder, sel *keys.Selection, left *
 	}
 	x := c.extent.Load()
 	if x == nil {
-		x = &extent{newest: keys.MaxTime}
+		x = new(extent)
 		x.first, x.last = c.batch.Bounds()
 		c.extent.Store(x)
 	}
-	if x.newest < sel.From || x.last.Less(sel.Span.Start) || !x.first.Less(sel.Span.End) {
+	if x.last.Less(sel.Span.Start) || !x.first.Less(sel.Span.End) {
 		return true
 	}
-	left.Read -= len(c.batch)
-	newest := int64(keys.MinTime)
-	for r := c.batch.Reader(); r.Next(); {
-		times, values := r.Points()
-		if newest = max(newest, times[len(times)-1]); times[len(times)-1] < sel.From {
-			continue
-		}
-		from, to := sel.Window(r.Series())
+	index := c.series.Load()
+	if index == nil {
+		index, left.Read = c.batch.Index(), left.Read-len(c.batch)
+		c.series.Store(index)
+	}
+	if index.Newest() < sel.From {
+		return true
+	}
+	fits := true
+	left.Read -= index.Read(sel.Span.Start.Series, sel.Span.End.Series, func(series []byte, times []int64, values []float64) bool {
+		from, to := sel.Window(series)
 		for i, t := range times {
 			if from <= t && t < to {
-				out.Add(r.Series(), t, values[i])
+				out.Add(series, t, values[i])
 			}
 		}
-		if out.Len() > min(left.Reply/replyPointBytes, batch.MaxPoints) {
-			return false
-		}
-	}
-	if newest < x.newest {
-		c.extent.Store(&extent{x.first, x.last, newest})
-	}
-	return true
+		fits = out.Len() <= min(left.Reply/replyPointBytes, batch.MaxPoints)
+		return fits
+	})
+	return fits
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"meterline/internal/points/keys"
@@ -98,4 +99,30 @@ func TestChangesAreRefusedWhereTheyAreNotKnownOrTooMany(t *testing.T) {
 	r.flush()
 	r.crash()
 	refused("writes from before a restart", 0, plenty)
+}
+
+// Each of 16 clients follows every tenth of a range's feeders, through a wave of scattered readings.
+func BenchmarkChangesOfScatteredBatches(b *testing.B) {
+	const feeders, metersEach = 250, 30
+	r := newRig(b, Options{})
+	var wave []point
+	for feeder := range feeders {
+		for meter := range metersEach {
+			wave = append(wave, at(seriesKey(feeder, meter*7919, "kw"), epoch+int64(meter%10)*second, float64(meter)))
+		}
+	}
+	for b.Loop() {
+		b.StopTimer()
+		since := r.index
+		r.write(wave...)
+		r.store.caughtUp()
+		b.StartTimer()
+		for ask := range 16 * feeders / 10 {
+			feeder := strconv.Itoa(ask % (feeders / 10) * 10)
+			points, _, err := r.store.Changes(keys.All(keys.Feeders(feeder, feeder)), Version{Index: since}, &Allowance{math.MaxInt, math.MaxInt})
+			if err != nil || points.Len() != metersEach {
+				b.Fatal(points.Len(), err)
+			}
+		}
+	}
 }
