@@ -124,3 +124,6 @@ We also suspected that the body of a pipelined request could pass for a request.
 All three were the product's faults, and the tests are unchanged. Busy loops alone did not reproduce the first: they take time from the nodes, and do not make their work dearer.
 
 The simulator had also drifted into the `processes` stage, by importing `net` for its pipes. There it ran as one process for 13 minutes, and took the cores from the real nodes.
+
+`TestBalancerOnProcesses/join` then failed once in 21 runs: one of seven nodes stayed at half the mean for three minutes. In slow runs, the ranges that it could take were whole feeders of 0.44 of the mean, whose move gained about as much as its friction.
+Such a feeder was cut only for a keeper that stayed over 1.27 of the mean, and these were at 1.13. It is now also cut for a partner that stays under 0.65.

@@ -21,14 +21,18 @@ type scene struct {
 	machines []cluster.Machine
 	ranges   int
 	work     replica.WriteWork
+	span     keys.Span
+	middle   keys.Key
 	// reads is the work of those that m0 serves.
 	reads float64
+	// rangeBytes is the size of each range, and meanBytes what the mean machine holds.
+	rangeBytes, meanBytes int64
 	// changes are those that the leader has begun.
 	changes []string
 }
 
 func newScene(seed uint64, ranges int) *scene {
-	s := &scene{balancer: New(DefaultPolicy(), rand.New(rand.NewPCG(seed, 0)), slog.New(slog.DiscardHandler)), now: time.Minute, ranges: ranges}
+	s := &scene{balancer: New(DefaultPolicy(), rand.New(rand.NewPCG(seed, 0)), slog.New(slog.DiscardHandler)), now: time.Minute, ranges: ranges, rangeBytes: 100 << 10, span: keys.Space(keys.SpacePoints), middle: cellKey(feederCells)}
 	for i := range 9 {
 		s.machines = append(s.machines, cluster.Machine{Node: cluster.Node{Name: fmt.Sprint("m", i)}, Capacity: 1 << 40, Cores: 1})
 	}
@@ -52,8 +56,8 @@ func (s *scene) run(limit time.Duration) (took time.Duration) {
 		s.now += PlanEvery
 		ranges := make([]Range, s.ranges)
 		for id := range ranges {
-			led := &replica.LedRange{Leader: 1, Settled: true, Writes: s.work, Stats: cluster.RangeStats{Bytes: 100 << 10}}
-			led.Descriptor = cluster.Descriptor{ID: cluster.RangeID(id + 2), Span: keys.Space(keys.SpacePoints)}
+			led := &replica.LedRange{Leader: 1, Settled: true, Writes: s.work, Stats: cluster.RangeStats{Bytes: s.rangeBytes}}
+			led.Descriptor = cluster.Descriptor{ID: cluster.RangeID(id + 2), Span: s.span}
 			for i, m := range s.machines[:cluster.Voters] {
 				seat := cluster.Seat{ID: cluster.SeatID(i + 1), Node: m.Node, Keeper: i < cluster.Copies}
 				led.Descriptor.Seats = append(led.Descriptor.Seats, seat)
@@ -62,9 +66,17 @@ func (s *scene) run(limit time.Duration) (took time.Duration) {
 			led.Members[0].ReadLoad = s.reads
 			ranges[id] = Range{LedRange: led, Do: s}
 		}
-		s.balancer.Plan(s.now, ranges, &Surroundings{Self: s.machines[0], Partners: s.machines[1:], Nodes: len(s.machines), MeanLoad: 0.1})
+		s.balancer.Plan(s.now, ranges, &Surroundings{Self: s.machines[0], Partners: s.machines[1:], Nodes: len(s.machines), MeanLoad: 0.1, MeanBytes: s.meanBytes})
 	}
 	return took
+}
+
+// splitsWithin passes over moves for balance.
+func (s *scene) splitsWithin(limit time.Duration) bool {
+	for end := s.now + limit; s.now < end && !slices.Contains(s.changes, "split"); s.run(end - s.now) {
+		s.changes = nil
+	}
+	return slices.Contains(s.changes, "split")
 }
 
 func (s *scene) begin(what string, on any) bool {
@@ -72,7 +84,7 @@ func (s *scene) begin(what string, on any) bool {
 	return true
 }
 
-func (s *scene) Middle(bool) (keys.Key, bool)             { return cellKey(feederCells), true }
+func (s *scene) Middle(bool) (keys.Key, bool)             { return s.middle, true }
 func (s *scene) Undivided(keys.Key) replica.WriteWork     { return replica.WriteWork{} }
 func (s *scene) SplitAt(keys.Key, uint8) bool             { return s.begin("split", "") }
 func (s *scene) Transfer(id cluster.SeatID) bool          { return s.begin("lead to m", id-1) }
@@ -123,11 +135,23 @@ func TestOnSlowMachinesAHotRangeSplitsAndAMonitoredOneDoesNot(t *testing.T) {
 			s.machines[i].Load = 0.05
 		}
 		s.reads, s.machines[0].Work, s.machines[0].Load = c.reads, c.reads, 0.17
-		for end := s.now + time.Minute; s.now < end && !slices.Contains(s.changes, "split"); s.run(end - s.now) {
-			s.changes = nil // moves for balance, which the scene ignores
-		}
-		if slices.Contains(s.changes, "split") != c.splits {
+		if s.splitsWithin(time.Minute) != c.splits {
 			t.Errorf("%s: the leader began %q", name, s.changes)
+		}
+	}
+}
+
+func TestALoneFeederIsCutIfItIsTooLargeToFillAStarvedMachine(t *testing.T) {
+	for level, splits := range map[float64]bool{0.5: true, 0.9: false} {
+		s := newScene(1, 1)
+		s.meanBytes, s.rangeBytes = 4<<20, 1800<<10
+		s.span, s.middle = keys.Feeders("7", "7"), keys.Meter("7", "42").Start
+		for i := range s.machines {
+			s.machines[i].Bytes, s.machines[i].Keeps = s.meanBytes*11/10, 5
+		}
+		s.machines[8].Bytes = int64(level * float64(s.meanBytes))
+		if s.splitsWithin(time.Minute) != splits {
+			t.Errorf("with a machine at %v, the leader began %q", level, s.changes)
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	hugeMeter = 8
 	// stuckLevel is more bytes than moves should leave on a machine.
 	stuckLevel = 1.27
+	// starvedLevel is fewer bytes than they should, and a range of lumpShare of the mean may be too large to mend that.
+	starvedLevel, lumpShare = 0.65, 0.3
 
 	// A range is hot if it alone puts hotShare of the mean load on a machine above hotLevel.
 	hotShare, hotLevel = 0.3, 1.15
@@ -85,13 +87,17 @@ func (b *Balancer) splitLarge(r *Range) bool {
 	return ok && b.splitAt(r, at, "size")
 }
 
-// tooLumpy reports whether one of a range's keepers has stayed well over the mean, as it
-// does when all that it could give away is too large for any other machine to take.
+// tooLumpy reports whether one of a range's keepers has stayed well over the mean, or a partner
+// far under it, as they do when all that could be given away is too large for any machine to take.
 func (b *Balancer) tooLumpy(r *Range) bool {
-	stuck := false
+	stuck, large := false, float64(r.Stats.Bytes) > lumpShare*b.scale.means[bytesHeld]
 	for _, p := range r.layout() {
 		level := b.level(p.machine, bytesHeld)
 		stuck = stuck || p.keeper && level > stuckLevel && level < graveLevel
+	}
+	for i := range b.around.Partners {
+		m := &b.around.Partners[i]
+		stuck = stuck || large && m.Keeps > 0 && m.TakesMore() && b.level(m, bytesHeld) < starvedLevel
 	}
 	if !stuck || b.now < b.shakenUntil {
 		r.evenAt = b.now
