@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
 )
 
 // follower keeps a selection current as a client does: by changes if it can, and otherwise by a scan.
@@ -104,7 +105,9 @@ func TestChangesAreRefusedWhereTheyAreNotKnownOrTooMany(t *testing.T) {
 // Each of 16 clients follows every tenth of a range's feeders, through a wave of scattered readings.
 func BenchmarkChangesOfScatteredBatches(b *testing.B) {
 	const feeders, metersEach = 250, 30
-	r := newRig(b, Options{})
+	engine, err := Open(vfs.NewMemory(), storeDir, Options{})
+	must(b, err)
+	store, index := engine.Create(1, keys.Everything), uint64(0)
 	var wave []point
 	for feeder := range feeders {
 		for meter := range metersEach {
@@ -113,13 +116,14 @@ func BenchmarkChangesOfScatteredBatches(b *testing.B) {
 	}
 	for b.Loop() {
 		b.StopTimer()
-		since := r.index
-		r.write(wave...)
-		r.store.caughtUp()
+		index++
+		store.Apply(index, encode(wave))
+		store.Advance(index)
+		store.caughtUp()
 		b.StartTimer()
 		for ask := range 16 * feeders / 10 {
 			feeder := strconv.Itoa(ask % (feeders / 10) * 10)
-			points, _, err := r.store.Changes(keys.All(keys.Feeders(feeder, feeder)), Version{Index: since}, &Allowance{math.MaxInt, math.MaxInt})
+			points, _, err := store.Changes(keys.All(keys.Feeders(feeder, feeder)), Version{Index: index - 1}, &Allowance{math.MaxInt, math.MaxInt})
 			if err != nil || points.Len() != metersEach {
 				b.Fatal(points.Len(), err)
 			}
