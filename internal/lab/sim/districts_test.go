@@ -4,20 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
-	"meterline/internal/caller/route"
-	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
-	"meterline/internal/wire/protocol"
 )
 
 // district has joiners write feeders 20 and 21, and a watcher's analysts read both at once.
@@ -35,7 +31,7 @@ func (w *world) newDistrict() *district {
 	return &district{w.newJoiners(declared.IDsUndeclared), w.newWatcher(read.Following{Bytes: 16 << 20, Eager: true})}
 }
 
-// ask calls each after every run, and then with how often each meter has come.
+// ask calls each once the query has begun and after every run, and then with how often each meter has come.
 func (d *district) ask(each func(*errand), then func(meters map[string]int, followed bool, err error)) {
 	c := &client{w: d.w, number: d.watcher.driver.number, router: d.watcher.driver.router}
 	request := read.Request{Spans: []keys.Span{keys.Feeders("20", "21")}, From: keys.MinTime, To: keys.MaxTime}
@@ -44,7 +40,9 @@ func (d *district) ask(each func(*errand), then func(meters map[string]int, foll
 	var answer *query.Answer
 	var readings []reading
 	c.runErrand(time.Minute, func(cluster settle.Cluster) {
-		for answer = query.Run(context.Background(), &analyst{w: d.w, client: c, errand: cluster.(*errand)}, p); answer.Next(); each(cluster.(*errand)) {
+		e := cluster.(*errand)
+		answer = query.Run(context.Background(), &analyst{w: d.w, client: c, errand: e}, p)
+		for each(e); answer.Next(); each(e) {
 			meters[answer.Columns().Meter]++
 			eachPoint(answer.Columns(), func(p point, value float64) { readings = append(readings, reading{p, value}) })
 		}
@@ -146,11 +144,13 @@ func TestSeedsWithDistricts(t *testing.T) {
 	}
 }
 
-// tellDistrict begins with both feeders followed, in ranges of their own, and both readings on the first.
-func tellDistrict(t *testing.T, story func(d *district, second cluster.RangeID)) {
+// refileBesideDistrict holds a query of both feeders' copies up, after so many runs. Meanwhile a reading goes from the first
+// to the second, and another query brings it into that one's copy.
+func refileBesideDistrict(t *testing.T, runs int) {
 	t.Helper()
 	tellJoined(t, func(w *world, _ *joiners, named cluster.RangeID) {
-		d, second := w.newDistrict(), w.splitAt(named, keys.Feeders("21", "21").Start)
+		d := w.newDistrict()
+		w.splitAt(named, keys.Feeders("21", "21").Start)
 		d.mustWrite(d.point("20", keptMeter, districtMinute), d.point("20", singleMeter, districtMinute), d.point("21", liveMeter, districtMinute))
 		for tries, followed := 0, false; !followed; tries++ {
 			if w.runFor(200 * time.Millisecond); tries == 10 {
@@ -160,26 +160,16 @@ func tellDistrict(t *testing.T, story func(d *district, second cluster.RangeID))
 				d.ask(func(*errand) {}, func(_ map[string]int, copied bool, err error) { followed = copied; then(err) })
 			}))
 		}
-		story(d, second)
-	})
-}
-
-// moveSingle refiles that reading.
-func (d *district) moveSingle() {
-	d.mustDelete(d.point("20", singleMeter, districtMinute))
-	d.mustWrite(d.point("21", singleMeter, districtMinute))
-}
-
-func TestADistrictsCopiesStayAsTheyWereWhenItsAnswerBegan(t *testing.T) {
-	tellDistrict(t, func(d *district, _ cluster.RangeID) {
-		w, begun, moved, ended := d.w, false, false, false
+		left, moved, ended := runs, false, false
 		d.ask(func(e *errand) {
-			for begun = true; !moved; {
+			for left--; left < 0 && !moved; {
 				e.sleep(w.now + 10*time.Millisecond)
 			}
 		}, func(meters map[string]int, _ bool, err error) { w.complain(err); d.requireOnce(meters); ended = true })
-		w.until("the answer has begun", func() bool { return begun })
-		d.moveSingle()
+		w.until("the query is held up", func() bool { return left < 0 })
+		w.runFor(100 * time.Millisecond)
+		d.mustDelete(d.point("20", singleMeter, districtMinute))
+		d.mustWrite(d.point("21", singleMeter, districtMinute))
 		w.complain(w.await(func(then func(error)) {
 			c := &client{w: w, router: d.watcher.driver.router}
 			c.runErrand(time.Minute, func(cluster settle.Cluster) {
@@ -192,31 +182,9 @@ func TestADistrictsCopiesStayAsTheyWereWhenItsAnswerBegan(t *testing.T) {
 	})
 }
 
-func TestADistrictHearsOfADeleteBetweenItsFeedersChecks(t *testing.T) {
-	tellDistrict(t, func(d *district, second cluster.RangeID) {
-		w, ended := d.w, false
-		// A call has all that one keeper is asked. So the second range's part of the first is made to fail, and its repeats are held up.
-		spoilt := false
-		d.watcher.driver.detains = func(call *route.Call) bool {
-			if call.Method != protocol.MethodFollow {
-				return false
-			}
-			request := routetest.Decode[protocol.FollowRequest](call.Request)
-			at := slices.IndexFunc(request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == second })
-			if at >= 0 && len(request.Asks) > 1 && !spoilt {
-				request.Asks[at].Range++
-				spoilt, call.Request = true, routetest.Encode(request)
-				return false
-			}
-			return at >= 0 && len(request.Asks) == 1
-		}
-		d.ask(func(*errand) {}, func(meters map[string]int, _ bool, err error) { w.complain(err); d.requireOnce(meters); ended = true })
-		w.runFor(50 * time.Millisecond)
-		d.moveSingle()
-		d.watcher.driver.detains = nil
-		w.until("the answer has ended", func() bool { return ended })
-	})
-}
+func TestADistrictHearsOfADeleteAfterItsFirstChecks(t *testing.T) { refileBesideDistrict(t, 0) }
+
+func TestADistrictsCopiesStayAsTheyWereWhenItsAnswerBegan(t *testing.T) { refileBesideDistrict(t, 1) }
 
 var districtBugs = []plantedBug{
 	{
@@ -225,6 +193,6 @@ var districtBugs = []plantedBug{
 	},
 	{
 		name: "check a district's copies once", file: "caller/read/district.go", old: "d.confirmed = checked(",
-		new: "d.confirmed = BUG || checked(", story: "TestADistrictHearsOfADeleteBetweenItsFeedersChecks",
+		new: "d.confirmed = BUG || checked(", story: "TestADistrictHearsOfADeleteAfterItsFirstChecks",
 	},
 }
