@@ -26,7 +26,7 @@ measured, where it would otherwise be a guess and be marked as estimated.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.AddCommand(declareIDsCommand(), declareChannelCommand(), declareExchangeCommand(), listExchangesCommand(), confirmDeclarationsCommand())
+	cmd.AddCommand(declareIDsCommand(), declareChannelCommand(), declareExchangeCommand(), listExchangesCommand(), ignoreTagsCommand(), confirmDeclarationsCommand())
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		all, err := c.Declarations(cmd.Context())
 		if err != nil {
@@ -55,6 +55,23 @@ func declareIDsCommand() *cobra.Command {
 			return usageError{err}
 		}
 		return sayIfDone(cmd, c.DeclareIDs(cmd.Context(), ids), "ids are %s", ids)
+	})
+}
+
+func ignoreTagsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ignored-tags (TAG... | --none)",
+		Short: "Replace the list of tags that line protocol leaves out of channels",
+		Long: `Replace the list of tags that only describe a meter, and that line protocol is to leave out of channels.
+Their values are not stored. Nodes follow within five seconds. A tag that a stored channel has is refused.`,
+		Example: "  meterline declare ignored-tags model firmware",
+	}
+	none := cmd.Flags().Bool("none", false, "ignore no tag")
+	return connected(cmd, client.DefaultTimeout, func(c *client.Client, tags []string) error {
+		if *none == (len(tags) > 0) {
+			return usagef("give tags or --none, and not both")
+		}
+		return sayIfDone(cmd, c.DeclareIgnoredTags(cmd.Context(), tags), "ignoring %s", count(len(tags), "tag"))
 	})
 }
 
@@ -129,6 +146,9 @@ func sayIfDone(cmd *cobra.Command, err error, format string, args ...any) error 
 func printDeclarations(w io.Writer, d params.Declarations) {
 	if d.Lost {
 		sayf(w, "%s", lostDeclarations)
+	}
+	if len(d.IgnoredTags) > 0 {
+		sayf(w, "ignored tags: %s", strings.Join(d.IgnoredTags, " "))
 	}
 	if sayf(w, "ids are %s", d.IDs); len(d.Channels) == 0 {
 		sayf(w, "no channel is declared")

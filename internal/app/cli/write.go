@@ -50,6 +50,9 @@ func writeCommand() *cobra.Command {
 			return errors.New("the node " + info.Unjoined)
 		}
 		parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
+		if parser.IgnoredTags, err = c.IgnoredTags(cmd.Context()); err != nil {
+			return fmt.Errorf("nothing was saved, since the ignored tags cannot be read: %w", err)
+		}
 
 		l := newLoader(cmd.Context(), c)
 		err = writeLines(l, &parser, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))

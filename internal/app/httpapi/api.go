@@ -37,7 +37,7 @@ type Config struct {
 	Memory  admission.Budget
 	Logger  *slog.Logger
 	Version string
-	// Running ends with the node. Until then the list of buckets is kept current.
+	// Running ends with the node. Until then the lists of buckets and of ignored tags are kept current.
 	Running context.Context
 }
 
@@ -56,11 +56,12 @@ type API struct {
 	// unread holds the last bytes of answers whose readers have stalled.
 	unread *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
-	info     atomic.Pointer[client.Info]
-	buckets  *setting.Cache[client.Buckets]
-	refusals *refusals
-	running  *running
-	doors    [flow.Handshake]*admission.Door
+	info        atomic.Pointer[client.Info]
+	buckets     *setting.Cache[client.Buckets]
+	ignoredTags *setting.Cache[[]string]
+	refusals    *refusals
+	running     *running
+	doors       [flow.Handshake]*admission.Door
 
 	// These are the client's, except in tests.
 	lane  func(*client.Query) uint64
@@ -75,13 +76,15 @@ func newAPI(config Config, l limits) *API {
 	config.Gate, config.Memory = cmp.Or(config.Gate, admission.NewGate()), cmp.Or(config.Memory, admission.DefaultBudget())
 	a := &API{
 		config: config, mux: http.NewServeMux(), limits: l,
-		writes:  &pool{limit: int64(config.Memory.HTTPWrites())},
-		queries: &pool{limit: int64(config.Memory.HTTPQueries())},
-		unread:  &pool{limit: int64(config.Memory.HTTPUnread())},
-		lane:    config.Client.Lane,
-		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
-		save:    config.Client.WriteBatch,
-		buckets: setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }), refusals: newRefusals(config), running: newRunning(config.Logger),
+		writes:      &pool{limit: int64(config.Memory.HTTPWrites())},
+		queries:     &pool{limit: int64(config.Memory.HTTPQueries())},
+		unread:      &pool{limit: int64(config.Memory.HTTPUnread())},
+		lane:        config.Client.Lane,
+		query:       func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
+		save:        config.Client.WriteBatch,
+		buckets:     setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }),
+		ignoredTags: setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTags(ctx) }),
+		refusals:    newRefusals(config), running: newRunning(config.Logger),
 	}
 	for class := range flow.Handshake {
 		a.doors[class] = admission.NewDoor(class)
@@ -89,6 +92,7 @@ func newAPI(config Config, l limits) *API {
 	a.metrics = newMetrics(a)
 	if config.Running != nil {
 		go a.buckets.KeepCurrent(config.Running)
+		go a.ignoredTags.KeepCurrent(config.Running)
 	}
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 

@@ -160,6 +160,8 @@ func TestRequests(t *testing.T) {
 		{"POST", "/write", "", `p,meter=1 kw=1,status="ok" 5`, 400, 1, `partial write: line 1: field \"status\"`},
 		{"POST", "/write", "", "# readings\rp,meter=1 w=1 5\r", 400, 0, "CR alone"},
 		{"POST", "/query?q=create+database+raw%3B", "", "", 200, 0, "results"},
+		{"GET", "/query?q=show%20databases", "", "", 200, 0, `"series":[{"columns":["name"],"name":"databases","values":[["raw"]]}]`},
+		{"GET", "/query?q=SHOW+DATABASES%3B+DROP+DATABASE+raw", "", "", 400, 0, "further statement"},
 		{"POST", "/query?q=CREATE+DATABASE+raw+WITH+DURATION+30d", "", "", 400, 0, "WITH"},
 		{"POST", "/query?q=CREATE+DATABASE+raw%3B+DROP+DATABASE+old", "", "", 400, 0, "further statement"},
 		{"POST", "/query?q=CREATE+DATABASE+raw&q=DROP+DATABASE+old", "", "", 400, 0, "further statement"},

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"meterline/client"
@@ -20,6 +21,9 @@ func (a *API) routeDeclarations() {
 	a.route("DELETE "+path+"/channel", "DELETE", auth.Admin, a.declare(channelWithdrawal, "channel", "meter"))
 	a.routeQuery(path+"/exchanges", "GET, POST", a.read(a.exchanges))
 	a.route("POST "+path+"/exchanges", "POST", auth.Admin, a.whileSenderWaits(a.postExchanges))
+	a.route(path+"/ignored-tags", "PUT", auth.Admin, a.declare(func(f form) (declared.Change, error) {
+		return declared.Ignoring(strings.FieldsFunc(f.Get("tags"), func(r rune) bool { return r == ',' })), nil
+	}, "tags"))
 	a.route(path+"/confirm", "POST", auth.Admin, a.declare(func(form) (declared.Change, error) { return declared.Change{Unsure: new(false)}, nil }))
 }
 

@@ -61,12 +61,17 @@ var version3Precisions = map[string]string{"auto": "ns", "nanosecond": "ns", "mi
 
 var createDatabase = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+(?:(\w+)|"((?:[^"\\]|\\.)+)")\s*;?\s*$`)
 
-// influxQuery agrees to the CREATE DATABASE that version 1 collectors begin with, and to nothing else.
+var showDatabases = regexp.MustCompile(`(?i)^\s*SHOW\s+DATABASES\s*;?\s*$`)
+
+// influxQuery answers the SHOW DATABASES and CREATE DATABASE that version 1 collectors begin with, and nothing else.
 func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, 16<<10)
 	match := createDatabase.FindStringSubmatch(r.FormValue("q"))
-	if match == nil || len(r.Form["q"]) > 1 {
-		refuse(w, http.StatusBadRequest, "InfluxQL is not supported, but for CREATE DATABASE NAME with no WITH clause or further statement; read points from /v1/points")
+	if showDatabases.MatchString(r.FormValue("q")) && len(r.Form["q"]) == 1 {
+		a.listDatabases(w, r)
+		return
+	} else if match == nil || len(r.Form["q"]) > 1 {
+		refuse(w, http.StatusBadRequest, "InfluxQL is not supported, but for SHOW DATABASES, and CREATE DATABASE NAME with no WITH clause or further statement; read points from /v1/points")
 		return
 	}
 	name := match[1] + strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(match[2])
@@ -78,6 +83,23 @@ func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	sendJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))
+}
+
+// listDatabases gives the accepted buckets. It has its one series even if there are none, as InfluxDB's has.
+func (a *API) listDatabases(w http.ResponseWriter, r *http.Request) {
+	accepted, err := a.buckets.Get(r.Context(), refusedBucketMaxAge)
+	if err != nil {
+		unavailable(w, err)
+		return
+	}
+	rows := [][]string{}
+	for _, name := range accepted.Names {
+		if name != "" {
+			rows = append(rows, []string{name})
+		}
+	}
+	series := map[string]any{"name": "databases", "columns": []string{"name"}, "values": rows}
+	sendJSON(w, http.StatusOK, map[string]any{"results": []any{map[string]any{"statement_id": 0, "series": []any{series}}}})
 }
 
 func (a *API) ping(w http.ResponseWriter, r *http.Request) {

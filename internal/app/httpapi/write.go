@@ -13,6 +13,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/dataio/lineproto"
 )
 
@@ -116,6 +117,13 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, body *lin
 		return err
 	}
 	parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
+	if parser.IgnoredTags, err = a.tagsToIgnore(ctx, deadline); err != nil {
+		return err
+	} else if len(parser.IgnoredTags) > 0 {
+		if err := lease.grow(min(expansion*len(body.buffer), lineproto.MostIgnoringBytes)); err != nil {
+			return err
+		}
+	}
 	batchBytes := min(expansion*len(body.buffer)+writeOverhead, maxBatchBytes)
 	if err := lease.grow(batchBytes); err != nil {
 		return err
@@ -224,6 +232,16 @@ func (u unambiguous) AddBytes(feeder, meter, channel []byte, at int64, value flo
 		}
 	}
 	return u.Sink.AddBytes(feeder, meter, channel, at, value)
+}
+
+func (a *API) tagsToIgnore(ctx context.Context, deadline time.Time) ([]string, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	tags, err := a.ignoredTags.Get(ctx, setting.MaxAge)
+	if err != nil {
+		return nil, fmt.Errorf("the list of ignored tags cannot be read: %w", err)
+	}
+	return tags, nil
 }
 
 func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info, error) {

@@ -76,6 +76,11 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	if err != nil {
 		return err
 	}
+	if change.IgnoredTags != nil {
+		if err := c.requireIgnorable(ctx, read, *change.IgnoredTags); err != nil {
+			return unfinished{route.ErrRefused, "the ignored tags are unchanged", err}
+		}
+	}
 	if err := c.declarer(ctx).Prepare(read, change); errors.Is(err, route.ErrInvalid) || errors.Is(err, route.ErrDenied) {
 		return err
 	} else if err != nil {
@@ -109,6 +114,9 @@ func (c *Client) entryAfter(read setting.State, change declared.Change) (string,
 		if err := format.Require(c.remote.Router(), 6); err != nil {
 			return "", route.Invalid(fmt.Errorf("cannot declare the valid values of %s: %w", change.Channel.Subject(), err))
 		}
+	}
+	if err := format.Require(c.remote.Router(), 6); err != nil && change.IgnoredTags != nil {
+		return "", route.Invalid(fmt.Errorf("cannot ignore tags: %w", err))
 	}
 	value, err := json.Marshal(change)
 	return string(value), err

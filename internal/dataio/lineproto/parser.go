@@ -28,7 +28,9 @@ type Sink interface {
 type Parser struct {
 	// FeederTag and MeterTag name the tags that hold the two ids.
 	FeederTag, MeterTag string
-	Precision           Precision
+	// IgnoredTags are left out of channels.
+	IgnoredTags []string
+	Precision   Precision
 	// Now is the time of lines that have none. If it is zero, they are refused.
 	Now time.Time
 	// Stream, if set, refuses what would let a command report points that are not stored as they were meant.
@@ -54,15 +56,18 @@ type Parser struct {
 	line      line
 	channel   []byte
 	shapes    shapes
+	readings  readings
 }
 
 // line is one parsed line. Its slices are reused.
 type line struct {
 	measurement []byte
 	tags        []tag
-	fields      []field
-	timestamp   int64
-	hasTime     bool
+	// ignored are those that takeIDs has taken out of tags.
+	ignored   []ignoredTag
+	fields    []field
+	timestamp int64
+	hasTime   bool
 	// unstorable says why fields were left out.
 	unstorable error
 	// unescaped holds the names that could not be cut from the text as they stood.
@@ -70,6 +75,11 @@ type line struct {
 }
 
 type tag struct{ key, value []byte }
+
+type ignoredTag struct {
+	place int
+	value []byte
+}
 
 type field struct {
 	key   []byte
@@ -175,6 +185,7 @@ func (p *Parser) emitShaped(sink Sink) (addedBytes int, err error) {
 	var pt point
 	var refused fieldErrors
 	pt.feeder, pt.meter, pt.time, pt.stamped = s.ids[holeFeeder], s.ids[holeMeter], at, !s.hasTime
+	pt.ignored = s.ignored
 	for i, channel := range s.last.channels {
 		pt.channel, pt.value = channel, s.values[i]
 		addedBytes += p.add(sink, &pt, &refused)
@@ -187,6 +198,7 @@ type point struct {
 	time                   int64
 	value                  float64
 	stamped                bool
+	ignored                ignoredTags
 }
 
 // add notes why a point was refused, so that its line can go on.
@@ -197,6 +209,9 @@ func (p *Parser) add(sink Sink, pt *point, refused *fieldErrors) (addedBytes int
 	var err error
 	if pt.stamped {
 		err = p.Stream.claim(pt, p.linesRead+1)
+	}
+	if err == nil && len(p.IgnoredTags) > 0 {
+		err = p.readings.claim(pt, p.linesRead+1)
 	}
 	if err == nil {
 		err = sink.AddBytes(pt.feeder, pt.meter, pt.channel, pt.time, pt.value)
@@ -227,9 +242,13 @@ func (p *Parser) emit(sink Sink, plainText []byte) (addedBytes int, err error) {
 		}
 	}
 	var refused fieldErrors
+	var ignored ignoredTags
+	for _, t := range l.ignored {
+		ignored = ignored.with(t.place, t.value)
+	}
 	for _, f := range l.fields {
 		p.channel = l.appendChannel(p.channel[:0], f.key)
-		addedBytes += p.add(sink, &point{feeder, meter, p.channel, at, f.value, !l.hasTime}, &refused)
+		addedBytes += p.add(sink, &point{feeder, meter, p.channel, at, f.value, !l.hasTime, ignored}, &refused)
 	}
 	if err := refused.err(addedBytes > 0); err != nil {
 		return addedBytes, err
@@ -240,7 +259,7 @@ func (p *Parser) emit(sink Sink, plainText []byte) (addedBytes int, err error) {
 	return addedBytes, nil
 }
 
-// takeIDs removes the two id tags from the line, and sorts the others.
+// takeIDs removes the two id tags and the ignored ones from the line, and sorts the others.
 func (p *Parser) takeIDs() (feeder, meter []byte, err error) {
 	others := p.line.tags[:0]
 	for _, t := range p.line.tags {
@@ -263,6 +282,14 @@ func (p *Parser) takeIDs() (feeder, meter []byte, err error) {
 	if meter == nil {
 		return nil, nil, errors.New("no " + p.MeterTag + " tag, which names the meter")
 	}
+	p.line.ignored = p.line.ignored[:0]
+	p.line.tags = slices.DeleteFunc(others, func(t tag) bool {
+		place := slices.IndexFunc(p.IgnoredTags, func(name string) bool { return name == string(t.key) })
+		if place >= 0 {
+			p.line.ignored = append(p.line.ignored, ignoredTag{place, t.value})
+		}
+		return place >= 0
+	})
 	return feeder, meter, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A collector's lines differ only in their ids, values and times. So a plain
+// A collector's lines differ only in their ids, ignored tags, values and times. So a plain
 // line that was accepted is kept as a shape: its fixed text, the holes in it,
 // and its channels. A later line of that shape needs only its holes read.
 type shape struct {
@@ -33,12 +33,14 @@ func newStep(text []byte, kind hole) step {
 	return s
 }
 
-type hole uint8
+type hole uint16
 
 const (
 	holeFeeder hole = iota
 	holeMeter
 	holeValue
+	// holeIgnored, plus its place among them, is for a tag that is ignored.
+	holeIgnored
 )
 
 const (
@@ -56,6 +58,7 @@ type shapes struct {
 
 	// The holes of the line that last fitted.
 	ids       [holeValue][]byte
+	ignored   ignoredTags
 	values    []float64
 	timestamp int64
 	hasTime   bool
@@ -86,7 +89,7 @@ func (s *shapes) read(text []byte) (size int) {
 
 // fit accepts only what readPlain would.
 func (s *shapes) fit(shape *shape, text []byte) (size int) {
-	s.ids[holeFeeder], s.values = nil, s.values[:0]
+	s.ids[holeFeeder], s.ignored, s.values = nil, 0, s.values[:0]
 	at := 0
 	for i := range shape.steps {
 		step, rest := &shape.steps[i], text[at:]
@@ -102,9 +105,10 @@ func (s *shapes) fit(shape *shape, text []byte) (size int) {
 			var value float64
 			value, at = numberAt(text, start)
 			s.values = append(s.values, value)
-		} else {
-			at = asciiWordEnd(text, start)
+		} else if at = asciiWordEnd(text, start); step.hole < holeValue {
 			s.ids[step.hole] = text[start:at]
+		} else {
+			s.ignored = s.ignored.with(int(step.hole-holeIgnored), text[start:at])
 		}
 		if at == start {
 			return 0
@@ -136,17 +140,22 @@ func (s *shapes) learn(text []byte, l *line, feeder, meter []byte) {
 	add := func(kind hole, start, end int) {
 		learnt.steps, at = append(learnt.steps, newStep(text[at:start], kind)), end
 	}
-	ids, order := [...][]byte{holeFeeder: feeder, holeMeter: meter}, []hole{holeFeeder, holeMeter}
-	if cap(meter) > cap(feeder) {
-		slices.Reverse(order)
+	type word struct {
+		hole hole
+		text []byte
 	}
-	for _, kind := range order {
-		if id := ids[kind]; id != nil {
-			start, inText := offset(id)
-			if !inText || asciiWordEnd(text, start) != start+len(id) {
+	words := []word{{holeFeeder, feeder}, {holeMeter, meter}}
+	for _, t := range l.ignored {
+		words = append(words, word{holeIgnored + hole(t.place), t.value})
+	}
+	slices.SortFunc(words, func(a, b word) int { return cap(b.text) - cap(a.text) })
+	for _, w := range words {
+		if w.text != nil {
+			start, inText := offset(w.text)
+			if !inText || asciiWordEnd(text, start) != start+len(w.text) {
 				return
 			}
-			add(kind, start, start+len(id))
+			add(w.hole, start, start+len(w.text))
 		}
 	}
 	for _, f := range l.fields {

@@ -111,15 +111,16 @@ func rangeText(r client.ValueRange) string {
 
 // Declarations is a cluster's, as users read them.
 type Declarations struct {
-	IDs      client.IDs `json:"ids"`
-	Channels []Channel  `json:"channels"`
+	IDs         client.IDs `json:"ids"`
+	Channels    []Channel  `json:"channels"`
+	IgnoredTags []string   `json:"ignored_tags,omitempty"`
 	// Lost says that an accepted loss may have taken some.
 	Lost bool `json:"lost,omitzero"`
 }
 
 // DeclarationsText writes each value as it would be typed.
 func DeclarationsText(d client.Declarations) Declarations {
-	text := Declarations{IDs: d.IDs, Channels: make([]Channel, len(d.Channels)), Lost: d.Unsure}
+	text := Declarations{IDs: d.IDs, Channels: make([]Channel, len(d.Channels)), IgnoredTags: d.IgnoredTags, Lost: d.Unsure}
 	for i, c := range d.Channels {
 		text.Channels[i] = channelText(c)
 	}

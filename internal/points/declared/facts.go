@@ -55,6 +55,8 @@ type Facts struct {
 	IDs IDs `json:"ids"`
 	// Channels ascend by name, and then by meter. The one for all of a channel's meters comes first.
 	Channels []Channel `json:"channels,omitempty"`
+	// IgnoredTags ascend. Line protocol leaves them out of channels. Since version 6.
+	IgnoredTags []string `json:"ignored_tags,omitempty"`
 	// Unsure says that later declarations may be missing: they cannot be read now, or an accepted loss may have taken them.
 	Unsure bool `json:"unsure,omitzero"`
 	// Unread says that it is the former.
@@ -65,12 +67,13 @@ type Facts struct {
 	Version int64 `json:"-"`
 }
 
-// Change is one entry in the log of declarations. Just one of IDs, Channel and Unsure is set.
+// Change is one entry in the log of declarations. Just one of IDs, Channel, IgnoredTags and Unsure is set.
 type Change struct {
 	IDs *IDs `json:"ids,omitempty"`
 	// Channel replaces the declaration that has its name and meters. With no kind, it withdraws that.
-	Channel *Channel `json:"channel,omitempty"`
-	Unsure  *bool    `json:"unsure,omitempty"`
+	Channel     *Channel  `json:"channel,omitempty"`
+	IgnoredTags *[]string `json:"ignored_tags,omitempty"`
+	Unsure      *bool     `json:"unsure,omitempty"`
 	// Backup is the id of the backup whose doubt a restore passes on. It bears on no fact, so any program may ignore it.
 	Backup string `json:"backup,omitempty"`
 }
@@ -107,6 +110,8 @@ func (f *Facts) apply(c Change) {
 	switch {
 	case c.IDs != nil:
 		f.IDs = *c.IDs
+	case c.IgnoredTags != nil:
+		f.IgnoredTags = *c.IgnoredTags
 	case c.Unsure != nil:
 		f.Unsure = *c.Unsure
 	case c.Channel != nil:
@@ -123,7 +128,9 @@ func (f *Facts) apply(c Change) {
 // Admit says why a sound change does not go with the facts.
 func (f Facts) Admit(change Change) error {
 	c := change.Channel
-	if c == nil {
+	if change.IgnoredTags != nil {
+		return checkTags(*change.IgnoredTags)
+	} else if c == nil {
 		return nil
 	}
 	switch _, found := slices.BinarySearchFunc(f.Channels, *c, compareChannels); {
@@ -141,7 +148,9 @@ func (f Facts) Admit(change Change) error {
 }
 
 // IsEmpty reports whether nothing is declared, or in doubt.
-func (f Facts) IsEmpty() bool { return f.IDs == IDsUndeclared && len(f.Channels) == 0 && !f.Unsure }
+func (f Facts) IsEmpty() bool {
+	return f.IDs == IDsUndeclared && len(f.Channels)+len(f.IgnoredTags) == 0 && !f.Unsure
+}
 
 // Lacking returns the changes that give a cluster what only a backup declares. Where the two differ, the cluster's history stands.
 // So a restore that is repeated undoes neither a withdrawal, nor a confirmation that followed the backup's doubt.
@@ -156,7 +165,12 @@ func Lacking(history []string, saved Facts, backup string) (changes []Change, er
 		if _ = json.Unmarshal([]byte(text), &c); c.Channel != nil && c.Channel.Kind == "" {
 			saved.apply(c)
 		}
-		saved.Unsure = saved.Unsure && c.Backup != backup
+		if saved.Unsure = saved.Unsure && c.Backup != backup; c.IgnoredTags != nil {
+			saved.IgnoredTags = nil
+		}
+	}
+	if len(saved.IgnoredTags) > 0 {
+		changes = append(changes, Ignoring(saved.IgnoredTags))
 	}
 	if saved.Unsure {
 		changes = append(changes, Change{Unsure: new(true), Backup: backup})

@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+// DeclareIgnoredTags replaces the list of the tags that line protocol leaves out of channels. Nodes follow within five seconds.
+// It fails with ErrInvalid if a stored channel has one that is new to the list, since its series would be split.
+func (c *Client) DeclareIgnoredTags(ctx context.Context, tags []string) error {
+	return c.declare(ctx, declared.Ignoring(tags))
+}
+
+// IgnoredTags is for those who parse lines. It leaves alone a change that is under way.
+func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
+	facts, err := c.markedDeclarations(ctx)
+	return facts.IgnoredTags, err
+}
+
+// requireIgnorable takes the state before the change.
+func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags []string) error {
+	facts, err := declared.Fold(read.History)
+	if tags = slices.DeleteFunc(slices.Clone(tags), func(tag string) bool { return slices.Contains(facts.IgnoredTags, tag) }); err != nil || len(tags) == 0 {
+		return err
+	}
+	info, err := c.foundedInfo(ctx)
+	if err != nil {
+		return err
+	} else if slices.Contains(tags, info.FeederTag) || slices.Contains(tags, info.MeterTag) {
+		return route.Invalid(fmt.Errorf("the tags %q and %q hold the ids, and cannot be ignored", info.FeederTag, info.MeterTag))
+	}
+	channels := query.Run(ctx, c.remote, &plan.Plan{Select: plan.Select{All: true, From: keys.MinTime, To: keys.MaxTime}, Source: plan.ChannelNames})
+	defer channels.Close()
+	for channels.Next() {
+		name := channels.Digested()
+		if at := slices.IndexFunc(tags, func(tag string) bool { return strings.Contains(name.Channel, ","+tag+"=") }); at >= 0 {
+			return route.Invalid(fmt.Errorf("meter %q has the channel %q, whose later readings would go to another if %q were ignored; delete such channels first", name.Meter, name.Channel, tags[at]))
+		}
+	}
+	return channels.Err()
+}
