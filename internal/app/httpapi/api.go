@@ -83,7 +83,7 @@ func newAPI(config Config, l limits) *API {
 		query:       func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:        config.Client.WriteBatch,
 		buckets:     setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }),
-		ignoredTags: setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTags(ctx) }),
+		ignoredTags: setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTagsInForce(ctx) }),
 		refusals:    newRefusals(config), running: newRunning(config.Logger),
 	}
 	for class := range flow.Handshake {

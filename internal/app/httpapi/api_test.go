@@ -39,6 +39,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) {
 		return client.Buckets{Names: []string{"", "b", "d", "raw", "telegraf"}, AllOrgs: true}, nil
 	})
+	g.ignoredTags = setting.NewCache(func(context.Context) ([]string, error) { return nil, nil })
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
 	g.lane = func(*client.Query) uint64 { return 0 }
 	if script != nil {
@@ -160,7 +161,7 @@ func TestRequests(t *testing.T) {
 		{"POST", "/write", "", `p,meter=1 kw=1,status="ok" 5`, 400, 1, `partial write: line 1: field \"status\"`},
 		{"POST", "/write", "", "# readings\rp,meter=1 w=1 5\r", 400, 0, "CR alone"},
 		{"POST", "/query?q=create+database+raw%3B", "", "", 200, 0, "results"},
-		{"GET", "/query?q=show%20databases", "", "", 200, 0, `"series":[{"columns":["name"],"name":"databases","values":[["raw"]]}]`},
+		{"GET", "/query?q=show%20databases", "", "", 200, 0, `"series":[{"columns":["name"],"name":"databases","values":[["b"],["d"],["raw"],["telegraf"]]}]`},
 		{"GET", "/query?q=SHOW+DATABASES%3B+DROP+DATABASE+raw", "", "", 400, 0, "further statement"},
 		{"POST", "/query?q=CREATE+DATABASE+raw+WITH+DURATION+30d", "", "", 400, 0, "WITH"},
 		{"POST", "/query?q=CREATE+DATABASE+raw%3B+DROP+DATABASE+old", "", "", 400, 0, "further statement"},

@@ -16,6 +16,9 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 	if method == protocol.MethodHolders {
 		return s.holders(ctx, request, reply)
 	}
+	if method == protocol.MethodTags {
+		return s.tellTags(ctx, reply)
+	}
 	if method == protocol.MethodBackup || method == protocol.MethodRestore {
 		return s.doBackupTask(ctx, method, request, reply)
 	}

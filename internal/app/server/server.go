@@ -21,6 +21,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/gather"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/auth"
@@ -79,13 +80,14 @@ const (
 type server struct {
 	Config
 	// exit stops the node as a signal would.
-	exit     context.CancelFunc
-	disk     vfs.FS
-	member   *transport.Member
-	guard    *auth.Guard
-	security transport.Security
-	gateway  *client.Client
-	gatherer *gather.Gatherer
+	exit        context.CancelFunc
+	disk        vfs.FS
+	member      *transport.Member
+	guard       *auth.Guard
+	security    transport.Security
+	gateway     *client.Client
+	gatherer    *gather.Gatherer
+	ignoredTags *setting.Cache[[]string]
 	// reach is what any client of this node needs.
 	reach    client.Config
 	mesh     *transport.Mesh
@@ -145,6 +147,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, guard: guard, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
+	s.ignoredTags = setting.NewCache(gateway.IgnoredTagsInForce)
 	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }
 	if config.WrapDisk != nil {
 		s.disk = config.WrapDisk(disk)
@@ -165,6 +168,7 @@ func Run(ctx context.Context, config Config) error {
 		running, stopped := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopped()
 		served.HTTP = config.HTTP(Gateway{Running: running, Client: gateway, Ready: s.ready, Cleared: s.cleared, Metrics: s.metrics.registry, Guard: guard, Gate: s.gate})
+		go s.ignoredTags.KeepCurrent(running)
 	}
 	s.Logger.Info("listening", "node", own.Name, "address", config.Advertise, "version", config.Version)
 	s.port = transport.NewServer(served)

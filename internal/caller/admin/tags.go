@@ -6,12 +6,15 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 // DeclareIgnoredTags replaces the list of the tags that line protocol leaves out of channels. Nodes follow within five seconds.
@@ -20,8 +23,26 @@ func (c *Client) DeclareIgnoredTags(ctx context.Context, tags []string) error {
 	return c.declare(ctx, declared.Ignoring(tags))
 }
 
-// IgnoredTags is for those who parse lines. It leaves alone a change that is under way.
+// IgnoredTags is for those who parse lines, and needs the write right. While the settings' range is down, it gives those that a node last read.
 func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	if _, err := c.remote.HelloOfMember(ctx); err != nil || format.Require(c.remote.Router(), 6) != nil {
+		return nil, err
+	}
+	tags, _, err := remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) ([]string, error) {
+		var reply protocol.TagsReply
+		err := c.remote.Ask(ctx, addr, remote.SlowAnswer, protocol.MethodTags, nil, &reply)
+		if err == nil && reply.Fault.Code != protocol.OK {
+			err = remote.Unavailable(reply.Fault.Message)
+		}
+		return reply.Ignored, err
+	})
+	return tags, err
+}
+
+// IgnoredTagsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
+func (c *Client) IgnoredTagsInForce(ctx context.Context) ([]string, error) {
 	facts, err := c.markedDeclarations(ctx)
 	return facts.IgnoredTags, err
 }

@@ -56,7 +56,7 @@ type Facts struct {
 	// Channels ascend by name, and then by meter. The one for all of a channel's meters comes first.
 	Channels []Channel `json:"channels,omitempty"`
 	// IgnoredTags ascend. Line protocol leaves them out of channels. Since version 6.
-	IgnoredTags []string `json:"ignored_tags,omitempty"`
+	IgnoredTags []string `json:"ignored_tags,omitzero" since:"6"`
 	// Unsure says that later declarations may be missing: they cannot be read now, or an accepted loss may have taken them.
 	Unsure bool `json:"unsure,omitzero"`
 	// Unread says that it is the former.
@@ -72,7 +72,7 @@ type Change struct {
 	IDs *IDs `json:"ids,omitempty"`
 	// Channel replaces the declaration that has its name and meters. With no kind, it withdraws that.
 	Channel     *Channel  `json:"channel,omitempty"`
-	IgnoredTags *[]string `json:"ignored_tags,omitempty"`
+	IgnoredTags *[]string `json:"ignored_tags,omitzero" since:"6"`
 	Unsure      *bool     `json:"unsure,omitempty"`
 	// Backup is the id of the backup whose doubt a restore passes on. It bears on no fact, so any program may ignore it.
 	Backup string `json:"backup,omitempty"`

@@ -99,6 +99,7 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodMark:    "admin node",
 		protocol.MethodRoster:  "read admin node",
 		protocol.MethodHolders: "write admin node",
+		protocol.MethodTags:    "write admin node",
 		protocol.MethodLookUp:  "write admin node",
 		protocol.MethodCopy:    "node",
 		200:                    "node",

@@ -48,6 +48,7 @@ const (
 	MethodParcel                     // Parcel: ParcelReply, ...
 	MethodPin                        // PinRequest: PinReply. Since version 6.
 	MethodShutdown                   // ShutdownRequest: ShutdownReply. Since version 6.
+	MethodTags                       // nothing: TagsReply. Since version 6.
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown
