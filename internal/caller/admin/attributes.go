@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/attribute"
@@ -34,12 +35,16 @@ type AttributeTable struct {
 // LoadAttributes gives meters dated attributes, and needs the admin right. A row replaces what its meter has for the same time and attributes.
 //
 // If any row is invalid, none is stored, and the error is ErrRefused. Otherwise rows take effect as they are stored. After ErrUnknown, load them again.
+// It fails with ErrUnavailable while a restore is unfinished.
 func (c *Client) LoadAttributes(ctx context.Context, table AttributeTable) (rows int64, err error) {
 	load, err := c.prepareLoad(ctx, &table)
 	if err != nil {
 		return 0, unfinished{route.ErrRefused, "no attribute was changed", err}
 	}
-	if rows, err = c.storeRows(admission.NextPart(ctx), &table, load); err != nil {
+	if rows, err = c.storeRows(admission.NextPart(ctx), &table, load); err == nil {
+		err = c.requireNoRestore(admission.NextPart(ctx))
+	}
+	if err != nil {
 		return rows, unfinished{route.ErrUnknown, "the load is unfinished, and safe to repeat", write.CauseAlone(err)}
 	}
 	return rows, nil
@@ -76,6 +81,9 @@ func (c *Client) prepareLoad(ctx context.Context, table *AttributeTable) (load i
 	if err := c.MoveExchanges(ctx); err != nil { // it awaits version 6
 		return 0, err
 	}
+	if err := c.requireNoRestore(ctx); err != nil {
+		return 0, err
+	}
 	if err := table.eachRow(func(_ *attribute.Row, number int64) error {
 		if number%attributes.EntriesPerPart != 0 {
 			return nil
@@ -90,6 +98,15 @@ func (c *Client) prepareLoad(ctx context.Context, table *AttributeTable) (load i
 		return 0, err
 	}
 	return catalog.NextLoad(time.Now().UnixNano()), catalog.Admit(table.Names)
+}
+
+// requireNoRestore follows each change of attributes too. A restore's marks do not hold those, and it could undo the change.
+func (c *Client) requireNoRestore(ctx context.Context) error {
+	restoring, err := settle.Restoring(c.remote.Operations(ctx))
+	if restoring {
+		return remote.Unavailable("a restore is unfinished, and may bring attributes; finish it first, or give it up with `meterline loss resent --all`")
+	}
+	return err
 }
 
 func (c *Client) attributes(ctx context.Context) *attributes.Store {
@@ -204,6 +221,13 @@ func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, before in
 	d, err := c.attributesOfDelete(ctx, q)
 	if d.Before = before; err == nil {
 		err = d.Run()
+	}
+	var catalog attributes.Catalog
+	if err == nil && len(d.Meters) > 0 {
+		catalog, err = d.Catalog()
+	}
+	if err == nil && catalog.InUse() {
+		err = c.requireNoRestore(ctx)
 	}
 	if err = c.unlessNoRecordsYet(err); err != nil {
 		return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but attributes may remain", write.CauseAlone(err)}

@@ -84,7 +84,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.deleteExchanges(ctx, &q, func(r exchange.Record) bool {
 			at, known := slices.BinarySearchFunc(exchanges, r, exchange.Record.Compare)
 			return known && exchanges[at].Equal(r)
-		}); err != nil || loads == 0 {
+		}); err != nil {
 			return err
 		}
 		return c.deleteAttributes(ctx, &q, loads)

@@ -288,6 +288,9 @@ func (r *restore) meetCluster(ctx context.Context) error {
 func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
 	marks, err := r.step(ctx, restoring.Claim)
 	if err == nil {
+		err = r.announceAttributes(ctx)
+	}
+	if err == nil {
 		err = r.requirePlannedIDs(ctx)
 	}
 	if err == nil && r.owesIDs {

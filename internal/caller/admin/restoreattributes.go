@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +20,14 @@ func (r *restore) requireRoomForAttributes() error {
 		return route.Invalid(format.NotYetError(6))
 	}
 	return nil
+}
+
+// announceAttributes follows the claim, so that deletes of meters mind the restore even in a cluster that has none yet.
+func (r *restore) announceAttributes(ctx context.Context) error {
+	if !r.manifest.HasAttributes() {
+		return nil
+	}
+	return r.client.attributes(ctx).Stir(1 + rand.Float64())
 }
 
 // bringAttributes comes after the readings, which show the meters of the restored feeders.

@@ -35,6 +35,9 @@ func (d Delete) Reach() (before int64, err error) {
 
 // Run is safe to repeat. The index goes first, since only the entries lead to it.
 func (d Delete) Run() error {
+	if d.Before == 0 {
+		return nil // it had nothing in reach
+	}
 	var index, rows keys.Spans
 	if err := d.Each(d.Meters, func(m attribute.Meter) bool {
 		ofIndex, ofRows := d.spansOf(m)
@@ -47,12 +50,17 @@ func (d Delete) Run() error {
 		return err
 	}
 	// A load whose entries outlast the next step sees this, and writes its index again.
-	var mark batch.Builder
-	mark.Add(keys.AppendRecord(nil, keys.SpaceAttributes, "", "", ""), 0, d.Draw)
-	if err := d.write(&mark); err != nil {
+	if err := d.Stir(d.Draw); err != nil {
 		return err
 	}
 	return d.erase(rows, d.Before)
+}
+
+// Stir puts a new number in the catalog, which is then InUse.
+func (s *Store) Stir(draw float64) error {
+	var mark batch.Builder
+	mark.Add(keys.AppendRecord(nil, keys.SpaceAttributes, "", "", ""), 0, draw)
+	return s.write(&mark)
 }
 
 // spansOf leaves the index of a meter that keeps any entry.

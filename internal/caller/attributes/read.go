@@ -82,6 +82,9 @@ func (s *Store) Catalog() (c Catalog, err error) {
 	return c, err
 }
 
+// InUse reports whether the cluster has attributes, or a restore is about to bring some.
+func (c *Catalog) InUse() bool { return len(c.Names) > 0 || c.lastDelete != 0 }
+
 // Require fails with ErrInvalid for a name that has never been loaded.
 func (c *Catalog) Require(names []string) error {
 	for _, name := range names {

@@ -480,3 +480,33 @@ func TestAttributesWaitForVersion6(t *testing.T) {
 		c.auditAttributes()
 	})
 }
+
+// The meter has no readings, so no mark of the restore covers it. The second cluster has no attributes yet.
+func TestNoChangeOfAttributesIsAcknowledgedThatARestoreWouldUndo(t *testing.T) {
+	t.Parallel()
+	c := &clerk{operator: new(operator)}
+	c.run(t, 1, func() {
+		row, storage := attribute.Row{Meter: meterName(1), Values: []string{"a", "b"}}, operating.Storage{Path: c.place}
+		c.report(0, "10")
+		c.do("load", func(ctx context.Context) error { return c.loadRows(ctx, clerkNames, row) })
+		c.save()
+		for range 2 {
+			var outcomes []error
+			c.do("restore", func(ctx context.Context) error {
+				options := operating.RestoreOptions{Overwrite: true}
+				options.Progress = func(operating.BackupProgress) {
+					if outcomes == nil {
+						outcomes = []error{c.client.Delete(ctx, wholeMeter(1)), c.loadRows(ctx, clerkNames, row)}
+					}
+				}
+				_, err := c.client.Restore(ctx, storage, options)
+				return err
+			})
+			if len(outcomes) == 0 || slices.ContainsFunc(outcomes, func(err error) bool { return !says(err, "restore") }) {
+				c.failf("during the restore, a delete and a load give %v", outcomes)
+			}
+			c.leave()
+			c.found(newWorld(1, nil))
+		}
+	})
+}
