@@ -366,8 +366,12 @@ func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough
 		}
 		for some := range slices.Chunk(asked, seriesPerLook) {
 			rows, edges := s.run.readWhatIsLeft(s.edgesOf(some, times)), make([]digest.Edges, len(some))
+			places := make(map[keys.Series]int, len(some))
+			for at, series := range some {
+				places[series] = at
+			}
 			for rows.Next() {
-				if at, wanted := slices.BinarySearchFunc(some, rows.Digested().Series, compareSeries); wanted {
+				if at, wanted := places[rows.Digested().Series]; wanted {
 					edges[at] = edges[at].Join(rows.Digested().Edges, digest.Window{From: times.from, To: times.to})
 				}
 			}

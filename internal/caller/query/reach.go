@@ -139,6 +139,7 @@ func (s *outageSearch) registerOf(series keys.Series) keys.Series {
 // readingsAround returns each register's readings that are near an end of the window on their feeder. They are in time order, and then in that in which feeders count.
 func (s *outageSearch) readingsAround(suspects []keys.Series) (map[keys.Series][]filed, error) {
 	lanes, err := s.withAllFeeders(slices.Clone(suspects))
+	lanes = inKeyOrder(lanes) // once, for all sides
 	readings, hidden, r := map[keys.Series][]filed{}, map[keys.Series][]hiddenSide{}, s.increase
 	later := s.later
 	if s.aheadOf != 0 && !r.Digest.Present.IsZero() {

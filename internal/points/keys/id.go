@@ -94,6 +94,9 @@ func appendPacked(dst []byte, number uint64, digits int) []byte {
 
 // CompareIDs orders two ids as the key space does.
 func CompareIDs(a, b string) int {
+	if a == b {
+		return 0
+	}
 	var x, y [MaxIDLength + 2]byte
 	return strings.Compare(string(AppendID(x[:0], a)), string(AppendID(y[:0], b)))
 }
