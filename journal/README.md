@@ -37,6 +37,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Five years of history](age.md) | Ranges that grow, or sealed eras? |
 | | [Large machines](large-machines.md) | What must stay in memory, and what must a start read? |
 | | [Stored figures](stored-figures.md) | How do long totals and increases leave blocks unread, with the same marks? |
+| | [Rollups](rollups.md) | How could figures outlive their readings? A design, not built |
 | **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? How are years of history copied quickly? |
 | | [Zones, drains and health](zones.md), [pausing](pausing.md) | What does a fleet wait for, and how is it held still? |
 | | [Rolling upgrades](rolling-upgrades.md) | How do two programs share a cluster, and how is a new field held back? |

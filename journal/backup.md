@@ -118,9 +118,24 @@ Each run has a random number, which its writes carry; a later run, a seal or `lo
 The manifest records each feeder's times and meters, so that the claim can come before the verification. Registering all meters first would spare
 the queries of meters that only lie between those of the backup, at the price of another pass.
 
+## Years of history
+
+**Reading back a share.** Reading all back is 560 TB a day at five years. A file's turn comes from a hash of its name and a counter in the manifest, so nothing is kept for each file, and N backups in a row read every one.
+Random samples would leave some unread for good. A listing still finds a file that is missing or cut. One in 25 reads 4% and the day's new files, against a target of 5%; that is calculated, and a test checks only the rotation.
+
+**One part on many nodes.** A backup of one large range was restored by one node. Its bands are now dealt out, since they share no key and time.
+[A restore](../docs/reference/performance.md#imports-and-restores) makes 14.6 million points a second, and the target is 50. It had three of four cores busy, and was not run on more.
+A point still costs what a write does, about 200 ns over five nodes: it is decoded, put in a batch, checked by the leader, and encoded by three keepers. So 50 million would take ten cores.
+To be rid of that, a log entry must carry finished blocks, and the leader must check their keys and times without decoding them. That is a new kind of entry for every reader of the log, and was not built.
+
+**Many feeders.** A restore looked at each feeder in turn to see that it was empty, about 24,000 scans for 6,000 feeders. It now looks at their hull, and halves that only where it finds other feeders' points.
+
+**Parquet** takes [404 ns of CPU a point](../docs/reference/performance.md#imports-and-restores), where CSV takes 750 and the target is 250. Half is the same cost of a write. The command's half was not profiled.
+
 ## Not done
 
 - A change has its whole band read, for all of the part's meters. So corrections that are scattered over all times still have most of it read.
 - A restore begins in one range, and spreads only as that splits. Splitting at the backup's bounds first would help a large fleet.
+  [Presplitting](presplitting.md) can carry out such a plan, but takes its cuts only from scattered batches. A restore would have to give it the parts' bounds.
 - At first every whole restore set the backup's retention. Review found that `--overwrite` into a live cluster, whose retention had since been turned off, so removed 768,000 of 1,536,001 points unasked.
   Now only a cluster that was empty takes settings, and only those that it lacks.

@@ -32,6 +32,11 @@ So a range that has a delete in the same window every few minutes may never fini
 Each range waits for its own share of a quarter of a window's width. The 16-day merges of a fleet thus spread over four days, and those of 1,024 days over 256.
 We kept that tier: to drop it would have had one correction rewrite each such window that exists. Neither the stagger nor the throttle has been measured beside queries.
 
+## Measured
+
+[A start with 22 TB](../docs/reference/performance.md#a-large-disk) meets the targets of 2 GB and 60 s, on a warm folder. The figures of before were calculated, so neither change was measured by itself.
+What is left is 850 bytes of heap and 7 µs for each file.
+
 ## What stands in the way
 
 The manifest of 20 TB is written whole at the first edit after a start, and at the end of each purge. The look for tainted files goes through all 1.2 million.

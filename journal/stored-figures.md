@@ -19,6 +19,30 @@ Its neighbours are decoded as if the series began or ended there. An outage in t
 
 `TestStoredFiguresChangeNoTotalOrIncrease` compares every field with a store of version 5, under outages, bursts, false readings, corrections and deletes.
 
+## Measured
+
+[The manual](../docs/reference/performance.md#long-queries) has the runs. A total reads a ninth of what it did, and the first `latest` a fifteenth. Both miss their targets.
+
+| | target | why it is missed |
+|---|---|---|
+| A total | 200 MB, 3 s | The leaves alone are 202 MB, of which the figures are a third and the hours most of the rest. Then 0.7% of the blocks have no figures, and each costs its own page and both neighbours'. The floor, with figures in a table of their own and for every block, is 66 MB. |
+| The first `latest` | 10 MB | It reads 22 kB for each meter. We did not find out how much of that is tables, and how much read-ahead. |
+
+## What they cost
+
+They take 86 bytes a block for loads (2.4%), and 114 for registers (7%). Making them decodes the block, which is as much work as all the rest of a copy of history.
+`BenchmarkRepair` copied a year of 60 meters from series into series, on four cores of a busy machine. Each row is three runs, in turns with the first two.
+
+| figures | MB/s | receiver, ns a byte |
+|---|---|---|
+| None | 200 to 313 (nine runs) | 3.5 to 5.0 |
+| Made as each block is added | 124 to 155 (nine runs) | 6.8 to 8.9 |
+| By one goroutine, in lots of 64 KiB | 124 to 141 | 9.6 to 10.8 |
+| In lots of 512 KiB | 162 to 172 | 8.9 to 9.4 |
+| **Two lots of 256 KiB at a time** | 207 to 225, beside 255 to 313 with none | 7.7 to 8.1 |
+
+A source by series could send its figures, and save that CPU. The other two orders have none, so it would be a second way. Not built.
+
 ## Wrong guesses
 
 - We expected increases to gain at once. They went from 50 s to 173 from a cold disk: pages of net meters, which figures do not serve, came one read at a time. Such reads now look further ahead while they follow each other.
