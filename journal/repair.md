@@ -38,6 +38,8 @@ Our first version let a process judge zones from its first tick, when it has met
 **Two deaths passed for a zone's outage,** if it had two machines, and were waited for for two hours. They must now have come within a tenth of `--repair-after`.
 At first we required two such deaths for a range to keep a silent zone's seat too. But a leader may have only one partner in a zone. So it keeps the seat unless it has seen that zone's machines go apart, which a restart forgets.
 
+With these changes, the restarts above had the dead machine replaced after 23 s. Ten nodes in five zones, with `--repair-after 30s`, then met 32 faults in three minutes, ten of them deaths. No range was found down, none of 82,574 calls failed, and all 13.6 million points were read back. Each is one run.
+
 ## Where
 
 All the leaders that lost a machine choose at the same moment, from the same reports. Each adds a random handicap to its candidates, and another for each copy under way. In the model, 6 of the 7 machines left in the zone took part, the busiest with 29%;

@@ -90,5 +90,7 @@ A scattered batch meets nearly every range, so one that has stopped failed every
 | Name lines by their own points | Line 1 may give a reading with no feeder, and line 5 correct it under one. If only line 1 went again, it would win. |
 | **Name all of a meter's lines in the part that failed** | Chosen. Every rule that joins two points is within one meter. |
 
+Our first version took all that the parser had read for answered. A part that was read and then found no memory was left out, and a sender would have dropped it. A review found that. The count now moves only after the cluster's answer.
+
 A refused line is never named. One that was ambiguous only beside the body's other lines would be stored if it came again without them.
 A write whose meaning rests on the rule of ids names all its lines, since that rule is confirmed only at its end.

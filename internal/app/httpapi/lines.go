@@ -42,6 +42,7 @@ type lines struct {
 	checking time.Duration
 	// counted is set if the buffer is only a window.
 	counted *lineCounter
+	account account
 }
 
 // count returns how many lines the whole text has.

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 
@@ -20,13 +19,17 @@ func (l *lineRuns) add(first, last int) {
 	}
 }
 
-// partError is the failure of one part of a body. The parser has read that part.
-type partError struct {
-	error
+// account is what has become of a body's first lines. It is taken only once the cluster has answered for them, so a line that was merely read is in none.
+type account struct {
+	// Each line through this one is saved, refused or among the unsaved.
+	through int
+	refused lineproto.Refusals
 	unsaved lineRuns
 }
 
-func (e partError) Unwrap() error { return e.error }
+func accountOf(parser *lineproto.Parser, unsaved lineRuns) account {
+	return account{parser.LinesRead(), parser.Refused, unsaved}
+}
 
 // unsavedIn reads a part again, and lists the lines that gave a point of a meter which is not wholly saved.
 // A line that was refused gave none. Sent again without the others, it might pass a check that it failed beside them.
@@ -80,10 +83,10 @@ func (c *lineCounter) lines() int {
 // failWrite names the lines that are not known to be saved, unless that is all of them.
 func failWrite(w http.ResponseWriter, err error, parser *lineproto.Parser, body *lines) {
 	reply := newErrorBody(http.StatusServiceUnavailable, defused.Replace(fmt.Sprintf("not all points are saved; %s: %v", parser.RetryAdvice(), err)))
-	if failed, _ := errors.AsType[partError](err); parser.LinesRead() > 0 {
-		reply.UnsavedLines = failed.unsaved
-		reply.UnsavedLines.add(parser.LinesRead()+1, body.count())
-		reply.RefusedLines, reply.Lines = parser.Refused.Count, parser.Refused.First
+	if known := body.account; known.through > 0 {
+		reply.UnsavedLines = known.unsaved
+		reply.UnsavedLines.add(known.through+1, body.count())
+		reply.RefusedLines, reply.Lines = known.refused.Count, known.refused.First
 		for i := range reply.Lines {
 			reply.Lines[i].Reason = defused.Replace(reply.Lines[i].Reason)
 		}

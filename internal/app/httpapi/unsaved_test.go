@@ -59,3 +59,31 @@ func TestA503NamesTheFailedPartAndAllAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestA503NamesAPartThatWasReadAndFoundNoMemory(t *testing.T) {
+	const short, long = 60_000, 40_000
+	text := strings.Repeat(goodLine, short) + strings.Repeat("p,feeder=1,meter="+strings.Repeat("m", 100)+" a=1,b=2,c=3,d=4,e=5,f=6 1767225600000000000\n", long)
+	l, saved := defaultLimits, 0
+	l.patience = time.Minute
+	var others *lease
+	g := newGateway(t, l, func(a *API) {
+		others = a.writes.lease()
+		a.save = func(_ context.Context, b *client.Batch) error {
+			saved += b.Len()
+			_ = others.grow(int(a.writes.limit - a.writes.bytes.Load())) // Other requests take all the memory that is left.
+			return nil
+		}
+	})
+	r := g.do("POST", "/write", "", text)
+	others.release()
+	var got errorBody
+	if err := json.Unmarshal([]byte(r.body), &got); err != nil || r.status != 503 || saved >= short+6*long {
+		t.Fatalf("with %d points saved: %d %s", saved, r.status, r.body)
+	}
+	if saved > short {
+		saved = short + (saved-short)/6
+	}
+	if want := (lineRuns{{saved + 1, short + long}}); !slices.Equal(got.UnsavedLines, want) {
+		t.Errorf("the unsaved lines are %v, and the 503 names %v", want, got.UnsavedLines)
+	}
+}

@@ -194,14 +194,14 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *l
 			batch.Reset()
 			parser.Parse(text[:len(text)-len(rest)], true, sink, math.MaxInt)
 		} else if err != nil {
-			stamped, saved := parser.Stamped, batch.SavedMeters()
-			if rewind(); parser.LinesRead() == 0 && len(saved) == 0 {
-				parser.Stamped = stamped // they may be saved
-				return err
+			if saved := batch.SavedMeters(); body.account.through > 0 || len(saved) > 0 {
+				rewind()
+				batch.Reset()
+				body.account = accountOf(parser, unsavedIn(text[:len(text)-len(rest)], parser, sink, saved))
 			}
-			batch.Reset()
-			return partError{err, unsavedIn(text[:len(text)-len(rest)], parser, sink, saved)}
+			return err
 		}
+		body.account = accountOf(parser, nil)
 		// After a pause of this node, the sender may have given up.
 		if now := time.Now(); now.Before(deadline) {
 			deadline = now.Add(a.savingTime())
