@@ -4,6 +4,18 @@
 
 **The choice.** [Cut by samples of the first batches, and deal the parts over all nodes, while the writes wait.](../docs/internals/architecture.md#presplitting)
 
+**The result.** It meets its target on 20 processes. **On 484 servers the cold start still failed.**
+
+| 20 one-thread nodes on eight cores; 1.5 million new meters in 300 batches at once | seconds | CPU, s | failed tries | ranges |
+|---|---|---|---|---|
+| Without | 13.7 to 16.0 | 69 to 100 | 81 to 503 | 92 to 171 |
+| With this, and waves paced by credit | 9.2 to 10.2 | 32 to 35 | 295 to 327 | 87 to 90 |
+| Target | 12 | 60 | | |
+
+These are three runs each in turn, of `experiments/pacing` on an idle machine, with the data in memory. Every point was counted back. This change was not timed by itself there.
+On 16 and 24 nodes, whose ranges were presplit in both builds, pacing made no difference to a cold start. The floor is the 23 s of CPU that the load once took on ranges that were already cut.
+Four starved cores took over 40 s to place the ranges, and the writes waited for all of that.
+
 ## Where the cuts come from
 
 | option | verdict |
@@ -25,6 +37,26 @@ So the plan names the nodes. That needs the one list that grows with the cluster
 The same start then made 339 moves for 90 ranges, of the 337 that an even spread needs. The deal also gives a node 16 partners, where chance would give about 88, and keeps neighbours apart. So balance has nothing to mend under load.
 
 A range moves one seat at a time, in about 0.45 s each. Moving after every split would take twelve such rounds on 1,000 nodes, and moving only at the end would put 4,500 ranges on five cores. Four splits to a round make three rounds.
+
+## On 484 servers
+
+One-core servers got 40 million new meters at 4 million points a second, and each batch was sent again for 60 s. That is one run.
+
+| second | what happened |
+|---|---|
+| 2 | Six ranges logged plans, for 2,178 in all. |
+| 2 to 35 | They dropped them and planned again, one of them 11 times. Writes were let in, and the usual rules moved over 1,600 seats. |
+| 18 to 56 | There were 375 ranges. Four were unavailable at second 28. |
+| 65 | There were 1,755. |
+| Afterwards | **50,000 points a second were saved.** 839 batches were, and 1.64 million tries got a 503. Of offers to gatherers, 226 were saved and 74,511 had to come again. |
+
+**The dropped plans were a bug.** A range gives up a plan when it has stood still for 15 s, and that was counted from its last split or move, even if the plan was newer. Every test had begun its load within seconds of the founding.
+The stories now idle first, and failed until the plan counted as a change. We have not shown that this alone explains the 38 s with no progress.
+
+**The rest is not mended.** Placed ranges do not make registration fit in a write's 3.5 s on such machines, a write that runs out of time keeps none of its work, and its repeats crowd out the others. The nodes spent 19% of their CPU on parsing bodies that they then refused.
+What stands in the way is to refuse a body before it is parsed, and to let a repeat keep its registrations.
+
+Planners also had rolls of 451 to 483 nodes. Each then deals its own ring, so a node may have more than 16 partners.
 
 ## What else was tried
 

@@ -35,6 +35,7 @@ func tellColdStart(t *testing.T, seeds uint64, story func(w *world, fleet []poin
 			w.until("all machines are counted", func() bool {
 				return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.Status().Status.Nodes != s.machines })
 			})
+			w.runFor(20 * time.Second) // a real one has been idle for long
 			var fleet []point
 			for meter := 0; len(fleet) < s.machines*presplit.LeastPoints; meter++ {
 				p := point{keys.Series{Feeder: strconv.Itoa(1 + len(fleet)/8), Meter: strconv.Itoa(1000 + meter), Channel: "kw"}, int64(time.Hour)}

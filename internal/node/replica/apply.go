@@ -119,6 +119,9 @@ func (s *seat) apply(e wal.Entry) {
 	if effect.Changed && command.Change.Action == rangestate.Rejoin && command.Change.Number != 0 {
 		s.noteAdmission(command.Change, at)
 	}
+	if effect.Changed && command.Change.Action == rangestate.Presplit {
+		s.changedAt = s.host.now // or a range that has long been idle would seem to be stuck with its plan
+	}
 	if effect.Right != nil {
 		s.applySplit(effect.Right)
 	}

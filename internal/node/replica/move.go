@@ -25,7 +25,7 @@ type LedRange struct {
 	LogFill float64
 	// PinsLog means that it is a new right half, whose left half can trim no log until this one's floor rises.
 	PinsLog bool
-	// Unchanged is how long the descriptor and the leader have been as they are.
+	// Unchanged is how long the descriptor, the plan and the leader have been as they are.
 	Unchanged time.Duration
 	Writes    WriteWork
 	// WideShare is the part of the keepers' reads that is for scans of many meters.
