@@ -14,7 +14,7 @@
 
 These are three runs each in turn, of `experiments/pacing` on an idle machine, with the data in memory. Every point was counted back. This change was not timed by itself there.
 On 16 and 24 nodes, whose ranges were presplit in both builds, pacing made no difference to a cold start. The floor is the 23 s of CPU that the load once took on ranges that were already cut.
-Four starved cores took over 40 s to place the ranges, and the writes waited for all of that.
+Four starved cores took over 40 s to place the ranges.
 
 ## Where the cuts come from
 
@@ -52,6 +52,9 @@ One-core servers got 40 million new meters at 4 million points a second, and eac
 
 **The dropped plans were a bug.** A range gives up a plan when it has stood still for 15 s, and that was counted from its last split or move, even if the plan was newer. Every test had begun its load within seconds of the founding.
 The stories now idle first, and failed until the plan counted as a change. We have not shown that this alone explains the 38 s with no progress.
+
+**In a second run, a load of history by district was refused for over 60 s,** and its loaders gave up. Its meters' ids were scattered, so the directory made plans, and every large write waited for them.
+Now only scattered writes send samples or wait, a client waits for 15 s in all, and a range plans once. None of this has been run at that size, where placing may take longer than 15 s, and would then end under load.
 
 **The rest is not mended.** Placed ranges do not make registration fit in a write's 3.5 s on such machines, a write that runs out of time keeps none of its work, and its repeats crowd out the others. The nodes spent 19% of their CPU on parsing bodies that they then refused.
 What stands in the way is to refuse a body before it is parsed, and to let a repeat keep its registrations.

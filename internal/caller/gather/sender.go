@@ -22,6 +22,7 @@ type Sender struct {
 	plans     plans
 	spares    spares
 	throttle  throttle
+	patience  patience
 	// consignments.mu may be held while the router is used.
 	consignments consignments
 }

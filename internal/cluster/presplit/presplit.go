@@ -61,6 +61,27 @@ func Take(points *batch.Builder, nodes int) (meters, entries Sample) {
 	return meters, entries
 }
 
+// IsScattered reports whether some sorted points could be a sample of a fleet: they have many feeders, with few meters of each, or no feeder at all.
+// A district's meters may have ids from all over the directory, but its loader has no reason to wait for that to be cut.
+func IsScattered(points *batch.Builder) bool {
+	var lastFeeder, lastMeter []byte
+	feeders, meters := 0, 0
+	for i := range points.Len() {
+		series, _, _ := points.Point(i)
+		feeder, meter, _, _ := keys.Cut(series)
+		if !bytes.Equal(feeder, lastFeeder) {
+			feeders, meters = feeders+1, meters+1
+		} else if !bytes.Equal(meter, lastMeter) {
+			meters++
+		}
+		lastFeeder, lastMeter = feeder, meter
+	}
+	return meters >= LeastPoints && (feeders*mostPerFeeder >= meters || keys.EmptyFeeder.Contains(points.Key(points.Len()-1)))
+}
+
+// A scattered batch has up to mostPerFeeder meters of its mean feeder.
+const mostPerFeeder = 64
+
 // anyChannel makes a series of a meter.
 const anyChannel = "-"
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/balance"
@@ -16,6 +18,7 @@ import (
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
+	"meterline/internal/wire/protocol"
 )
 
 var coldMachines = flag.Int("cold-machines", 10, "machines in the stories of a cold start")
@@ -126,6 +129,42 @@ func TestAColdStartSurvivesFaultsWhileItsRangesArePlaced(t *testing.T) {
 		gone.start()
 		w.until("the plans end", func() bool { return !w.presplits() })
 		w.requireHealth()
+	})
+}
+
+// Its meters' ids are from all over the directory.
+func TestALoadByDistrictCutsNothing(t *testing.T) {
+	tellColdStart(t, 1, func(w *world, fleet []point) {
+		for i := range w.shuffled(fleet) {
+			fleet[i].Feeder = strconv.Itoa(1 + i/presplit.LeastPoints)
+		}
+		began := w.now
+		if w.until("all is saved", w.collect(fleet)); w.now > began+time.Second || w.presplits() {
+			w.failf("it took %v, or has led to a plan", w.now-began)
+		}
+		if w.runFor(3 * time.Second); len(w.newestRoutes()) > 2 {
+			w.failf("there are %d ranges", len(w.newestRoutes()))
+		}
+	})
+}
+
+func TestNoWriteWaitsLongForPlansThatNeverEnd(t *testing.T) {
+	tellColdStart(t, 1, func(w *world, fleet []point) {
+		var plan protocol.GatherPlan
+		w.complain(plan.Youth.Set(format.V6{}, protocol.Youth{Presplitting: true}))
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method != protocol.MethodLocate {
+				return false
+			}
+			reply := to.node.Locate(routetest.Decode[protocol.LocateRequest](x.request))
+			reply.Plan = &plan
+			x.answer(&reply)
+			return true
+		}
+		began := w.now
+		if w.until("all is saved", w.collect(w.shuffled(fleet)[:presplit.LeastPoints])); w.now < began+10*time.Second || w.now > began+18*time.Second {
+			w.failf("it took %v", w.now-began)
+		}
 	})
 }
 

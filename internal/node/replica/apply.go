@@ -120,7 +120,7 @@ func (s *seat) apply(e wal.Entry) {
 		s.noteAdmission(command.Change, at)
 	}
 	if effect.Changed && command.Change.Action == rangestate.Presplit {
-		s.changedAt = s.host.now // or a range that has long been idle would seem to be stuck with its plan
+		s.changedAt, s.presplitOnce = s.host.now, true // a range that has long been idle must not seem to be stuck with its plan
 	}
 	if effect.Right != nil {
 		s.applySplit(effect.Right)
@@ -176,7 +176,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		Intact: h.intactSpan(s.id, &right.Descriptor), Ranks: s.ranksBeforeSplit(fresh),
 	})
 	half.install(right)
-	half.stirred = s.stirred
+	half.stirred, half.presplitOnce = s.stirred, s.presplitOnce
 	half.expiryWait = s.expiryWait.ForHalf()
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()

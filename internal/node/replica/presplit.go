@@ -9,7 +9,7 @@ import (
 // takeSample answers a piece that is a presplit.Sample. A refusal holds up the write that it was taken from.
 func (s *seat) takeSample(w *Write) protocol.WriteResult {
 	_, planned := s.state.Presplit.Get()
-	if !planned && len(s.silentSeats()) == 0 {
+	if !planned && !s.presplitOnce && len(s.silentSeats()) == 0 {
 		s.leader.samples.Add(s.host.now, w.Batch, w.SampleWeight)
 	}
 	if planned || s.leader.samples.Holds(s.host.now) {

@@ -45,6 +45,8 @@ type seat struct {
 	shown     atomic.Pointer[shown]
 	debtsSeen []arrival
 	changedAt time.Duration
+	// presplitOnce means that the range has had a plan, and is to make no other.
+	presplitOnce bool
 	// contacts are seats that have written to this one and that its descriptor does not list.
 	contacts []cluster.Seat
 
