@@ -256,7 +256,10 @@ func (w *world) replaceBesideASpare(id cluster.RangeID, from, to *machine) {
 }
 
 func TestALossIsAcceptedThoughTheSurvivorsMissedABranch(t *testing.T) {
-	script(t, func(w *world) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.policy.WitnessAfter = w.shape.policy.RepairAfter // the silent witnesses are to be the survivors
+	}, func(w *world) {
 		r := w.settled(pointsRange)
 		keepers := w.outrunWitnesses(func() {
 			bystander := w.spare()

@@ -49,8 +49,8 @@ func drawShape(w *world) shape {
 			RetryWriters:     pick(w, 2, 100),
 		},
 		policy: balance.Policy{
-			RepairAfter: pick(w, time.Second, 3*time.Second, time.Hour),
-			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 8000, 16000, 1<<30),
+			RepairAfter: pick(w, time.Second, 3*time.Second, time.Hour), WitnessAfter: balance.DefaultPolicy().WitnessAfter,
+			SplitBytes: 1 << 30, MinSplitBytes: pick[int64](w, 8000, 16000, 1<<30),
 		},
 		log:    wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1, BlockBytes: 32},
 		store:  store.Options{BlockPoints: pick(w, 4, 64), DeferredPoints: 200, PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},

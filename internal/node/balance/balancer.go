@@ -21,8 +21,10 @@ import (
 
 // Policy holds the operator's settings.
 type Policy struct {
-	// RepairAfter is how long a node may be silent before its seats are replaced. A witness may go sooner.
+	// RepairAfter is how long a node may be silent before its seats are replaced.
 	RepairAfter time.Duration
+	// WitnessAfter takes its place for a witness, if it is shorter. That has no history to copy, so a needless move costs little.
+	WitnessAfter time.Duration
 	// RepairZoneAfter takes its place, if it is longer, while the node's whole zone is silent.
 	RepairZoneAfter time.Duration
 	// Ranges split by their share of a machine, so they grow with the data and their number stays level.
@@ -34,7 +36,7 @@ type Policy struct {
 
 // DefaultPolicy is what nodes run with.
 func DefaultPolicy() Policy {
-	return Policy{RepairAfter: 10 * time.Minute, RepairZoneAfter: 2 * time.Hour, SplitBytes: 64 << 30, MinSplitBytes: 512 << 10}
+	return Policy{RepairAfter: 10 * time.Minute, WitnessAfter: 90 * time.Second, RepairZoneAfter: 2 * time.Hour, SplitBytes: 64 << 30, MinSplitBytes: 512 << 10}
 }
 
 // Actions are what a leader can ask of a range. Each change reports whether it was

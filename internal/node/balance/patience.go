@@ -7,12 +7,8 @@ import (
 	"meterline/internal/node/replica"
 )
 
-const (
-	// witnessPatience outlasts most reboots. A witness has no history to copy, so a needless move costs little, and each second of waiting risks the majority.
-	witnessPatience = 90 * time.Second
-	// Machines fell silent together if they did within a togetherShare-th of RepairAfter. Nodes at rest may take leastTogether to notice.
-	togetherShare, leastTogether = 10, 4 * time.Second
-)
+// Machines fell silent together if they did within a togetherShare-th of RepairAfter. Nodes at rest may take leastTogether to notice.
+const togetherShare, leastTogether = 10, 4 * time.Second
 
 // patience returns how long a silent seat is waited for. A zone that is dark has most likely lost its power or its
 // link, and not its disks. Its machines come back one by one, so the others have RepairAfter to follow the first.
@@ -24,7 +20,7 @@ func (b *Balancer) patience(r *Range, m *replica.Member) time.Duration {
 	case m.Keeper || wasDark || b.around.unheard(m.Node.Zone):
 		return b.policy.RepairAfter
 	}
-	return min(b.policy.RepairAfter, witnessPatience)
+	return min(b.policy.RepairAfter, b.policy.WitnessAfter)
 }
 
 // fellTogether reports whether two of a zone's silent partners went at about the same time, as in an outage.

@@ -20,7 +20,7 @@ func TestASilentWitnessIsReplacedLongBeforeAKeeper(t *testing.T) {
 		w := settled(1, 20, zones)
 		dead := w.machines[0]
 		keepers, witnesses := w.seated(dead)
-		dead.downAt = w.now - witnessPatience + 20*time.Second
+		dead.downAt = w.now - w.policy.WitnessAfter + 20*time.Second
 		w.run(15 * time.Second)
 		w.require(t, witnesses > 0 && w.moves() == 0, "a reboot moves nothing")
 		w.run(20 * time.Second)
@@ -34,8 +34,8 @@ func TestAWitnessInASilentZoneIsWaitedFor(t *testing.T) {
 	w := settled(1, 12, 6)
 	silent := w.zone("z0")
 	_, witnesses := w.seated(silent...)
-	silent[0].downAt, silent[1].downAt = w.now-2*witnessPatience, w.now
-	w.run(2 * witnessPatience)
+	silent[0].downAt, silent[1].downAt = w.now-2*w.policy.WitnessAfter, w.now
+	w.run(2 * w.policy.WitnessAfter)
 	_, left := w.seated(silent...)
 	w.require(t, witnesses > 0 && left == witnesses, "no witness moves")
 }
