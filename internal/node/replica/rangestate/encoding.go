@@ -135,7 +135,10 @@ func (c *Command) checkKnown(stored []byte) error {
 	first := c.Writes[0]
 	first.Batch, first.Outline = nil, nil
 	var room [128]byte
-	known, _ := first.MarshalMsg(room[:0])
+	known, _ := (*plainWrite)(&first).MarshalMsg(room[:0])
+	if !first.Onsets.IsZero() {
+		known, _ = new(first).MarshalMsg(nil) // a copy, since whatever is encoded with its Fields escapes
+	}
 	_, stored, _ = msgp.ReadArrayHeaderBytes(stored)
 	stored, _ = msgp.Skip(stored) // Proposal
 	_, stored, _ = msgp.ReadArrayHeaderBytes(stored)
