@@ -22,7 +22,7 @@ Only the last was built. The others were rejected by argument, and have no figur
 feeder's last yield. So at most one of a meter's joined feeders writes or owes at a time. A payer may be late, so each of its calls lapses if the keys are written, and it checks that its debt stands after that watch has begun.
 A query reads the empty feeder first, so it misses no moving reading, and asks at its end whether any has left.
 
-`go run ./experiments/turns` tries every order of the steps of up to three writers, their payers, a delete and a query, on one reading. The rule holds in all 23,736,193 states, and leaving out any of its eleven parts breaks a promise.
+`go run ./experiments/turns` tries every order of the steps of up to three writers, their payers, a delete and a query, on one reading. The rule holds in all 23,877,879 states, and leaving out any of its eleven parts breaks a promise.
 
 ## No look-up for ordinary writes
 
