@@ -15,6 +15,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -308,7 +309,7 @@ func TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval(t *testing.T) {
 // allowOnlyFlanks fails if an hour's total has feeder 1 added up beyond its margins, or a meter there sends over one block on either side.
 func (f *fake) allowOnlyFlanks(t *testing.T, q client.Query) (stop func()) {
 	from, to := q.From.Add(-4*time.Hour).UnixNano(), q.To.UnixNano()
-	var stopped atomic.Bool
+	var stopped, judged atomic.Bool
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		scan := routetest.Decode[protocol.ScanRequest](c.request)
 		frames, err := f.honest(c)
@@ -318,23 +319,48 @@ func (f *fake) allowOnlyFlanks(t *testing.T, q client.Query) (stop func()) {
 		if digest.KindOf(scan.Digest) == digest.Totals && scan.Selection.From < from {
 			t.Errorf("a total of %+v", scan.Selection)
 		}
-		earlier, later := 0, 0
-		for i := 0; i < len(frames) && scan.Digest == nil; i++ {
-			body, _ := new(protocol.ScanFrame).UnmarshalMsg(frames[i])
+		earlier, later := map[string]int{}, map[string]int{}
+		eachBlockSent(scan, frames, func(series []byte, b block.Block) {
+			if !keys.Feeders("1", "1").Contains(keys.First(string(series))) {
+				return
+			}
+			judged.Store(true)
+			if first, last := b.Times(); last < from {
+				earlier[string(series)] += b.Count()
+			} else if first >= to {
+				later[string(series)] += b.Count()
+			}
+			if n, m := earlier[string(series)], later[string(series)]; max(n, m) > f.BlockPoints {
+				t.Errorf("a scan of %+v has %d readings of %q before the margins, and %d after the window", scan.Selection, n, series, m)
+			}
+		})
+		return frames, err
+	})
+	return func() {
+		if stopped.Store(true); !judged.Load() {
+			t.Error("no block of feeder 1 was sent")
+		}
+	}
+}
+
+func eachBlockSent(scan *protocol.ScanRequest, frames [][]byte, take func(series []byte, b block.Block)) {
+	for _, frame := range frames {
+		body, _ := new(protocol.ScanFrame).UnmarshalMsg(frame)
+		switch digest.KindOf(scan.Digest) {
+		case 0:
 			for records := chunk.NewReader(body); records.Next(); {
-				if first, last := records.Block().Times(); last < from {
-					earlier += records.Block().Count()
-				} else if first >= to {
-					later += records.Block().Count()
+				take(records.Series(), records.Block())
+			}
+		case digest.Stays:
+			for records := digest.NewReader(body); records.Next(); {
+				for rest, _ := records.Stays(); len(rest) > 0; {
+					var b block.Block
+					b, rest, _ = block.Cut(rest)
+					take(records.Series(), b)
 				}
 			}
 		}
-		if max(earlier, later) > f.BlockPoints {
-			t.Errorf("a scan of %+v has %d readings before the margins, and %d after the window", scan.Selection, earlier, later)
-		}
-		return frames, err
-	})
-	return func() { stopped.Store(true) }
+	}
 }
 
 // One reading of each was misfiled, the day before the window or in it.
@@ -351,7 +377,7 @@ func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
 		f.Load(keys.Series{Feeder: []string{"", "2"}[meter/2%2], Meter: fmt.Sprint(meter), Channel: "kw"}, []int64{stray.UnixNano()}, []float64{1})
 	}
 	q := inHour(client.Query{All: true}, 49, true)
-	f.allowOnlyFlanks(t, q)
+	defer f.allowOnlyFlanks(t, q)()
 	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count < 40 {
 		t.Errorf("got %+v", rows)
 	}
