@@ -58,7 +58,7 @@ func TestBrowserSaysWhatADaysEnergyLacks(t *testing.T) {
 			s.save(b.t, []client.Point{{Feeder: "m", Meter: "monthly", Channel: "kwh", Time: at.UnixNano(), Value: float64(300 * month)}})
 		}
 		b.visit(days + "meter=monthly&from=2025-03-15&to=2025-04-15")
-		b.see("#answer", "Widen the window")
+		b.see("#figures", "Energy 304.516 estimated") // 17 of March's 31 days, and 14 of April's 30
 	})
 	b.run("the bar under the pointer", func(b tab) {
 		b.visit(days + "meter=lit0&from=2025-05-05T20:00&to=2025-05-06T20:00")

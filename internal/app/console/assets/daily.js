@@ -7,7 +7,7 @@ import { fetchLatest, fetchOutage, firstMissing, least, markWithGaps, most, outa
 import { ALL_TIME, bounds, DAY } from "./window.js";
 
 const MAX_DAYS = 3700;
-const TOO_FEW_READINGS = "A register's growth is known only between two readings that lie in the window, or within four days of it. Widen the window.";
+const TOO_FEW_READINGS = "A register's growth is known only between two of its readings.";
 
 // fetchCover finds when the registers were being read. Their increases do not say: that of a day's first two hours passes for the day's.
 async function fetchCover(question, firstDay, signal) {
@@ -57,7 +57,6 @@ export async function fetchDays(question, signal) {
     ].filter(Boolean),
     cautions: [
       ...outageCautions(cover.outage, window),
-      days.some((day) => day.estimated > 0 && day.count === 0 && day.sum === 0) && TOO_FEW_READINGS,
       !feeder && fullest > 1 && `Up to ${counted(fullest, "meter")} on different feeders have this id, and are added up.`,
     ].filter(Boolean),
   };
