@@ -94,3 +94,6 @@ Our first version took all that the parser had read for answered. A part that wa
 
 A refused line is never named. One that was ambiguous only beside the body's other lines would be stored if it came again without them.
 A write whose meaning rests on the rule of ids names all its lines, since that rule is confirmed only at its end.
+
+On nine processes with 2 of 105 ranges stopped, each of three scattered batches of 360 lines got a 503 that named 9. Once the ranges were back, only those went again, and all 1,080 readings were stored.
+The 503 still takes its 3 s, so a sender that goes on needs several batches in flight.
