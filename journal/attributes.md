@@ -21,3 +21,38 @@ That leaves phase and tariff out of it.
 
 **A change within the window takes another total.** Cutting one meter's shares inside the keeper would have meant dated buckets in every integrator. The totals of stretches add up exactly.
 Each costs a query, so a window with thousands of different dates is slow.
+
+**A restore and a change of attributes exclude each other.** A restore's marks hold readings, so it first undid a load, and brought back a deleted meter that had none. Marks on these keys would have shown as a loss.
+So a load or delete asks, after its work, whether a restore is unfinished, and fails if so. That asks every range.
+
+## What it takes
+
+`experiments/attributes/run.sh` loads 40 million rows of three attributes, in scattered order of ids, into five nodes on one machine of 32 cores. Then 20,000 of those meters get a week of readings, and every answer's sum is checked.
+The figures are the median and range of three runs, and a query's is the median of 11.
+
+| | time | |
+|---|---|---|
+| The load, with its check | 94 s (81 to 104) | 101 s of the command's CPU and 376 of the nodes'. The largest node took 2.1 GB, and a copy is 2.9 GB. |
+| One transformer's day, in quarters of an hour | 20 ms (15 to 28) | 12 scans, 76 kB |
+| The week's plain hourly total | 129 ms (124 to 136) | 0.4 to 1.0 MB |
+| The same by phase | 743 ms (695 to 824) | 4.8 MB |
+| The same by 200 transformers | 651 ms (556 to 691) | 4.4 MB |
+
+The index was first a series for each meter. Four million rows then took about 100 bytes each in a copy, and with the id's digits as a point's time 40 million take 73. Most of that is the row's text, with its names.
+
+Nothing here was profiled, and it is far from the hardware's limit: 2.9 GB is a few seconds of one disk. One part is saved at a time, so the load uses five cores of 32.
+Three groups cost as much as 200, so a total's extra time is not in the adding up. It is probably the look-up of 20,000 rows that are scattered among 40 million, which is made anew for each query.
+
+## What stands in the way
+
+- The client holds a label for every meter of a total, so one is refused past 4 million. The whole fleet by tariff takes ten queries or more.
+- Keepers reduce little if a frame's meters have nearly as many labels as there are meters.
+- The Python package has no `where` or `by`.
+
+## Ignored tags
+
+The list is a declaration, so backups and losses treat it as they do the others. A writer's token cannot read those, so `meterline write` asks a node.
+An ignored tag is a hole in the parser's shape of a line, so hosts with different tags share one shape. In `BenchmarkDescriptiveTags`, on one busy core, parsing takes 660 ns a point with eight such tags kept, and 364 with them ignored.
+That includes a look-up of each point, to refuse a second value. The gain of the shorter channels in the store was not measured.
+
+TSBS was not run, since its module could not be fetched. So neither its loader nor its 28 kinds of query have been tried against `SHOW DATABASES` and the ignored tags. `DROP DATABASE` is refused.
