@@ -217,6 +217,8 @@ func (p *port) take(x *exchange) {
 		onLoop(func() {
 			x.answer(&protocol.HelloReply{Node: m.self, Settings: m.node.Settings(), Unjoined: m.node.Unjoined(), Time: m.wallClock()})
 		})
+	case protocol.MethodStatus:
+		onLoop(func() { x.answer(new(m.node.Status())) })
 	case protocol.MethodRoster:
 		var request protocol.RosterRequest
 		m.decode(x, &request)
