@@ -51,3 +51,34 @@ Where the CPU went, in 8 s on three machines of each kind:
 Writes mostly wait, so their pacing must change. The host's throttle begins when a machine is about two thirds busy, so these machines cannot show more than that.
 
 A first try was void: we allowed 160 s for loading. The run above reused its history.
+
+## On 484 one-core servers
+
+**More than 500 machines were refused,** so this is 484 servers and 16 drivers of eight cores. The build had the first draft of [presplitting](presplitting.md), and none of the later changes to repairs, pacing or reads.
+Collectors sent a failed batch again each second, for 60 s.
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | servers: computing, sending, on disk, withheld, idle | why |
+|---|---|---|---|---|---|
+| Founding | 13 s until all 484 were counted | | | | |
+| **40 million new meters,** seed 7201: cutting ranges | **65 s** | About 10 s: three rounds of four splits and five moves, at 0.45 s a move | 375 ranges from 18 s to 56 s, and then 1,755 | 11, 29, 1, 13, 47% | Waiting. Leaders dropped their plans and made new ones, the first range's 11 times. |
+| Then saving them | **Never: 24 of 96,000 batches were saved** | 1.2 s of every core: 15 µs for a new meter, as on one machine | None finished | 19, 38, 1, 15, 28% | Sending, for nothing. The servers gave 1.6 million 503s, and gatherers turned back 74,511 offers for the 226 that they saved. |
+| **20 million meters,** seed 7202: loading by district | **Every loader gave up,** after 60 s of waiting for a plan | | | | Waiting. Presplitting now lets such batches pass. |
+| Loading again, 512 million points | 166 s, with 1,186 repeats. **Two of 16 loaders gave up.** | 2 s of every core, at the 1.8 µs a point that 16 servers took | Drivers ended at 154; 165; 167 s | | The last two had one request fail for a minute. Its cause was not traced. |
+| 350 batches a second, with up to an eighth of their meters new | **98% were given up** | As on 16 servers | None finished | 16, 33, 1, 11, 39% | Waiting. An offer spent 1.1 s at its gatherer, and a batch with new meters needs several in a row within its 3.5 s. |
+| 8,750 `daily` queries a second beside them | 86 to 88% right and on time | | Typical 14 to 57 ms, by kind | The same | See below. |
+| Ten servers die or restart, and one is paused for 30 s | 78 to 91% | | | | Among them were the first range's leader during loading, three gatherers and two couriers. No range was seen to stop. |
+| A zone is cut off for 25 s | 66 to 87% | | | 16, 29, 1, 10, 44% | |
+| 87,500 in the burst | 20%, and then 38 and 50% | | | 20, 39, 1, 12, 28% | |
+
+**The second run is void as a measure of queries.** Its drivers asked about history that the two loaders had not written, and called 226,901 answers wrong, which count as late above. They kept 224 of those, about 93 meters. Each of those meters belongs to one of the two.
+
+A recorder ran beside each, and found no lost point and no wrong answer, in 24,436 and 51,510 calls. **It found 4,204 of 23,159 owed calls failed in the first, and 75 of 34,729 in the second.**
+Nine cold searches took 3 hops, or once 6. In calm the busiest node had 5.5 searches a second, and the median one 1.3. Deaths were kills of the process, and a replacement was a wiped folder.
+
+## What stands in the way
+
+**On small machines it is coordination, and not CPU.** With 28 to 47% of their cores idle, the servers acknowledged almost no batch.
+A batch that has a new meter needs a wave, a wave for the directory and a sequel, at every one of its gatherers. If one is late, all of that is thrown away. Each failed batch then comes back every second, so 800 a second became 13,000 or more.
+Writes on this scale need work that is kept when a batch times out, such as relayed adds, and senders who are turned away before their bodies are read. Neither is built.
+
+We guessed wrongly that cutting ranges first would be enough, as it is on 20 processes. We also spent a run on it before it had met more than 40 simulated nodes.
