@@ -49,7 +49,7 @@ On the new streams, of the 41 bugs that must be caught within the seeds of an or
 
 | bug | seeds that caught it | aimed fault in the patch, whose gain is not measured |
 |---|---|---|
-| Count on from the clocks' time | 0 of 60 | Clocks gain two thirds of the slack in each of four blackouts. Only a restart makes a gain believed, so creeping alone seldom showed it. |
+| Count on from the clocks' time | 0 of 60 | Clocks gain in each of several blackouts, since only a restart makes a gain believed. **This one is in the simulator.** It caught nothing until the slack was four steps, as a restart loses up to one. Then 15 of the 30 seeds in real time did. |
 | Scan beside a debt | 2 of 72 | Payers are held up for up to 2 s. |
 
 The next rarest are three that 9 to 25% of their 16 or 60 seeds catch. A change that moves all times has about one chance in a hundred of losing each.

@@ -6,6 +6,7 @@ import (
 	"meterline/internal/node/replica"
 	"meterline/internal/node/replica/expiry"
 	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/wire/protocol"
 )
 
 // In most runs the time of day goes far faster than the machines can count, so that a few seconds
@@ -83,6 +84,23 @@ func (a *admin) creep() {
 	}
 }
 
+// gainInBlackouts has the clocks gain less than the slack in each, and far more in all. A restart is when a gain is believed.
+func (a *admin) gainInBlackouts() {
+	const slack = 4 * protocol.LeastRetentionStep // each restart loses up to a step, which would use up the usual slack
+	w := a.w
+	w.note("clocks gain in blackouts")
+	a.gain, a.creeping, a.leeway, w.shape.tuning.Clocks.Slack = 0, false, slack, slack
+	for range 5 {
+		a.gain += slack / 2
+		for _, m := range w.running() {
+			m.stop(false)
+			m.start()
+		}
+		w.runFor(3 * time.Second)
+	}
+	w.requireHealth()
+}
+
 // checkHorizon sees a step that was early even if no point lay in its way.
 func (w *world) checkHorizon(state *rangestate.State) {
 	if a, horizon := w.admin, state.Erased.Retention.Oldest(); a != nil && a.leeway > 0 && horizon > a.horizons.highest {
@@ -96,6 +114,9 @@ func (a *admin) requireCountedExpiry() {
 	w := a.w
 	if a.retention.Period == 0 || w.chance(0.5) { // so that clocks also go wrong from a count that no storm has held back
 		w.complain(w.await(func(then func(error)) { a.retain(6*w.shape.interval, then) }))
+		if w.chance(0.7) {
+			a.gainInBlackouts()
+		}
 		a.startCreeping()
 	}
 	w.runFor(wait)
