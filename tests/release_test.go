@@ -158,6 +158,8 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 		noteKinds(t, written, os.DirFS(n.dir))
 	}
 	archived := map[string]bool{"ballast": true, "log/0": true, "points/0": true} // only zeros, as the log's reserves are; and stamps, which hold in no copy
+	// Nor does a planned stop's note. The store's TestAStopsNoteOfVersion6IsStillRead keeps its bytes.
+	archived["points/stopped"] = true
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {
 		for i := range archivedNodes {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -46,6 +47,10 @@ func hourlyFiles(t *testing.T) *rig {
 
 func (r *rig) stopAndStart() {
 	must(r, errors.Join(r.engine.NoteStop(), r.engine.Close()))
+	r.startAfterStop()
+}
+
+func (r *rig) startAfterStop() {
 	var err error
 	r.engine, err = Read(r.disk, storeDir, r.options)
 	must(r, err)
@@ -121,6 +126,21 @@ func TestAPlannedStopKeepsWhatTheChecksHaveDone(t *testing.T) {
 	scrubbed := r.engine.scrubbed.file
 	if r.stopAndStart(); len(r.engine.unverified) != 50 || !r.store.Status().Unverified || scrubbed == 0 || r.engine.scrubbed.file != scrubbed {
 		t.Errorf("%d files are left to verify, and the scrub went from file %d to %d", len(r.engine.unverified), scrubbed, r.engine.scrubbed.file)
+	}
+}
+
+// An archive of folders is a copy, in which no note holds. So its bytes are kept here, and must never change.
+func TestAStopsNoteOfVersion6IsStillRead(t *testing.T) {
+	r := hourlyFiles(t)
+	note, err := hex.DecodeString("14000000000000004500000000000000010000000000000007000000000000002bb88b1f")
+	must(t, errors.Join(err, r.engine.Close(), vfs.WriteAtomic(r.disk, r.engine.stopPath(), note)))
+	r.startAfterStop()
+	var left []uint64
+	for _, f := range r.engine.unverified {
+		left = append(left, f.number)
+	}
+	if at := r.engine.scrubbed; len(left) != 50 || slices.Min(left) != 20 || slices.Max(left) != 69 || at.store != 1 || at.file != 7 {
+		t.Errorf("files %v are left to verify, and the scrub is at %v", left, at)
 	}
 }
 
