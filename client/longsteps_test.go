@@ -69,7 +69,7 @@ func TestAMeasuredDayIsTheSameInEveryWindow(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			f, c := startWithIDs(t, []client.IDs{client.IDsUndeclared, client.IDsUnique, client.IDsPerFeeder}[seed%3])
-			f.BlockPoints, f.FrameBytes = 20+r.IntN(200), 1<<(9+r.IntN(9))
+			f.Shape(20+r.IntN(200), 1<<(9+r.IntN(9)))
 			f.loadStays("6", stay{"1", -9, 2 * days, 0})
 			stays := map[string][]stay{}
 			for _, meter := range []string{"7", "8", "9"} {
@@ -138,7 +138,7 @@ func TestOnlyAMeterThatIsDarkMarksItsFeeder(t *testing.T) {
 		"another meter with its id":   {client.IDsPerFeeder, []stay{{"2", 0, 10, 0}, late}, 0, 0},
 	} {
 		f, cl := startWithIDs(t, c.ids)
-		f.BlockPoints, f.FrameBytes = 100, 1<<16
+		f.Shape(100, 1<<16)
 		f.loadStays("6", stay{"1", 0, 60, 0})
 		f.loadStays("7", c.stays...)
 		for query, want := range map[string]int{"feeder 1": c.own, "each feeder": c.own, "all": c.all} {

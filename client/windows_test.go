@@ -32,7 +32,7 @@ type district struct {
 func newDistrict(t *testing.T, seed uint64, past time.Duration) (*district, *client.Client) {
 	f, c := startWithIDs(t, []client.IDs{client.IDsUndeclared, client.IDsUnique, client.IDsUndeclared, client.IDsPerFeeder, client.IDsUndeclared}[seed%5])
 	s := &district{Rand: rand.New(rand.NewPCG(seed, 1)), fake: f, begins: time.Now().Add(-past).Truncate(oneDay)}
-	f.BlockPoints, f.FrameBytes = 1+s.IntN(300), 1<<(10+s.IntN(8))
+	f.Shape(1+s.IntN(300), 1<<(10+s.IntN(8)))
 	return s, c
 }
 

@@ -181,7 +181,7 @@ func (s *sharing) drain(shared **cursor, take func(*cursor) scan.Progress) bool 
 		switch take(c) {
 		case scan.Waiting:
 			// It may be for the keys between the meters.
-			s.troubled = s.troubled || s.query.Failure == nil && c.scan.FailedRounds() > 1
+			s.troubled = s.troubled || s.query.Failure == nil && c.scan.TurnedBack()
 			return s.isUpset()
 		case scan.Finished:
 			c.close()

@@ -223,6 +223,12 @@ func (s *Scan) Unanswered() bool {
 // FailedRounds counts how often all keepers of that range have failed it.
 func (s *Scan) FailedRounds() int { return s.legs[0].rounds }
 
+// TurnedBack reports whether they have refused it twice. Keepers that are only slow or busy have not.
+func (s *Scan) TurnedBack() bool {
+	l := s.legs[0]
+	return l.rounds > 1 && len(l.calls) == 0 && l.crowded == 0
+}
+
 // Held returns its memory, if nothing is left to fetch.
 func (s *Scan) Held() (bytes int, fetched bool) {
 	if len(s.later) > 0 {

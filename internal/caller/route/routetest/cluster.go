@@ -76,6 +76,13 @@ func New(seed uint64, addrs []string) *Cluster {
 	return c
 }
 
+// Shape sets BlockPoints and FrameBytes while calls may be under way.
+func (c *Cluster) Shape(blockPoints, frameBytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.BlockPoints, c.FrameBytes = blockPoints, frameBytes
+}
+
 func (s *shard) change() {
 	s.index++
 	s.route.Changed = cluster.Position{Term: 1, Index: s.index}
