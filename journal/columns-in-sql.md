@@ -69,7 +69,7 @@ Two million rows of the jobs' shape, through the library's column writers, in on
 
 | job | profile | what stands in the way |
 |---|---|---|
-| Energy | 65% of the gateway's time seeks the readings around the window, mostly by sorting names. Before that search was widened, the gateway took 0.45 s and the nodes 4.1. | The search, and the keepers' accounting for registers. The executor sees 20,000 rows. |
+| Energy | The nodes take 3 s and the gateway 1.2. In an earlier profile, at 2.9 s, 65% of the gateway's time sought the readings around the window. Before that search was widened it took 0.45 s. | The search, and the keepers' accounting for registers. The executor sees 20,000 rows. |
 | Bill | On a keeper, 28% books the register into hours, 28% turns those into rows and groups them, and 10% copies shares into loads. The gateway's time is the same search. | Each of 15 million hours is booked before it is merged. Booking straight into bands would leave 124 a meter, but changes what `count` and `min` of those rows mean, so it fits only `sum`. |
 | Transformers' peaks | On the gateway, 20% numbers groups, 6% adds up, and about 40% receives and decodes. Nodes take two to four times a plain scan's CPU, for 40 lots with their look-ups in the directory. | Keepers adding up by the join's key. `totals(..., by => ...)` does that, but this statement asks for plain sums. |
 | Gaps | Two thirds is the read itself. | Only keepers could do better. |
