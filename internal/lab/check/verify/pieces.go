@@ -102,10 +102,11 @@ func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
 		}
 		pieces = append(pieces, p)
 	}
-	// A guess marks the step on either side too.
+	// A guess marks the step on either side too, which does not pass the mark on.
+	judged := slices.Clone(pieces)
 	for _, i := range doubts {
 		for j := max(i-1, 0); j < min(i+2, len(pieces)); j++ {
-			pieces[j].mayGuess, pieces[j].mustGuess = true, pieces[i].mustGuess || pieces[j].mustGuess
+			pieces[j].mayGuess, pieces[j].mustGuess = true, judged[i].mustGuess || pieces[j].mustGuess
 		}
 	}
 	return pieces
