@@ -585,3 +585,39 @@ That found one wrong answer.
 |---|---|
 | `meterlab check --billing`, for a feeder that lacks one of an undeclared id's readings | The first correction lifted the bound of all such an id's rows, loads too. It now covers only the steps that the feeder may skip, and a doctored bill holds that. |
 | `TestExchangesBackupsAndRestoresFollowTheBooks` | Its six corrections were judged from their author's list, and not from the code. Two limit it: any figure may be marked while a fault is on, and a mirror is sometimes owed only some news of a meter. |
+
+## Since 3327d4dd
+
+### Weaker, and restored
+
+| test | what had gone | now |
+|---|---|---|
+| `TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched`, `TestFastMetersThatSometimesLackAFeederAreReadLittleBeyondTheMargins` | They bounded only plain scans. Once those readings came as stays, they bounded nothing that was fetched, and still passed. | They count stays too, and fail if they have judged no block. |
+
+### Weaker, and left so
+
+| test | why |
+|---|---|
+| The same two | A meter may send one block on each side of the margins, where it could send none. Those are its flanks, without which a figure depends on the window. |
+| `TestSwitchedMetersShareAFewShortScans` | Its limits stand, but equal scans of one query count once, since a slow keeper's are raced. So it would miss a query that repeats a scan for no reason. |
+| `TestLiveStatementsAreAnsweredDuringARestore` | It is as strict about the restore. Its register now reads 100,000 and 100,007, since a rise from 10 to 17 after 100 idle days is now a marked jump. It no longer has that input. |
+| The erasing seeds whose clocks gain in blackouts | They are a third of those in real time. Their bound on early expiry is still the slack, which is there 4 s. Their bound on late expiry does not count the 15 s of blackouts. The other seeds keep both bounds. |
+
+### As strict
+
+| test | why |
+|---|---|
+| Long outages, dark meters, and the console's monthly register | They want the meter's share and its mark, where they wanted 0 or advice. Some now compare two windows too. |
+| The plain model of totals | It follows two changed rules, and is still exact. |
+| Six known bugs of windows, exchanges and pins | They are ordinary tests with the same input. Two have a narrower known bug beside them. |
+| `TestWhichReadingsAnExchangeFits` | Each row still has one verdict. Three are now contested, and so marked. New rows hold what is unfit. |
+| Three races that wait for a scan of a meter's points | They also wait for stays. The simulator's fails unless it is held, and the client's delete was seen to happen. |
+| Pacing's and deletes' tests, and the planted bugs whose text moved | The same cases and assertions. |
+| The planted bugs of chains of moves and of debts | Each has a story that must catch it, and the old stories still run. |
+| `TestALossIsAcceptedThoughTheSurvivorsMissedABranch` | Its witnesses are waited for as long as before, which is no longer the default. Its seeds and assertions are the same. |
+| The two stories of a repair's wait across restarts | Each bounds the wait on both sides, and has a planted bug. |
+| `TestArchivesHoldEveryKindOfStoredThing` | It excuses a planned stop's note, whose bytes another test holds. |
+| The naive twin of plans | It allows 1e-9 only in plans with a variance, which are new. There that covers the other figures too. |
+| SQL's refusals, the routes that scan nothing, and the installed program | A join now works, so a natural one is refused in its place. The one new route asks only for the roster. The last has more assertions. |
+
+The reviewer changed one check, which has yet to be judged by another: the checker of bills [no longer passes an owed mark on](checks-of-version-6.md#with-shutdown-turns-by-time-and-stays) along steps that are being corrected.

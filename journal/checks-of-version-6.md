@@ -84,3 +84,29 @@ No recorded run reached these:
 - The limits of pins: the lease, the nine minutes, and the number for a token. Answers of more than 150 ranges.
 - Repair of old history. Ranges were copied, but held days at most.
 - Zones, wrong clocks, S3, imports, the console, and tokens' rights.
+
+## With shutdown, turns by time and stays
+
+Another model that wrote none of the store made these, side by side on a shared machine. **None lost a reading or gave a wrong figure with no mark. Both runs with bills failed.**
+
+| commit | run | cores | result |
+|---|---|---|---|
+| 450acec7 | `rollcheck.py` from e91e0900, seed 7301 | 4 | Two starts did not get to judge: a folder was missing, and then `nft`. |
+| 2606c15c | The same, with unique ids and 27 faults | 4 | Passed: 1,817 answers and five restores |
+| 2606c15c | Seven nodes, `shutdown` three times under writes, each time started without one. Unique ids switch feeder, and a 503's `unsaved_lines` alone are sent again. | 4 | Passed: 25,231 points equal the model's. Only two 503s named lines. |
+| 450acec7 | 56 joins of 2,600 meters, against DuckDB | 4 | All equal |
+| 71840528 | `rollcheck.py`, undeclared ids, seed 7314, 27 faults | 4 | Passed: 1,953 answers and five restores |
+| 71840528 | `promisecheck` with a gateway, seed 7311, 5 faults | 6 | Passed: 5,001 writes, 9,945 reads, 6,502 owed calls and six restores |
+| 71840528 | Bills, undeclared, seed 7312, `kill-two`, `pause-leader`, `cut-minority` | 5 | **Failed** 38 of 3,122 owed calls |
+| 71840528 | Bills, unique, seed 7313, the same faults | 5 | **Failed** 153 of 3,195 owed calls, and had three `wrong-mark` |
+
+The failed calls that we read had timed out at 6 s. Their cause was not traced.
+
+Two of those marks were the checker's fault. While a long correction was under way, it passed the mark that a fall owes from each changing step to the next. With that mended, the same record has only the third.
+That one is the store's. As two nodes were killed, the increase of all meters by feeder left out one step, from a reading with no feeder, over an invalid one, to a reading with a feeder. It marked the row.
+The same query had the step before and afterwards, and that meter was not being written. We have no test of it.
+
+Reading the code found two losses, which are mended: a [503 that left out unsaved lines](what-a-write-means.md#naming-what-is-not-saved), and a restore that undid a load or a delete of attributes.
+
+No run of these reached power cuts, full or rolled-back disks, zones, wrong clocks, accepted losses, pulls, or tokens' rights.
+Nor did any reach presplitting, stored figures of long history, sampled backups, sliced restores, ignored tags, or attributes under faults.
