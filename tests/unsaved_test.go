@@ -13,8 +13,10 @@ func TestA503NamesTheLinesOfAStoppedRange(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
 	victims := majorityOfSomeRanges(t, c.hold())
+	// The range of the settings may stop too, and a node saves nothing until it has once read the list of buckets.
+	gateway := without(c.running(), victims...)[0]
+	check(t, gateway.post(lineForEveryMeter()).is(http.StatusNoContent))
 	kill(victims...)
-	gateway := c.running()[0]
 
 	// An attempt soon after the deaths may save nothing, and name no line. Each has its own time, so none makes up for another.
 	var lines []string
