@@ -620,7 +620,7 @@ That found one wrong answer.
 | The naive twin of plans | It allows 1e-9 only in plans with a variance, which are new. There that covers the other figures too. |
 | SQL's refusals, the routes that scan nothing, and the installed program | A join now works, so a natural one is refused in its place. The one new route asks only for the roster. The last has more assertions. |
 
-The reviewer changed one check, which has yet to be judged by another: the checker of bills [no longer passes an owed mark on](checks-of-version-6.md#with-shutdown-turns-by-time-and-stays) along steps that are being corrected.
+The reviewer changed one check: the checker of bills [no longer passes an owed mark on](checks-of-version-6.md#with-shutdown-turns-by-time-and-stays) along steps that are being corrected.
 
 `TestA503NamesTheLinesOfAStoppedRange` failed 2 of 14 repeats, when the settings' range stopped before its node had ever read the buckets. That node rightly saves nothing, and so names no line. It now writes once before the deaths.
 A reader who did not make the change found its assertions unchanged, and it then passed 20 of 20 on busy cores. The same reader agreed with the mend of the bills' checker, which had passed an owed mark from step to step.
