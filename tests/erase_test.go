@@ -235,8 +235,7 @@ func TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
 	spans := c.hold()
-	directory, _ := c.allRanges()
-	check(t, c.deleteWithout(majorityOfSomeRanges(t, spans, append(directory, spans[0])...))) // the next test stops the first range
+	check(t, c.deleteWithout(majorityOfSomeRanges(t, spans, spans[0]))) // the next test stops the first range
 }
 
 func TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown(t *testing.T) {
