@@ -148,6 +148,8 @@ const (
 	shortestGap, gapRange = 60, 480
 	// Besides, a meter loses up to maxLoss in 10,000 single readings.
 	maxLoss = 70
+	// LongestStep is more than lies between two readings of a meter.
+	LongestStep Slot = 2*(shortestGap+gapRange) + 10
 )
 
 // stamp gives each value its time and drops the missing readings.

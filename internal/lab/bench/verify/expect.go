@@ -203,18 +203,9 @@ func (a *Answer) checkTail(s stay, times []int64, values []float64) error {
 	if len(a.times) == 0 && len(times) == 0 {
 		return nil
 	}
-	live, p := c.live.Trail(s.meter, s.m), c.precision()
+	duties, p := c.duties(s.meter, s.m, a.began), c.precision()
 	for i, time := range a.times {
-		duty := workload.Required
-		switch slot := meters.SlotOf(time); {
-		case slot >= c.dataset.Epoch:
-			duty = live.Duty(slot, a.began)
-		case slot < historyStart && c.backlog != nil:
-			backlog := c.backlog.Trail(s.meter, s.m)
-			duty = backlog.Duty(slot, a.began)
-		case slot < historyStart:
-			duty = workload.Forbidden
-		}
+		duty := duties.of(meters.SlotOf(time))
 		switch {
 		case len(times) > 0 && times[0] < time:
 			return fmt.Errorf("%s: the point at %d is repeated, out of order or made up", describe(s.series), times[0])

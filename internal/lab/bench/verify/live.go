@@ -14,36 +14,35 @@ import (
 const doubtOneIn = 40
 
 // CheckLiveSums is CheckReduced for a feeder's total or increase up to the present, which began at the given time. Its window begins with a bucket.
+// Each meter may count with the readings that were owed then, or with all that have been sent.
 func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began time.Duration, got []float64) error {
-	bucket, sums, doubts := int64(how.Bucket()), map[int64]float64{}, map[meters.Slot]int{}
-	var times []int64
-	var values []float64
+	allowed, doubts := map[int64]bounds{}, map[meters.Slot]int{}
+	owedSums, sentSums := map[int64]float64{}, map[int64]float64{}
+	var all, owed, sent readings
 	members := c.members(q)
 	for _, meter := range members {
 		m := c.dataset.Fleet.Meter(int(meter))
-		first := max(q.From-1-meters.Slot(longestHold/meters.Interval), c.dataset.HistoryStart(int(meter), m.Home))
-		times, values = m.Append(times[:0], values[:0], how.Channel(), max(first, c.dataset.Installed(int(meter))), q.To)
-		trail, sent := c.live.Trail(int(meter), &m), 0
-		for i, at := range times {
-			duty, slot := workload.Required, meters.SlotOf(at)
-			if slot >= c.dataset.Epoch {
-				duty = trail.Duty(slot, began)
-			}
-			if duty != workload.Required {
+		c.around(&all, q, how, int(meter), &m)
+		owed.reset()
+		sent.reset()
+		duties := c.duties(int(meter), &m, began)
+		for i, at := range all.times {
+			slot := meters.SlotOf(at)
+			d := duties.of(slot)
+			if d == workload.Required {
+				owed.add(at, all.values[i])
+			} else if c.dataset.Epoch <= slot && slot < q.To {
 				doubts[slot]++
 			}
-			if duty != workload.Forbidden {
-				times[sent], values[sent], sent = at, values[i], sent+1
+			if d != workload.Forbidden {
+				sent.add(at, all.values[i])
 			}
 		}
-		// A reading holds until its meter's next, on any feeder.
-		from, to := m.OnFeeder(q.Index, first, q.To)
-		start, _ := slices.BinarySearch(times[:sent], from.Start())
-		end, _ := slices.BinarySearch(times[:sent], to.Start())
-		if how == workload.Total {
-			addHoldsUntil(sums, q.From.Start(), append(times[:sent], q.To.Start())[end], times[start:end], values[start:end])
-		} else if next := min(end+1, sent); start < end {
-			addSteps(sums, bucket, times[start:next], values[start:next])
+		owed.sum(owedSums, q, how, &m)
+		sent.sum(sentSums, q, how, &m)
+		for bucket, sum := range sentSums {
+			b := allowed[bucket]
+			allowed[bucket] = bounds{b.least + min(sum, owedSums[bucket]), b.most + max(sum, owedSums[bucket])}
 		}
 	}
 	sure := q.To
@@ -52,22 +51,71 @@ func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began 
 			sure = min(sure, slot-1)
 		}
 	}
-	return compareSums(sums, q.From.Start()/bucket, sure.Start()/bucket, got)
+	bucket := int64(how.Bucket())
+	return compareSums(allowed, q.From.Start()/bucket, sure.Start()/bucket, got)
 }
 
+// around generates the readings that can bear on the window, whether or not they were sent.
+func (c *Checker) around(r *readings, q workload.Query, how workload.Reduction, meter int, m *meters.Meter) {
+	r.reset()
+	from, to := q.From-1-meters.Slot(longestHold/meters.Interval), q.To
+	if how == workload.Increase {
+		// A step counts however far it reaches.
+		first, end := c.dataset.Earlier(meter, m)
+		r.times, r.values = m.Append(r.times, r.values, how.Channel(), max(first, end-meters.LongestStep), end)
+		_, sentEnd := c.live.Slots()
+		from, to = q.From-meters.LongestStep, min(q.To+meters.LongestStep, sentEnd)
+	}
+	r.times, r.values = m.Append(r.times, r.values, how.Channel(), max(from, c.dataset.Installed(meter)), to)
+}
+
+// readings are one meter's, in order of time.
+type readings struct {
+	times  []int64
+	values []float64
+}
+
+func (r *readings) reset() { r.times, r.values = r.times[:0], r.values[:0] }
+
+func (r *readings) add(at int64, value float64) {
+	r.times, r.values = append(r.times, at), append(r.values, value)
+}
+
+// sum replaces sums by the meter's part in each bucket of the feeder's answer.
+func (r *readings) sum(sums map[int64]float64, q workload.Query, how workload.Reduction, m *meters.Meter) {
+	clear(sums)
+	from, to := m.OnFeeder(q.Index, 0, q.To+meters.LongestStep)
+	start, _ := slices.BinarySearch(r.times, from.Start())
+	end, _ := slices.BinarySearch(r.times, to.Start())
+	if how == workload.Increase {
+		// A step belongs to the feeder of its closing reading.
+		start = max(start-1, 0)
+		shareSteps(sums, q, r.times[start:end], r.values[start:end])
+		return
+	}
+	// A reading holds until its meter's next, on any feeder.
+	until := q.To.Start()
+	if end < len(r.times) {
+		until = r.times[end]
+	}
+	addHoldsUntil(sums, q.From.Start(), until, r.times[start:end], r.values[start:end])
+}
+
+type bounds struct{ least, most float64 }
+
 // compareSums takes the numbers of the first bucket, and of the one after the last to judge. got has no row for a bucket with no readings.
-func compareSums(sums map[int64]float64, first, end int64, got []float64) error {
+func compareSums(allowed map[int64]bounds, first, end int64, got []float64) error {
 	scale := 1.0
-	for _, sum := range sums {
-		scale = max(scale, math.Abs(sum))
+	for _, b := range allowed {
+		scale = max(scale, math.Abs(b.least))
 	}
 	for bucket := first; bucket < end; bucket++ {
-		if want, has := sums[bucket]; !has {
+		if want, has := allowed[bucket]; !has {
 			return nil
 		} else if row := int(bucket - first); row >= len(got) {
 			return fmt.Errorf("%d rows, want %d at least", len(got), end-first)
-		} else if !(math.Abs(got[row]-want) <= sumTolerance*scale) {
-			return fmt.Errorf("row %d has %v, want %v", row, got[row], want)
+		} else if slack := sumTolerance * scale; !(want.least-slack <= got[row] && got[row] <= want.most+slack) {
+			return fmt.Errorf("row %d has %v, want from %v to %v", row, got[row], want.least, want.most)
 		}
 	}
 	return nil

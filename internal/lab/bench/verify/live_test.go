@@ -3,6 +3,7 @@ package verify
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/points/meters"
@@ -36,6 +37,27 @@ func TestALiveTotalIsJudgedWhereItsReadingsWereAcknowledged(t *testing.T) {
 	for i, rows := range [][]float64{{mean}, {0.9 * mean}, {}} {
 		if err := w.CheckLiveSums(q, workload.Total, w.now, rows); (err == nil) != (i == 0) {
 			t.Errorf("answer %d: %v", i, err)
+		}
+	}
+}
+
+// One of these meters is silent from 07:00:21 to 07:15:51.
+func TestAStepOverAGapIsSharedBetweenBuckets(t *testing.T) {
+	const shared, bookedAtItsEnd = 5.533, 5.28
+	epoch := meters.SlotOf(time.Date(2027, 1, 10, 7, 27, 40, 0, time.UTC).UnixNano())
+	d, err := workload.NewDataset(workload.Shape{Seed: 1, Meters: 40, Channels: meters.Channels, LongDays: 1, PastHours: 1, FleetHistory: time.Hour, Shards: 1}, epoch, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := New(d, workload.NewLive(d, 10, 1, false), nil, func() time.Duration { return 1 }, Options{})
+	from := epoch - epoch%meters.SlotsPerHour
+	q := workload.FeederQuery(0, from, from+meters.SlotsPerHour/4)
+	for _, figure := range []float64{shared, bookedAtItsEnd} {
+		rows := []float64{figure}
+		for _, err := range []error{c.CheckLiveSums(q, workload.Increase, 1, rows), c.CheckReduced(q, workload.Increase, rows)} {
+			if (err == nil) != (figure == shared) {
+				t.Errorf("%v: %v", figure, err)
+			}
 		}
 	}
 }

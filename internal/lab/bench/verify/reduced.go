@@ -57,7 +57,13 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 		case workload.FleetMax:
 			rows = append(rows, slices.Max(values))
 		case workload.Increase:
-			addSteps(sums, bucket, times, values)
+			if !c.Lenient {
+				shareSteps(sums, q, times, values)
+				return
+			}
+			for i, at := range times[1:] {
+				sums[at/bucket] += max(0, values[i+1]-values[i])
+			}
 		default:
 			if how == workload.Total && !c.Lenient {
 				addHoldsUntil(sums, q.From.Start(), q.To.Start(), times, values)
@@ -77,6 +83,8 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 	switch {
 	case how == workload.Total && !c.Lenient:
 		c.eachHistory(workload.FeederQuery(q.Index, q.From-1-meters.Slot(longestHold/meters.Interval), q.To), how.Channel(), visit)
+	case how == workload.Increase && !c.Lenient:
+		c.eachHistory(workload.FeederQuery(q.Index, q.From-meters.LongestStep, q.To+meters.LongestStep), how.Channel(), visit)
 	case how == workload.Latest && !c.Lenient:
 		q.From = 0 // It may be of any age.
 		c.eachHistory(q, how.Channel(), visit)
@@ -97,10 +105,21 @@ const longestHold = meters.Interval * 5 / 2
 
 const sumTolerance = 0.03
 
-// addSteps adds a register's growth to each bucket of an increase.
-func addSteps(sums map[int64]float64, bucket int64, times []int64, values []float64) {
-	for i, at := range times[1:] {
-		sums[at/bucket] += max(0, values[i+1]-values[i]) // No store books a fall, as under solar panels.
+// shareSteps adds a register's growth to each bucket of an increase, in which a step is shared evenly over its time.
+func shareSteps(sums map[int64]float64, q workload.Query, times []int64, values []float64) {
+	bucket := int64(workload.Increase.Bucket())
+	for i := 1; i < len(times); i++ {
+		rate := max(0, values[i]-values[i-1]) / float64(times[i]-times[i-1]) // No store books a fall, as under solar panels.
+		spread(sums, bucket, max(times[i-1], q.From.Start()), min(times[i], q.To.Start()), rate)
+	}
+}
+
+// spread adds to each bucket what a rate gives in its part of the time from <= t < end.
+func spread(sums map[int64]float64, bucket, from, end int64, rate float64) {
+	for from < end {
+		to := min(end, (from/bucket+1)*bucket)
+		sums[from/bucket] += rate * float64(to-from)
+		from = to
 	}
 }
 
@@ -112,11 +131,7 @@ func addHoldsUntil(sums map[int64]float64, start, until int64, times []int64, va
 		if i+1 < len(times) {
 			end = min(end, times[i+1])
 		}
-		for from := max(at, start); from < end; {
-			to := min(end, (from/bucket+1)*bucket)
-			sums[from/bucket] += values[i] * float64(to-from) / float64(bucket)
-			from = to
-		}
+		spread(sums, bucket, max(at, start), end, values[i]/float64(bucket))
 	}
 }
 
