@@ -19,6 +19,7 @@ import (
 	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
+	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/testport"
 )
 
@@ -90,10 +91,25 @@ func TestOutageWithTwoNodesKilled(t *testing.T) {
 	}
 }
 
+func TestOutageOfALoneFeeder(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Meters = 40
+	askAboutASwitch(t, c)
+}
+
 func TestOutageWithASwitch(t *testing.T) {
 	t.Parallel()
 	c := smallRun(t)
-	c.Mix, c.Meters, c.Rate, c.Duration = "switch", 40, 30, 3*time.Second
+	c.Meters, c.Seed = 80, 25 // They make two feeders, and 15 meters switch.
+	if r := askAboutASwitch(t, c); r.Load.Points < 14*workload.SwitchedDays*3*8000 {
+		t.Errorf("%d points are too few for the switched meters' history", r.Load.Points)
+	}
+}
+
+func askAboutASwitch(t *testing.T, c Config) *report.Report {
+	t.Helper()
+	c.Mix, c.Rate, c.Duration = "switch", 30, 3*time.Second
 	r, err := Run(t.Context(), c, quiet)
 	sound(t, r, err)
 	kinds := map[string]bool{}
@@ -103,6 +119,7 @@ func TestOutageWithASwitch(t *testing.T) {
 	if !kinds["outage-total-10m"] || !kinds["outage-increase-1h"] || !kinds["outage-district-5m"] || r.Audit.Points < r.PointsWritten {
 		t.Errorf("these had points: %v; %d were written, and %d read back", kinds, r.PointsWritten, r.Audit.Points)
 	}
+	return r
 }
 
 func TestAgedStore(t *testing.T) {
