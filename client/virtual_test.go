@@ -49,6 +49,10 @@ var testsBegan = time.Now()
 
 // startOnVirtualTime is start, for use inside synctest.Test.
 func startOnVirtualTime(t *testing.T, nodes int) (*fake, *client.Client) {
+	return startOnVirtualTimeWith(t, nodes, client.Config{})
+}
+
+func startOnVirtualTimeWith(t *testing.T, nodes int, config client.Config) (*fake, *client.Client) {
 	time.Sleep(time.Until(testsBegan)) // since the transport counts from the start of the process
 	var listeners []net.Listener
 	for node := range nodes {
@@ -57,7 +61,8 @@ func startOnVirtualTime(t *testing.T, nodes int) (*fake, *client.Client) {
 		listeners = append(listeners, l)
 	}
 	f := newFakeOn(t, listeners, plain)
-	c, err := client.NewSecured(client.Config{Addrs: f.addrs[:2]}, transport.Security{
+	config.Addrs = f.addrs[:2]
+	c, err := client.NewSecured(config, transport.Security{
 		Connect: func(_ context.Context, _, addr string) (net.Conn, error) {
 			return listeners[slices.Index(f.addrs, addr)].(*pipeListener).dial()
 		},

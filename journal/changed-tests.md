@@ -628,7 +628,7 @@ A reader who did not make the change found its assertions unchanged, and it then
 ## Deletes that get half way
 
 `TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown` failed once, as its delete timed out and removed nothing. It chose three nodes to kill by the ranges of points alone, so they could stop the first range too, whose settings a delete reads.
-In a trial, that symptom came in one of three runs that stopped the first range, and none of seven that spared it. The failed run's own layout was not kept, so this cause is likely and not proved.
+For a while it spared that range, which an independent reader found less strict. **The store was at fault,** and the test is as it first was.
 
-It now spares the first range where it can, with the same assertions. An independent reader agreed that it had asked too much, since a delete may fail while both those ranges are down, but found it **not as strict:** it no longer tries a clean failure and a repeat in that case.
-We had narrowed `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated` too, and put it back, as nothing showed it wrong. The product looks at fault as well: the read of whether exchanges have moved can use up a delete's whole deadline. That is not mended.
+A delete asks the settings whether exchanges have moved, and looks in both places if that range is unavailable. But the read had the whole time-out, and where that is no longer than the patience, as on the command line,
+it ended as a passed deadline, which stopped the delete. It now gets half of a call's deadline at most, and running out counts as not knowing. `TestADeleteReachesSoundRangesWhileTheFirstIsDown` failed in all its three cases before.

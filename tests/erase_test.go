@@ -2,7 +2,6 @@ package tests
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	wire "encoding/binary"
 	"errors"
@@ -242,13 +241,10 @@ func TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
 	spans := c.hold()
-	directory, _ := c.allRanges() // which has the settings, without which a delete may not begin
-	stopped := func(of []span, trio []*node) int {
-		return len(slices.DeleteFunc(slices.Clone(of), func(s span) bool { return len(without(s.seats, trio...)) >= 3 }))
+	stopped := func(trio []*node) int {
+		return len(slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return len(without(s.seats, trio...)) >= 3 }))
 	}
-	victims := slices.MinFunc(slices.Collect(trios(spans[0].seats)), func(a, b []*node) int {
-		return cmp.Or(stopped(directory, a)-stopped(directory, b), stopped(spans, a)-stopped(spans, b))
-	})
+	victims := slices.MinFunc(slices.Collect(trios(spans[0].seats)), func(a, b []*node) int { return stopped(a) - stopped(b) })
 	check(t, c.deleteWithout(victims))
 }
 

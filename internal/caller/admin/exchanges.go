@@ -223,11 +223,14 @@ func (c *Client) EachExchange(ctx context.Context, of plan.Select, take func(dec
 	return query.EachExchange(ctx, c.remote, query.Request(&of), store.Moved, take)
 }
 
-// exchanges is for any version.
+// exchanges is for any version. Its store looks in both places unless it learns that they have moved, so a dead first range must not use up the caller's time.
 func (c *Client) exchanges(ctx context.Context) (store *exchange.Store, err error) {
 	store = c.movedExchanges(ctx)
-	if store.Moved, err = c.remote.ExchangesMoved(ctx); errors.Is(err, route.ErrUnavailable) {
-		err = nil // it then looks in both places
+	waiting, cancel := context.WithTimeout(ctx, c.remote.TimeForFacts(ctx))
+	defer cancel()
+	store.Moved, err = c.remote.ExchangesMoved(waiting)
+	if errors.Is(err, route.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
+		err = ctx.Err()
 	}
 	return store, err
 }

@@ -40,7 +40,7 @@ type factsRead struct {
 // Declarations returns all that were acknowledged before the call. If they cannot be read, it returns the last
 // that it knew as Unsure, since a query of sound ranges is owed an answer. The result is shared, and must not be changed.
 func (c *Cluster) Declarations(ctx context.Context) (declared.Facts, query.Explanation) {
-	asked, wait := c.Now(), c.timeForFacts(ctx)
+	asked, wait := c.Now(), c.TimeForFacts(ctx)
 	if last := c.facts.last.Load(); last != nil && last.failed && asked-last.ended < failureMemory {
 		wait = min(wait, briefWait)
 	}
@@ -49,11 +49,11 @@ func (c *Cluster) Declarations(ctx context.Context) (declared.Facts, query.Expla
 
 // AwaitDeclarations is Declarations as of an earlier time. It waits for their range as for any, though that has just failed.
 func (c *Cluster) AwaitDeclarations(ctx context.Context, since time.Duration) (declared.Facts, query.Explanation) {
-	return c.factsSince(ctx, since, c.timeForFacts(ctx))
+	return c.factsSince(ctx, since, c.TimeForFacts(ctx))
 }
 
-// timeForFacts leaves a query half of its time for its points.
-func (c *Cluster) timeForFacts(ctx context.Context) time.Duration {
+// TimeForFacts leaves a call half of its time for its points.
+func (c *Cluster) TimeForFacts(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
 		return time.Until(deadline) / 2
 	}

@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// The command line gives one time to Timeout and Patience, of which the first begins a little earlier. A program may give its call less than either.
+func TestADeleteReachesSoundRangesWhileTheFirstIsDown(t *testing.T) {
+	first, sound := keys.Span{End: keys.EmptyFeeder.Start}, keys.Feeders("5", "7")
+	for i, trial := range []struct {
+		down     keys.Span
+		deadline time.Duration
+	}{{down: first}, {down: first, deadline: 2 * time.Second}, {down: keys.Span{End: sound.Start}}} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, c := startOnVirtualTimeWith(t, 5, client.Config{Timeout: 3*time.Second - time.Millisecond, Patience: 3 * time.Second})
+				f.Split(keys.EmptyFeeder.Start)
+				f.Split(sound.Start)
+				f.putHours("6", 0, 1)
+				erased := f.erasesWithout(trial.down)
+				ctx := t.Context()
+				if trial.deadline > 0 {
+					var cancel context.CancelFunc
+					ctx, cancel = context.WithTimeout(ctx, trial.deadline)
+					defer cancel()
+				}
+				err := c.Delete(ctx, client.Query{Feeders: []client.FeederSpan{{First: "0", Last: "7"}}})
+				if _, left := erased().Divide(keys.Spans{sound}); len(left) > 0 {
+					t.Errorf("it left %v, and said: %v", left, err)
+				}
+				wantError(t, err, client.ErrUnknown)
+			})
+		})
+	}
+}
+
+// erasesWithout stops the ranges of some keys. It returns a function for the keys of the deletes that the others have taken.
+func (f *fake) erasesWithout(down keys.Span) func() keys.Spans {
+	var mu sync.Mutex
+	var erased keys.Spans
+	unavailable := protocol.Fault{Code: protocol.Unavailable}
+	f.handle(func(c call) ([][]byte, error) {
+		switch c.method {
+		case protocol.MethodScan:
+			if down.Contains(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span.Start) {
+				return answer(&protocol.ScanFrame{Last: true, Fault: unavailable})
+			}
+		case protocol.MethodTicket, protocol.MethodDelete:
+			request := routetest.Decode[protocol.EraseRequest](c.request)
+			if down.Contains(request.Spans[0].Start) {
+				return answer(&protocol.WriteResult{Fault: unavailable})
+			} else if request.Ticket == 0 {
+				return answer(&protocol.WriteResult{Ticket: 1})
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			erased = append(erased, request.Spans...)
+			return answer(&protocol.WriteResult{})
+		}
+		return f.honest(c)
+	})
+	return func() keys.Spans {
+		mu.Lock()
+		defer mu.Unlock()
+		return erased.Disjoint()
+	}
+}
