@@ -40,12 +40,15 @@ func psql(t *testing.T, server, script string) string {
 
 func TestPsqlShowsWhatItDoesOfPostgreSQL(t *testing.T) {
 	const script = `\d readings
+\d meters
+select relnatts from pg_class where relname = 'meters';
+select column_name, ordinal_position, data_type from information_schema.columns where table_name = 'meters' order by 2;
 select * from latest order by 1, 2, 3;
 \copy (select * from readings order by 1, 2, 3, 4) to stdout csv header
 \set FETCH_COUNT 50
 select time, value from readings order by 1, 2;`
 	equal(t, psql(t, ours, script), psql(t, theirs, script))
-	if listed := psql(t, ours, `\dt`); !strings.Contains(listed, "public|latest|table|meterline\npublic|readings|table|meterline\n(2 rows)") {
+	if listed := psql(t, ours, `\dt`); !strings.Contains(listed, "public|latest|table|meterline\npublic|meters|table|meterline\npublic|readings|table|meterline\n(3 rows)") {
 		t.Error(listed)
 	}
 	psql(t, ours, "\\d+ latest\n\\dt+\n\\dn\n\\l")
@@ -60,7 +63,7 @@ func TestPythonsDriversGetWhatTheyDoFromPostgreSQL(t *testing.T) {
 func TestJDBC(t *testing.T) {
 	equal(t, run(t, "", "java", "-cp", needs(t, "METERLINE_TEST_JDBC"), "testdata/Client.java", gateway),
 		strings.Repeat("100 -750 1.5 0.50000000000000000000\n", 8)+fmt.Sprintln(len(sampleRows()))+
-			"latest\nreadings\n1 feeder text\n2 meter text\n3 channel text\n4 time timestamptz\n5 value float8\n")
+			"latest\nmeters\nreadings\n1 feeder text\n2 meter text\n3 channel text\n4 time timestamptz\n5 value float8\n")
 }
 
 // ofSample makes a statement that is meant for the demo fit the sample.

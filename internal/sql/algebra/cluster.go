@@ -66,11 +66,3 @@ const (
 	ValidTo
 	FirstAttribute
 )
-
-// MetersColumns returns them, for some attributes.
-func MetersColumns(names []string) []value.Column {
-	columns := []value.Column{
-		{Name: "meter", Type: value.Text}, {Name: "feeder", Type: value.Text}, {Name: "valid_from", Type: value.TimestampTZ}, {Name: "valid_to", Type: value.TimestampTZ},
-	}
-	return append(columns, Map(names, func(name string) value.Column { return value.Column{Name: name, Type: value.Text} })...)
-}

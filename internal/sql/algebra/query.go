@@ -3,6 +3,7 @@ package algebra
 import (
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/plan"
+	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/value"
 )
 
@@ -32,7 +33,7 @@ type (
 		// By are the attributes that they add up by.
 		By []string
 	}
-	// Meters is periods of attributes. Its columns are those of MetersColumns, for the Names.
+	// Meters is periods of attributes. Its columns are those of catalog.MetersColumns, for the Names.
 	Meters attribute.Selection
 	// Remote is the rows of a plan: feeder, meter, channel, time, its figures, and the attributes that it is By.
 	Remote struct{ Plan *plan.Plan }
@@ -41,6 +42,8 @@ type (
 		Columns []value.Column
 		Rows    []Row
 	}
+	// Catalog is a table of the catalogue.
+	Catalog struct{ *catalog.Table }
 	// Values is rows of expressions.
 	Values [][]*Expr
 	// Unnest is the elements of an array.
@@ -70,16 +73,17 @@ type With struct {
 	Held bool
 }
 
-func (Scan) source()   {}
-func (Remote) source() {}
-func (Meters) source() {}
-func (Table) source()  {}
-func (Values) source() {}
-func (Unnest) source() {}
-func (Series) source() {}
-func (Join) source()   {}
-func (Append) source() {}
-func (Common) source() {}
+func (Scan) source()    {}
+func (Remote) source()  {}
+func (Meters) source()  {}
+func (Table) source()   {}
+func (Catalog) source() {}
+func (Values) source()  {}
+func (Unnest) source()  {}
+func (Series) source()  {}
+func (Join) source()    {}
+func (Append) source()  {}
+func (Common) source()  {}
 
 // Step is one of the types below.
 type Step interface {

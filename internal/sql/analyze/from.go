@@ -82,16 +82,16 @@ func (s *scope) table(n node) *algebra.Query {
 		return &algebra.Query{Source: algebra.Common{Query: q, With: common.with}, Columns: slices.Clone(q.Columns)}
 	}
 	switch table := catalog.Find(schema, name); {
-	case name == "meters" && (schema == "" || schema == "public"):
-		s.scans++
-		names := s.env.Attributes()
-		return &algebra.Query{Source: algebra.Meters{Names: names, From: keys.MinTime, To: keys.MaxTime}, Columns: algebra.MetersColumns(names)}
 	case table == nil && (strings.HasPrefix(name, "pg_") || schema == "information_schema"):
 		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" of the catalogue is not supported`, name))
 	case table == nil:
 		panic(sqlerr.New(sqlerr.NoTable, `relation "%s" does not exist`, strings.TrimPrefix(schema+"."+name, ".")))
 	case !table.InCluster():
-		return &algebra.Query{Source: algebra.Table{Columns: table.Columns, Rows: table.Rows}, Columns: slices.Clone(table.Columns)}
+		return &algebra.Query{Source: algebra.Catalog{Table: table}, Columns: slices.Clone(table.Columns)}
+	case name == "meters":
+		s.scans++
+		names := s.env.Attributes()
+		return &algebra.Query{Source: algebra.Meters{Names: names, From: keys.MinTime, To: keys.MaxTime}, Columns: catalog.MetersColumns(names)}
 	case name == "latest":
 		return s.scan(algebra.Scan{Of: plan.Latest})
 	}

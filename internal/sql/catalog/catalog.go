@@ -29,25 +29,51 @@ type Table struct {
 	defaults     []value.Value
 }
 
-// InCluster reports whether the table's rows are points.
+// InCluster reports whether the table's rows come from the keepers.
 func (t *Table) InCluster() bool { return t.Schema == "public" }
 
 func (t *Table) visible() bool { return t.Schema != "information_schema" }
 
-type tables []*Table
+// Tables is a whole catalogue.
+type Tables []*Table
 
 //go:embed tables.txt
 var listing string
 
-var all = sync.OnceValue(func() (list tables) {
+// all is the catalogue of a cluster whose meters have no attributes.
+var all = sync.OnceValue(func() Tables { return With(nil) })
+
+// With returns the catalogue, given the names of the attributes.
+func With(attributes []string) (list Tables) {
 	for line := range strings.Lines(listing) {
 		if line[0] != '#' {
 			list = append(list, readTable(strings.Fields(line)))
 		}
 	}
+	meters := list.Find("public", "meters")
+	meters.Columns = append(meters.Columns, textColumns(attributes)...)
 	list.describe()
 	return list
-})
+}
+
+func textColumns(names []string) (columns []value.Column) {
+	for _, name := range names {
+		columns = append(columns, value.Column{Name: name, Type: value.Text})
+	}
+	return columns
+}
+
+// MetersColumns returns those of the table meters, given the names of the attributes.
+func MetersColumns(attributes []string) []value.Column {
+	return slices.Concat(Find("public", "meters").Columns, textColumns(attributes))
+}
+
+// TellsOfAttributes reports whether some columns of the table depend on the attributes' names.
+// The rest of the catalogue needs no range, so a client can list the tables whatever is down.
+func (t *Table) TellsOfAttributes(used func(column int) bool) bool {
+	count := slices.IndexFunc(t.Columns, func(c value.Column) bool { return c.Name == "relnatts" })
+	return t.Name == "pg_attribute" || t.Name == "columns" || count >= 0 && used(count)
+}
 
 func readTable(words []string) *Table {
 	t := &Table{id: value.OID.Parse(words[1], nil).Int}
@@ -71,7 +97,8 @@ func readTable(words []string) *Table {
 	return t
 }
 
-func (list tables) find(schema, name string) *Table {
+// Find returns a table, or nil. The schema may be empty.
+func (list Tables) Find(schema, name string) *Table {
 	for _, t := range list {
 		if t.Name == name && (t.Schema == schema || schema == "" && t.visible()) {
 			return t
@@ -80,8 +107,8 @@ func (list tables) find(schema, name string) *Table {
 	return nil
 }
 
-// Find returns a table, or nil. The schema may be empty.
-func Find(schema, name string) *Table { return all().find(schema, name) }
+// Find is Tables.Find, with no attributes.
+func Find(schema, name string) *Table { return all().Find(schema, name) }
 
 // Visible reports whether a table can be named without its schema.
 func Visible(id int64) bool {

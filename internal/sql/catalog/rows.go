@@ -20,7 +20,7 @@ func routine(name string) value.Value {
 }
 
 // add appends a row, given the names of some of its columns and their values.
-func (list tables) add(table, columns string, values ...value.Value) {
+func (list Tables) add(table, columns string, values ...value.Value) {
 	t := list[slices.IndexFunc(list, func(t *Table) bool { return t.Name == table })]
 	row := slices.Clone(t.defaults)
 	for i, name := range strings.Fields(columns) {
@@ -37,7 +37,7 @@ func collation(t value.Type) value.Value {
 }
 
 // describe fills in the catalogue.
-func (list tables) describe() {
+func (list Tables) describe() {
 	text, database := value.OfText, value.OfText(Database)
 	list.add("pg_database", "oid datname", value.OfInt(16383), database)
 	list.add("pg_roles", "rolname", text(Owner))

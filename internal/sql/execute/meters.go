@@ -2,10 +2,12 @@ package execute
 
 import (
 	"context"
+	"sync"
 
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/value"
 )
 
@@ -18,10 +20,21 @@ func (e Engine) AttributeNames(ctx context.Context, env *value.Env) []string {
 	return names
 }
 
+// catalogTable asks the cluster once for a statement, since psql's have subqueries that run for each row.
+func (r *Run) catalogTable(t *catalog.Table, used columns) algebra.Table {
+	if r.described == nil {
+		r.described = sync.OnceValue(func() catalog.Tables { return catalog.With(r.Engine.AttributeNames(r.Context, r.Env)) })
+	}
+	if t.TellsOfAttributes(used.has) {
+		t = r.described().Find(t.Schema, t.Name)
+	}
+	return algebra.Table{Columns: t.Columns, Rows: t.Rows}
+}
+
 // meters ends each batch between two meters, and makes it a stretch.
 func (r *Run) meters(source algebra.Meters) batches {
 	return func(yield func(*batch) bool) {
-		out := r.maker(typesOfColumns(algebra.MetersColumns(source.Names)), yield)
+		out := r.maker(typesOfColumns(catalog.MetersColumns(source.Names)), yield)
 		defer out.close()
 		out.keepsOn, out.out.Stretch = true, r.newStretch()
 		var cells row

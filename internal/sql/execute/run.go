@@ -14,6 +14,7 @@ import (
 	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/catalog"
 	"meterline/internal/sql/value"
 	"meterline/internal/sql/vector"
 )
@@ -63,7 +64,9 @@ type Run struct {
 	// members has long constant arrays as sets.
 	members map[*expr]map[string]bool
 	held    map[*algebra.With]*store
-	key     []byte
+	// described is the catalogue with the attributes of the moment.
+	described func() catalog.Tables
+	key       []byte
 	// stretches counts those that have begun.
 	made, received, stretches int
 	totalled                  bool

@@ -33,6 +33,8 @@ func (r *Run) local(source algebra.Source, used columns, yield func(*batch) bool
 			r.Env.Budget.Step(8 * len(source.Rows) * len(source.Columns))
 			yield(vector.Of(typesOfColumns(source.Columns), source.Rows))
 		}
+	case algebra.Catalog:
+		r.local(r.catalogTable(source.Table, used), used, yield)
 	case algebra.Values:
 		out := r.maker(typesOf(source[0]), yield)
 		defer out.close()

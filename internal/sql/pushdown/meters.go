@@ -7,12 +7,13 @@ import (
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/catalog"
 )
 
 // Meters narrows that table by the conditions which come first among some steps. They must still be checked.
 func Meters(source algebra.Meters, steps []algebra.Step) algebra.Source {
 	var columns, conditions []*expr
-	for i, c := range algebra.MetersColumns(source.Names) {
+	for i, c := range catalog.MetersColumns(source.Names) {
 		columns = append(columns, algebra.NewColumn(i, c))
 	}
 	var inline func(*expr) *expr

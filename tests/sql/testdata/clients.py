@@ -34,7 +34,7 @@ for driver in psycopg, psycopg2:
     for frame in pandas.read_sql(query, engine), pandas.read_sql_table("latest", engine).sort_values(["feeder", "meter", "channel"]):
         print(frame.dtypes.to_dict(), frame.to_csv(index=False))
     inspector = sqlalchemy.inspect(engine)
-    print(sorted(inspector.get_table_names()), inspector.get_columns("readings"), inspector.get_indexes("readings"))
+    print(sorted(inspector.get_table_names()), inspector.get_columns("readings"), inspector.get_indexes("readings"), inspector.get_columns("meters"))
 
 with adbc_driver_postgresql.dbapi.connect(server) as db, db.cursor() as cursor:
     for text in query, "select count(*), round(avg(value)::numeric, 2), max(time) - min(time) from readings where channel = 'v'", query + " limit 0":

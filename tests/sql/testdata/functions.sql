@@ -29,8 +29,8 @@ do $$ declare pair text[]; pick text[]; state text; begin
   end loop;
 end $$;
 
--- The periods of meters.csv. It is a view, since the gateway's catalogue lists no such table.
-create view meters (meter, feeder, valid_from, valid_to, phase, transformer) as values
+-- The periods of meters.csv.
+create table meters (meter, feeder, valid_from, valid_to, phase, transformer) as values
   ('7', null, timestamptz '-infinity', timestamptz '2025-11-02 04:00Z', 'A', 'T1'), ('7', null, '2025-11-02 04:00Z', 'infinity', 'A', 'T2'),
   ('007', null, '-infinity', 'infinity', 'B', 'T1'), ('100', null, '-infinity', 'infinity', null, 'T2'),
   ('8812', null, '-infinity', 'infinity', 'C', 'T1'), ('a', null, '2025-12-31 22:00Z', 'infinity', 'A', 'T3'),
