@@ -98,6 +98,7 @@ With all 20 million meters unknown on 350 grown servers, it is gone by 55 s, and
 
 ## A quiet cluster
 
+[Credit](pacing.md) has since replaced this rule, and the doubled beat for new meters.
 In a cluster whose beat is 50 ms or less, an offer now has a wave of its own while there are under five a beat and the ranges answer in half a beat.
 In the `calm` job, three runs each in turn, **a write's median fell from 34 to 47 ms to 18 to 23. The servers took 8.0 to 8.9 cores, where they had taken 6.3 to 7.1.** The host was busy, and no p99 moved beyond the noise.
 

@@ -72,7 +72,7 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	reply := n.index.Locate(request.Key)
 	reply.Between = n.index.Between(request.Key, request.Until)
 	if request.Plan {
-		reply.Plan = n.index.GatherPlan()
+		reply.Plan = n.index.GatherPlan(n)
 		if youth := n.index.Youth(); youth != (protocol.Youth{}) && !n.balancer.Paused() {
 			_ = reply.Plan.Youth.Set(n, youth) // before version 6, ranges split as they fill
 		}

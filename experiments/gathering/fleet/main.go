@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/gather"
 	"meterline/internal/cluster"
 	"meterline/internal/node/tree"
@@ -25,7 +26,7 @@ import (
 
 var (
 	servers     = flag.Int("servers", 350, "machines")
-	pointRanges = flag.Int("points", 11, "ranges of points for each")
+	pointRanges = flag.Float64("points", 3.5, "ranges of points for each")
 	entryRanges = flag.Int("directory", 1, "ranges of the directory for each")
 	rate        = flag.Int("rate", 400, "batches a second")
 	batchPoints = flag.Int("batch", 500, "points in one, which cost as much as 5,000")
@@ -44,6 +45,7 @@ var (
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
 	verbose     = flag.Bool("v", false, "whether to print why each write failed")
+	reportEvery = flag.Int("every", 5, "seconds that a line covers")
 	seed        = flag.Uint64("seed", 1, "of the dice")
 )
 
@@ -52,8 +54,7 @@ const (
 	byteCost, pointCost, handshakeCost = 10 * time.Nanosecond, 400 * time.Nanosecond, 1500 * time.Microsecond
 	writeTimeout, failover             = 3500 * time.Millisecond, 1500 * time.Millisecond
 	// A failed batch is sent again each second, for resendFor.
-	resendFor   = 30 * time.Second
-	reportEvery = 5
+	resendFor = 30 * time.Second
 	// Every meter reports once in so long.
 	interval = 10 * time.Second
 	// A search learns of so many neighbours.
@@ -76,6 +77,16 @@ var (
 
 func main() {
 	flag.Parse()
+	run()
+}
+
+// period is what came of reportEvery seconds.
+type period struct {
+	saved, failed int
+}
+
+// run prints a line for each period. It is for one run in a process.
+func run() (periods []period) {
 	dice = rand.New(rand.NewPCG(*seed, 0))
 	for i := range *servers {
 		m := newMachine("node" + strconv.Itoa(i))
@@ -99,10 +110,12 @@ func main() {
 	for i := 0; *burst > 0 && i < *servers; i += 4 {
 		after(*burst+upTo(time.Second), machines[i].flood)
 	}
-	for range *seconds / reportEvery {
-		pass(reportEvery * time.Second)
+	for range *seconds / *reportEvery {
+		pass(time.Duration(*reportEvery) * time.Second)
+		periods = append(periods, period{saved: len(waits), failed: tally["failed"]})
 		report(gatherers, carriers)
 	}
+	return periods
 }
 
 func strike(among []*machine, count int) {
@@ -117,7 +130,7 @@ func strike(among []*machine, count int) {
 // cutRanges gives each feeder one.
 func cutRanges() {
 	starts := []keys.Key{keys.Everything.Start}
-	for i := range *pointRanges * *servers {
+	for i := range int(*pointRanges * float64(*servers)) {
 		feeders = append(feeders, strconv.Itoa(i+1))
 		starts = append(starts, keys.Feeders(feeders[i], feeders[i]).Start)
 	}
@@ -167,6 +180,7 @@ func rangeAt(key keys.Key) int {
 
 func drawPlan() (gatherers, carriers []*machine) {
 	plan = *tree.PlanOf(drawTop(), *servers, len(ranges))
+	tree.SetBeat(&plan, *servers, format.V6{})
 	largest, end := 0, len(ranges)
 	for _, span := range slices.Backward(plan.Spans) {
 		first := rangeAt(span.Start)
@@ -233,7 +247,7 @@ func write(points *batch.Builder, dueAt time.Duration) {
 }
 
 func report(gatherers, carriers []*machine) {
-	fmt.Printf("%3.0f s: %4d batches/s, %5d unsaved", (now - began).Seconds(), len(waits)/reportEvery, unsaved)
+	fmt.Printf("%3.0f s: %4d batches/s, %5d unsaved", (now - began).Seconds(), len(waits) / *reportEvery, unsaved)
 	if slices.Sort(waits); len(waits) > 0 {
 		fmt.Printf(", p50 %.2f p99 %.2f s", waits[len(waits)/2].Seconds(), waits[len(waits)*99/100].Seconds())
 	}
@@ -254,5 +268,5 @@ func load(of []*machine) string {
 	for _, m := range of {
 		sum, most, used = sum+m.packets, max(most, m.packets), max(used, m.used)
 	}
-	return fmt.Sprintf("%d/%d %.0f%%", sum/max(len(of), 1)/reportEvery, most/reportEvery, 100*used.Seconds()/reportEvery)
+	return fmt.Sprintf("%d/%d %.0f%%", sum/max(len(of), 1) / *reportEvery, most / *reportEvery, 100*used.Seconds()/float64(*reportEvery))
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/wire/protocol"
 )
@@ -20,6 +21,8 @@ type answers struct {
 	unsent  protocol.ParcelReply
 	awaited int
 	spoken  bool
+	// quiet is the longest between two frames.
+	quiet time.Duration
 }
 
 // Open passes each item of a parcel to take, which must see that it is answered once, as Take does. send must not block.
@@ -28,7 +31,7 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 		send(new(protocol.ParcelReply), true)
 		return
 	}
-	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, departure: departure{leaveAt: route.Forever}, awaited: len(parcel.Items)}
+	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, departure: departure{leaveAt: route.Forever}, awaited: len(parcel.Items), quiet: frameGap(paceOf(&parcel.Items[0].Request))}
 	cameAt := g.clock()
 	for i := range parcel.Items {
 		item := &parcel.Items[i]
@@ -39,7 +42,7 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 	}
 	a.mu.Lock()
 	if !a.spoken {
-		a.leaveBy(cameAt + firstFrameBy(paceOf(&parcel.Items[0].Request)))
+		a.leaveBy(cameAt + min(a.quiet, firstFrameBy(paceOf(&parcel.Items[0].Request))))
 	}
 	a.mu.Unlock()
 	if !a.Done() {
@@ -49,6 +52,10 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 
 // firstFrameBy is when a parcel has had a frame, if only an empty one. A node that answers Hellos may yet never have got it.
 func firstFrameBy(pace time.Duration) time.Duration { return 2 * pace }
+
+// frameGap is how long a parcel goes without a frame, if only an empty one. That spares its node the Hellos of all who wait for it,
+// which cost twice as much each, and come thickest just when it is behind.
+func frameGap(pace time.Duration) time.Duration { return pace + flow.Silence }
 
 // answerWait is how long an answer waits for the rest of its parcel's, which came so long ago.
 func answerWait(carried bool, pace, age time.Duration, reply *protocol.GatherReply) time.Duration {
@@ -76,7 +83,7 @@ func (a *answers) add(answer protocol.ParcelAnswer, wait time.Duration) {
 // flush needs mu, which keeps the frames in order.
 func (a *answers) flush() {
 	a.send(&a.unsent, a.awaited == 0)
-	a.unsent, a.leaveAt, a.spoken, a.closed = protocol.ParcelReply{}, route.Forever, true, a.awaited == 0
+	a.unsent, a.leaveAt, a.spoken, a.closed = protocol.ParcelReply{}, a.clock()+a.quiet, true, a.awaited == 0
 }
 
 // Over implements Task.
@@ -91,6 +98,7 @@ func (a *answers) Step(now time.Duration) {
 	defer a.mu.Unlock()
 	if a.Begin(now); !a.closed && a.Due(a.leaveAt) {
 		a.flush()
+		a.Due(a.leaveAt)
 	}
 	a.wakeUp = a.Net.Wake
 }

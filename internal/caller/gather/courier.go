@@ -35,7 +35,8 @@ type road struct {
 	next             *trip
 	usedAt, recallAt time.Duration
 	// later counts the requests other than a share's first offer.
-	later traffic
+	later  traffic
+	credit credit
 }
 
 // trip is a Task that takes one parcel to a gatherer. Gatherer.mu guards the parcel and the departure until it has left.
@@ -44,6 +45,7 @@ type trip struct {
 	departure
 	courier *Gatherer
 	addr    string
+	road    *road
 	parcel  parcel
 	done    bool
 }
@@ -104,7 +106,7 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 		}
 	}
 	if road.usedAt = now; road.next == nil || road.next.closed {
-		road.next = &trip{Env: route.Env{Router: g.router}, departure: departure{leaveAt: route.Forever}, courier: g, addr: addr}
+		road.next = &trip{Env: route.Env{Router: g.router}, departure: departure{leaveAt: route.Forever}, courier: g, addr: addr, road: road}
 		g.trips, g.bytes = g.trips+1, g.bytes+tripBytes
 		g.run(road.next)
 	}
@@ -122,28 +124,25 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	return nil
 }
 
-// waitOf has a first offer reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
+// waitOf has a first offer that finds no credit reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
 func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelItem) time.Duration {
 	if item.Request.Doubted != noTicket {
 		road.recallAt = now
 	}
-	pace := paceOf(&item.Request)
+	beat := paceOf(&item.Request)
 	switch {
+	case item.First && road.credit.allows(now, beat):
+		return 0
 	case item.First:
-		return g.sender.until(pace, pace/4)
-	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already
-		return pace / 16
-	case road.later.add(now, pace, 1) <= loneTrips:
+		return g.sender.until(beat, beat/4)
+	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already, but every courier's trips come to one successor
+		return g.sender.until(beat/4, 0)
+	case road.later.add(now, beat, 1) <= loneTrips:
 		return 0
 	case len(item.Request.Batch) == 0 && !item.Begun: // tickets run short in an overload, which must cost no more trips
-		return g.sender.until(pace, pace/4)
+		return g.sender.until(beat, beat/4)
 	}
-	return g.sender.until(pace/2, pace/4)
-}
-
-// until returns the wait for the next time of day that is early of a whole number of periods.
-func (c *Sender) until(period, early time.Duration) time.Duration {
-	return period - ((time.Duration(c.router.TimeOfDay())%period).Abs()+early)%period
+	return g.sender.until(beat/2, beat/4)
 }
 
 // Over implements Task.
@@ -160,6 +159,9 @@ func (t *trip) Step(now time.Duration) {
 	if t.Begin(now); t.parcel.call == nil {
 		t.courier.mu.Lock()
 		leaves := t.leaves(&t.Env)
+		if leaves {
+			t.road.credit.spend(now, paceOf(&t.parcel.items[0].Request))
+		}
 		t.courier.mu.Unlock()
 		if !leaves {
 			return
@@ -199,8 +201,8 @@ func (t *trip) finish() {
 	g := t.courier
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if road := g.roads[t.addr]; road != nil && road.next == t {
-		road.next = nil
+	if t.road.next == t {
+		t.road.next = nil
 	}
 	t.done, t.closed = true, true
 	g.trips, g.bytes = g.trips-1, g.bytes-tripBytes-copiesCarried*t.parcel.bytes

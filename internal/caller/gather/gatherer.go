@@ -27,14 +27,6 @@ const (
 	gatheredPointBytes  = 96
 	// leastGatheredBytes has room for a few whole waves.
 	leastGatheredBytes = 8 * maxWaveBytes
-	// A wave that has fullWavePiece points for each range leaves before the beat, and so shares no sync. A piece has room for ten times as many.
-	fullWavePiece = 8192
-	// A core cannot call more than vastSpan ranges at every beat. A plan only estimates their number.
-	vastSpan = 160
-	// In a cluster of up to quietPace, up to quietOffers a beat have waves of their own, while their ranges answer promptly.
-	quietPace, quietOffers = protocol.MaxWavePace / 8, 5
-	// senderMemory is how long a wave is kept open for a sender that came before.
-	senderMemory = 2 * time.Second
 	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
 	ticketLife, staleBy = 5 * time.Second, flow.MaxPause
 	// warmUp is how long the first calls of a large cluster may take.
@@ -75,7 +67,8 @@ type Gatherer struct {
 // gathering is what a Gatherer knows of one span.
 type gathering struct {
 	span keys.Span
-	pace time.Duration
+	tempo
+	credit credit
 	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
 	warmAt time.Duration
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
@@ -83,7 +76,7 @@ type gathering struct {
 	open    *Wave
 	// These are the latest waves to take directory entries, and recalls.
 	enrolling, recalling *Wave
-	// traffic counts its offers, or its entries.
+	// traffic counts its entries.
 	traffic traffic
 	// senders says when each last called.
 	senders         map[uint64]time.Duration
@@ -92,10 +85,8 @@ type gathering struct {
 	took time.Duration
 	// warm means that all ranges of some wave have answered, so that it knows its ranges.
 	warm bool
-	// vast means that it is carried to, and has over vastSpan ranges.
-	vast bool
-	// Until doubledUntil its waves are likely to have crowded sequels, which cost as much again.
-	doubledUntil time.Duration
+	// carriedRanges counts its ranges, if it is carried to.
+	carriedRanges int
 	// behind counts the waves that are mostly unsaved, though their ranges have had time.
 	behind int
 }
@@ -126,7 +117,7 @@ type boarding struct {
 	firstNumber, lastNumber uint64
 	members                 []*member
 	points, bytes           int
-	pace                    time.Duration
+	tempo
 	// carried means that some member came by a courier.
 	carried bool
 	// roll is set if the points are directory entries.
@@ -185,8 +176,8 @@ func (g *Gatherer) gatheringOf(now time.Duration, item *protocol.ParcelItem) *ga
 		if request.Pace == protocol.MaxWavePace {
 			at.warmAt = now + warmUp
 		}
-		if item.Carried {
-			at.took = longestBeat // until one is answered, each wave would search for the same ranges
+		if item.Carried { // until one is answered, each wave would search for the same ranges
+			at.took, at.credit = longestBeat, credit{now + (creditBeats-1)*longestBeat}
 		}
 	}
 	return at
@@ -217,11 +208,7 @@ func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *pro
 
 func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
 	at.askedAt, at.senders[request.Sender] = now, now
-	at.pace = paceOf(request)
-}
-
-func paceOf(request *protocol.GatherRequest) time.Duration {
-	return min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+	at.tempo = tempoOf(request)
 }
 
 // freshTicket needs mu.
@@ -273,7 +260,9 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		return refusal
 	}
 	of.hear(now, request)
-	of.vast = item.Carried && len(of.known) > vastSpan
+	if of.carriedRanges = 0; item.Carried {
+		of.carriedRanges = len(of.known)
+	}
 	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
 	if apart && !of.sequel && item.Carried {
 		return refuseToGather(protocol.Overtaken, "the ticket is too old") // in a backlog, each such date would have a whole wave
@@ -286,12 +275,14 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		w.carried, answer = true, g.remember(of, ticket.Number, answer)
 	}
 	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
-	switch quiet := of.isQuiet(now); {
-	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*max(len(of.known), 4):
+	switch ranges := max(len(of.known), 4); {
+	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*ranges:
 		w.closed = true
 		fallthrough
-	case apart && of.awaited <= 0, !apart && (quiet || len(w.members) >= len(of.senders)): // nobody else is likely to come
+	case apart && of.awaited <= 0, !apart && g.hasAllSenders(w):
 		w.leaveBy(now)
+	case !apart && w.points >= paidPiece*ranges:
+		w.leaveBy(now + g.sender.until(protocol.MinWavePace, 0))
 	}
 	return nil
 }
@@ -313,7 +304,7 @@ func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.
 	if refusal := g.refuseOffer(bytes); refusal != nil {
 		return refusal
 	}
-	g.spans[at.span], at.askedAt, at.pace = at, now, paceOf(request)
+	g.spans[at.span], at.askedAt, at.tempo = at, now, tempoOf(request)
 	var w *Wave
 	if space == keys.DirectorySpace {
 		w = g.rollFor(now, at, request)
@@ -325,12 +316,6 @@ func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.
 		w.leaveBy(now)
 	}
 	return nil
-}
-
-// isQuiet counts an offer, and reports whether to wait for the beat would save too little. It needs mu.
-func (at *gathering) isQuiet(now time.Duration) bool {
-	const beats = 8
-	return at.traffic.add(now, beats*at.pace, 1) <= beats*quietOffers && at.pace <= quietPace && 2*at.took <= at.pace
 }
 
 // refuseOffer returns nil if there is room for one. It needs mu.
@@ -368,16 +353,14 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	if w := *open; w != nil && w.hasRoomFor(number) {
 		return w
 	}
-	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, pace: of.pace}
-	if beat := of.beat(); of.sequel && of.awaited >= manyPieces {
-		if b.leaveAt += of.pace; len(of.vouched) > 0 { // each part of so many would call most ranges
-			of.doubledUntil = now + senderMemory
-		}
-	} else if apart {
-		b.leaveAt += min(beat, flow.Late)
-	} else if now < of.leftAt+2*beat {
-		// The waves of all gatherers leave together, so that their entries share envelopes and syncs.
-		b.leaveAt += g.sender.until(beat, 0)
+	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, tempo: of.tempo}
+	switch {
+	case of.sequel && of.awaited >= manyPieces:
+		b.leaveAt += of.beat // each part of so many would call most ranges
+	case apart:
+		b.leaveAt += min(of.period(), flow.Late)
+	default:
+		b.leaveAt = g.departureOf(now, of.gathering)
 	}
 	*open = g.newWave(of.gathering, b)
 	return *open
@@ -385,18 +368,6 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 
 func (b *boarding) hasRoomFor(number uint64) bool {
 	return !b.closed && max(b.lastNumber, number)-min(b.firstNumber, number) < maxTickets
-}
-
-// beat is the time between waves. Each costs its ranges an entry however few its points, so they thin out when the ranges are slow to answer.
-func (at *gathering) beat() time.Duration {
-	beat := at.pace
-	if at.vast || at.askedAt < at.doubledUntil {
-		beat *= 2
-	}
-	for 2*beat <= min(3*at.took, longestBeat) {
-		beat *= 2
-	}
-	return beat
 }
 
 // weighOffer returns the memory that an offer will take. It refuses all but the plain points of one space, since the gatherer writes with a node's rights.
@@ -421,7 +392,9 @@ func (g *Gatherer) depart(w *Wave) bool {
 	if !w.leaves(&w.Env) {
 		return false
 	}
-	w.gathering.leftAt = w.Now
+	at := w.gathering
+	at.leftAt = w.Now
+	at.credit.spend(w.Now, at.period())
 	w.forget()
 	return true
 }

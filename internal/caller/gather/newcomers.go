@@ -14,9 +14,9 @@ func (w *Wave) gathersEntries() bool { return w.carried || w.pace == protocol.Ma
 
 // AwaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
 func (w *Wave) AwaitsRefusals(refused int) bool {
-	wait := w.pace / 8
+	wait := w.beat / 8
 	if refused >= manyPieces/4 {
-		wait = w.pace * 5 / 8 // more are sure to come, and would have to wait for this one's end
+		wait = w.beat * 5 / 8 // more are sure to come, and would have to wait for this one's end
 	}
 	return w.gathersEntries() && refused < len(w.rounds.Pieces) && !w.Due(w.leftAt+wait)
 }

@@ -15,6 +15,9 @@ import (
 // A parcel of fullParcelBytes takes no more items.
 const fullParcelBytes = 1 << 20
 
+// A node is asked whether it lives once a frame is frameLag late.
+const frameLag = flow.Late / 2
+
 // parcel is the sender's side of a protocol.Parcel.
 type parcel struct {
 	items    []protocol.ParcelItem
@@ -24,6 +27,8 @@ type parcel struct {
 	answers []func(*protocol.GatherReply)
 	awaited int
 	call    *route.Call
+	// heardAt is when it last had a frame.
+	heardAt time.Duration
 	// failed means that the answers from now on stand for the call's failure.
 	failed bool
 }
@@ -89,6 +94,9 @@ func (p *parcel) isSilent(e *route.Env, life time.Duration) bool {
 	if p.call.AnsweredAt == 0 {
 		life = firstFrameBy(pace)
 	}
+	if pace == protocol.MaxWavePace && !e.Due(max(p.call.Started, p.heardAt)+frameGap(pace)+frameLag) {
+		return false
+	}
 	return e.HasFallenSilent(p.call, pace, patience, life)
 }
 
@@ -100,6 +108,7 @@ func (p *parcel) takeFrame(e *route.Env) error {
 		return err
 	}
 	e.Router.Reached(e.Now, p.call.Addr, true)
+	p.heardAt = e.Now
 	delayed := e.WasDelayed()
 	for i := range reply.Answers {
 		reply.Answers[i].Reply.Strained = reply.Answers[i].Reply.Strained || delayed

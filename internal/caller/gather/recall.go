@@ -69,7 +69,7 @@ func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherRepl
 func (g *Gatherer) recallFor(now time.Duration, at *gathering, ticket receipts.Ticket) *Wave {
 	w := at.recalling
 	if w == nil || !w.hasRoomFor(ticket.Number) || w.members[0].ticket.Gatherer != ticket.Gatherer {
-		w = g.newWave(at, boarding{firstNumber: ticket.Number, departure: departure{leaveAt: max(now+at.pace/4, at.leftAt+at.pace/2)}, pace: at.pace})
+		w = g.newWave(at, boarding{firstNumber: ticket.Number, departure: departure{leaveAt: max(now+at.pace/4, at.leftAt+at.pace/2)}, tempo: at.tempo})
 		at.recalling = w
 	}
 	return w

@@ -38,12 +38,11 @@ type rollCheck struct {
 func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.GatherRequest) *Wave {
 	w := at.enrolling
 	if w == nil || w.closed {
-		leaveAt := now + g.sender.until(at.beat(), 0) // in a cold start most ranges are the directory's, and must share envelopes and syncs
-		w = g.newWave(at, boarding{departure: departure{leaveAt: leaveAt}, pace: at.pace, roll: &roll{ids: request.IDs}})
+		w = g.newWave(at, boarding{departure: departure{leaveAt: g.departureOf(now, at)}, tempo: at.tempo, roll: &roll{ids: request.IDs}})
 		at.enrolling = w
 	}
 	w.roll.notify, w.roll.ids = w.roll.notify || request.Notify, write.JoinsMore(w.roll.ids, request.IDs)
-	if at.traffic.add(now, at.pace, batch.Batch(request.Batch).Len()) < manyPieces { // so few would meet no others in their ranges
+	if at.traffic.add(now, at.beat, batch.Batch(request.Batch).Len()) < manyPieces { // so few would meet no others in their ranges
 		w.leaveBy(now)
 	}
 	return w

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
@@ -23,6 +24,8 @@ const (
 	maxOffers = 5
 	// A write's first offers wait so long for a ticket from a gatherer that has not said that it is busy.
 	ticketPatience = flow.Late / 2
+	// So one share in fewSilent may lack a ticket when a carried write begins.
+	fewSilent = 16
 )
 
 // scatter is the stage of a write at which gatherers have its points.
@@ -38,6 +41,7 @@ type scatter struct {
 	// undecided means that it may be scattered, if it meets enough ranges.
 	undecided bool
 	pace      time.Duration
+	beat      format.Field[format.V6, protocol.Beat]
 	sampling
 	// shares are those that have not ended. fates has one for each point, and Again for those that are yet to have an outcome.
 	shares []*share
@@ -113,7 +117,7 @@ func (s *scatter) Step(maySend bool) (over bool) {
 	for _, sh := range s.shares {
 		s.listen(sh, maySend)
 	}
-	s.begun = s.begun || !slices.ContainsFunc(s.shares, s.holdsUp)
+	s.begun = s.begun || s.mayBegin()
 	for _, sh := range s.shares {
 		if maySend && s.rounds.Failure == nil && !sh.ended && sh.call == nil && s.Due(sh.nextAt) {
 			s.send(sh)
@@ -156,7 +160,7 @@ func (s *scatter) decide(maySend bool) {
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
 	shares := sharesOf(plan, points)
 	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans)-spanAt(plan, keys.PointSpace.Start), enough) {
-		s.shares, s.pace, s.fates = shares, plan.Pace, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
+		s.shares, s.pace, s.beat, s.fates = shares, plan.Pace, plan.Beat, slices.Repeat([]protocol.Fate{protocol.Again}, points.Len())
 		crews := s.sender.crewsFor(s.Now, plan, points.Len())
 		if s.carried = len(crews) > 0; s.carried {
 			for _, sh := range shares {
@@ -183,6 +187,21 @@ func (s *scatter) passSuspects(sh *share) {
 	for len(sh.gatherers) > 0 && (s.Router.AvoidsGatherer(s.Now, sh.gatherers[0], s.pace) || s.shuns(sh)) {
 		sh.gatherers = sh.gatherers[1:]
 	}
+}
+
+// mayBegin waits only so long for a few gatherers that say nothing by way of a courier. They may be dead, and the other shares' tickets
+// would meanwhile lapse. With no offers the couriers would run out of spare ones too, and every write would then ask every gatherer.
+func (s *scatter) mayBegin() bool {
+	silent := 0
+	for _, sh := range s.shares {
+		if !s.holdsUp(sh) {
+			continue
+		}
+		if silent++; sh.refusals > 0 || s.passage == nil || silent > max(len(s.shares)/fewSilent, 1) {
+			return false
+		}
+	}
+	return silent == 0 || s.Due(s.passage.enteredAt+s.pace)
 }
 
 func (s *scatter) holdsUp(sh *share) bool {
@@ -225,7 +244,7 @@ func (s *scatter) send(sh *share) {
 		s.offer(sh)
 		return
 	}
-	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: s.rounds.Identity.ID})
+	s.ask(sh, &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Beat: s.beat, Sender: s.rounds.Identity.ID})
 }
 
 func (s *scatter) ask(sh *share, request *protocol.GatherRequest) {
@@ -258,7 +277,7 @@ func (s *scatter) offer(sh *share) {
 		}
 	}
 	sh.offers++
-	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Sender: r.Identity.ID, Ticket: sh.ticket, Early: sh.early, Doubted: sh.doubted, Batch: encoded}
+	request := &protocol.GatherRequest{Span: sh.span, Pace: s.pace, Beat: s.beat, Sender: r.Identity.ID, Ticket: sh.ticket, Early: sh.early, Doubted: sh.doubted, Batch: encoded}
 	if g := s.listing; g != nil {
 		request.Span, request.IDs, request.Notify = sh.span.Intersect(keys.DirectorySpace), g.IDs, g.Notify
 	}

@@ -99,8 +99,8 @@ var gatheringBugs = []plantedBug{
 		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindGivesNoSpareTicket",
 	},
 	{
-		name: "keep the beat for slow ranges", file: "caller/gather/gatherer.go", old: "for 2*beat <=",
-		new: "for !BUG && 2*beat <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
+		name: "keep the beat for slow ranges", file: "caller/gather/pacing.go", old: "for 2*period <=",
+		new: "for !BUG && 2*period <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
 	},
 	{
 		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/write/turns.go", old: "r.Proxy.Bar(r.IndexesOf(pair))",
@@ -109,14 +109,36 @@ var gatheringBugs = []plantedBug{
 }
 
 // tellGathered begins a story at a beat of the waves. They are as slow as can be, and have all that they need to save the first client's meters.
+// It is told twice: with credit, so that each offer has a wave of its own, and with none, so that offers meet.
 func tellGathered(t *testing.T, story func(*world)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("at once", func(t *testing.T) {
+		script(t, func(w *world) {
+			w.beginGathering()
+			w.weather.intercept = slowWaves
+			w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
+			story(w)
+		})
+	})
+	t.Run("at the beat", func(t *testing.T) { tellWithNoCredit(t, story) })
+}
+
+// tellWithNoCredit begins a story just after a beat for which a wave has had to wait.
+func tellWithNoCredit(t *testing.T, story func(*world)) {
 	t.Helper()
 	script(t, func(w *world) {
 		w.beginGathering()
 		w.weather.intercept = slowWaves
-		w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
+		w.spendCredit()
 		story(w)
 	})
+}
+
+func (w *world) spendCredit() {
+	for range 7 {
+		w.complain(w.write(w.newClient(), w.spread()))
+	}
 }
 
 func (w *world) beginGathering() {
@@ -160,11 +182,10 @@ func TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave(t *testing.T) {
 // The correction's ticket is older than that of the write which it follows.
 func TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket(t *testing.T) {
 	tellGathered(t, func(w *world) {
-		w.weather.intercept = nil
 		points, corrector, abandoner := w.spread(), w.newClient(), w.newClient()
 		var held *exchange
 		abandoner.carry = func(_ string, x *exchange) {
-			held, w.weather.intercept = x, slowWaves
+			held = x
 			w.after(0, func() { abandoner.op.Close(write.ErrTimeout); abandoner.poll() })
 		}
 		corrected := func(error) {
@@ -201,6 +222,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers(t *testing.T) {
 		held := w.abandonOffer(points)
 		w.complain(w.write(corrector, points))
 		w.weather.intercept = slowWaves
+		w.spendCredit()
 		other.carry = func(addr string, x *exchange) {
 			other.carry = nil
 			w.call(addr, x)
@@ -367,7 +389,7 @@ func TestAStuckMemberOfAWaveHoldsUpNoOther(t *testing.T) {
 }
 
 func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	tellWithNoCredit(t, func(w *world) {
 		const writes = 20
 		pieces, saved := 0, 0
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -446,7 +468,7 @@ func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
 
 // A spare would take its holder's next write past the refusal.
 func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	tellWithNoCredit(t, func(w *world) {
 		leader, c, asked := w.settled(pointsRange).leader, w.newClient(), false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			if asked = asked || x.method == protocol.MethodWave; x.method != protocol.MethodWrite {

@@ -11,8 +11,8 @@ import (
 )
 
 // The promise is about a second more than a calm write's one beat.
-func TestKnownBugASilentGathererDelaysACarriedWriteForLong(t *testing.T) {
-	knownbug.Shows(t, writeBesideSilentGatherers(t, 1, protocol.MaxWavePace+1500*time.Millisecond))
+func TestASilentGathererDelaysACarriedWriteByAboutASecond(t *testing.T) {
+	must(t, writeBesideSilentGatherers(t, 1, protocol.MaxWavePace+1500*time.Millisecond))
 }
 
 func TestKnownBugTwoSilentGatherersUseUpAWritesTime(t *testing.T) {

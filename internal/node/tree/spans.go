@@ -6,17 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
-// A wave costs each range an entry, and in a large cluster a call and envelopes of its own too. So waves slow down as the cluster grows.
-const (
-	minWavePace  = protocol.MaxWavePace / 16
-	pacePerNode  = 6 * time.Millisecond
-	pacePerRange = 500 * time.Microsecond
-)
+// A wave costs each range an entry, which takes its five seats entryCost however few its points. Waves may have one part in waveShare of the cluster's cores.
+const entryCost, waveShare = 850 * time.Microsecond, 20
+
+// From so many nodes or ranges, first calls are slow, a leader hears little of any one gatherer, and new meters' entries are too scattered not to be gathered.
+const largeNodes, largeRanges = 67, 800
 
 // leastSpan times the root of all ranges is the least that a span has. The mean is a third more.
 const leastSpan = 1.25
@@ -37,23 +37,35 @@ const courierNodes, courierRanges = 100, 500
 // GatherPlan cuts the keys at ranges of the top, and at their landmarks. Machines with the same copy of those give the same plan.
 //
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
-func (t *Tree) GatherPlan() *protocol.GatherPlan {
+func (t *Tree) GatherPlan(version format.Speaker) *protocol.GatherPlan {
 	totals := t.totals()
-	return PlanOf(t.top.entries, totals.Nodes, totals.Ranges)
+	plan := PlanOf(t.top.entries, totals.Nodes, totals.Ranges)
+	SetBeat(plan, totals.Nodes*t.machine.Cores, version)
+	return plan
 }
 
-// PlanOf is GatherPlan, for a top with these ascending entries.
-func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
-	plan := &protocol.GatherPlan{Ranges: ranges, Pace: minWavePace}
-	for 2*plan.Pace <= min(max(time.Duration(nodes)*pacePerNode, time.Duration(ranges)*pacePerRange), protocol.MaxWavePace) {
-		plan.Pace *= 2
+// SetBeat gives a plan the shortest that so many cores in all can afford.
+// Couriers and their gatherers each call dozens of nodes at every beat, and can afford only the longest.
+func SetBeat(plan *protocol.GatherPlan, cores int, version format.Speaker) {
+	beat := entryCost * waveShare * time.Duration(plan.Ranges) / time.Duration(max(cores, 1))
+	if beat = max(beat.Round(protocol.MinWavePace), protocol.MinWavePace); plan.Pace < protocol.MaxWavePace {
+		plan.Pace = min(beat, protocol.MaxWavePace/2)
+	} else if beat < plan.Pace && len(plan.Crews) == 0 {
+		_ = plan.Beat.Set(version, protocol.Beat(beat)) // before version 6 it is the pace
 	}
+}
+
+// PlanOf is GatherPlan but for the beat, for a top with these ascending entries.
+func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
+	plan := &protocol.GatherPlan{Ranges: ranges}
 	least := math.Sqrt(float64(ranges)) * leastSpan
-	carried := nodes >= courierNodes && ranges >= courierRanges
+	carried, large := nodes >= courierNodes && ranges >= courierRanges, nodes >= largeNodes || ranges >= largeRanges
 	if carried {
 		least = min(least, leastCarriedSpan)
 	}
-	large := plan.Pace == protocol.MaxWavePace
+	if large {
+		plan.Pace = protocol.MaxWavePace
+	}
 	for !large && len(entries) > 1 && !keys.Space(keys.SpacePoints).Start.Less(entries[1].Route.Span.Start) {
 		entries = entries[1:] // only a large cluster gathers directory entries
 	}
@@ -67,6 +79,12 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
 	if carried {
 		plan.Crews = crewsOf(plan.Spans)
+		for _, addr := range slices.Concat(plan.Crews...) {
+			duties[addr]++
+		}
+		for i := range plan.Spans {
+			nameSuccessor(&plan.Spans[i], duties, entries)
+		}
 	}
 	return plan
 }
@@ -95,6 +113,28 @@ func crewsOf(spans []protocol.GatherSpan) [][]string {
 		}
 	}
 	return crews
+}
+
+// nameSuccessor puts a node that has no duty second among a span's gatherers, and gives it that one.
+// A core that already gathers or carries has no room for a dead gatherer's span, which comes with its recalls and its backlog.
+func nameSuccessor(span *protocol.GatherSpan, duties map[string]int, top []TopEntry) {
+	others := span.Gatherers[1:]
+	slices.SortStableFunc(others, func(a, b string) int { return duties[a] - duties[b] })
+	if len(others) > 0 {
+		others[0] = freeInstead(others[0], hashKey(span.Start), duties, top)
+		duties[others[0]]++
+	}
+}
+
+// freeInstead returns a node that has no duty: addr, or else one of the top that a lot draws. It returns addr if it finds none.
+func freeInstead(addr string, lot uint64, duties map[string]int, top []TopEntry) string {
+	for i := uint64(0); duties[addr] > 0 && i < 4*Branching; i++ {
+		seats := top[mix(lot, i)%uint64(len(top))].Route.Seats
+		if drawn := seats[i%uint64(len(seats))].Node.Addr; duties[drawn] == 0 {
+			return drawn
+		}
+	}
+	return addr
 }
 
 // GatherersAmong returns those of some addresses that a plan could name.
@@ -230,11 +270,8 @@ func (s *stretch) gatherers(duties map[string]int, top []TopEntry) []string {
 		addrs[0] = s.addr
 	}
 	slices.SortStableFunc(addrs, func(a, b string) int { return duties[a] - duties[b] })
-	for i := uint64(0); s.addr != "" && duties[addrs[0]] > 0 && i < Branching; i++ { // two spans may be too much for a core
-		seats := top[mix(tie, i)%uint64(len(top))].Route.Seats
-		if addr := seats[i%uint64(len(seats))].Node.Addr; duties[addr] == 0 {
-			addrs[0] = addr
-		}
+	if s.addr != "" { // two spans may be too much for a core
+		addrs[0] = freeInstead(addrs[0], tie, duties, top)
 	}
 	duties[addrs[0]]++
 	return addrs

@@ -14,8 +14,14 @@ import (
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:1048576
 
-// MaxWavePace bounds GatherPlan.Pace.
-const MaxWavePace = 400 * time.Millisecond
+// GatherPlan.Pace is a multiple of MinWavePace, up to MaxWavePace. That is also how a large cluster is known.
+const (
+	MinWavePace = 25 * time.Millisecond
+	MaxWavePace = 400 * time.Millisecond
+)
+
+// Beat is the nanoseconds between waves that a cluster's cores can afford. It is given where it is less than the Pace.
+type Beat int64
 
 // GatherPlan says where the points of scattered writes are to meet. It is a hint: any node gathers any span.
 type GatherPlan struct {
@@ -27,6 +33,7 @@ type GatherPlan struct {
 	// Crews, if there are any, share the spans evenly and in order. Each has the addresses of the couriers through which its gatherers should be called.
 	Crews [][]string
 	Youth format.Field[format.V6, Youth]
+	Beat  format.Field[format.V6, Beat]
 }
 
 // Youth is what a cluster with few ranges asks of large writes.
@@ -63,6 +70,8 @@ type GatherRequest struct {
 	// IDs and Notify are those of the WriteResults that asked for the entries. An entry comes back Alone if under them its meter may have another.
 	IDs    declared.IDs
 	Notify bool
+	// Beat is from the plan.
+	Beat format.Field[format.V6, Beat]
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.

@@ -15,6 +15,34 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Beat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt64(o, int64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int64
+		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Beat(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Beat) Msgsize() (s int) {
+	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Fate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -157,122 +185,6 @@ func (z *GatherReply) Msgsize() (s int) {
 		s += z.Unsaved[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *GatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	o = msgp.AppendDuration(o, z.Pace)
-	o = msgp.AppendUint64(o, z.Sender)
-	o, err = z.Ticket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	o = msgp.AppendBool(o, z.Early)
-	o = msgp.AppendBytes(o, z.Batch)
-	o, err = z.Doubted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Doubted")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.IDs))
-	o = msgp.AppendBool(o, z.Notify)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	z.Pace, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pace")
-		return
-	}
-	z.Sender, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	bts, err = z.Ticket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	z.Early, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Early")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Batch")
-		return
-	}
-	if zb0002 > z346cb9e2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0002 {
-		z.Batch = make([]byte, zb0002)
-	} else {
-		z.Batch = z.Batch[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Batch, bts[:zb0002])
-	bts = bts[zb0002:]
-	bts, err = z.Doubted.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Doubted")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IDs")
-			return
-		}
-		z.IDs = declared.IDs(zb0003)
-	}
-	z.Notify, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Notify")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GatherRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch) + z.Doubted.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -608,27 +520,169 @@ func (z *plainGatherPlan) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *plainGatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Pace)
+	o = msgp.AppendUint64(o, z.Sender)
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	o = msgp.AppendBool(o, z.Early)
+	o = msgp.AppendBytes(o, z.Batch)
+	o, err = z.Doubted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendBool(o, z.Notify)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainGatherRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	bts, err = z.Span.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	z.Pace, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace")
+		return
+	}
+	z.Sender, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	bts, err = z.Ticket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	z.Early, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Early")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Batch")
+		return
+	}
+	if zb0002 > z346cb9e2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0002 {
+		z.Batch = make([]byte, zb0002)
+	} else {
+		z.Batch = z.Batch[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Batch, bts[:zb0002])
+	bts = bts[zb0002:]
+	bts, err = z.Doubted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		z.IDs = declared.IDs(zb0003)
+	}
+	z.Notify, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Notify")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainGatherRequest) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + msgp.DurationSize + msgp.Uint64Size + z.Ticket.Msgsize() + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch) + z.Doubted.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
 type plainGatherPlan GatherPlan
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherPlan) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Youth.IsZero() {
+	if z.Youth.IsZero() && z.Beat.IsZero() {
 		return (*plainGatherPlan)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth))
+	return format.AppendExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *GatherPlan) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset GatherPlan
 	z.Youth = unset.Youth
+	z.Beat = unset.Beat
 	if !format.IsExtended(b) {
 		return (*plainGatherPlan)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth))
+	return format.ReadExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherPlan) Msgsize() int {
-	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth))
+	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
+}
+
+type plainGatherRequest GatherRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatherRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Beat.IsZero() {
+		return (*plainGatherRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatherRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset GatherRequest
+	z.Beat = unset.Beat
+	if !format.IsExtended(b) {
+		return (*plainGatherRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatherRequest) Msgsize() int {
+	return format.SizeExtended((*plainGatherRequest)(z), format.SlotOf(&z.Beat))
 }

@@ -1,0 +1,77 @@
+package gather
+
+import (
+	"time"
+
+	"meterline/internal/wire/protocol"
+)
+
+// A wave costs each of its ranges an entry however few its points, and a trip costs a call. The plan's beat is how often the cluster's cores can afford that.
+// One that has credit leaves at once. Any other waits for the beat, at which those of all nodes leave together, and share envelopes and syncs. See journal/pacing.md.
+
+const (
+	// Credit builds up for so many beats.
+	creditBeats = 4
+	// A wave with paidPiece points for each range costs no more for its entries than for those, and so needs no credit. One with fullWavePiece
+	// is closed, and leaves even though it then shares no sync. A piece has room for ten times as many.
+	paidPiece, fullWavePiece = 1024, 8192
+	// A carried gatherer may spend a tenth of a core on calling its ranges, which takes rangeBeat of the beat for each.
+	rangeBeat = 2500 * time.Microsecond
+	// senderMemory is how long a wave is kept open for a sender that came before.
+	senderMemory = 2 * time.Second
+)
+
+// credit allows one departure for each beat.
+type credit struct{ spentUntil time.Duration }
+
+func (c *credit) allows(now, beat time.Duration) bool {
+	return c.spentUntil <= now+(creditBeats-1)*beat
+}
+
+// spend bounds the debt, since what leaves with no credit has had its wait, or has a reason not to.
+func (c *credit) spend(now, beat time.Duration) {
+	c.spentUntil = min(max(c.spentUntil, now)+beat, now+(creditBeats+1)*beat)
+}
+
+// tempo is a plan's timing, as a request tells it. pace bounds the beat, and sets how long all else is waited for.
+type tempo struct{ pace, beat time.Duration }
+
+func tempoOf(request *protocol.GatherRequest) tempo {
+	pace := paceOf(request)
+	if beat, given := request.Beat.Get(); given {
+		return tempo{pace, min(max(time.Duration(beat), time.Millisecond), pace)}
+	}
+	return tempo{pace, pace}
+}
+
+func paceOf(request *protocol.GatherRequest) time.Duration {
+	return min(max(request.Pace, time.Millisecond), protocol.MaxWavePace)
+}
+
+// period is the time between a span's waves. They thin out when the ranges are slow to answer, as they are when cores are full.
+func (at *gathering) period() time.Duration {
+	period := at.beat
+	for 2*period <= longestBeat && (2*period <= 3*at.took || period < time.Duration(at.carriedRanges)*rangeBeat) {
+		period *= 2
+	}
+	return period
+}
+
+// departureOf returns when a new wave is to leave. It needs mu.
+func (g *Gatherer) departureOf(now time.Duration, at *gathering) time.Duration {
+	if period := at.period(); !at.credit.allows(now, period) {
+		return now + g.sender.until(period, 0)
+	}
+	return now
+}
+
+// hasAllSenders reports whether a wave would wait in vain, since each sender waits for its answer before it writes again.
+// Writes that never overlap look the same, so now and then it is false, and they do.
+func (g *Gatherer) hasAllSenders(w *Wave) bool {
+	return len(w.members) >= len(w.gathering.senders) && g.sender.until(senderMemory, 0) > 2*w.beat
+}
+
+// until returns the wait for the next time of day that is early of a whole number of periods.
+func (c *Sender) until(period, early time.Duration) time.Duration {
+	return period - ((time.Duration(c.router.TimeOfDay())%period).Abs()+early)%period
+}

@@ -1,0 +1,54 @@
+# Pacing
+
+**The problem.** The beat of scattered writes followed the number of nodes. So 96 idle nodes kept a write for up to 0.4 s, and twice that if a few meters were new. A small cluster gave each offer a wave of its own, at a high price in CPU.
+
+**The choice.** A wave costs each range an entry of about 0.85 ms over its five seats. The beat is what a twentieth of the cores can afford, and a span that has credit waits for none. The rules for a quiet cluster and for the doubled beat are gone.
+
+## Results
+
+`experiments/pacing` ran three times for each build, in turn, on an idle machine with the data in memory. Ranges were presplit and balancing was paused. Phases lasted 5 to 20 s, so the first row's p99 is the worst of about 45 batches. Every point was counted back.
+
+| nodes, ranges; batches a second | before: p50; p99, ms | cores | after | cores | target |
+|---|---|---|---|---|---|
+| 96, 432; 3 of 1,000 | 220–257; 424–435 | 3.0–3.8 | 31–42; **64–67** | 3.2–3.5 | p99 of 150: met |
+| The same; 20 | 226–251; 431–453 | 3.1–4.1 | 66–75; 120–140 | **6.7–7.6** | |
+| The same, with 2% new meters | 642–670; 836–858 | 4.0–4.4 | 188–198; **264–275** | 7.2–8.1 | 450: met, at this rate |
+| 24, 108; 128, with 2% new meters | 134–143; 234–238 | 1.6–1.8 | 73–75; 117–121 | 2.9–3.3 | |
+| 16, 72; 20 | 8–9; 24–35 | 1.2–1.3 | 41–45; 85–92 | 1.13–1.25 | Twice the 0.54–0.63 of district batches: just missed, at 2.0 to 2.1 |
+| 6 of eight threads, about 50; 80 of 5,000 | 24–37; 112–156 | 6.2–6.4 | 33–36; 79–137 | 4.6–5.0 | |
+
+The 96 had 16 cores and the others eight. The last row is the writes of the job `calm`, which was not run whole. Its targets were 0.65 of the CPU and a median of 30 ms, and these figures **miss both.**
+The changes were not timed apart. The first row is all credit, the second the shorter beat, and the third adds the end of doubling.
+
+**Waves take what they are allowed.** The second row spends 4% of each node's core to wait a third as long. A smaller share would reverse that trade.
+
+| rule | why it stays |
+|---|---|
+| A wave leaves when all recent senders have come. | A lone importer would save one batch a beat. Writes that never overlap look the same, so the rule is off for two beats in every 2 s, and they then do overlap. |
+| Waves thin out while ranges are slow. | It is the only word that a gatherer has of other machines' cores. A wave with 1,024 points a range no longer waits for that, since a larger one would only be slower still. |
+| With couriers the beat is 0.4 s. | At 0.2 s, 1,000 modelled servers with 4.5 ranges each had a calm p99 of 0.9 to 1.1 s, against 1.2 to 1.6. But they did not recover from seven deaths, and with eight ranges each they collapsed before any death. **So 0.8 s is missed.** |
+
+## Slack
+
+`experiments/gathering/fleet` modelled 1,000 servers at 800 batches a second, of which a gatherer, a courier and five others die. Cells are batches a second in the next 5 s, in one run each.
+
+| as each change was added | eight ranges a node | 4.5 |
+|---|---|---|
+| Before | 95, and 74 in the 5 s after | 787 |
+| A successor has no other duty. | 91, and 455 after | |
+| A write begins without the tickets of a few silent gatherers. This row and the next have credit too. | 94 | 811 |
+| A parcel has a frame every 0.6 s, so that nobody need send Hellos. | 110 | |
+| Recalls leave a courier four times a beat, in place of at once. | not run | |
+
+**The target of 720 is missed with eight ranges a node,** which a cluster has once it has grown. With 4.5 it was met already. The model's test holds 200 servers with 4.5 ranges each to it.
+
+Each change ended the waste that it was aimed at. Requests for tickets fell from 24,000 a second to under 5,000, and Hellos from 3,000 to about 100.
+**What stands in the way is the cold successor.** It must find and dial 90 ranges before it can recall anything, and is saturated meanwhile. The points then come again, and reach the 3.5 s after which their writes fail.
+A successor that is kept warm has not been tried, nor have relayed points that may only add.
+
+## Lines with no feeder
+
+One such line in 1,000 took five nodes from 0.20 to 0.53 cores, and a batch's median from 3 to 14 ms (20 district batches of 2,000 a second; one run of 3 s). This is **not mended, and not profiled.** By the code, those lines are of meters that do have a feeder:
+
+- One line makes its whole batch ask the directory and the keepers who holds that reading, and takes every series key of the batch apart twice.
+- The meter then has two joined feeders, its own and the empty one. Each change between them takes the turn, with a registration and a yield.
