@@ -9,11 +9,11 @@
 | 20 one-thread nodes on eight cores; 1.5 million new meters in 300 batches at once | seconds | CPU, s | failed tries | ranges |
 |---|---|---|---|---|
 | Without | 13.7 to 16.0 | 69 to 100 | 81 to 503 | 92 to 171 |
-| With this, and [a patch](../experiments/pending/pacing.md) that is not applied | 9.2 to 10.2 | 32 to 35 | 295 to 327 | 87 to 90 |
+| With this, and [pacing by credit](pacing.md) | 9.2 to 10.2 | 32 to 35 | 295 to 327 | 87 to 90 |
 | Target | 12 | 60 | | |
 
 These are three runs each in turn, of `experiments/pacing` on an idle machine, with the data in memory. Every point was counted back. This change was not timed by itself there.
-On 16 and 24 nodes, whose ranges were presplit in both builds, that patch made little difference to a cold start. The floor is the 23 s of CPU that the load once took on ranges that were already cut.
+On 16 and 24 nodes, whose ranges were presplit in both builds, pacing made little difference to a cold start. The floor is the 23 s of CPU that the load once took on ranges that were already cut.
 Four starved cores took over 40 s to place the ranges.
 
 ## Where the cuts come from

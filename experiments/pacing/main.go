@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command pacing starts a cluster of local processes, sends it lines in phases, and reads every point back. Linux only.
-// journal/presplitting.md and experiments/pending/pacing.md have the results.
+// journal/presplitting.md and journal/pacing.md have the results.
 //
 // A phase is KIND:BATCHES_A_SECOND:SECONDS. The kinds are scattered, district, new (scattered, with 2% new meters),
 // stray (district, with no feeder on one line in 1,000) and idle. All follow a cold start, in which every meter reports once.
