@@ -15,7 +15,7 @@ The patches in `experiments/hot-feeder` apply to commit d5d02b2. All four design
 | Finer splits (`splits.patch`) | The feeder is split for load like any range. |
 | Extra keepers (`keepers.patch`) | Any number of keepers with no vote, each making the usual read check. With an hour of history they copy it all, so keeping only recent data was not built. |
 | Gateway cache (`cache.patch`) | On top of fan-out. Every read makes the read check and sends the log index of its copy. If the keeper has applied no more, it sends no points. |
-| **Fan-out** (shipped) | [Five keepers first, and halves only while those are busy.](../docs/operating/balancing.md#a-burst-on-one-feeder) It changes policy only, and no protocol. |
+| **Fan-out** (shipped) | [Five keepers first, and halves only while those are busy.](../docs/internals/balancing.md#a-burst-on-one-feeder) It changes policy only, and no protocol. |
 
 ## Making the measurement fair
 
