@@ -110,3 +110,23 @@ func TestDeterministicPackagesTakeNothingFromOutside(t *testing.T) {
 		})
 	})
 }
+
+func TestTheArchitecturesPathsNameFunctionsThatExist(t *testing.T) {
+	page, err := os.ReadFile("../docs/internals/architecture.md")
+	check(t, err)
+	steps := regexp.MustCompile("`([\\w/]+\\.go)`: ([`\\w, ]+)").FindAllStringSubmatch(string(page), -1)
+	check(t, expect(len(steps) > 0, "docs/internals/architecture.md names no functions"))
+	for _, step := range steps {
+		file := step[1]
+		if !strings.HasPrefix(file, "client/") {
+			file = "internal/" + file
+		}
+		source, err := os.ReadFile("../" + file)
+		check(t, err)
+		for _, name := range regexp.MustCompile(`\w+`).FindAllString(step[2], -1) {
+			if !regexp.MustCompile(`(?m)^func (\([^)]*\) )?` + name + `\(`).Match(source) {
+				t.Errorf("docs/internals/architecture.md names %s, which %s lacks", name, file)
+			}
+		}
+	}
+}
