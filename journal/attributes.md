@@ -17,6 +17,10 @@ The price is that a replaced value stays on disk until its meter is deleted.
 **The index only narrows.** It leads to the feeders worth reading, and the rows decide. So it needs no removal when a value changes. A value that one part of a load gives to over 8,192 meters gets one marker.
 That leaves phase and tariff out of it.
 
+**A delete takes the rows before their index.** It first took the index, since only the rows lead to it. A delete that stopped in between, or that spared a row loaded meanwhile, then left a row that `where` missed.
+So it now notes the rows' places in the index, erases the rows, and then erases each noted place that no row needs, unless a load writes there meanwhile. A repeat goes by the notes.
+`TestTheIndexHasEveryRowWhereverADeleteIsInterrupted` loads, or gives up, before each of its steps.
+
 **A label goes in front of the channel.** Totals already keep channels apart, in frames, in the client and by feeder. A new kind of group would have touched each of those.
 
 **A change within the window takes another total.** Cutting one meter's shares inside the keeper would have meant dated buckets in every integrator. The totals of stretches add up exactly.

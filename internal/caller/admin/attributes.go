@@ -184,7 +184,7 @@ func (s *attributeSaver) finish(failure error) error {
 
 // attributesOfDelete has no meters unless the delete is of all their channels and times. With ids per feeder, it may be of some feeders.
 func (c *Client) attributesOfDelete(ctx context.Context, q *plan.Select) (attributes.Delete, error) {
-	d := attributes.Delete{Store: c.attributes(ctx), Before: keys.MaxTime, Draw: rand.Float64()}
+	d := attributes.Delete{Store: c.attributes(ctx), Before: keys.MaxTime, Draw: rand.Float64}
 	if len(q.Meters) == 0 || len(q.Channels) > 0 || q.From != keys.MinTime || q.To != keys.MaxTime {
 		return d, nil
 	}
@@ -219,14 +219,11 @@ func (c *Client) attributesInReach(ctx context.Context, q *plan.Select) (before 
 // deleteAttributes follows the delete of the readings.
 func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, before int64) error {
 	d, err := c.attributesOfDelete(ctx, q)
+	inUse := false
 	if d.Before = before; err == nil {
-		err = d.Run()
+		inUse, err = d.Run()
 	}
-	var catalog attributes.Catalog
-	if err == nil && len(d.Meters) > 0 {
-		catalog, err = d.Catalog()
-	}
-	if err == nil && catalog.InUse() {
+	if err == nil && inUse {
 		err = c.requireNoRestore(ctx)
 	}
 	if err = c.unlessNoRecordsYet(err); err != nil {

@@ -1,14 +1,23 @@
 package attributes
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
+	"meterline/internal/caller/write"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
+
+// The index must have every entry, wherever a delete stops. So the entries go first. Only they lead to their places
+// in the index, so the delete notes those beforehand, and its repeat goes by the notes.
 
 // Delete is the attributes' part of a delete of some meters.
 type Delete struct {
@@ -18,8 +27,28 @@ type Delete struct {
 	Feeders keys.Spans
 	// Before spares the loads from that number on.
 	Before int64
-	// Draw differs from that of any other delete.
-	Draw float64
+	// Draw gives a number that no other call does.
+	Draw func() float64
+}
+
+// indexed is a meter's place in the index, under a cell's IndexID.
+type indexed struct{ meter, cell string }
+
+func (i indexed) span() keys.Span {
+	series, time := appendIndexKey(nil, i.cell, i.meter)
+	return spanOfPoint(series, time)
+}
+
+// notesID is that of a cell with no name, which no row has.
+func notesID(meter string) string { return attribute.CellOf("", meter).IndexID() }
+
+func (i indexed) note() []byte {
+	return keys.AppendRecord(nil, keys.SpaceAttributeIndex, notesID(i.meter), i.meter, i.cell)
+}
+
+func spanOfPoint(series []byte, time int64) keys.Span {
+	key := keys.Key{Series: string(series), Time: time}
+	return keys.Span{Start: key, End: key.Next()}
 }
 
 // Reach returns the Before that takes all the entries which it has now.
@@ -33,27 +62,146 @@ func (d Delete) Reach() (before int64, err error) {
 	return before, err
 }
 
-// Run is safe to repeat. The index goes first, since only the entries lead to it.
-func (d Delete) Run() error {
+// Run is safe to repeat. It reports whether the cluster has attributes, or may be about to get some.
+func (d Delete) Run() (inUse bool, err error) {
+	if len(d.Meters) == 0 {
+		return false, nil
+	}
+	places, err := d.eraseEntries()
+	if err != nil {
+		return false, err
+	}
+	if len(places) == 0 {
+		if catalog, err := d.Catalog(); err != nil || !catalog.InUse() {
+			return false, err
+		}
+	}
+	if places, err = d.withNoted(places); err != nil {
+		return true, err
+	}
+	for some := range slices.Chunk(places, protocol.MaxEraseSpans) {
+		if err := d.unindex(some); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// eraseEntries returns their places in the index.
+func (d Delete) eraseEntries() (places []indexed, err error) {
 	if d.Before == 0 {
-		return nil // it had nothing in reach
+		return nil, nil // it had nothing in reach
 	}
-	var index, rows keys.Spans
+	var rows keys.Spans
 	if err := d.Each(d.Meters, func(m attribute.Meter) bool {
-		ofIndex, ofRows := d.spansOf(m)
-		index, rows = append(index, ofIndex...), append(rows, ofRows...)
+		for _, e := range m {
+			switch {
+			case e.Load >= d.Before:
+				continue
+			case len(d.Feeders) == 0:
+				rows = append(rows, keys.Records(keys.SpaceAttributes, e.Meter))
+			case e.Feeder != "" && len(d.Feeders.Near(keys.Feeders(e.Feeder, e.Feeder))) > 0:
+				rows = append(rows, keys.RecordsOn(keys.SpaceAttributes, e.Meter, e.Feeder))
+			default:
+				continue
+			}
+			for cell := range e.Cells {
+				places = append(places, indexed{e.Meter, cell.IndexID()})
+			}
+		}
 		return true
-	}); err != nil || len(rows) == 0 {
+	}); err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(places, EntriesPerPart) {
+		var notes batch.Builder
+		for _, place := range some {
+			notes.Add(place.note(), 0, 0)
+		}
+		if err := d.write(&notes); err != nil {
+			return nil, err
+		}
+	}
+	for some := range slices.Chunk(rows.Disjoint(), protocol.MaxEraseSpans) {
+		if err := settle.Tell(d.Cluster, eraseOf(some, d.Before)); err != nil {
+			return nil, err
+		}
+	}
+	return places, nil
+}
+
+// withNoted adds the places that earlier deletes of its meters have left, and sorts all by meter.
+func (d Delete) withNoted(places []indexed) ([]indexed, error) {
+	ids := make([]string, len(d.Meters))
+	for i, meter := range d.Meters {
+		ids[i] = notesID(meter)
+	}
+	err := d.scan(nil, startsOf(keys.SpaceAttributeIndex, ids), func(id, meter, channel string, _ []digest.Row) bool {
+		if id == notesID(meter) {
+			places = append(places, indexed{meter, keys.Exchanged(channel)})
+		}
+		return true
+	})
+	slices.SortFunc(places, func(a, b indexed) int { return cmp.Or(cmp.Compare(a.meter, b.meter), cmp.Compare(a.cell, b.cell)) })
+	return slices.Compact(places), err
+}
+
+// unindex erases those of some places that no entry needs, and then the notes of all.
+func (d Delete) unindex(places []indexed) error {
+	err := write.ErrOvertaken
+	for tries := 0; errors.Is(err, write.ErrOvertaken); tries++ {
+		if tries == mostTries {
+			return fmt.Errorf("%w: its meters' attributes keep being loaded meanwhile", route.ErrUnavailable)
+		}
+		err = d.eraseUnneeded(places)
+	}
+	if err != nil {
 		return err
 	}
-	if err := d.erase(index, keys.MaxTime); err != nil {
+	var notes keys.Spans
+	for _, place := range places {
+		notes = append(notes, spanOfPoint(place.note(), 0))
+	}
+	return settle.Tell(d.Cluster, eraseOf(notes.Disjoint(), keys.MaxTime))
+}
+
+// eraseUnneeded fails with ErrOvertaken if a load may have come to need one.
+func (d Delete) eraseUnneeded(places []indexed) error {
+	doomed, err := d.unneeded(places)
+	if err != nil || len(doomed) == 0 {
 		return err
 	}
-	// A load whose entries outlast the next step sees this, and writes its index again.
-	if err := d.Stir(d.Draw); err != nil {
-		return err
+	var spans keys.Spans
+	for _, place := range doomed {
+		spans = append(spans, place.span())
 	}
-	return d.erase(rows, d.Before)
+	// A load whose entries come too late for the second look sees the new number, and writes its index again. That voids the erase, or follows it.
+	return settle.EraseIf(d.Cluster, eraseOf(spans.Disjoint(), keys.MaxTime), func() error {
+		if err := d.Stir(d.Draw()); err != nil {
+			return err
+		}
+		still, err := d.unneeded(doomed)
+		if err == nil && len(still) < len(doomed) {
+			return write.ErrOvertaken
+		}
+		return err
+	})
+}
+
+func (d Delete) unneeded(places []indexed) ([]indexed, error) {
+	meters, needed := make([]string, len(places)), map[indexed]bool{}
+	for i, place := range places {
+		meters[i] = place.meter
+	}
+	err := d.Each(meters, func(m attribute.Meter) bool {
+		for _, e := range m {
+			for cell := range e.Cells {
+				needed[indexed{e.Meter, cell.IndexID()}] = true
+			}
+		}
+		return true
+	})
+	return slices.DeleteFunc(slices.Clone(places), func(place indexed) bool { return needed[place] }), err
 }
 
 // Stir puts a new number in the catalog, which is then InUse.
@@ -63,29 +211,6 @@ func (s *Store) Stir(draw float64) error {
 	return s.write(&mark)
 }
 
-// spansOf leaves the index of a meter that keeps any entry.
-func (d Delete) spansOf(m attribute.Meter) (index, rows keys.Spans) {
-	whole := true
-	for _, e := range m {
-		takes := len(d.Feeders) == 0 || e.Feeder != "" && len(d.Feeders.Near(keys.Feeders(e.Feeder, e.Feeder))) > 0
-		if whole = whole && takes && e.Load < d.Before; takes {
-			rows = append(rows, keys.RecordsOn(keys.SpaceAttributes, e.Meter, e.Feeder))
-		}
-		for cell := range e.Cells {
-			index = append(index, indexSpan(cell, e.Meter))
-		}
-	}
-	if !whole {
-		return nil, rows
-	}
-	return index, keys.Spans{keys.Records(keys.SpaceAttributes, m[0].Meter)}
-}
-
-func (d Delete) erase(spans keys.Spans, to int64) error {
-	for some := range slices.Chunk(spans.Disjoint(), protocol.MaxEraseSpans) {
-		if err := settle.Tell(d.Cluster, protocol.EraseRequest{Note: "attributes of deleted meters", Spans: some, From: keys.MinTime, To: to}); err != nil {
-			return err
-		}
-	}
-	return nil
+func eraseOf(spans keys.Spans, to int64) protocol.EraseRequest {
+	return protocol.EraseRequest{Note: "attributes of deleted meters", Spans: spans, From: keys.MinTime, To: to}
 }

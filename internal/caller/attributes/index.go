@@ -35,12 +35,6 @@ func indexedMeter(stem, channel string, time int64) string {
 	return fmt.Sprintf("%s%0*d", stem, digits, time)
 }
 
-func indexSpan(cell attribute.Cell, meter string) keys.Span {
-	series, time := appendIndexKey(nil, cell.IndexID(), meter)
-	key := keys.Key{Series: string(series), Time: time}
-	return keys.Span{Start: key, End: key.Next()}
-}
-
 // Narrow returns ascending meters, among which are all that ever meet some conditions. It reports false if the index knows of no few such.
 func (s *Store) Narrow(where attribute.Where) (meters []string, narrowed bool, err error) {
 	for _, c := range where {
