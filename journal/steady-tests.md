@@ -127,3 +127,15 @@ The simulator had also drifted into the `processes` stage, by importing `net` fo
 
 `TestBalancerOnProcesses/join` then failed once in 21 runs: one of seven nodes stayed at half the mean for three minutes. In slow runs, the ranges that it could take were whole feeders of 0.44 of the mean, whose move gained about as much as its friction.
 Such a feeder was cut only for a keeper that stayed over 1.27 of the mean, and these were at 1.13. It is now also cut for a partner that stays under 0.65.
+
+## A test that failed at one time of day
+
+`TestOutageWithASwitch` called an increase of 5.533 kWh wrong, and wanted 5.28. The benchmark's readings are a function of the time, so each run has other data.
+The first guess was a fault of the new stays, or of the backlog. But the generator gave the store's figure to 15 digits once each step was shared over its time: one meter was silent from 07:00:21 to 07:15:51.
+The checker booked that whole step in its closing bucket, and its tolerance of 3% hid that in feeders of a thousand meters.
+
+The checker now shares steps as the manual says, also those that reach out of the window. A figure is within 3% of that of all readings sent, or between that and the figure of those that were owed.
+Allowing both margins at once was tried first, and a review found it weaker than before.
+
+The test's 40 meters also made only one feeder, so none could switch. That case stays as `TestOutageOfALoneFeeder`, and the old name has two feeders and 15 switched meters.
+Both passed at 276 random times over 23 days. In the last 120, the worst of 36,885 figures was 1% from the checker's.

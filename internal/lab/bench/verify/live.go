@@ -42,7 +42,7 @@ func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began 
 		sent.sum(sentSums, q, how, &m)
 		for bucket, sum := range sentSums {
 			b := allowed[bucket]
-			allowed[bucket] = bounds{b.least + min(sum, owedSums[bucket]), b.most + max(sum, owedSums[bucket])}
+			allowed[bucket] = bounds{b.sent + sum, b.least + min(sum, owedSums[bucket]), b.most + max(sum, owedSums[bucket])}
 		}
 	}
 	sure := q.To
@@ -101,21 +101,22 @@ func (r *readings) sum(sums map[int64]float64, q workload.Query, how workload.Re
 	addHoldsUntil(sums, q.From.Start(), until, r.times[start:end], r.values[start:end])
 }
 
-type bounds struct{ least, most float64 }
+// bounds are a bucket's sum with all that was sent, and the extremes with any meter's part as it was owed.
+type bounds struct{ sent, least, most float64 }
 
 // compareSums takes the numbers of the first bucket, and of the one after the last to judge. got has no row for a bucket with no readings.
 func compareSums(allowed map[int64]bounds, first, end int64, got []float64) error {
 	scale := 1.0
 	for _, b := range allowed {
-		scale = max(scale, math.Abs(b.least))
+		scale = max(scale, math.Abs(b.sent))
 	}
 	for bucket := first; bucket < end; bucket++ {
 		if want, has := allowed[bucket]; !has {
 			return nil
 		} else if row := int(bucket - first); row >= len(got) {
 			return fmt.Errorf("%d rows, want %d at least", len(got), end-first)
-		} else if slack := sumTolerance * scale; !(want.least-slack <= got[row] && got[row] <= want.most+slack) {
-			return fmt.Errorf("row %d has %v, want from %v to %v", row, got[row], want.least, want.most)
+		} else if !(math.Abs(got[row]-want.sent) <= sumTolerance*scale || want.least <= got[row] && got[row] <= want.most) {
+			return fmt.Errorf("row %d has %v, want about %v, or from %v to %v", row, got[row], want.sent, want.least, want.most)
 		}
 	}
 	return nil
