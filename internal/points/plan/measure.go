@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/points/block"
+	"meterline/internal/points/run"
 )
 
 // cell is a measure of so many figures: their least, their greatest or their sum.
@@ -58,12 +59,38 @@ func (s *stage) shareTallies() {
 	s.far = s.near
 }
 
-func (s *stage) addRow(g group, time int64, figures []float64) {
+// addRows takes some of one group, whose figures lie one row after another.
+func (s *stage) addRows(g group, times []int64, figures []float64, width int) {
 	for i := range s.Measures {
-		if s.counted[i] {
-			s.addFigure(g, i, time, s.Measures[i].Of.eval(figures, s.arithmetic))
+		m := &s.Measures[i]
+		if !s.counted[i] || m.addsFigure() && g.cells[i].addUp(figures[m.Of[0].Figure:], width, len(times)) {
+			continue
+		}
+		for row, t := range times {
+			s.addFigure(g, i, t, m.Of.eval(figures[row*width:][:width], s.arithmetic))
 		}
 	}
+}
+
+// addsFigure reports whether it adds up one figure of every row, as that is.
+func (m *Measure) addsFigure() bool {
+	return (m.Op == Sum || m.Op == Mean) && !m.Where.Only && len(m.Of) == 1 && m.Of[0].Kind == TermFigure
+}
+
+// addUp is include for so many figures that lie a stride apart. It reports false, and adds none, at a Null or a sum that is not finite.
+func (c *cell) addUp(figures []float64, stride, count int) bool {
+	sum := figures[0]
+	if c.count > 0 {
+		sum += c.value
+	}
+	for i := 1; i < count; i++ {
+		sum += figures[i*stride]
+	}
+	if !run.Finite(sum) {
+		return false
+	}
+	c.value, c.count = sum, c.count+int64(count)
+	return true
 }
 
 func (s *stage) addFigure(g group, i int, at int64, x float64) {
@@ -80,7 +107,7 @@ func (s *stage) addFigure(g group, i int, at int64, x float64) {
 	}
 }
 
-// addValues is addRow for each of some readings.
+// addValues is addRows for some readings.
 func (s *stage) addValues(g group, times []int64, values []float64) {
 	var summary block.Summary
 	for i := range s.Measures {

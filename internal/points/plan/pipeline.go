@@ -147,6 +147,14 @@ func (s *stage) rowTime(start int64) int64 {
 	return start
 }
 
+// endOfRow returns a time until which the buckets that follow the latest have its row.
+func (s *stage) endOfRow() int64 {
+	if next := s.band + 1; next < len(s.bands) {
+		return max(s.end, s.bands[next].From)
+	}
+	return s.end
+}
+
 // addPoints takes the next readings of the series that was entered.
 func (p *pipeline) addPoints(series []byte, points run.Points) {
 	if p.Filter.Only {
@@ -187,8 +195,13 @@ func (p *pipeline) addRows(i int, series []byte, times []int64, figures []float6
 	case i < len(p.stages):
 		s := &p.stages[i]
 		l := s.laneOf(series, late)
-		for row, t := range times {
-			s.addRow(l.group(s.bucketOf(t)), t, figures[row*width:][:width])
+		for len(times) > 0 {
+			g, n := l.group(s.bucketOf(times[0])), 1
+			for end := s.endOfRow(); n < len(times) && s.start <= times[n] && times[n] < end; {
+				n++
+			}
+			s.addRows(g, times[:n], figures[:n*width], width)
+			times, figures = times[n:], figures[n*width:]
 		}
 	case p.Top.K > 0:
 		for row, t := range times {

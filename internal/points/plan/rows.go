@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -55,25 +56,28 @@ func widthOfLoads(spec *digest.Spec) int {
 
 // appendBuckets appends the times of some summaries or loads, and their first so many figures one row after another.
 func appendBuckets(times []int64, figures []float64, summaries []digest.Row, loads []digest.Load, width int) ([]int64, []float64) {
-	add := func(start int64, row [bucketFigures]float64) {
-		for i, figure := range row[:FigureCovered] {
-			row[i] = NotNull(figure)
-		}
-		if math.IsNaN(row[FigureCovered]) {
-			row[FigureCovered] = Null()
-		}
-		times, figures = append(times, start), append(figures, row[:width]...)
+	at := len(figures)
+	// Each row is written whole, and the next overwrites any figure past the width.
+	figures = slices.Grow(figures, (len(summaries)+len(loads))*width+bucketFigures)
+	add := func(start int64) *[bucketFigures]float64 {
+		times, at = append(times, start), at+width
+		return (*[bucketFigures]float64)(figures[at-width : at-width+bucketFigures])
 	}
-	for _, s := range summaries {
-		estimated := 0.0
+	for i := range summaries {
+		s, estimated := &summaries[i], 0.0
 		if s.Estimated {
 			estimated = 1
 		}
-		add(s.Start, [...]float64{float64(s.Count), s.Min, s.Max, s.Sum, s.First, s.Last, 0, estimated, 0})
+		*add(s.Start) = [...]float64{float64(s.Count), NotNull(s.Min), NotNull(s.Max), NotNull(s.Sum), NotNull(s.First), NotNull(s.Last), 0, estimated, 0}
 	}
 	for i := range loads {
 		l := &loads[i]
-		add(l.Start, [...]float64{float64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, float64(l.Estimated), l.Covered()})
+		row := add(l.Start)
+		row[FigureCount], row[FigureMin], row[FigureMax], row[FigureSum] = float64(l.Count), NotNull(l.Min), NotNull(l.Max), NotNull(l.Sum)
+		row[FigureFirst], row[FigureLast], row[FigureHeld], row[FigureEstimated] = math.NaN(), math.NaN(), NotNull(l.Held), float64(l.Estimated)
+		if row[FigureCovered] = l.Covered(); math.IsNaN(row[FigureCovered]) {
+			row[FigureCovered] = Null()
+		}
 	}
-	return times, figures
+	return times, figures[:at]
 }
