@@ -17,6 +17,9 @@ func (s *Share) coverage() coverage {
 	if s.Covered == 0 {
 		return coverage{measured: true}
 	}
+	if s.Covered-s.lost == s.whole {
+		return coverage{1, 1, true}
+	}
 	part := max(s.Covered-s.lost, 0) / s.whole
 	if part > 1-wholeSlack {
 		part = 1

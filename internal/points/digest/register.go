@@ -139,6 +139,11 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 		case times[i] >= w.From:
 			// Plain steps within a bucket add up to one subtraction.
 			to := s.BucketOf(times[i]).to
+			if a.IsAllUse() && guessed < i && r.Elsewhere == nil && len(r.Foreign) == 0 {
+				if r.booked += s.addWholeBuckets(a.Cut(i, limit+1), r.Outage.around, unchecked); r.booked > i {
+					continue
+				}
+			}
 			if a.Verdicts == nil && guessed < i {
 				inside, _ := slices.BinarySearch(times[i+1:limit+1], to)
 				if !r.isUnshared(times[i], times[i+inside]) {

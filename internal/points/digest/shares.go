@@ -2,6 +2,7 @@ package digest
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"meterline/internal/points/cadence"
@@ -188,6 +189,28 @@ func (s *Spreader) spread(time, next int64, v estimator.Verdict, silent bool) {
 		}
 		t = b.End
 	}
+}
+
+// addWholeBuckets is a faster spread for steps of use, through as many known buckets as have a reading at each end. It returns how many steps.
+// The first reading must be in the window, and in the bucket that was last used.
+func (s *Spreader) addWholeBuckets(p run.Points, doubtful, estimated bool) (steps int) {
+	for at, each := s.at, 1; at < len(s.known) && len(s.List) <= MaxRows; at++ {
+		b, times := &s.known[at], p.Times[steps:]
+		if times[0] != b.Start || b.to != b.End {
+			break
+		}
+		if each >= len(times) || times[each] != b.End { // most have as many steps as the one before
+			var found bool
+			if each, found = slices.BinarySearch(times, b.End); !found {
+				break
+			}
+		}
+		share := s.of(b)
+		share.Area, share.Covered = share.Area+(p.Values[steps+each]-p.Values[steps]), share.Covered+float64(b.End-b.Start)
+		share.Reported, share.Doubtful, share.Estimated = true, share.Doubtful || doubtful, share.Estimated || estimated
+		s.at, steps = at, steps+each
+	}
+	return steps
 }
 
 // addRises is spread for each step of a series that is no register, between readings in one bucket.

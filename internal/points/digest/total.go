@@ -128,7 +128,9 @@ func (t *Total) find(c *channelTotal, start int64) int {
 		}
 		c.index[start] = n
 	}
-	c.loads, t.rows = append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)}), t.rows+1
+	c.loads, t.rows = append(c.loads, Load{}), t.rows+1
+	l := &c.loads[n] // filled in place, since copying a new one stalls the processor
+	l.Start, l.Min, l.Max = start, math.Inf(1), math.Inf(-1)
 	return n
 }
 
@@ -142,7 +144,9 @@ type ChannelLoads struct {
 func (t *Total) Take() (all []ChannelLoads) {
 	take := func(c *channelTotal) {
 		if c != nil && len(c.loads) > 0 {
-			slices.SortFunc(c.loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
+			if c.index != nil {
+				slices.SortFunc(c.loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
+			}
 			for i := range c.loads {
 				if l := &c.loads[i]; l.Held == 0 { // it has only readings that are dated after the present
 					l.Min, l.Max = math.NaN(), math.NaN()
