@@ -286,5 +286,11 @@ func inKeyOrder(series []keys.Series) []keys.Series {
 }
 
 func compareSeries(a, b keys.Series) int {
-	return cmp.Or(keys.CompareIDs(a.Feeder, b.Feeder), keys.CompareIDs(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel))
+	switch {
+	case a.Feeder != b.Feeder:
+		return keys.CompareIDs(a.Feeder, b.Feeder)
+	case a.Meter != b.Meter:
+		return keys.CompareIDs(a.Meter, b.Meter)
+	}
+	return cmp.Compare(a.Channel, b.Channel)
 }
