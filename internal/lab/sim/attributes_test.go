@@ -178,10 +178,14 @@ func (c *clerk) deleteMeter() {
 
 func (c *clerk) splitRecords() {
 	meter := meterName(c.choose(clerkMeters))
-	at := oneOf(c.operator, keys.Records(keys.SpaceAttributes, meter), keys.Space(keys.SpaceAttributeIndex), keys.Meter(oneOf(c.operator, clerkFeeders...), meter)).Start
-	c.diary = append(c.diary, fmt.Sprint("split at ", at))
-	for _, r := range c.newestRoutes() {
-		if t := c.aimAt(r.ID); t != nil && r.Span.Contains(at) && r.Span.Start != at {
+	c.splitAtKey(oneOf(c.operator, keys.Records(keys.SpaceAttributes, meter), keys.Space(keys.SpaceAttributeIndex), keys.Meter(oneOf(c.operator, clerkFeeders...), meter)).Start)
+}
+
+// splitAtKey does not wait for the split.
+func (o *operator) splitAtKey(at keys.Key) {
+	o.diary = append(o.diary, fmt.Sprint("split at ", at))
+	for _, r := range o.newestRoutes() {
+		if t := o.aimAt(r.ID); t != nil && r.Span.Contains(at) && r.Span.Start != at {
 			t.order(func(r *replica.LedRange) bool { return r.SplitAt(at, 0) })
 		}
 	}
