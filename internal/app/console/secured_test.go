@@ -102,7 +102,7 @@ func (w *cutWriter) Write(p []byte) (int, error) {
 
 // openConsole logs in to the first node, from a browser whose own zone is not UTC.
 func (s *secured) openConsole(t *testing.T, chromium string) tab {
-	b := openTab(t, chromium, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyPin(t)), chromedp.Env("TZ=America/New_York"))
+	b := openTab(t, chromium, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyPin(t, auth.NodeFolder)), chromedp.Env("TZ=America/New_York"))
 	b.do(chromedp.Navigate(fmt.Sprintf("https://anyone:%s@%s/", s.token(t, "read"), s.addrs[0])))
 	b.see("#health", "Healthy")
 	return b
@@ -129,10 +129,10 @@ func (s *secured) token(t *testing.T, right string) string {
 	return strings.TrimSpace(string(token))
 }
 
-// keyPin lets a browser trust this cluster's certificate, and no other.
-func (s *secured) keyPin(t *testing.T) string {
-	dir := filepath.Join(s.secrets, auth.NodeFolder)
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, "node.crt"), filepath.Join(dir, "node.key"))
+// keyPin lets a browser trust the certificate in one of this cluster's folders, and no other.
+func (s *secured) keyPin(t *testing.T, folder string) string {
+	name := filepath.Join(s.secrets, folder, folder)
+	pair, err := tls.LoadX509KeyPair(name+".crt", name+".key")
 	must(t, err)
 	digest := sha256.Sum256(pair.Leaf.RawSubjectPublicKeyInfo)
 	return base64.StdEncoding.EncodeToString(digest[:])

@@ -20,9 +20,21 @@ function withGaps({ rows, bucket = 0 }) {
 }
 
 // unitOf is what values are divided by, since uPlot finds no ticks for vast or tiny ones.
-function unitOf(rows) {
+export function unitOf(rows) {
   const largest = Math.max(0, ...rows.flatMap((row) => [row.value, row.min, row.max]).filter(drawable).map(Math.abs));
   return largest >= 1e12 || (largest < 1e-6 && largest > 1e-300) ? 10 ** Math.floor(Math.log10(largest)) : 1;
+}
+
+// axesOf gives those of a window of time, and of values that have been divided by a unit.
+export function axesOf(element, window, unit) {
+  const color = (name) => getComputedStyle(element).getPropertyValue(name);
+  const axis = { font: FONT, stroke: color("--muted"), grid: { stroke: color("--grid"), width: 1 }, ticks: { show: false } };
+  let ticks = [];
+  const tickTimes = (u) => (ticks = window.clock.ticks(window, u.width / TICK_WIDTH)).map((tick) => tick.time);
+  return [
+    { ...axis, size: 42, splits: tickTimes, values: () => ticks.map((tick) => tick.label) },
+    { ...axis, space: 44, values: (_, levels) => levels.map((level) => rounded(level * unit)), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
+  ];
 }
 
 // shade marks the spans that lack meters, the darker the more. None is too short to be seen.
@@ -108,8 +120,6 @@ export class Chart {
     this.clear();
     this.#shown = [series, window];
     const rows = withGaps({ ...series, rows: series.rows.filter((row) => row.drawn !== false) });
-    let ticks = [];
-    const tickTimes = (u) => (ticks = window.clock.ticks(window, u.width / TICK_WIDTH)).map((tick) => tick.time);
     const unit = unitOf(rows), column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] / unit : null));
     // A bucket is drawn at its middle, or as near as the window allows.
     const inside = (time) => Math.min(Math.max(time, window.from), window.to);
@@ -121,7 +131,6 @@ export class Chart {
     };
     const values = column("value");
     const color = (name) => getComputedStyle(this.#element).getPropertyValue(name);
-    const axis = { font: FONT, stroke: color("--muted"), grid: { stroke: color("--grid"), width: 1 }, ticks: { show: false } };
     const edge = { width: 0, points: { show: false } };
     const alone = values.flatMap((value, i) => (value !== null && values[i - 1] == null && values[i + 1] == null ? [i] : []));
 
@@ -130,10 +139,7 @@ export class Chart {
       padding: [8, 24, 0, 0],
       legend: { show: false },
       scales: { x: { time: false, range: [window.from, window.to] }, ...(series.bars && { y: { range: withZero } }) },
-      axes: [
-        { ...axis, size: 42, splits: tickTimes, values: () => ticks.map((tick) => tick.label) },
-        { ...axis, space: 44, values: (_, levels) => levels.map((level) => rounded(level * unit)), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
-      ],
+      axes: axesOf(this.#element, window, unit),
       series: [
         {},
         series.bars ? edge : { stroke: color("--accent"), width: 1.5, points: { size: 6, space: 9, fill: color("--accent"), filter: (_, __, all) => (all ? null : alone) } },

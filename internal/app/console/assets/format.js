@@ -2,7 +2,7 @@
 
 import { Clock } from "./clock.js";
 
-const UTC = new Clock("UTC", [{ at: 0, offset: 0 }]);
+export const UTC = new Clock("UTC", [{ at: 0, offset: 0 }]);
 
 const formatter = (options) => new Intl.NumberFormat("en", options).format;
 

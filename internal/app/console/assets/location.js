@@ -6,7 +6,7 @@ export function current() {
   const [page, query] = location.hash.slice(1).split(/\?(.*)/s);
   const parts = new URLSearchParams(query), names = [...parts.keys()];
   const twice = names.find((name, i) => names.indexOf(name) < i);
-  return { page: ["cluster", "outage"].includes(page) ? page : "readings", view: Object.fromEntries(parts), twice };
+  return { page: ["cluster", "outage", "sql"].includes(page) ? page : "readings", view: Object.fromEntries(parts), twice };
 }
 
 // checkAddress refuses what a query would, since a misspelt bound would silently show another window.

@@ -6,8 +6,9 @@ import { watchHealth } from "./health.js";
 import { current } from "./location.js";
 import * as outage from "./outage.js";
 import * as readings from "./readings.js";
+import * as sql from "./sql.js";
 
-const PAGES = { readings, outage, cluster };
+const PAGES = { readings, outage, sql, cluster };
 
 function route() {
   const { page, view } = current();
@@ -48,9 +49,9 @@ byId("theme").addEventListener("click", () => {
 systemDark.addEventListener("change", () => setTheme());
 
 addEventListener("keydown", (event) => {
-  if (event.key === "/" && !event.target.matches("input") && !event.ctrlKey && !event.metaKey) {
+  if (event.key === "/" && !event.target.matches("input, textarea") && !event.ctrlKey && !event.metaKey) {
     event.preventDefault();
-    const input = byId(current().page).querySelector("input");
+    const input = byId(current().page).querySelector("input, textarea");
     input.focus();
     input.select();
   }
