@@ -134,3 +134,13 @@ func TestSavepointsAreCountedWithWhatASessionKeeps(t *testing.T) {
 		t.Errorf("they were not given back: %v", got.failure)
 	}
 }
+
+// What a FETCH of many rows takes to encode them must not add up to the statement's limit.
+func TestACursorOutlastsManyLongFetches(t *testing.T) {
+	conn := connect(t, ours)
+	_, err := conn.Exec(t.Context(), "begin; declare c cursor for select n % 2, n % 3, n % 4, n % 5, n % 6, n % 7, n % 8, n % 9 from generate_series(1, 2000000) n").ReadAll()
+	for i := 0; i < 100 && err == nil; i++ {
+		err = conn.Exec(t.Context(), "fetch 20000 c").Close()
+	}
+	check(t, err)
+}

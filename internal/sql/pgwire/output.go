@@ -15,7 +15,8 @@ import (
 	"meterline/internal/sql/value"
 )
 
-const flushBytes = 60 << 10
+// Each write of rows wakes two goroutines, so a long answer has longer ones.
+const flushBytes, longFlushBytes = 60 << 10, 240 << 10
 
 // output gathers what goes to a client. It implements session.Output.
 type output struct {
@@ -69,7 +70,7 @@ func (o *output) flushRows(b *budget.Budget) {
 		}()
 		o.broken = budget.Await(b, sending)
 		o.sending = nil
-		o.reuse(data, 2*flushBytes)
+		o.reuse(data, 2*o.pieceBytes())
 	}
 	if o.broken != nil {
 		panic(sqlerr.From(sqlerr.Shutdown, o.broken))

@@ -9,77 +9,137 @@ import (
 	"meterline/internal/sql/vector"
 )
 
+// encoding is what the rows of one statement share.
+type encoding struct {
+	given     int
+	constants []byte
+	fields    []field
+	known     [knownColumns]*knownTexts
+	// long says that it has had manyRows, and bytes is the memory that it has taken since.
+	long  bool
+	bytes int
+}
+
 // field is a column that varies within a batch, after the constant bytes that come before it.
 type field struct {
-	lead     []byte
-	column   *vector.Vector
-	of       value.Type
-	inBinary bool
-	known    *knownTexts
+	lead []byte
+	// short begins with lead, if that fits. Its copy takes no call.
+	short  [64]byte
+	index  int
+	column *vector.Vector
+	known  *knownTexts
+	// spread times a word has its place among the known in its high bits.
+	spread uint64
 }
+
+// headBytes are a message's kind and length.
+const headBytes = 5
 
 // Rows encodes in place, since the library's messages would have each field copied twice.
 func (o *output) Rows(rows *vector.Batch, b *budget.Budget) {
-	if o.copying != nil && (!o.copying.Binary || o.lead != nil) {
-		o.copyRows(rows, b)
-		return
+	tail, row := o.findFields(rows), 0
+	// A cursor's budget outlasts each FETCH, whose memory is its own.
+	b.Hold(o.bytes)
+	defer b.Hold(-o.bytes)
+	if start := len(o.data); o.lead != nil && rows.Len > 0 {
+		row = o.appendRows(tail, 0, 1)
+		o.data, o.lead = slices.Insert(o.data, start+headBytes, o.lead...), nil
+		endMessage(o.data, start)
 	}
-	lead := binary.BigEndian.AppendUint16(append(o.constants[:0], 'D', 0, 0, 0, 0), uint16(len(o.columns)))
-	if o.copying != nil {
-		lead[0] = 'd'
-	}
-	fields, from := o.fields[:0], 0
-	for i, column := range rows.Columns {
-		f := field{column: column, of: o.columns[i].Type, inBinary: o.copying != nil || i < len(o.binary) && o.binary[i]}
-		if column.Constant {
-			lead = f.of.AppendField(lead, column.At(0), f.inBinary, o.env)
-			continue
-		}
-		if column.Form == vector.Words && len(column.Nulls) == 0 && o.given > manyRows {
-			f.known = o.knownTextsOf(i, b)
-		}
-		f.lead, from = lead[from:], len(lead)
-		fields = append(fields, f)
-	}
-	o.constants, o.fields, o.given = lead, fields, o.given+rows.Len
-	for row := 0; row < rows.Len; {
-		if row = o.appendRows(fields, lead[from:], row, rows.Len); len(o.data) >= flushBytes {
+	for row < rows.Len {
+		if row = o.appendRows(tail, row, rows.Len); len(o.data) >= flushBytes {
 			o.flushRows(b)
 		}
 	}
 }
 
-// appendRows stops once there is enough to send, and returns the next row.
-func (o *output) appendRows(fields []field, tail []byte, row, end int) int {
-	data := o.data
-	for ; row < end && len(data) < flushBytes; row++ {
+// findFields returns the constant bytes after the last.
+func (o *output) findFields(rows *vector.Batch) (tail []byte) {
+	if !o.long && o.given > manyRows {
+		o.long, o.bytes = true, 2*longFlushBytes
+	}
+	constants, from := append(o.constants[:0], 'D', 0, 0, 0, 0), 0
+	if o.copying != nil {
+		constants[0] = 'd'
+	}
+	if !o.copiesText() {
+		constants = binary.BigEndian.AppendUint16(constants, uint16(len(o.columns)))
+	}
+	o.fields = o.fields[:0]
+	for i, column := range rows.Columns {
+		if column.Constant {
+			constants = o.appendField(constants, i, column.At(0))
+			continue
+		}
+		f := field{lead: constants[from:], index: i, column: column}
+		if column.Form == vector.Words && len(column.Nulls) == 0 && o.long {
+			f.known, f.spread = o.knownTextsOf(i), spreadOf(o.columns[i].Type, column.Words)
+		}
+		copy(f.short[:], f.lead)
+		o.fields, from = append(o.fields, f), len(constants)
+	}
+	if o.copiesText() {
+		constants = append(constants, '\n')
+	}
+	o.constants, o.given = constants, o.given+rows.Len
+	return constants[from:]
+}
+
+func (o *output) copiesText() bool { return o.copying != nil && !o.copying.Binary }
+
+func (o *output) appendField(dst []byte, i int, v value.Value) []byte {
+	if o.copiesText() {
+		return o.copying.AppendCell(dst, o.columns, i, v, o.env)
+	}
+	return o.columns[i].Type.AppendField(dst, v, o.copying != nil || i < len(o.binary) && o.binary[i], o.env)
+}
+
+// appendRows appends one, and more until there is enough to send. It returns the next row.
+func (o *output) appendRows(tail []byte, row, end int) int {
+	data, fields, enough := o.data, o.fields, o.pieceBytes()
+	for more := true; more; more = row < end && len(data) < enough {
 		start := len(data)
 		for i := range fields {
 			f := &fields[i]
-			if len(f.lead) > 0 {
+			if at := len(data); len(f.lead) > len(f.short) || cap(data)-at < len(f.short) {
 				data = append(data, f.lead...)
+			} else if len(f.lead) > 0 {
+				*(*[len(f.short)]byte)(data[at : at+len(f.short)]) = f.short
+				data = data[:at+len(f.lead)]
 			}
 			if f.known == nil {
-				data = f.of.AppendField(data, f.column.At(row), f.inBinary, o.env)
+				data = o.appendField(data, f.index, f.column.At(row))
 				continue
 			}
 			word := f.column.Words[row]
-			known, at := f.known.entry(word), len(data)
-			if known.word == word && known.size > 0 {
-				data = slices.Grow(data, len(known.text))[:at+len(known.text)]
-				*(*[len(known.text)]byte)(data[at:]) = known.text
+			known, at := &f.known[uint64(word)*f.spread>>(64-knownBits)], len(data)
+			if known.word == word && known.size > 0 && cap(data)-at >= len(known.text) {
+				*(*[len(known.text)]byte)(data[at : at+len(known.text)]) = known.text
 				data = data[:at+int(known.size)]
-			} else if data = f.of.AppendField(data, value.OfInt(word), f.inBinary, o.env); len(data)-at <= len(known.text) {
+			} else if data = o.appendField(data, f.index, value.OfInt(word)); len(data)-at <= len(known.text) {
 				known.word, known.size = word, uint8(copy(known.text[:], data[at:]))
 			}
 		}
 		if len(tail) > 0 {
 			data = append(data, tail...)
 		}
-		binary.BigEndian.PutUint32(data[start+1:], uint32(len(data)-start-1))
+		endMessage(data, start)
+		row++
 	}
 	o.data = data
 	return row
+}
+
+// pieceBytes are sent at once, unless a batch ends first.
+func (e *encoding) pieceBytes() int {
+	if e.long {
+		return longFlushBytes
+	}
+	return flushBytes
+}
+
+func endMessage(data []byte, start int) {
+	binary.BigEndian.PutUint32(data[start+1:], uint32(len(data)-start-1))
 }
 
 // An answer of manyRows is worth knownTexts for each of its first few columns.
@@ -94,37 +154,20 @@ type knownText struct {
 	text [39]byte
 }
 
-func (k *knownTexts) entry(word int64) *knownText {
-	return &k[uint64(word)*0x9e3779b97f4a7c15>>(64-knownBits)]
+// spreadOf gives evenly spaced times consecutive places, where they neither collide nor miss the processor's cache. It scatters other words.
+func spreadOf(t value.Type, words []int64) uint64 {
+	const perPlace = 1 << (64 - knownBits)
+	if t.Category() == value.Times && len(words) > 1 && words[0] < words[1] {
+		return perPlace/uint64(words[1]-words[0]) + 1
+	}
+	return 0x9e3779b97f4a7c15
 }
 
-func (o *output) knownTextsOf(column int, b *budget.Budget) *knownTexts {
+func (o *output) knownTextsOf(column int) *knownTexts {
 	if column >= len(o.known) {
 		return nil
 	} else if o.known[column] == nil {
-		b.Hold(48 << knownBits)
-		o.known[column] = new(knownTexts)
+		o.known[column], o.bytes = new(knownTexts), o.bytes+48<<knownBits
 	}
 	return o.known[column]
-}
-
-// encoding is what the rows of one statement share.
-type encoding struct {
-	given     int
-	constants []byte
-	fields    []field
-	known     [knownColumns]*knownTexts
-	row       []value.Value
-}
-
-func (o *output) copyRows(rows *vector.Batch, b *budget.Budget) {
-	for i := range rows.Len {
-		start, data := len(o.data), append(append(o.data, 'd', 0, 0, 0, 0), o.lead...)
-		o.row, o.lead = rows.Row(o.row, i), nil
-		o.data = o.copying.AppendRow(data, o.columns, o.row, o.env)
-		binary.BigEndian.PutUint32(o.data[start+1:], uint32(len(o.data)-start-1))
-		if len(o.data) >= flushBytes {
-			o.flushRows(b)
-		}
-	}
 }

@@ -3,7 +3,7 @@ package session
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"slices"
 	"strings"
 
 	"meterline/internal/sql/algebra"
@@ -30,10 +30,15 @@ func copied(ctx context.Context, b *budget.Budget, n syntax.Node) syntax.Node {
 	return syntax.Parse(ctx, b, "SELECT "+cmp.Or(strings.Join(algebra.Map(n.Names("attlist"), syntax.InQuotes), ","), "*")+" FROM "+table)[0].Node
 }
 
+// escaped are the letters that the text format writes with a backslash.
+const escaped = "\b\f\n\r\t\v\\"
+
 // CopyFormat is how COPY writes rows.
 type CopyFormat struct {
 	Binary, csv, header bool
 	delimiter, null     string
+	// special has every letter that may need quoting or an escape.
+	special [256]bool
 }
 
 func copyFormat(n syntax.Node) CopyFormat {
@@ -54,6 +59,9 @@ func copyFormat(n syntax.Node) CopyFormat {
 	if f.delimiter = cmp.Or(given["delimiter"], f.delimiter); len(f.delimiter) != 1 || !strings.Contains("\t ,;:|^~#/@!", f.delimiter) {
 		panic(sqlerr.Unsupported("the delimiter %q", f.delimiter))
 	}
+	for _, letter := range []byte(f.delimiter + escaped + `"`) {
+		f.special[letter] = true
+	}
 	return f
 }
 
@@ -64,37 +72,33 @@ func (f *CopyFormat) AppendHeader(dst []byte, columns []value.Column) []byte {
 	} else if !f.header {
 		return dst
 	}
-	names := algebra.Map(columns, func(c value.Column) string { return c.Name })
-	return f.AppendRow(dst, textColumns(names...), algebra.Map(names, value.OfText), nil)
-}
-
-// AppendRow appends a row.
-func (f *CopyFormat) AppendRow(dst []byte, columns []value.Column, row algebra.Row, env *value.Env) []byte {
-	if f.Binary {
-		dst = binary.BigEndian.AppendUint16(dst, uint16(len(columns)))
-		for i, c := range columns {
-			dst = c.Type.AppendField(dst, row[i], true, env)
-		}
-		return dst
-	}
 	for i, c := range columns {
-		if dst = append(dst, f.delimiter[:min(i, 1)]...); row[i].Null {
-			dst = append(dst, f.null...)
-		} else {
-			dst = f.appendCell(dst, c.Type.Print(row[i], env), len(columns) == 1)
-		}
+		dst = f.appendText(append(dst, f.delimiter[:min(i, 1)]...), c.Name, len(columns) == 1)
 	}
 	return append(dst, '\n')
 }
 
-func (f *CopyFormat) appendCell(dst []byte, text string, alone bool) []byte {
+// AppendCell appends one column of a row in a text format, after the delimiter that it needs.
+func (f *CopyFormat) AppendCell(dst []byte, columns []value.Column, i int, v value.Value, env *value.Env) []byte {
+	if dst = append(dst, f.delimiter[:min(i, 1)]...); v.Null {
+		return append(dst, f.null...)
+	}
+	start, special := len(dst), &f.special
+	dst = columns[i].Type.AppendText(dst, v, env)
+	if text := dst[start:]; string(text) == f.null || slices.ContainsFunc(text, func(letter byte) bool { return special[letter] }) {
+		return f.appendText(dst[:start], string(text), len(columns) == 1)
+	}
+	return dst
+}
+
+func (f *CopyFormat) appendText(dst []byte, text string, alone bool) []byte {
 	if f.csv && (text == f.null || alone && text == `\.` || strings.ContainsAny(text, f.delimiter+"\"\r\n")) {
 		return append(dst, `"`+strings.ReplaceAll(text, `"`, `""`)+`"`...)
 	} else if f.csv {
 		return append(dst, text...)
 	}
 	for _, letter := range []byte(text) {
-		if i := strings.IndexByte("\b\f\n\r\t\v\\", letter); i >= 0 {
+		if i := strings.IndexByte(escaped, letter); i >= 0 {
 			dst = append(dst, '\\', `bfnrtv\`[i])
 		} else if letter == f.delimiter[0] {
 			dst = append(dst, '\\', letter)
