@@ -47,7 +47,7 @@ func (o *output) Rows(rows *vector.Batch, b *budget.Budget) {
 		endMessage(o.data, start)
 	}
 	for row < rows.Len {
-		if row = o.appendRows(tail, row, rows.Len); len(o.data) >= flushBytes {
+		if row = o.appendRows(tail, row, rows.Len); len(o.data) >= o.pieceBytes() {
 			o.flushRows(b)
 		}
 	}
@@ -130,7 +130,7 @@ func (o *output) appendRows(tail []byte, row, end int) int {
 	return row
 }
 
-// pieceBytes are sent at once, unless a batch ends first.
+// pieceBytes of rows are sent at once.
 func (e *encoding) pieceBytes() int {
 	if e.long {
 		return longFlushBytes
