@@ -63,9 +63,15 @@ func BenchmarkCopies(b *testing.B) {
 		copies[i] = fill(rounds[:written])
 	}
 	end := runs[0].Times[0] + (hour+written)*int64(meters.Interval)
-	for _, minutes := range []int64{5, 60} {
+	for round, minutes := range []int64{5, 60, 5, 60} {
+		wide := round >= 2
+		for _, c := range copies {
+			if wide {
+				c.widen(math.MaxInt32)
+			}
+		}
 		var run Run
-		each(fmt.Sprint("read-", minutes, "m"), 1, func(i int) *Copy {
+		each(fmt.Sprint("read-", minutes, "m-wide=", wide), 1, func(i int) *Copy {
 			r := copies[i%feeders].Read(keys.Selection{Span: allPoints, From: end - 6*minutes*int64(meters.Interval), To: keys.MaxTime})
 			defer r.Close()
 			for r.Next(&run) {

@@ -12,18 +12,14 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-const (
-	// A late point may have its series decoded whole, so a feeder with a longer one is not followed.
-	maxSeriesPoints = 4 * block.MaxPoints
-	// usualLatestBytes is set aside for each series' latest block.
-	usualLatestBytes = 96
-)
+// A late point may have its series decoded whole, so a feeder with a longer one is not followed.
+const maxSeriesPoints = 4 * block.MaxPoints
 
 // ErrTooLarge ends a fill that is not worth its memory.
 var ErrTooLarge = errors.New("the copy is too large")
 
 // Builder makes a copy from the frames of a scan. Waves wait while it works, so it keeps blocks
-// as they came, and leaves each series' latest block to its first reader or write.
+// as they came, and leaves the flattening to its first reader or write.
 type Builder struct {
 	copy *Copy
 	// lent is the table's memory while its size is unknown.
@@ -42,7 +38,7 @@ var loans = sync.Pool{New: func() any { return new(loan) }}
 // NewBuilder starts a copy of a feeder's points at times from from on.
 func NewBuilder(feeder string, from int64) *Builder {
 	b := &Builder{copy: &Copy{Table: newTable(feeder), From: from}, lent: loans.Get().(*loan)}
-	b.copy.series, b.copy.tiers[older] = b.lent.series, b.lent.blocks
+	b.copy.series, b.copy.blocks = b.lent.series, b.lent.blocks
 	return b
 }
 
@@ -71,13 +67,13 @@ func (b *Builder) Add(key []byte, blk block.Block, from, to int64) error {
 		blk = block.Append(nil, counted.Times, counted.Values)
 	}
 	if n := len(t.series); n == 0 || t.series[n-1].key(t.names.String()) != string(key[len(t.prefix):]) {
-		t.addSeries(key).blocks[older].at, b.points = uint32(len(t.tiers[older])), 0
+		t.addSeries(key).blocks.at, b.points = uint32(len(t.blocks)), 0
 	}
 	if b.points += blk.Count(); b.points > maxSeriesPoints {
 		return ErrTooLarge
 	}
-	t.tiers[older] = append(t.tiers[older], blk...)
-	t.series[len(t.series)-1].blocks[older].size += uint32(len(blk))
+	t.blocks = append(t.blocks, blk...)
+	t.series[len(t.series)-1].blocks.size += uint32(len(blk))
 	return nil
 }
 
@@ -88,19 +84,18 @@ func undecodable(series string, err error) error {
 // Bytes returns the memory taken so far.
 func (b *Builder) Bytes() int64 {
 	t := b.copy.Table
-	return int64(len(t.series)*seriesBytes + t.names.Len() + len(t.tiers[older]))
+	return int64(len(t.series)*seriesBytes + t.names.Len() + len(t.blocks))
 }
 
 // Finish returns the copy. It must be called at most once.
 func (b *Builder) Finish() *Copy {
 	t := b.copy.Table
-	*b.lent = loan{t.series[:0], t.tiers[older][:0]}
-	t.series, t.tiers[older] = slices.Concat(t.series), slices.Concat(t.tiers[older])
+	*b.lent = loan{t.series[:0], t.blocks[:0]}
+	t.series, t.blocks = slices.Concat(t.series), slices.Concat(t.blocks)
 	loans.Put(b.lent)
 	names := t.names.String()
 	t.names.Reset()
 	t.names.WriteString(names)
-	t.tiers[latest] = make([]byte, 0, min(len(t.tiers[older]), usualLatestBytes*len(t.series)))
 	t.weigh()
 	return b.copy
 }

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A latest block begins with latestPoints, which is six minutes of most meters. It grows by leastGrowth
+	// A series begins with latestPoints, which is six minutes of most meters. They grow by leastGrowth
 	// and up to growthSpread more, so that neighbours do not all hand on their oldest points in the same round.
-	latestPoints, leastGrowth, growthSpread = 36, 6, 7
+	latestPoints, leastGrowth, growthSpread = 36, 8, 9
 	// Those join the last older block if it is shorter than shortBlock, since a block has a fixed cost to hold and to read.
 	shortBlock, longBlock = 192, 512
 )
@@ -27,6 +27,7 @@ var errUnsorted = errors.New("a block's times do not ascend")
 type editor struct {
 	points, spare run.Points
 	blocks        []byte
+	words         []uint32
 }
 
 var editors = sync.Pool{New: func() any { return new(editor) }}
@@ -103,45 +104,64 @@ func (e *editor) apply(t *Table, points batch.Batch) (err error) {
 	return err
 }
 
-// write puts points, if any, into a series, and leaves it with a latest block.
+// write puts points, if any, into a series, and leaves it with latest points.
 func (e *editor) write(t *Table, s *series, written run.Points) error {
-	if len(written.Times) == 1 && e.extend(t, s, written.Times[0], written.Values[0]) {
+	if len(written.Times) > 0 && s.flat[latest].Add(t.words[latest], written.Times, written.Values) {
 		return nil
 	}
 	if err := e.openLatest(t, s); err != nil {
 		return err
 	}
-	cut, earliest := firstTime(e.points), firstTime(written)
-	if earliest < cut || len(e.points.Times)+len(written.Times) > s.mostLatest() {
-		if err := e.openOlder(s.blocks[older].of(t.tiers[older]), min(earliest, cut), cut); err != nil {
-			return err
-		}
+	if firstTime(written) >= firstTime(e.points) && len(e.points.Times)+len(written.Times) <= s.mostLatest() {
 		merge(&e.points, written)
-		end := max(len(e.points.Times)-latestPoints, 0)
-		for at := 0; at < end; {
-			next := at + run.EvenCut(end-at, longBlock)
-			e.blocks, at = block.Append(e.blocks, e.points.Times[at:next], e.points.Values[at:next]), next
-		}
-		t.put(s, older, e.blocks)
-		e.points.Discard(end)
-	} else {
-		merge(&e.points, written)
+	} else if err := e.handOn(t, s, written); err != nil {
+		return err
 	}
-	e.blocks, s.cut = block.Append(e.blocks[:0], e.points.Times, e.points.Values), e.points.Times[0]
-	t.put(s, latest, e.blocks)
+	s.cut = e.points.Times[0]
+	e.putFlat(t, s, latest, e.points, s.mostLatest()-len(e.points.Times))
 	return nil
 }
 
 func (s *series) mostLatest() int { return latestPoints + leastGrowth + int(s.nameAt/16%growthSpread) }
 
-// extend is write for a usual reading, and reports whether this is one.
-func (e *editor) extend(t *Table, s *series, time int64, value float64) (done bool) {
-	if b := block.Block(s.blocks[latest].of(t.tiers[latest])); len(b) > 0 && b.Count() < s.mostLatest() {
-		if e.blocks, done = block.Extend(e.blocks[:0], b, time, value); done {
-			t.put(s, latest, e.blocks)
+func (e *editor) putFlat(t *Table, s *series, in tier, p run.Points, spare int) {
+	var points block.Flat
+	e.words, points = block.AppendFlat(e.words[:0], p.Times, p.Values, spare)
+	t.putFlat(s, in, points, e.words)
+}
+
+// handOn merges what is written with e.points, and makes all but the last latestPoints older.
+func (e *editor) handOn(t *Table, s *series, written run.Points) error {
+	cut, earliest := firstTime(e.points), firstTime(written)
+	handed := func() run.Points { return e.points.Cut(0, max(len(e.points.Times)-latestPoints, 0)) }
+	if earliest >= cut && s.flat[older].Len() > 0 {
+		merge(&e.points, written)
+		if p := handed(); s.flat[older].Add(t.words[older], p.Times, p.Values) {
+			e.points.Discard(len(p.Times))
+			return nil
 		}
 	}
-	return done
+	if err := e.openOlder(t, s, min(earliest, cut), cut); err != nil {
+		return err
+	}
+	merge(&e.points, written)
+	p := handed()
+	if s.flat[older] = (block.Flat{}); t.wide.Load() && len(e.blocks) == 0 && fitsFlat(p) {
+		e.putFlat(t, s, older, p, olderSpare(p))
+	} else {
+		e.blocks = appendBlocks(e.blocks, p)
+	}
+	t.putBlocks(s, e.blocks)
+	e.points.Discard(len(p.Times))
+	return nil
+}
+
+func appendBlocks(blocks []byte, p run.Points) []byte {
+	for at, end := 0, len(p.Times); at < end; {
+		next := at + run.EvenCut(end-at, longBlock)
+		blocks, at = block.Append(blocks, p.Times[at:next], p.Values[at:next]), next
+	}
+	return blocks
 }
 
 func firstTime(p run.Points) int64 {
@@ -151,12 +171,13 @@ func firstTime(p run.Points) int64 {
 	return p.Times[0]
 }
 
-// openLatest sets e.points to those of a series' latest block, or to those that it should have.
+// openLatest sets e.points to a series' latest points, or to those that it should have.
 func (e *editor) openLatest(t *Table, s *series) error {
 	if e.points.Reset(); s.cut != keys.MaxTime {
-		return decodeAll(&e.points, s.blocks[latest].of(t.tiers[latest]))
+		e.points.Times, e.points.Values = s.flat[latest].Decode(t.words[latest], e.points.Times, e.points.Values)
+		return nil
 	}
-	blocks := s.blocks[older].of(t.tiers[older])
+	blocks := s.blocks.of(t.blocks)
 	for left := countPoints(blocks); left > latestPoints; {
 		first, rest, _ := block.Cut(blocks)
 		if left -= first.Count(); left >= latestPoints {
@@ -168,8 +189,9 @@ func (e *editor) openLatest(t *Table, s *series) error {
 	return err
 }
 
-// openOlder leaves in e.blocks the older blocks that end before from, and puts the others' points before e.points.
-func (e *editor) openOlder(blocks []byte, from, cut int64) error {
+// openOlder leaves in e.blocks the older blocks that end before from, and puts the other older points before e.points.
+func (e *editor) openOlder(t *Table, s *series, from, cut int64) error {
+	blocks := s.blocks.of(t.blocks)
 	opened := blocks
 	for len(opened) > 0 {
 		first, rest, _ := block.Cut(opened)
@@ -181,7 +203,7 @@ func (e *editor) openOlder(blocks []byte, from, cut int64) error {
 	if countPoints(blocks) > 2*maxSeriesPoints {
 		return ErrTooLarge
 	}
-	e.spare.Reset()
+	e.spare.Times, e.spare.Values = s.flat[older].Decode(t.words[older], e.spare.Times[:0], e.spare.Values[:0])
 	err := decodeAll(&e.spare, opened)
 	n, _ := slices.BinarySearch(e.spare.Times, cut)
 	e.blocks = append(e.blocks[:0], blocks[:len(blocks)-len(opened)]...)
@@ -240,7 +262,7 @@ func merge(p *run.Points, written run.Points) {
 	}
 }
 
-// since returns a table without the blocks that end before from. Open readers may still want those, and keep this one.
+// since returns a table without the flat points before from, or the blocks that end before it. Open readers may still want those, and keep this one.
 // It returns nil if this one has failed.
 func (t *Table) since(from int64) *Table {
 	if !t.change(nil) {
@@ -249,19 +271,21 @@ func (t *Table) since(from int64) *Table {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	next, names := newTable(t.Feeder), t.names.String()
-	next.series, next.tiers = make([]series, 0, len(t.series)), t.tiers
+	next.series, next.memory = make([]series, 0, len(t.series)), t.memory
+	next.wide.Store(t.wide.Load())
 	next.names.Grow(len(names))
 	for _, s := range t.series {
-		for in := range tiers {
-			for blocks := &s.blocks[in]; blocks.size > 0; {
-				first, _, _ := block.Cut(blocks.of(t.tiers[in]))
-				if _, last := first.Times(); last >= from {
-					break
-				}
-				blocks.at, blocks.size = blocks.at+uint32(len(first)), blocks.size-uint32(len(first))
+		for s.blocks.size > 0 {
+			first, _, _ := block.Cut(s.blocks.of(t.blocks))
+			if _, last := first.Times(); last >= from && s.cut > from {
+				break
 			}
+			s.blocks.at, s.blocks.size = s.blocks.at+uint32(len(first)), s.blocks.size-uint32(len(first))
 		}
-		if s.blocks[older].size+s.blocks[latest].size > 0 {
+		for in := range tiers {
+			s.flat[in].DropBefore(t.words[in], from)
+		}
+		if s.blocks.size > 0 || s.flat[latest].Len() > 0 {
 			key, meter := s.key(names), s.meter(names)
 			s.nameAt = uint32(next.names.Len())
 			next.names.WriteString(key)
@@ -270,8 +294,9 @@ func (t *Table) since(from int64) *Table {
 		}
 	}
 	for in := range tiers {
-		next.pack(in, next.used(in))
+		next.packWords(in, next.usedWords(in))
 	}
+	next.packBlocks(next.usedBytes())
 	next.weigh()
 	return next
 }

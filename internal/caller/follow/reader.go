@@ -13,6 +13,9 @@ import (
 // fetchSeries is how many series a reader notes at a time.
 const fetchSeries = 128
 
+// expectSeries is how far ahead it asks for their memory.
+const expectSeries = 4
+
 // Run is from one to block.MaxPoints points of one series.
 type Run struct {
 	Feeder, Meter, Channel string
@@ -21,7 +24,7 @@ type Run struct {
 }
 
 // Reader yields a selection of a table in key order. Its caller may be slow, and may
-// write to what it is given, so it decodes a block at a time and holds no lock between calls.
+// write to what it is given, so it decodes a run at a time and holds no lock between calls.
 type Reader struct {
 	table *Table
 	sel   keys.Selection
@@ -40,10 +43,15 @@ type Reader struct {
 	series []series
 	next   int
 	names  string
-	tiers  [tiers][]byte
-	// blocks are those of the current series that are still to be read.
-	blocks [tiers][]byte
+	memory memory
+	// These are what is still to be read of the current series.
+	blocks []byte
+	flat   [tiers]bool
 	window block.Window
+	// hints say where the window lay in the last flat points of each tier.
+	hints [tiers]block.Hint
+	// decoded counts the blocks so far.
+	decoded int
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -69,52 +77,71 @@ func (r *Reader) Freeze() {
 
 // Next sets out to a run that is valid until the next call. It returns false at the end, or after an error.
 func (r *Reader) Next(out *Run) bool {
-	for r.err == nil {
-		if len(r.blocks[older])+len(r.blocks[latest]) == 0 && !r.nextSeries() {
-			break
-		}
-		s, b := &r.series[r.next-1], block.Block(r.blocks[latest])
-		if r.window.To = r.sel.To; len(r.blocks[older]) == 0 {
-			r.blocks[latest] = r.blocks[latest][:0]
+	for r.err == nil && (r.flat[latest] || r.flat[older] || len(r.blocks) > 0 || r.nextSeries()) {
+		s := &r.series[r.next-1]
+		if len(r.blocks) > 0 {
+			out.Times, out.Values = r.nextBlock(s)
 		} else {
-			b, r.blocks[older], _ = block.Cut(r.blocks[older])
-			r.window.To = min(r.sel.To, s.cut)
-			if first, last := b.Times(); first >= r.window.To || last < r.sel.From {
-				continue
+			in := latest
+			if r.flat[older] {
+				in = older
 			}
+			r.flat[in], r.window.To = false, r.sel.To
+			out.Times, out.Values = r.window.DecodeFlat(&s.flat[in], r.memory.words[in], &r.hints[in])
 		}
-		if times, values, err := r.window.Decode(b); err != nil {
-			r.err = undecodable(r.table.prefix+s.key(r.names), err)
-		} else if len(times) > 0 {
-			out.Feeder, out.Meter, out.Channel, out.Times, out.Values = r.table.Feeder, s.meter(r.names), s.channel(r.names), times, values
+		if len(out.Times) > 0 {
+			out.Feeder, out.Meter, out.Channel = r.table.Feeder, s.meter(r.names), s.channel(r.names)
 			return true
 		}
 	}
 	return false
 }
 
-// nextSeries moves to the next that has blocks to read.
+func (r *Reader) nextBlock(s *series) ([]int64, []float64) {
+	var b block.Block
+	b, r.blocks, _ = block.Cut(r.blocks)
+	r.window.To = min(r.sel.To, s.cut)
+	if first, last := b.Times(); first >= r.window.To || last < r.sel.From {
+		return nil, nil
+	}
+	r.decoded++
+	times, values, err := r.window.Decode(b)
+	if err != nil {
+		r.err = undecodable(r.table.prefix+s.key(r.names), err)
+	}
+	return times, values
+}
+
+// nextSeries moves to the next that may have points to read.
 func (r *Reader) nextSeries() bool {
 	for r.next < len(r.series) || r.fetch() {
 		s := &r.series[r.next]
-		r.next++
+		if r.next++; r.next+expectSeries < len(r.series) {
+			r.expect(&r.series[r.next+expectSeries])
+		}
 		if channel := s.channel(r.names); keys.IsExchangeChannel(channel) || len(r.sel.Channels) > 0 && !slices.Contains(r.sel.Channels, channel) {
 			continue
 		}
 		if r.sel.From < s.cut {
-			r.blocks[older] = s.blocks[older].of(r.tiers[older])
+			r.blocks, r.flat[older] = s.blocks.of(r.memory.blocks), s.flat[older].Len() > 0
 		}
-		if s.cut < r.sel.To {
-			r.blocks[latest] = s.blocks[latest].of(r.tiers[latest])
-		}
-		if len(r.blocks[older])+len(r.blocks[latest]) > 0 {
+		if r.flat[latest] = s.cut < r.sel.To; r.flat[latest] || r.flat[older] || len(r.blocks) > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// fetch notes the next series, and reports whether there are any. It gives a latest block to those that lack one.
+func (r *Reader) expect(s *series) {
+	if r.sel.From < s.cut {
+		s.flat[older].Expect(r.memory.words[older], r.hints[older])
+	}
+	if s.cut < r.sel.To {
+		s.flat[latest].Expect(r.memory.words[latest], r.hints[latest])
+	}
+}
+
+// fetch notes the next series, and reports whether there are any. It gives latest points to those that lack them.
 func (r *Reader) fetch() bool {
 	if r.done {
 		return false
@@ -123,7 +150,7 @@ func (r *Reader) fetch() bool {
 	t.mu.RLock()
 	r.note(r.ahead())
 	t.mu.RUnlock()
-	if r.under == "" && slices.ContainsFunc(r.series, lacksLatest) {
+	if r.under == "" && lacksLatest(r.series) {
 		t.change(r.makeLatest) // if it fails, what has been noted is still right
 	}
 	if r.done = len(r.series) < r.fetching; !r.done {
@@ -132,12 +159,21 @@ func (r *Reader) fetch() bool {
 	return len(r.series) > 0
 }
 
-func lacksLatest(s series) bool { return s.cut == keys.MaxTime && s.blocks[older].size > 0 }
+func (s *series) lacksLatest() bool { return s.cut == keys.MaxTime && s.blocks.size > 0 }
+
+func lacksLatest(list []series) bool {
+	for i := range list {
+		if list[i].lacksLatest() {
+			return true
+		}
+	}
+	return false
+}
 
 func (r *Reader) makeLatest(e *editor) error {
 	t, ahead := r.table, r.ahead()
 	for i := range ahead {
-		if s := &ahead[i]; lacksLatest(*s) {
+		if s := &ahead[i]; s.lacksLatest() {
 			if err := e.write(t, s, run.Points{}); err != nil {
 				return err
 			}
@@ -165,7 +201,7 @@ func (r *Reader) ahead() []series {
 }
 
 func (r *Reader) note(ahead []series) {
-	r.series, r.next, r.names, r.tiers = append(r.series[:0], ahead...), 0, r.table.names.String(), r.table.tiers
+	r.series, r.next, r.names, r.memory = append(r.series[:0], ahead...), 0, r.table.names.String(), r.table.memory
 }
 
 // Err says why the reader ended early.
@@ -173,6 +209,9 @@ func (r *Reader) Err() error { return r.err }
 
 // Close must be called once.
 func (r *Reader) Close() {
+	if r.under == "" && 2*r.decoded > r.among {
+		r.table.deepReads.Add(1)
+	}
 	*r = Reader{series: r.series[:0], window: r.window}
 	readers.Put(r)
 }

@@ -134,6 +134,7 @@ func (s *Shelf) Settle(now time.Duration) {
 	for _, c := range slid {
 		s.shed(c)
 	}
+	s.narrow(now)
 }
 
 // take returns the feeder whose waiters an outcome may let go, if any.

@@ -50,7 +50,7 @@ type Fill struct {
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Rejoin, Detour, Resumed, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
+// Rejoin, Detour, Resumed, Read, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -64,6 +64,8 @@ type Shelf struct {
 	answers, detourAt atomic.Int64
 	// unfilled counts the orders that have not ended.
 	unfilled atomic.Int64
+	// widening is held while a table is made wide.
+	widening sync.Mutex
 
 	mu      sync.Mutex
 	feeders map[string]*feeder

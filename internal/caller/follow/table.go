@@ -8,11 +8,12 @@ import (
 	"unsafe"
 
 	"meterline/internal/points/batch"
+	"meterline/internal/points/block"
 	"meterline/internal/points/keys"
 )
 
-// Table holds a feeder's points as blocks. It has no pointer for each series, so the collector need not read it.
-// Names and blocks are never overwritten, so a reader holds the lock only while it notes where they lie.
+// Table holds a feeder's points. Each series has its latest ones flat, and the older ones as blocks unless the table is wide. It has no pointer for each series,
+// so the collector need not read it. Names and points are never overwritten, so a reader holds the lock only while it notes where they lie.
 type Table struct {
 	Feeder string
 	// prefix begins every key of the feeder, and is left out of names.
@@ -20,6 +21,9 @@ type Table struct {
 	bytes  atomic.Int64
 	// failed means that a batch could not be written, so the table must give no new answer.
 	failed atomic.Bool
+	// deepReads counts the reads that decoded about a block for each series. wide means that it has been flattened to spare them that.
+	deepReads atomic.Int64
+	wide      atomic.Bool
 
 	queueMu sync.Mutex
 	// queue has the batches that are yet to be written, and queued their bytes until they have been.
@@ -30,10 +34,16 @@ type Table struct {
 	// series is in key order. Only the goroutine that makes the calls adds any, so it may read their names with no lock.
 	series []series
 	names  strings.Builder
-	tiers  [tiers][]byte
+	memory
 }
 
-// A series' last minutes are what is most read and written, so they have a short block of their own.
+// memory has the points of a table's series.
+type memory struct {
+	blocks []byte
+	words  [tiers][]uint32
+}
+
+// A series' last minutes are what is most read and written, so those of all series lie together. Spread among the hours, they took three times as long to read.
 type tier int
 
 const (
@@ -42,13 +52,12 @@ const (
 	tiers
 )
 
-// A tier that has filled up is packed anew, with a share of its size to spare. Every write leaves a latest block behind.
-var spareShare = [tiers]int{older: 8, latest: 2}
-
 type series struct {
-	// cut is the first time of the latest block, or keys.MaxTime until there is one. Older points count only before it.
-	cut    int64
-	blocks [tiers]stretch
+	// cut is the first time of the latest points, or keys.MaxTime until there are any. Older points count only before it.
+	cut int64
+	// The older points are in blocks or in flat, and never in both.
+	blocks stretch
+	flat   [tiers]block.Flat
 	// The name is the meter's encoded id, the channel, and the meter as text.
 	nameAt            uint32
 	channelSize       uint16
@@ -106,34 +115,72 @@ func seekIn[T keys.Text](list []series, names string, key T) int {
 	return first + sort.Search(min(end, len(list))-first, func(i int) bool { return list[first+i].key(names) >= string(key) })
 }
 
-// put gives one of the table's series other blocks in a tier.
-func (t *Table) put(s *series, in tier, blocks []byte) {
-	if s.blocks[in] = (stretch{}); len(blocks) > cap(t.tiers[in])-len(t.tiers[in]) {
-		size := t.used(in) + len(blocks)
-		t.pack(in, size+size/spareShare[in]+len(t.series)) // packing costs by the series too
+// Memory that has filled up is packed anew, with 1/spareShare of its size to spare.
+const spareShare = 8
+
+func withSpare(size, series int) int { return size + size/spareShare + series } // packing costs by the series too
+
+// putBlocks gives one of the table's series other blocks.
+func (t *Table) putBlocks(s *series, blocks []byte) {
+	if s.blocks = (stretch{}); len(blocks) > cap(t.blocks)-len(t.blocks) {
+		t.packBlocks(withSpare(t.usedBytes()+len(blocks), len(t.series)))
 	}
-	s.blocks[in] = stretch{uint32(len(t.tiers[in])), uint32(len(blocks))}
-	t.tiers[in] = append(t.tiers[in], blocks...)
+	s.blocks = stretch{uint32(len(t.blocks)), uint32(len(blocks))}
+	t.blocks = append(t.blocks, blocks...)
 }
 
-func (t *Table) used(in tier) (bytes int) {
+// usualLatestWords is set aside for each series when the first has latest points.
+const usualLatestWords = 56
+
+// putFlat gives one of the table's series, in a tier, the points that are in words.
+func (t *Table) putFlat(s *series, in tier, points block.Flat, words []uint32) {
+	if s.flat[in] = (block.Flat{}); points.Size()+block.FlatSlack > cap(t.words[in])-len(t.words[in]) {
+		size := t.usedWords(in) + points.Size()
+		if in == latest && cap(t.words[in]) == 0 {
+			size = max(size, min(usualLatestWords*len(t.series), len(t.blocks)))
+		}
+		t.packWords(in, withSpare(size, len(t.series)))
+	}
+	t.words[in] = points.Move(t.words[in], words)
+	s.flat[in] = points
+}
+
+func (t *Table) usedBytes() (bytes int) {
 	for i := range t.series {
-		bytes += int(t.series[i].blocks[in].size)
+		bytes += int(t.series[i].blocks.size)
 	}
 	return bytes
 }
 
-// pack moves a tier's blocks to new memory, in key order.
-func (t *Table) pack(in tier, room int) {
+func (t *Table) usedWords(in tier) (words int) {
+	for i := range t.series {
+		words += t.series[i].flat[in].Size()
+	}
+	return words
+}
+
+// packBlocks moves them to new memory, in key order.
+func (t *Table) packBlocks(room int) {
 	packed := make([]byte, 0, room)
 	for i := range t.series {
-		blocks := &t.series[i].blocks[in]
-		blocks.at, packed = uint32(len(packed)), append(packed, blocks.of(t.tiers[in])...)
+		blocks := &t.series[i].blocks
+		blocks.at, packed = uint32(len(packed)), append(packed, blocks.of(t.blocks)...)
 	}
-	t.tiers[in] = packed
+	t.blocks = packed
 }
+
+// packWords does so for a tier's.
+func (t *Table) packWords(in tier, room int) {
+	packed := make([]uint32, 0, room+block.FlatSlack)
+	for i := range t.series {
+		packed = t.series[i].flat[in].Move(packed, t.words[in])
+	}
+	t.words[in] = packed
+}
+
+const wordBytes = 4
 
 // weigh must follow every change.
 func (t *Table) weigh() {
-	t.bytes.Store(int64(cap(t.series)*seriesBytes + t.names.Cap() + cap(t.tiers[older]) + cap(t.tiers[latest])))
+	t.bytes.Store(int64(cap(t.series)*seriesBytes + t.names.Cap() + cap(t.blocks) + wordBytes*(cap(t.words[older])+cap(t.words[latest]))))
 }

@@ -91,7 +91,7 @@ func (d *district) freeze(q *Query) {
 		table, _ := d.first[i].Outcome()
 		selection := q.selection
 		selection.Span = d.first[i].Span()
-		reader := table.Read(selection)
+		reader := q.reader.shelf.Read(table, selection)
 		if reader == nil {
 			q.Close(ErrNoCopies)
 			return

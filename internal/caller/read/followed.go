@@ -71,7 +71,7 @@ func (f *followed) step(q *Query) bool {
 		}
 		selection := q.selection
 		selection.Span = f.waiter.Span()
-		f.reader = c.Read(selection)
+		f.reader = q.reader.shelf.Read(c, selection)
 	}
 	switch r := q.Router; {
 	case f.reader != nil:

@@ -170,6 +170,14 @@ type Window struct {
 	values []float64
 }
 
+func (w *Window) reserve(points int) {
+	if points > len(w.times) {
+		// A power of two lies on a cache line, as the vectors then do.
+		room := max(1<<bits.Len(uint(points-1)), QuickPoints)
+		w.times, w.values = make([]int64, room), make([]float64, room)
+	}
+}
+
 // Decode returns the points of a verified block that are in the window. They are valid until the next call.
 func (w *Window) Decode(b Block) ([]int64, []float64, error) {
 	var r reader
@@ -177,11 +185,7 @@ func (w *Window) Decode(b Block) ([]int64, []float64, error) {
 		return nil, nil, errUnreadable
 	}
 	n := r.header.count
-	if n > len(w.times) {
-		// A power of two lies on a cache line, as the vectors then do.
-		room := max(1<<bits.Len(uint(n-1)), QuickPoints)
-		w.times, w.values = make([]int64, room), make([]float64, room)
-	}
+	w.reserve(n)
 	times, values, end := w.times[:n], w.values[:n], n
 	first, ok := r.decode(times, values, w.From)
 	if !ok {

@@ -104,6 +104,15 @@ func shortAside(times []int64, values []float64, s *Short, from int64) (before u
 	return before, among, ok
 }
 
+func flatVector(times []int64, values []float64, words []uint32, f *Flat) {
+	r, flat, shift, bias := f.Decimal.reciprocal(), (*byte)(unsafe.Pointer(f)), uint64(f.Shift&63), float64(1<<52-f.LeastDigits)
+	if level == AVX512 {
+		flatAVX512(&times[0], &values[0], &words[0], len(times), flat, shift, 1<<shift-1, bias, r.high, r.low, f.Words == 2, f.Decimal.Rounding == Single)
+	} else {
+		flatAVX2(&times[0], &values[0], &words[0], len(times), flat, shift, 1<<shift-1, bias, r.high, r.low, f.Words == 2, f.Decimal.Rounding == Single)
+	}
+}
+
 // factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.
 func factor(unit int64) (odd, shift uint64, ok bool) {
 	shift = uint64(bits.TrailingZeros64(uint64(unit)))
@@ -220,3 +229,6 @@ func packVector(packed []byte, numbers []uint32, t Tier) (done, deeper int) {
 	}
 	return done, packAVX512(&packed[0], &numbers[0], done, t.Width, t.Keep, t.Escape(), (1<<t.Width-1)*0x0101010101010101)
 }
+
+// Prefetch asks the processor for some words, at least one, which are soon to be read.
+func Prefetch(words []uint32) { prefetchLines(&words[0], 4*len(words)) }

@@ -9,6 +9,7 @@ func detect() Level { return Plain }
 func unpackVector(_, _ []uint32, _ []byte, _ Tier) int                  { panic("unreachable") }
 func accumulateVector([]int32, []uint32, int, Fold)                     { panic("unreachable") }
 func shortVector([]int64, []float64, *Short, int64) (uint32, int, bool) { panic("unreachable") }
+func flatVector([]int64, []float64, []uint32, *Flat)                    { panic("unreachable") }
 func rampVector([]int64, int64, int64)                                  { panic("unreachable") }
 func reduceVector([]int32) (_, _ int32, _ int64)                        { panic("unreachable") }
 
@@ -23,3 +24,6 @@ func differencesVector(_, _ []int32) int                              { return 0
 func codesVector([]uint32, []int32, Fold) (int, uint32, int)          { return 0, 0, 0 }
 func gatherVector(_, _ []uint32) (_, _ int)                           { return 0, 0 }
 func packVector([]byte, []uint32, Tier) (_, _ int)                    { return 0, 0 }
+
+// Prefetch does nothing here.
+func Prefetch([]uint32) {}

@@ -34,16 +34,6 @@ func (q *Deltas) integers(dst []int64, first, unit int64) {
 	}
 }
 
-// Sum adds up the first n differences, as integers does.
-func (q *Deltas) Sum(n int) int64 {
-	packed, width, mask, sum := q.Packed, uint(q.Width), uint32(1)<<(q.Width&31)-1, int32(n)*q.Center
-	for bit := uint(0); bit < uint(n)*width; bit += width {
-		at := bit >> 3
-		sum += int32(binary.LittleEndian.Uint32(packed[at:at+4:at+4]) >> (bit & 7) & mask)
-	}
-	return int64(sum)
-}
-
 // Short is points whose times and digits are both Deltas. It does in one pass and with no working memory what
 // Unpack, Accumulate, Widen and Floats do, which pays on short columns. The assembly knows where its fields lie.
 type Short struct {

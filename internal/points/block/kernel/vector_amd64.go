@@ -26,6 +26,9 @@ func floatsAVX2(dst *float64, steps *int32, n int, first float64, unit float64, 
 func reduceAVX2(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
 
 //go:noescape
+func flatAVX2(times *int64, values *float64, words *uint32, n int, f *byte, shift uint64, mask uint64, bias float64, high float64, low float64, paired bool, single bool)
+
+//go:noescape
 func unpackAVX512(numbers *uint32, next *uint32, packed *byte, spread *byte, n int, width uint32, keep uint32, escape uint32) int
 
 //go:noescape
@@ -45,6 +48,12 @@ func floatsAVX512(dst *float64, steps *int32, n int, first float64, unit float64
 
 //go:noescape
 func reduceAVX512(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
+
+//go:noescape
+func flatAVX512(times *int64, values *float64, words *uint32, n int, f *byte, shift uint64, mask uint64, bias float64, high float64, low float64, paired bool, single bool)
+
+//go:noescape
+func prefetchLines(first *uint32, bytes int)
 
 //go:noescape
 func shortAVX2(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32

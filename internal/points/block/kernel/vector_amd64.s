@@ -434,6 +434,165 @@ group:
 	VZEROUPPER
 	RET
 
+// func flatAVX2(times *int64, values *float64, words *uint32, n int, f *byte, shift uint64, mask uint64, bias float64, high float64, low float64, paired bool, single bool)
+// Requires: AVX, AVX2, FMA3
+TEXT ·flatAVX2(SB), NOSPLIT, $0-82
+	MOVQ         times+0(FP), AX
+	MOVQ         values+8(FP), CX
+	MOVQ         words+16(FP), DX
+	MOVQ         n+24(FP), BX
+	MOVQ         f+32(FP), SI
+	VBROADCASTSD shift+40(FP), Y0
+	VBROADCASTSD mask+48(FP), Y1
+	VBROADCASTSD bias+56(FP), Y2
+	VBROADCASTSD high+64(FP), Y3
+	VBROADCASTSD low+72(FP), Y4
+	VPBROADCASTQ (SI), Y5
+	VPBROADCASTD 16(SI), Y6
+	MOVQ         $0x4330000000000000, SI
+	VMOVQ        SI, X7
+	VPBROADCASTQ X7, Y7
+	CMPB         paired+80(FP), $0x00
+	JNE          paired_set
+	CMPB         single+81(FP), $0x00
+	JNE          without_paired_single
+	XORQ         SI, SI
+
+without_paired_double_group:
+	VPMOVZXDQ   (DX)(SI*4), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, (AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VMOVUPS     Y9, (CX)(SI*8)
+	VPMOVZXDQ   16(DX)(SI*4), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, 32(AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VMOVUPS     Y9, 32(CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          without_paired_double_group
+	VZEROUPPER
+	RET
+
+without_paired_single:
+	XORQ SI, SI
+
+without_paired_single_group:
+	VPMOVZXDQ   (DX)(SI*4), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, (AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VCVTPD2PSY  Y9, X8
+	VCVTPS2PD   X8, Y9
+	VMOVUPS     Y9, (CX)(SI*8)
+	VPMOVZXDQ   16(DX)(SI*4), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, 32(AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VCVTPD2PSY  Y9, X8
+	VCVTPS2PD   X8, Y9
+	VMOVUPS     Y9, 32(CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          without_paired_single_group
+	VZEROUPPER
+	RET
+
+paired_set:
+	CMPB single+81(FP), $0x00
+	JNE  with_paired_single
+	XORQ SI, SI
+
+with_paired_double_group:
+	VMOVUPS     (DX)(SI*8), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, (AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VMOVUPS     Y9, (CX)(SI*8)
+	VMOVUPS     32(DX)(SI*8), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, 32(AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VMOVUPS     Y9, 32(CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          with_paired_double_group
+	VZEROUPPER
+	RET
+
+with_paired_single:
+	XORQ SI, SI
+
+with_paired_single_group:
+	VMOVUPS     (DX)(SI*8), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, (AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VCVTPD2PSY  Y9, X8
+	VCVTPS2PD   X8, Y9
+	VMOVUPS     Y9, (CX)(SI*8)
+	VMOVUPS     32(DX)(SI*8), Y8
+	VPSRLVQ     Y0, Y8, Y9
+	VPMULUDQ    Y6, Y9, Y9
+	VPADDQ      Y5, Y9, Y9
+	VMOVUPS     Y9, 32(AX)(SI*8)
+	VANDPS      Y1, Y8, Y8
+	VORPS       Y7, Y8, Y8
+	VSUBPD      Y2, Y8, Y8
+	VMULPD      Y4, Y8, Y9
+	VFMADD231PD Y3, Y8, Y9
+	VCVTPD2PSY  Y9, X8
+	VCVTPS2PD   X8, Y9
+	VMOVUPS     Y9, 32(CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          with_paired_single_group
+	VZEROUPPER
+	RET
+
 // func unpackAVX512(numbers *uint32, next *uint32, packed *byte, spread *byte, n int, width uint32, keep uint32, escape uint32) int
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VBMI, BMI2, POPCNT
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-64
@@ -934,6 +1093,132 @@ group:
 	VMOVD         X3, AX
 	MOVL          AX, upper+28(FP)
 	VZEROUPPER
+	RET
+
+// func flatAVX512(times *int64, values *float64, words *uint32, n int, f *byte, shift uint64, mask uint64, bias float64, high float64, low float64, paired bool, single bool)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·flatAVX512(SB), NOSPLIT, $0-82
+	MOVQ         times+0(FP), AX
+	MOVQ         values+8(FP), CX
+	MOVQ         words+16(FP), DX
+	MOVQ         n+24(FP), BX
+	MOVQ         f+32(FP), SI
+	VBROADCASTSD shift+40(FP), Z0
+	VBROADCASTSD mask+48(FP), Z1
+	VBROADCASTSD bias+56(FP), Z2
+	VBROADCASTSD high+64(FP), Z3
+	VBROADCASTSD low+72(FP), Z4
+	VPBROADCASTQ (SI), Z5
+	VPBROADCASTD 16(SI), Z6
+	MOVQ         $0x4330000000000000, SI
+	VMOVQ        SI, X7
+	VPBROADCASTQ X7, Z7
+	CMPB         paired+80(FP), $0x00
+	JNE          paired_set
+	CMPB         single+81(FP), $0x00
+	JNE          without_paired_single
+	XORQ         SI, SI
+
+without_paired_double_group:
+	VPMOVZXDQ   (DX)(SI*4), Z8
+	VPSRLVQ     Z0, Z8, Z9
+	VPMULUDQ    Z6, Z9, Z9
+	VPADDQ      Z5, Z9, Z9
+	VMOVUPS     Z9, (AX)(SI*8)
+	VANDPS      Z1, Z8, Z8
+	VORPS       Z7, Z8, Z8
+	VSUBPD      Z2, Z8, Z8
+	VMULPD      Z4, Z8, Z9
+	VFMADD231PD Z3, Z8, Z9
+	VMOVUPS     Z9, (CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          without_paired_double_group
+	VZEROUPPER
+	RET
+
+without_paired_single:
+	XORQ SI, SI
+
+without_paired_single_group:
+	VPMOVZXDQ   (DX)(SI*4), Z8
+	VPSRLVQ     Z0, Z8, Z9
+	VPMULUDQ    Z6, Z9, Z9
+	VPADDQ      Z5, Z9, Z9
+	VMOVUPS     Z9, (AX)(SI*8)
+	VANDPS      Z1, Z8, Z8
+	VORPS       Z7, Z8, Z8
+	VSUBPD      Z2, Z8, Z8
+	VMULPD      Z4, Z8, Z9
+	VFMADD231PD Z3, Z8, Z9
+	VCVTPD2PS   Z9, Y8
+	VCVTPS2PD   Y8, Z9
+	VMOVUPS     Z9, (CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          without_paired_single_group
+	VZEROUPPER
+	RET
+
+paired_set:
+	CMPB single+81(FP), $0x00
+	JNE  with_paired_single
+	XORQ SI, SI
+
+with_paired_double_group:
+	VMOVUPS     (DX)(SI*8), Z8
+	VPSRLVQ     Z0, Z8, Z9
+	VPMULUDQ    Z6, Z9, Z9
+	VPADDQ      Z5, Z9, Z9
+	VMOVUPS     Z9, (AX)(SI*8)
+	VANDPS      Z1, Z8, Z8
+	VORPS       Z7, Z8, Z8
+	VSUBPD      Z2, Z8, Z8
+	VMULPD      Z4, Z8, Z9
+	VFMADD231PD Z3, Z8, Z9
+	VMOVUPS     Z9, (CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          with_paired_double_group
+	VZEROUPPER
+	RET
+
+with_paired_single:
+	XORQ SI, SI
+
+with_paired_single_group:
+	VMOVUPS     (DX)(SI*8), Z8
+	VPSRLVQ     Z0, Z8, Z9
+	VPMULUDQ    Z6, Z9, Z9
+	VPADDQ      Z5, Z9, Z9
+	VMOVUPS     Z9, (AX)(SI*8)
+	VANDPS      Z1, Z8, Z8
+	VORPS       Z7, Z8, Z8
+	VSUBPD      Z2, Z8, Z8
+	VMULPD      Z4, Z8, Z9
+	VFMADD231PD Z3, Z8, Z9
+	VCVTPD2PS   Z9, Y8
+	VCVTPS2PD   Y8, Z9
+	VMOVUPS     Z9, (CX)(SI*8)
+	ADDQ        $0x08, SI
+	CMPQ        SI, BX
+	JL          with_paired_single_group
+	VZEROUPPER
+	RET
+
+// func prefetchLines(first *uint32, bytes int)
+// Requires: MMX+
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVQ first+0(FP), AX
+	MOVQ bytes+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $0x40, AX
+	CMPQ       AX, CX
+	JB         line
 	RET
 
 // func shortAVX2(times *int64, values *float64, n int, s *byte, high float64, low float64, from int64, even bool, single bool) uint32

@@ -31,7 +31,9 @@ func main() {
 		v.widen()
 		v.floats()
 		v.reduce()
+		v.flat()
 	}
+	prefetch()
 	avx2.shortInTurn()
 	avx512.short()
 	avx512.quantize()
