@@ -96,6 +96,7 @@ func (b *Builder) Finish() *Copy {
 	names := t.names.String()
 	t.names.Reset()
 	t.names.WriteString(names)
+	t.place()
 	t.weigh()
 	return b.copy
 }

@@ -36,10 +36,8 @@ var editors = sync.Pool{New: func() any { return new(editor) }}
 // leaves the points to the next reader, unless many have piled up.
 func (t *Table) enqueue(points batch.Batch) (meters []string) {
 	var unknown [][]byte
-	names, at := t.names.String(), 0
 	for r := points.Reader(); r.Next(); {
-		var found bool
-		if at, found = t.find(at, names, r.Series()); !found {
+		if t.find(r.Series()) == nil {
 			unknown = append(unknown, slices.Clone(r.Series()))
 		}
 	}
@@ -49,8 +47,9 @@ func (t *Table) enqueue(points batch.Batch) (meters []string) {
 			added := t.addSeries(key)
 			meters = append(meters, added.meter(t.names.String()))
 		}
-		names = t.names.String()
+		names := t.names.String()
 		slices.SortFunc(t.series, func(a, b series) int { return strings.Compare(a.key(names), b.key(names)) })
+		t.place()
 		t.mu.Unlock()
 	}
 	t.queueMu.Lock()
@@ -61,18 +60,6 @@ func (t *Table) enqueue(points batch.Batch) (meters []string) {
 		t.change(nil)
 	}
 	return meters
-}
-
-// find returns the place after a series if the table has it, and else that of the next. It is not before from.
-func (t *Table) find(from int, names string, key []byte) (next int, found bool) {
-	key = key[len(t.prefix):]
-	if from < len(t.series) && t.series[from].key(names) != string(key) {
-		from += seekIn(t.series[from:], names, key)
-	}
-	if from < len(t.series) && t.series[from].key(names) == string(key) {
-		return from + 1, true
-	}
-	return from, false
 }
 
 // change writes the batches that wait, and then calls more, if that is set. It reports whether the table is still sound.
@@ -95,11 +82,9 @@ func (t *Table) change(more func(*editor) error) bool {
 }
 
 func (e *editor) apply(t *Table, points batch.Batch) (err error) {
-	names, at := t.names.String(), 0
 	for r := points.Reader(); err == nil && r.Next(); {
-		at, _ = t.find(at, names, r.Series())
 		times, values := r.Points()
-		err = e.write(t, &t.series[at-1], run.Points{Times: times, Values: values})
+		err = e.write(t, t.find(r.Series()), run.Points{Times: times, Values: values})
 	}
 	return err
 }
@@ -297,6 +282,7 @@ func (t *Table) since(from int64) *Table {
 		next.packWords(in, next.usedWords(in))
 	}
 	next.packBlocks(next.usedBytes())
+	next.place()
 	next.weigh()
 	return next
 }

@@ -1,6 +1,8 @@
 package follow
 
 import (
+	"hash/maphash"
+	"math/bits"
 	"sort"
 	"strings"
 	"sync"
@@ -34,6 +36,8 @@ type Table struct {
 	// series is in key order. Only the goroutine that makes the calls adds any, so it may read their names with no lock.
 	series []series
 	names  strings.Builder
+	// places is a hash table of their indexes, plus one. A scattered batch has few of them, and a search would wait for memory at every step.
+	places []uint32
 	memory
 }
 
@@ -103,16 +107,36 @@ func (t *Table) addSeries(key []byte) *series {
 }
 
 // seek returns the place of the first series at or after a key that lacks the prefix.
-func (t *Table) seek(key string) int { return seekIn(t.series, t.names.String(), key) }
+func (t *Table) seek(key string) int {
+	names := t.names.String()
+	return sort.Search(len(t.series), func(i int) bool { return t.series[i].key(names) >= key })
+}
 
-// seekIn is quickest for a key near the front.
-func seekIn[T keys.Text](list []series, names string, key T) int {
-	end := 1
-	for end < len(list) && list[end-1].key(names) < string(key) {
-		end *= 2
+// place must follow every change to the list of series.
+func (t *Table) place() {
+	t.places = make([]uint32, 2<<bits.Len(uint(len(t.series))))
+	names, mask := t.names.String(), uint64(len(t.places)-1)
+	for i := range t.series {
+		slot := maphash.String(placeSeed, t.series[i].key(names))
+		for t.places[slot&mask] != 0 {
+			slot++
+		}
+		t.places[slot&mask] = uint32(i + 1)
 	}
-	first := end / 2
-	return first + sort.Search(min(end, len(list))-first, func(i int) bool { return list[first+i].key(names) >= string(key) })
+}
+
+var placeSeed = maphash.MakeSeed()
+
+// find returns the series that has a key, or nil.
+func (t *Table) find(key []byte) *series {
+	key = key[len(t.prefix):]
+	names, mask := t.names.String(), uint64(len(t.places)-1)
+	for slot := maphash.Bytes(placeSeed, key); t.places[slot&mask] != 0; slot++ {
+		if s := &t.series[t.places[slot&mask]-1]; s.key(names) == string(key) {
+			return s
+		}
+	}
+	return nil
 }
 
 // Memory that has filled up is packed anew, with 1/spareShare of its size to spare.
@@ -182,5 +206,5 @@ const wordBytes = 4
 
 // weigh must follow every change.
 func (t *Table) weigh() {
-	t.bytes.Store(int64(cap(t.series)*seriesBytes + t.names.Cap() + cap(t.blocks) + wordBytes*(cap(t.words[older])+cap(t.words[latest]))))
+	t.bytes.Store(int64(cap(t.series)*seriesBytes + t.names.Cap() + cap(t.blocks) + wordBytes*(len(t.places)+cap(t.words[older])+cap(t.words[latest]))))
 }
