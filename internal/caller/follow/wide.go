@@ -34,8 +34,13 @@ func (s *Shelf) widen(t *Table) {
 	bytes := t.bytes.Load()
 	most := min(bytes+s.budget/16*widenBelow-s.stats.Bytes, s.largest())
 	s.mu.Unlock()
-	if most >= 2*bytes && t.widen(most) {
-		s.recount(t)
+	if most < 2*bytes || !t.widen(most) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.feeders[t.Feeder]; f != nil {
+		s.count(f)
 	}
 }
 
@@ -50,15 +55,10 @@ func (s *Shelf) narrow(now time.Duration) {
 	}
 	s.mu.Unlock()
 	if least != nil && least.copy.narrow() {
-		s.recount(least.copy.Table)
-	}
-}
-
-func (s *Shelf) recount(t *Table) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f := s.feeders[t.Feeder]; f != nil {
-		s.count(f)
+		s.mu.Lock()
+		defer s.unlock()
+		s.count(least)
+		s.trim(now)
 	}
 }
 
@@ -116,6 +116,7 @@ func (t *Table) narrow() bool {
 		}
 		t.blocks, t.words[older] = slices.Clone(e.blocks), nil
 		t.wide.Store(false)
+		t.deepReads.Store(widenAfter - retryAfter)
 		return nil
 	})
 }

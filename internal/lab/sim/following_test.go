@@ -67,6 +67,45 @@ func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
 	})
 }
 
+// Each series is long enough to have older points, which it hands on to, and which are corrected, while its copy is flat throughout.
+func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
+	tellShaped(t, calm, func(w *world) {
+		var old []point
+		writeRounds := func(rounds int) {
+			var points []point
+			for range rounds {
+				points = append(points, w.spread()...)
+			}
+			w.complain(w.write(w.clients[0], points))
+			old = append(old, points...)
+		}
+		writeRounds(80)
+		v := w.quietWatcher()
+		narrow := v.follower.Stats().Bytes
+		for range 5 {
+			v.requireCopies()
+		}
+		if wide := v.follower.Stats().Bytes; wide <= narrow {
+			w.failf("the copies took %d bytes, and after their deep reads %d", narrow, wide)
+		}
+		for _, event := range []func(r *target){
+			func(*target) {},
+			func(r *target) { r.keepers[0].paused = true },
+			func(r *target) { r.leader.stop(true) },
+			func(r *target) { w.insist(r.ID, "a split begins", (*target).split); w.rightOf(r) },
+		} {
+			event(w.settled(pointsRange))
+			writeRounds(17)
+			v.requireCopies()
+			corrected, late := pick(w, old...), pick(w, old...)
+			late.time++
+			w.complain(w.write(w.clients[0], []point{corrected, late}))
+			w.heal()
+			v.requireCopies()
+		}
+	})
+}
+
 func TestACopyFollowsBothHalvesOfItsFeeder(t *testing.T) {
 	script(t, func(w *world) {
 		v, r := w.quietWatcher(), w.settled(pointsRange)

@@ -178,6 +178,10 @@ var otherBugs = []plantedBug{
 		new: "if i >= 0 && p.Times[i] == written.Times[j] {\nif BUG {\nwritten.Values[j] = p.Values[i]\n}", sign: "stale",
 	},
 	{
+		name: "drop what a wide copy hands on", file: "caller/follow/edit.go", old: "if p := handed(); s.flat", new: "if p := handed(); BUG || s.flat",
+		story: "TestAWideCopyTakesNewAndLateReadingsThroughFaults",
+	},
+	{
 		name: "read a copy without the writes that wait for it", file: "caller/follow/reader.go", old: "if t.queued.Load() > 0 &&", new: "if !BUG && t.queued.Load() > 0 &&",
 	},
 	{
