@@ -14,6 +14,8 @@ import threading
 import unittest
 import warnings
 import zoneinfo
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import duckdb
 import pandas
@@ -28,19 +30,22 @@ READER = os.path.join(SECRETS, "read")
 ODD_ID = 'a, "b"..c*'
 UTC = datetime.timezone.utc
 # The fleet of the Go test is on feeders 0 to 7.
-FLEET = {"feeder": "0..7", "channel": "kw"}
+FLEET: dict[str, Any] = {"feeder": "0..7", "channel": "kw"}
+# setUpModule sets these.
+db: meterline.Connection
+fleet_rows: int
 
 
-def command(*arguments, input=None):
+def command(*arguments: str, input: bytes | None = None) -> bytes:
     options = ["--addr", ADDRS, "--credentials", os.path.join(SECRETS, "admin"), "--timeout", "60s"]
     return subprocess.run([PROGRAM, *arguments, *options], input=input, stdout=subprocess.PIPE, check=True).stdout
 
 
-def connect(timeout=60, **options):
-    return meterline.connect(ADDRS, credentials=READER, timeout=timeout, **options)
+def connect(timeout: float = 60) -> meterline.Connection:
+    return meterline.connect(ADDRS, credentials=READER, timeout=timeout)
 
 
-def plain(table):
+def plain(table: pa.Table) -> pa.Table:
     """Floats are compared by their bits, since some are NaN."""
     table.validate(full=True)
     columns = [column.cast(pa.string()) if pa.types.is_dictionary(column.type) else column for column in table.columns]
@@ -48,7 +53,7 @@ def plain(table):
 
 
 @contextlib.contextmanager
-def paused():
+def paused() -> Iterator[None]:
     for node in NODES:
         os.kill(node, signal.SIGSTOP)
     try:
@@ -59,11 +64,11 @@ def paused():
         command("query", "--all", "--latest")
 
 
-def rows_of(answer):
-    return answer.to_arrow().num_rows
+def rows_of(answer: meterline.Answer) -> int:
+    return int(answer.to_arrow().num_rows)
 
 
-def setUpModule():
+def setUpModule() -> None:
     global db, fleet_rows
     db = connect()
     lines = [f"e,feeder=90,meter={meter} kwh={i} {1767225600 + 600 * i}" for meter in (900, 901) for i in range(30)]
@@ -79,7 +84,8 @@ def setUpModule():
 
 
 class Answers(unittest.TestCase):
-    def test_they_equal_the_command_lines(self):
+    def test_they_equal_the_command_lines(self) -> None:
+        options: dict[str, Any]
         hours = {"feeder": "90", "every": "1h", "from_": "2026-01-01", "to": "2026-01-02"}
         for options in [
             FLEET,
@@ -102,7 +108,7 @@ class Answers(unittest.TestCase):
                 self.assertTrue(plain(got).equals(plain(want)))
                 self.assertEqual(answer.missing, [])
 
-    def test_every_program_takes_one_again_and_again(self):
+    def test_every_program_takes_one_again_and_again(self) -> None:
         answer = db.query(**FLEET)
         self.assertEqual(pa.table(answer).num_rows, fleet_rows)
         self.assertEqual(answer.to_pandas()["meter"].nunique(), 64)
@@ -111,30 +117,30 @@ class Answers(unittest.TestCase):
         for _ in range(2):
             self.assertEqual(duckdb.sql("select count(*), count(distinct meter) from answer").fetchone(), (fleet_rows, 64))
 
-    def test_pythons_values_stand_for_text(self):
+    def test_pythons_values_stand_for_text(self) -> None:
         start, berlin = datetime.datetime(2026, 1, 1, 1), zoneinfo.ZoneInfo("Europe/Berlin")
         self.assertEqual(rows_of(db.query(meter=[900, "901"], channel=["e.kwh"], to=start.replace(tzinfo=UTC), last=datetime.timedelta(minutes=30))), 6)
         self.assertEqual(rows_of(db.query(meter=900, from_=start, to=pandas.Timestamp("2026-01-01T01:10:00.000000001"), tz=berlin)), 2)
         self.assertEqual(rows_of(db.query(meter=pandas.Series([900]), from_=start.date(), every=datetime.timedelta(hours=1))), 5)
         self.assertEqual(db.query(meter=[ODD_ID]).to_arrow()["meter"].to_pylist(), [ODD_ID])
 
-    def test_attributes_select_and_add_up(self):
+    def test_attributes_select_and_add_up(self) -> None:
         for partial in False, True:
             total = db.query(where={"transformer": ["T1", "T2"]}, from_="2026-01-01", to="2026-01-01T02:00", every="1h", by=["transformer", "phase"], partial=partial)
             rows = [(row["transformer"], row["phase"], row["count"], row["sum"]) for row in total.to_arrow().to_pylist()]
             self.assertEqual(rows, [("T1", "a", 1, 2.5), ("T1", "a", 1, 8.5), ("T2", None, 1, 2.5), ("T2", None, 1, 8.5)])
 
-    def test_latest_warns_of_readings_ahead(self):
+    def test_latest_warns_of_readings_ahead(self) -> None:
         answer = db.query(meter=902, latest=True)
         with self.assertWarns(meterline.AheadWarning):
             self.assertEqual(answer.to_arrow()["value"].to_pylist(), [1])
         self.assertTrue(answer.ahead)
 
-    def test_threads_share_a_connection(self):
+    def test_threads_share_a_connection(self) -> None:
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             self.assertEqual(sum(pool.map(lambda meter: rows_of(db.query(meter=meter, channel="kw")), range(64))), fleet_rows)
 
-    def test_memory_is_given_back(self):
+    def test_memory_is_given_back(self) -> None:
         gc.collect()
         before = pa.total_allocated_bytes()
         small = db.query(meter=900).to_arrow()
@@ -146,7 +152,8 @@ class Answers(unittest.TestCase):
 
 
 class Failures(unittest.TestCase):
-    def test_a_bad_request_is_refused_at_once(self):
+    def test_a_bad_request_is_refused_at_once(self) -> None:
+        options: Any
         for options in [{}, {"meter": []}, {"feeder": 1, "meter": []}, {"meter": 1.5}, {"meter": b"1"}, {"meter": "1", "channel": []}, {"meter": "a\0"},
                         {"all": True, "where": {}}, {"all": True, "where": {"phase": []}}, {"all": True, "every": "1h", "by": []},
                         {"meter": "1", "last": "soon"}, {"meter": "1", "from_": 5}, {"meter": "1", "total": True}, {"all": "yes"}, {"meter": "1", "tz": "Mars"}]:
@@ -156,11 +163,11 @@ class Failures(unittest.TestCase):
             with self.subTest(options), self.assertRaises(meterline.Invalid):
                 meterline.connect(**{"addr": ADDRS, **options})
 
-    def test_a_writers_credentials_read_nothing(self):
+    def test_a_writers_credentials_read_nothing(self) -> None:
         with meterline.connect(ADDRS, credentials=os.path.join(SECRETS, "write"), timeout=60) as writer, self.assertRaises(meterline.Denied):
             writer.query(feeder=90).to_arrow()
 
-    def test_a_stream_that_has_failed_never_ends(self):
+    def test_a_stream_that_has_failed_never_ends(self) -> None:
         with connect() as closing:
             answer = closing.query(**FLEET)
             reader = answer.to_reader()
@@ -172,16 +179,17 @@ class Failures(unittest.TestCase):
             with self.assertRaisesRegex(BaseException, "closed"):
                 read(answer)
 
-    def test_an_outage_fails_an_answer_or_marks_it(self):
+    def test_an_outage_fails_an_answer_or_marks_it(self) -> None:
         with connect(timeout=0.5) as hasty, paused():
             self.assertRaises(meterline.Unavailable, hasty.query(feeder=90).to_arrow)
             answer = hasty.query(feeder=90, partial=True)
             (row,) = answer.to_arrow().to_pylist()
             self.assertIsNone(row["value"])
+            assert answer.missing
             self.assertIn(answer.missing[0].reason, row["missing"])
             self.assertIn('"90"', answer.missing[0].start)
 
-    def test_ctrl_c_ends_a_wait(self):
+    def test_ctrl_c_ends_a_wait(self) -> None:
         batches = iter(db.query(feeder=90))
         with paused(), self.assertRaises(KeyboardInterrupt):
             threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
@@ -190,7 +198,7 @@ class Failures(unittest.TestCase):
         self.assertEqual(rows_of(db.query(feeder=90)), 60)
 
 
-def in_child(test):
+def in_child(test: Callable[[], None]) -> None:
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # of a fork beside threads
         child = multiprocessing.get_context("fork").Process(target=test)
         child.start()
@@ -199,14 +207,14 @@ def in_child(test):
 
 
 class Processes(unittest.TestCase):
-    def test_a_connection_survives_forks(self):
+    def test_a_connection_survives_forks(self) -> None:
         inherited, begun = [db.query(**FLEET).to_arrow()], iter(db.query(**FLEET))
         first = next(begun).num_rows
 
-        def read():
+        def read() -> None:
             self.assertEqual(rows_of(db.query(**FLEET)), fleet_rows)
 
-        def child():
+        def child() -> None:
             self.assertRaises(meterline.Closed, next, begun)
             self.assertTrue(plain(inherited.pop()).equals(plain(db.query(**FLEET).to_arrow())))
             in_child(read)
@@ -215,7 +223,7 @@ class Processes(unittest.TestCase):
         in_child(child)
         self.assertEqual(first + sum(batch.num_rows for batch in begun), fleet_rows)
 
-    def test_an_answer_can_be_sent_to_another(self):
+    def test_an_answer_can_be_sent_to_another(self) -> None:
         self.assertEqual(rows_of(pickle.loads(pickle.dumps(db.query(feeder=90)))), 60)
 
 

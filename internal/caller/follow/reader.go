@@ -209,7 +209,7 @@ func (r *Reader) Err() error { return r.err }
 
 // Close must be called once.
 func (r *Reader) Close() {
-	if r.under == "" && 2*r.decoded > r.among {
+	if r.under == "" && 4*r.decoded > r.among {
 		r.table.deepReads.Add(1)
 	}
 	*r = Reader{series: r.series[:0], window: r.window}

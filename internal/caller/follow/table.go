@@ -23,7 +23,7 @@ type Table struct {
 	bytes  atomic.Int64
 	// failed means that a batch could not be written, so the table must give no new answer.
 	failed atomic.Bool
-	// deepReads counts the reads that decoded about a block for each series. wide means that it has been flattened to spare them that.
+	// deepReads counts the reads that decoded more than a block for every four series. wide means that it has been flattened to spare them that.
 	deepReads atomic.Int64
 	wide      atomic.Bool
 

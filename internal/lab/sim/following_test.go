@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,20 +70,25 @@ func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
 
 // Each series is long enough to have older points, which it hands on to, and which are corrected, while its copy is flat throughout.
 func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
-	tellShaped(t, calm, func(w *world) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes = 0 }, func(w *world) {
 		var old []point
 		writeRounds := func(rounds int) {
 			var points []point
 			for range rounds {
-				points = append(points, w.spread()...)
+				for _, p := range w.spread() {
+					for _, p.Channel = range strings.Fields("a b c d e f g h") { // so that enough of a feeder's series are long
+						points = append(points, p)
+					}
+				}
 			}
 			w.complain(w.write(w.clients[0], points))
 			old = append(old, points...)
 		}
 		writeRounds(80)
 		v := w.quietWatcher()
+		v.requireCopies()
 		narrow := v.follower.Stats().Bytes
-		for range 5 {
+		for range 3 {
 			v.requireCopies()
 		}
 		if wide := v.follower.Stats().Bytes; wide <= narrow {
