@@ -6,7 +6,7 @@ import { counted, idText, LOCAL_ZONE, whole } from "./format.js";
 import { gapsView } from "./gaps.js";
 import { change, checkAddress, extend, link } from "./location.js";
 import { followMeters, staysOf } from "./moves.js";
-import { DARK_AFTER, fetchPaceBefore, sampleOf } from "./pace.js";
+import { DARK_AFTER, fetchUsualPause, sampleOf } from "./pace.js";
 import { fetchWindow } from "./when.js";
 import { DAY, HOUR, MINUTE, SECOND } from "./window.js";
 
@@ -78,7 +78,7 @@ async function unmatched(list, points, question, signal) {
 async function slowestPace(silent, points, { to }, signal) {
   const paces = await Promise.all(sampleOf(silent).map(async ({ feeder, meter, at }) => {
     const last = points.find((p) => p.meter === meter && p.feeder === feeder && Date.parse(p.time) === at);
-    const pace = await fetchPaceBefore([last], signal);
+    const pace = await fetchUsualPause([last], signal);
     return to - at < DARK_AFTER * pace ? pace : 0;
   }));
   return Math.max(0, ...paces);

@@ -19,10 +19,13 @@ export async function fetchPace(perMeter, sample, signal) {
   return median(pauses) ?? fetchPaceBefore(sample, signal);
 }
 
-// fetchPaceBefore gives the usual time between the readings that lead up to some last ones, or 0.
-export async function fetchPaceBefore(sample, signal) {
+// fetchPaceBefore is fetchUsualPause as a total takes it, in which none is over a day.
+export const fetchPaceBefore = async (sample, signal) => Math.min(await fetchUsualPause(sample, signal), DAY);
+
+// fetchUsualPause gives the usual time between the readings that lead up to some last ones, or 0.
+export async function fetchUsualPause(sample, signal) {
   const earlier = await Promise.all(sample.map((last) => fetchPausesBefore(last, signal)));
-  return Math.min(median(earlier.flat()) ?? 0, DAY);
+  return median(earlier.flat()) ?? 0;
 }
 
 async function fetchPausesBefore({ feeder, meter, channel, time }, signal) {

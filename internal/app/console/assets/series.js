@@ -12,6 +12,7 @@ import { current, link } from "./location.js";
 import { darkOnTheWay, fetchIDs, findMixed, findReturned, followMeters, readMeters, staysOf } from "./moves.js";
 import { DARK_AFTER, fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
+import { findSeldom } from "./seldom.js";
 import { countedTogether, fetchSpans, shortfalls } from "./shortfall.js";
 import { judgeSteps, widened } from "./steps.js";
 import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, MINUTE, SECOND } from "./window.js";
@@ -71,10 +72,33 @@ async function fetchMeterSeries(question, summary, signal) {
 export const firstMissing = (...answers) => answers.find(({ missing }) => missing?.length > 0)?.missing ?? [];
 
 // fetchOutage finds when meters were not reporting, from the steps of a total. latest has the last readings of those that may have moved away.
+// Meters that are read seldom are left out of that, and lapsed has those of them that missed readings.
 export async function fetchOutage(question, total, steps, latest, signal) {
-  const { from, to } = bounds(question.window);
-  const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, (finer) => read("/v1/summary", finer, signal)),
-    question.window.from > ALL_TIME.from ? fetchLatest(question, from, signal) : { points: [] }]);
+  const { subject, channel, window } = question, { to } = bounds(window);
+  const ofAll = await fetchOutageOf(question, total, steps, latest, (path, parameters) => read(path, parameters, signal), signal);
+  if (ofAll.short.length === 0 || ofAll.missing.length > 0) return ofAll;
+  const last = latest.length > 0 ? { points: latest } : await fetchLatest(question, to, signal);
+  const seldom = await findSeldom(selection(subject, channel, window), last.points, window, signal), ids = new Set(seldom.meters.map(({ meter }) => meter));
+  if (ids.size === 0) return { ...ofAll, missing: firstMissing(last, seldom) };
+
+  const overdue = new Set(seldom.meters.filter((each) => each.overdue).map(({ meter }) => meter));
+  const followed = await followMeters(staysOf(latest.filter(({ meter }) => overdue.has(meter))), { latest: true, channel: total.channel, to }, signal);
+  const moved = new Set(followed.stays.filter((stay) => stay.moved).map(({ meter }) => meter));
+  const lapsed = seldom.meters.filter(({ meter, lapse, last }) => lapse !== undefined && !(lapse === last && moved.has(meter)));
+  const others = last.points.filter(({ meter }) => !ids.has(meter)), readOthers = (path, parameters) => readMeters(path, others, parameters, signal);
+  if (others.length === 0) {
+    const stopped = overdue.size === ids.size;
+    return { short: [], gaps: [], delayed: [], lapsed, stopped, stop: stopped ? most(seldom.meters, (each) => each.last) : undefined, missing: firstMissing(last, seldom, followed) };
+  }
+  const own = await readOthers("/v1/summary", total), ofOthers = await fetchOutageOf(question, total, own.summaries, others, readOthers, signal);
+  return { ...ofOthers, lapsed, missing: firstMissing(seldom, followed, own, ofOthers) };
+}
+
+// fetchOutageOf is of the meters that ask reads.
+async function fetchOutageOf(question, total, steps, latest, ask, signal) {
+  const { from, to } = bounds(question.window), lastBefore = (time) => ask("/v1/points", latestOf(question, time));
+  const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, (finer) => ask("/v1/summary", finer)),
+    question.window.from > ALL_TIME.from ? lastBefore(from) : { points: [] }]);
   const lastReadings = { latest: true, channel: total.channel, to };
   const followed = await followMeters(shortfalls(covered.spans, earlier.points.length).length > 0 ? staysOf(latest) : [], lastReadings, signal);
   const moved = followed.stays.filter((stay) => stay.moved), lately = moved.filter(({ at }) => at >= question.window.from), ids = new Set(moved.map(({ meter }) => meter));
@@ -88,7 +112,7 @@ export async function fetchOutage(question, total, steps, latest, signal) {
     short = lacking(anywhere.spans, anywhere.before).filter((span) => short.some((own) => own.from < span.to && span.from < own.to));
   }
   const stopped = covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0);
-  const last = stopped ? await fetchLatest(question, to, signal) : { points: [] };
+  const last = stopped ? await lastBefore(to) : { points: [] };
   const stop = last.points.length > 0 ? most(last.points, (p) => Date.parse(p.time)) : undefined;
   const listed = question.subject.kind === "feeder" && short.length > 0;
   return {
@@ -127,7 +151,7 @@ const silentListAt = (time, { feeder, lasting }) => link("outage", {
   feeder: literal(feeder), to: new Date(time).toISOString(), last: lasting > 0 ? `${Math.ceil(lasting / SECOND)}s` : null, tz: current().view.tz,
 });
 
-export function outageCautions({ short, gaps, delayed, stop, silence }, { clock }) {
+export function outageCautions({ short, gaps, delayed, lapsed = [], stop, silence }, { clock }) {
   const worst = worstOf(short), gap = worstOf(gaps);
   const words = (span) => `${span.expected === 1 ? "the meter was not" : `${whole(span.reporting)} of ${whole(span.expected)} meters were`} reporting, as at about ${clock.text(span.from)}.`;
   const listLink = (span) => silence && [" ", html("a", { href: silentListAt(span.to, silence) }, `List the silent meters of feeder ${idText(silence.feeder)}`)];
@@ -135,6 +159,7 @@ export function outageCautions({ short, gaps, delayed, stop, silence }, { clock 
     gap && gap !== worst && [`At times ${words(gap)}`, listLink(gap)],
     worst && [`At times ${words(worst)} Such times are shaded, and the figures count only what was reported.`, listLink(worst)],
     delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
+    lapsed.length > 0 && `Of the meters that are read days apart, ${whole(lapsed.length)} missed readings, the first after about ${clock.text(least(lapsed, ({ lapse }) => lapse))}.`,
     stop !== undefined && `The readings stop at about ${clock.text(stop)}.`,
   ];
 }
@@ -152,8 +177,10 @@ function sifted(summaries, points) {
   });
 }
 
+const latestOf = ({ subject, channel }, to) => ({ ...selection(subject, channel, { exact: { to } }), latest: true });
+
 // fetchLatest gives each of the subject's series' last reading before a time.
-export const fetchLatest = ({ subject, channel }, to, signal) => read("/v1/points", { ...selection(subject, channel, { exact: { to } }), latest: true }, signal);
+export const fetchLatest = (question, to, signal) => read("/v1/points", latestOf(question, to), signal);
 
 async function fetchFeederSeries(question, perMeter, signal) {
   const { window } = question, bucket = lengthOf(perMeter.every), summary = { ...perMeter, total: true };
