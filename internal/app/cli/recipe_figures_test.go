@@ -278,6 +278,17 @@ var figures = map[string]func(d *district, printed []string){
 			}
 		}
 	},
+	"Transformers' peaks, and prices by tariff": func(d *district, printed []string) {
+		d.each(printed[2], 10, func(r record) bool {
+			tens, _ := strconv.Atoi(strings.TrimPrefix(r["transformer"], "T"))
+			return r.has("kw", 5*(loadOf(10*tens)+loadOf(10*tens+9)))
+		})
+		sinceMidnight := d.ended.Sub(d.ended.Truncate(24 * time.Hour)).Hours() // which may be yesterday's by now
+		d.each(printed[3], 100, func(r record) bool {
+			hourly := loadOf(r.id("meter")) * [...]float64{0.33, 0.30}[r.id("meter")%2]
+			return r.id("meter") == lastMeter || r.has("amount", 24*hourly) || r.has("amount", sinceMidnight*hourly)
+		})
+	},
 	"Finding gaps, and filling them": func(d *district, printed []string) {
 		d.equal(printed[0], "meter,since,time\n") // a switch is no gap
 		d.each(printed[1], 97, func(r record) bool {
@@ -326,7 +337,7 @@ func TestRecipesGiveTheKnownFigures(t *testing.T) {
 			d.t = t
 			var printed []string
 			for _, command := range r.commands {
-				if strings.HasPrefix(command, "meterline") && !strings.Contains(command, "--output") && !strings.Contains(command, "--format") {
+				if strings.HasPrefix(command, "meterline") && !strings.HasPrefix(command, "meterline meters load") && !strings.Contains(command, "--output") && !strings.Contains(command, "--format") {
 					command += " --format csv"
 				}
 				printed = append(printed, d.shell(d.dir, command))
