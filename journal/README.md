@@ -53,6 +53,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Gathered writes](gathered-writes.md) | Merging scattered batches down the tree, against passing pieces through partners |
 | | [Waves on real networks](waves-on-real-networks.md) | Why gathering collapsed on separate machines; spare tickets, even spans and the beat |
 | | [Pacing](pacing.md) | When a wave leaves, and how much room a dead gatherer's work finds |
+| | [The cold start](cold-start.md) | Why repeats of first writes saved nothing, and what they now keep |
 | | [Presplitting](presplitting.md) | How a cold start cuts and places its ranges while they are empty |
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
@@ -23,12 +24,12 @@ import (
 
 // machine has a real router and gatherer. Its ranges are stand-ins that store nothing.
 type machine struct {
-	addr          string
-	router        *caller.Caller
-	gatherer      *gather.Gatherer
-	links         map[*machine]*link
-	slowness      float64
-	dead, flooded bool
+	addr                     string
+	router                   *caller.Caller
+	gatherer                 *gather.Gatherer
+	links                    map[*machine]*link
+	slowness                 float64
+	dead, flooded, throttled bool
 
 	freeAt, paidAt, used, diedAt time.Duration
 	packets                      int
@@ -59,7 +60,7 @@ func (m *machine) steal() {
 func newMachine(addr string) *machine {
 	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
 	m.router = caller.New(route.Config{
-		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, TimeOfDay: func() int64 { return int64(now) },
+		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, Cluster: format.V6{}, TimeOfDay: func() int64 { return int64(now) },
 	})
 	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task gather.Task) {
 		d := &driver{machine: m, op: task, ended: func() {}}
@@ -72,6 +73,8 @@ func newMachine(addr string) *machine {
 // behind is the wait by which it refuses writes.
 func (m *machine) behind() time.Duration {
 	switch {
+	case m.throttled:
+		return max(m.freeAt-now, gather.CarriedQueueLimit)
 	case m.flooded && !*refuse:
 		return 0
 	case m.flooded && dice.IntN(2) == 0:
@@ -109,13 +112,13 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 	case protocol.MethodParcel:
 		parcel := routetest.Decode[protocol.Parcel](call.Request)
 		m.gatherer.Meet(m.gatherer.Strangers(parcel))
-		busy := m.behind() >= *queueLimit
+		busy := m.gatherer.TurnsAway(m.behind())
 		m.gatherer.Open(parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 			if busy && !item.Begun {
 				tally["busy"]++
 				answer(&protocol.GatherReply{Fault: protocol.Fault{Code: protocol.Overloaded}})
 			} else if item.To == "" {
-				m.gatherer.Take(item, m.counted(&item.Request, *queueLimit, answer))
+				m.gatherer.Take(item, m.counted(&item.Request, gather.CarriedQueueLimit, answer))
 			} else {
 				m.gatherer.Take(item, answer)
 			}
@@ -164,7 +167,7 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 	var reply protocol.WriteReply
 	for _, piece := range request.Pieces {
 		r := elect(&ranges[piece.Range-1])
-		result := protocol.WriteResult{Index: whereabouts.Stamp(now / time.Microsecond)}
+		result := protocol.WriteResult{Index: stamp()}
 		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
 		case leader != m && (!request.Relay || leader.dead):
 			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}
@@ -177,8 +180,11 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 		case piece.Kind == whereabouts.Points && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory)):
 			result.Sifted, result.Familiar = list(r.ID, piece.Batch)
 		case piece.Kind == whereabouts.Points:
-			if result.Unregistered = newMeters(piece.Batch, piece.Registered != 0); len(result.Unregistered) > 0 {
+			if result.Unregistered, result.Contended = newMeters(&piece); len(result.Unregistered) > 0 {
 				result.Fault.Code = protocol.Unregistered
+			} else if len(result.Contended) > 0 {
+				tally["turned-back"]++
+				result.Fault.Code, result.BeganBy = protocol.Overtaken, result.Index
 			}
 		}
 		if result.Fault.Code == protocol.OK && (now%protocol.MaxWavePace > protocol.MaxWavePace*3/8 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2) {
@@ -219,8 +225,8 @@ func (m *machine) involve(seats []cluster.Seat) {
 }
 
 var (
-	// stored has the hashes of the series that were new, and of their directory entries.
-	stored    = map[uint64]bool{}
+	// stored says when each series that was new came, and each directory entry, by their hashes.
+	stored    = map[uint64]whereabouts.Stamp{}
 	salt      = maphash.MakeSeed()
 	enteredAt = map[cluster.RangeID]time.Duration{}
 	listed    = map[cluster.RangeID]int{}
@@ -233,25 +239,42 @@ func list(id cluster.RangeID, entries batch.Batch) (sifted bool, familiar []uint
 	reader := entries.Reader()
 	for at := uint32(0); reader.Next(); at++ {
 		hash := maphash.Bytes(salt, reader.Series())
-		if stored[hash] {
+		if stored[hash] != 0 {
 			familiar = append(familiar, at)
 		}
-		stored[hash] = true
+		stored[hash] = stamp()
 	}
 	listed[id] += entries.Len() * fullBatch / *batchPoints
 	return listed[id] > entriesToSift, familiar
 }
 
-func newMeters(points batch.Batch, registered bool) (positions []uint32) {
-	reader := points.Reader()
+// newMeters stores those of a piece, unless some are unregistered, or have come since the entry that its senders had seen.
+func newMeters(piece *protocol.WritePiece) (unregistered, late []uint32) {
+	vouched, _ := piece.Vouched.Get()
+	var brought []uint64
+	reader := batch.Batch(piece.Batch).Reader()
 	for at := uint32(0); reader.Next(); at++ {
-		if series := reader.Series(); bytes.Contains(series, []byte(newChannel)) {
-			if hash := maphash.Bytes(salt, series); registered {
-				stored[hash] = true
-			} else if !stored[hash] {
-				positions = append(positions, at)
-			}
+		if !bytes.Contains(reader.Series(), []byte(newChannel)) {
+			continue
+		}
+		hash := maphash.Bytes(salt, reader.Series())
+		_, listed := slices.BinarySearch(vouched.Positions, at)
+		switch since := stored[hash]; {
+		case since == 0 && (listed || piece.Registered != 0):
+			brought = append(brought, hash)
+		case since == 0:
+			unregistered = append(unregistered, at)
+		case since > piece.Seen && piece.Registered == 0 && piece.BeganBy == 0:
+			late = append(late, at)
 		}
 	}
-	return positions
+	if len(unregistered) > 0 {
+		return unregistered, nil
+	}
+	for i := 0; len(late) == 0 && i < len(brought); i++ {
+		stored[brought[i]] = stamp()
+	}
+	return nil, late
 }
+
+func stamp() whereabouts.Stamp { return whereabouts.Stamp(now / time.Microsecond) }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"meterline/internal/base/format"
-	"meterline/internal/caller/gather"
 	"meterline/internal/cluster"
 	"meterline/internal/node/tree"
 	"meterline/internal/points/batch"
@@ -41,7 +40,9 @@ var (
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
-	queueLimit  = flag.Duration("queue", gather.CarriedQueueLimit, "wait for the core from which new carried writes are refused")
+	throttled   = flag.Int("throttled", 0, "gatherers whose work always waits so long for the core that they count as busy")
+	bodyCost    = flag.Duration("body", 0, "price of taking in and parsing a batch's lines, at each try")
+	resendFor   = flag.Duration("resend", 30*time.Second, "how long a failed batch is sent again each second")
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
 	verbose     = flag.Bool("v", false, "whether to print why each write failed")
@@ -53,8 +54,6 @@ const (
 	fullBatch                          = 5000
 	byteCost, pointCost, handshakeCost = 10 * time.Nanosecond, 400 * time.Nanosecond, 1500 * time.Microsecond
 	writeTimeout, failover             = 3500 * time.Millisecond, 1500 * time.Millisecond
-	// A failed batch is sent again each second, for resendFor.
-	resendFor = 30 * time.Second
 	// Every meter reports once in so long.
 	interval = 10 * time.Second
 	// A search learns of so many neighbours.
@@ -97,6 +96,9 @@ func run() (periods []period) {
 	collect(0)
 	for _, m := range machines[:int(*stolen*float64(*servers))] {
 		after(upTo(time.Second), m.steal)
+	}
+	for _, m := range gatherers[:*throttled] {
+		m.throttled = true
 	}
 	if *kill > 0 {
 		after(*kill, func() {
@@ -233,7 +235,7 @@ func write(points *batch.Builder, dueAt time.Duration) {
 		switch {
 		case op.Err() == nil:
 			waits, unsaved = append(waits, now-dueAt), unsaved-1
-		case now < dueAt+resendFor:
+		case now < dueAt+*resendFor:
 			if tally["failed"]++; *verbose {
 				fmt.Println(now-began, op.Err())
 			}
@@ -243,7 +245,11 @@ func write(points *batch.Builder, dueAt time.Duration) {
 			unsaved--
 		}
 	}
-	d.step()
+	if *bodyCost > 0 {
+		m.work(*bodyCost, d.step)
+	} else {
+		d.step()
+	}
 }
 
 func report(gatherers, carriers []*machine) {
@@ -262,11 +268,12 @@ func report(gatherers, carriers []*machine) {
 	tally, waits = map[string]int{}, nil
 }
 
-// load gives the mean and the most of messages a second, and the most CPU asked for.
+// load gives the mean and the most of messages a second, and likewise of the CPU asked for.
 func load(of []*machine) string {
-	sum, most, used := 0, 0, time.Duration(0)
+	sum, most, used, all := 0, 0, time.Duration(0), time.Duration(0)
 	for _, m := range of {
-		sum, most, used = sum+m.packets, max(most, m.packets), max(used, m.used)
+		sum, most, used, all = sum+m.packets, max(most, m.packets), max(used, m.used), all+m.used
 	}
-	return fmt.Sprintf("%d/%d %.0f%%", sum/max(len(of), 1) / *reportEvery, most / *reportEvery, 100*used.Seconds()/float64(*reportEvery))
+	count, percent := max(len(of), 1), 100/float64(*reportEvery)
+	return fmt.Sprintf("%d/%d %.0f/%.0f%%", sum/count / *reportEvery, most / *reportEvery, percent*all.Seconds()/float64(count), percent*used.Seconds())
 }

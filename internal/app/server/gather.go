@@ -89,7 +89,7 @@ func (c *parcelCall) Run(turn *admission.Turn) {
 	}
 	r.metrics.parcels.Inc()
 	// The door lets every parcel in, so new writes are turned away here.
-	busy := r.gate.Load(flow.Write).RetryAfter >= gather.CarriedQueueLimit
+	busy := r.gatherer.TurnsAway(r.gate.Load(flow.Write).RetryAfter)
 	r.gatherer.Open(c.parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 		if busy && !item.Begun {
 			r.gate.Refuse(flow.Write)

@@ -168,19 +168,24 @@ func (s *scatter) shuns(sh *share) bool {
 
 var errThrottled = fmt.Errorf("%w: %s", route.ErrUnavailable, gathererBehind)
 
-// passesThrottle reports whether a write may make calls. One that has waited until it could hardly finish is refused.
+// passesThrottle reports whether a write may make calls. One that has waited until it could hardly finish is refused,
+// but only at its end. Sooner would only bring its repeat sooner, and to take in repeats can cost the nodes more than all else.
 func (s *scatter) passesThrottle() bool {
 	if !s.carried || s.passage != nil || s.listing != nil {
 		return true
 	}
-	if s.sender.throttle.enter(s.Now) {
+	if s.throttled && s.Due(s.Deadline-min((beatsNeeded+1)*s.pace, s.timeout/4*3)) {
+		if s.Due(s.Deadline) {
+			s.rounds.Fail(errThrottled)
+		}
+		return false
+	}
+	if s.throttled = !s.sender.throttle.enter(s.Now); s.throttled {
+		s.Due(s.Now + flow.Late/2)
+	} else {
 		s.passage = &passage{enteredAt: s.Now}
-		return true
 	}
-	if s.Due(s.Now + flow.Late/2); s.Due(s.Deadline - min((beatsNeeded+1)*s.pace, s.timeout/4*3)) {
-		s.rounds.Fail(errThrottled)
-	}
-	return false
+	return !s.throttled
 }
 
 func (s *scatter) noteLoad(sh *share, reply *protocol.GatherReply) {

@@ -21,6 +21,8 @@ const (
 	// CarriedQueueLimit is the wait for a core from which a node turns new carried writes away. A shorter one is only a beat's burst,
 	// and a refusal would cost more packets than the write.
 	CarriedQueueLimit = flow.Late
+	// An offer that a node has held for lateOffer has missed its beat.
+	lateOffer = flow.Memory
 	// A spare ticket is handed on for stockBeats. It must then have time to come back.
 	stockBeats = 5
 	// While a road has only loneTrips later requests in a beat, each goes at once.
@@ -48,6 +50,25 @@ type trip struct {
 	road    *road
 	parcel  parcel
 	done    bool
+}
+
+// TurnsAway reports whether a node whose writes wait so long for a core is to refuse the parts of a parcel that have not begun.
+//
+// It does so only while some offer is late with it. A write needs every gatherer, so one that was busy with other work would stop them all,
+// and their repeats would keep it busy.
+func (g *Gatherer) TurnsAway(wait time.Duration) bool {
+	if wait < CarriedQueueLimit {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock()
+	for _, since := range g.heldSince {
+		if now >= since+lateOffer {
+			return true
+		}
+	}
+	return false
 }
 
 // Strangers lists the addresses in a parcel to which Meet has opened no road.
@@ -115,6 +136,9 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 		g.stock.keep(at, reply.Spare, g.clock())
 		answer(reply)
 	})
+	if _, holds := g.heldSince[t]; !holds && len(item.Request.Batch) > 0 {
+		g.heldSince[t] = now
+	}
 	g.bytes += bytes
 	if t.closed = t.parcel.isFull(); t.closed {
 		t.leaveBy(now)
@@ -204,6 +228,7 @@ func (t *trip) finish() {
 	if t.road.next == t {
 		t.road.next = nil
 	}
+	delete(g.heldSince, t)
 	t.done, t.closed = true, true
 	g.trips, g.bytes = g.trips-1, g.bytes-tripBytes-copiesCarried*t.parcel.bytes
 }

@@ -54,3 +54,27 @@ func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
 		t.Errorf("after ten writes a second, it lets %.1f in at once", th.width)
 	}
 }
+
+func TestABusyNodeTurnsWritesAwayOnlyWhileAnOfferIsLate(t *testing.T) {
+	g, _ := idleGatherer()
+	now := time.Second
+	var tasks []Task
+	g.clock, g.run = func() time.Duration { return now }, func(task Task) { tasks = append(tasks, task) }
+	g.Meet([]string{"node"})
+	expect := func(when string, wait time.Duration, want bool) {
+		t.Helper()
+		if got := g.TurnsAway(wait); got != want {
+			t.Errorf("%s: got %v", when, got)
+		}
+	}
+	refusalOf(g, protocol.ParcelItem{To: "node"})
+	now += lateOffer
+	expect("with a late request for a ticket", time.Second, false)
+	refusalOf(g, protocol.ParcelItem{To: "node", Request: protocol.GatherRequest{Batch: []byte{1}}})
+	expect("with a fresh offer", time.Second, false)
+	now += lateOffer
+	expect("with a late offer", time.Second, true)
+	expect("with a free core", 0, false)
+	tasks[0].Close(nil)
+	expect("once it has ended", time.Second, false)
+}

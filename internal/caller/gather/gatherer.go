@@ -49,6 +49,8 @@ type Gatherer struct {
 	maxBytes int
 	// stock has the spare tickets of the offers that it has carried.
 	stock spares
+	// listings has the meters that its waves have registered, and not yet saved.
+	listings listings
 	// influxUntil is a time of its clock.
 	influxUntil atomic.Int64
 
@@ -59,6 +61,8 @@ type Gatherer struct {
 	roads  map[string]*road
 	// waves and trips count those that have not ended, and bytes what they hold.
 	waves, trips, bytes int
+	// heldSince has the time of the first offer to each of those that has any.
+	heldSince map[Task]time.Duration
 	// last has the latest ticket's number, and the latest issue's date.
 	last     receipts.Ticket
 	stopping bool
@@ -87,6 +91,8 @@ type gathering struct {
 	warm bool
 	// carriedRanges counts its ranges, if it is carried to.
 	carriedRanges int
+	// Until crowdedUntil its waves are likely to have large sequels of new meters, which cost as much again.
+	crowdedUntil time.Duration
 	// behind counts the waves that are mostly unsaved, though their ranges have had time.
 	behind int
 }
@@ -129,7 +135,8 @@ type boarding struct {
 func NewGatherer(sender *Sender, writer *write.Writer, clock func() time.Duration, maxBytes int, run func(Task)) *Gatherer {
 	return &Gatherer{
 		router: sender.router, sender: sender, writer: writer, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
-		spans: map[keys.Span]*gathering{}, roads: map[string]*road{}, last: receipts.Ticket{Gatherer: sender.router.NewID()},
+		spans: map[keys.Span]*gathering{}, roads: map[string]*road{}, heldSince: map[Task]time.Duration{},
+		last: receipts.Ticket{Gatherer: sender.router.NewID()},
 	}
 }
 
@@ -339,7 +346,7 @@ func (g *Gatherer) admit(w *Wave, m *member, bytes int) {
 // newWave needs mu.
 func (g *Gatherer) newWave(at *gathering, b boarding) *Wave {
 	w := &Wave{Job: g.writer.NewJob(nil), gatherer: g, gathering: at, boarding: b}
-	g.waves++
+	g.waves, g.heldSince[w] = g.waves+1, g.clock()
 	g.run(w)
 	return w
 }
@@ -356,7 +363,9 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, tempo: of.tempo}
 	switch {
 	case of.sequel && of.awaited >= manyPieces:
-		b.leaveAt += of.beat // each part of so many would call most ranges
+		if b.leaveAt += of.beat; len(of.vouched) > 0 { // each part of so many would call most ranges
+			of.crowdedUntil = now + senderMemory
+		}
 	case apart:
 		b.leaveAt += min(of.period(), flow.Late)
 	default:
@@ -464,6 +473,7 @@ func (g *Gatherer) end(w *Wave) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w.forget()
+	delete(g.heldSince, w)
 	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
 }
 

@@ -7,7 +7,7 @@ import (
 	"meterline/internal/caller/write"
 )
 
-// A write of new meters costs several times the usual, and keeps none of its work if it runs out of time. So in an influx of them:
+// A write of new meters costs several times the usual, and keeps only its registrations if it runs out of time. So in an influx of them:
 //
 //   - A gatherer lets no new write begin while a wave of them is late.
 //   - A write that it has kept waiting does not begin with too little time.

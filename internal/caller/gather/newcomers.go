@@ -26,7 +26,7 @@ func (w *Wave) OfferEntries(g *write.Registration) write.Stage {
 	if !w.gathersEntries() {
 		return nil
 	}
-	w.offering = &scatter{Job: &w.Job, sender: w.gatherer.sender, rounds: g.Listing, timeout: longestWave, undecided: true, begun: true, listing: g}
+	w.offering = &scatter{Job: &w.Job, sender: w.gatherer.sender, rounds: g.Listing, timeout: longestWave, undecided: true, begun: true, listing: g, wave: w}
 	return w.offering
 }
 

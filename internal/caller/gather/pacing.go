@@ -51,6 +51,9 @@ func paceOf(request *protocol.GatherRequest) time.Duration {
 // period is the time between a span's waves. They thin out when the ranges are slow to answer, as they are when cores are full.
 func (at *gathering) period() time.Duration {
 	period := at.beat
+	if at.carriedRanges > 0 && at.askedAt < at.crowdedUntil { // with couriers, the beat leaves no room for those
+		period *= 2
+	}
 	for 2*period <= longestBeat && (2*period <= 3*at.took || period < time.Duration(at.carriedRanges)*rangeBeat) {
 		period *= 2
 	}

@@ -34,8 +34,9 @@ type scatter struct {
 	sender  *Sender
 	rounds  *write.Rounds
 	timeout time.Duration
-	// listing is set if the points are its directory entries.
+	// listing is set if the points are its directory entries. It is then a wave's.
 	listing *write.Registration
+	wave    *Wave
 	// planning fetches a plan. The write waits for that only if it has none.
 	planning *route.Search
 	// undecided means that it may be scattered, if it meets enough ranges.
@@ -55,6 +56,8 @@ type scatter struct {
 	// carried means that the plan has couriers. passage is then set once the throttle has let the write in.
 	carried bool
 	passage *passage
+	// throttled means that it has not, though it has been asked.
+	throttled bool
 	// parcels are those that have not ended.
 	parcels []*consignment
 	// retryAt is when the shares that were refused go to the courier again, in one parcel.
@@ -360,6 +363,7 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 	r, unsaved, position, offered := s.rounds, reply.Unsaved, uint32(0), sh.offered()
 	sh.ticket, sh.doubted, sh.ended = reply.Ticket, noTicket, true
 	var doubted []int
+	var listed []string
 	for i := sh.from; i < sh.to; i++ {
 		if s.fates[i] != offered {
 			sh.ended = sh.ended && s.fates[i] != protocol.Again
@@ -374,7 +378,9 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 		switch position++; s.fates[i] {
 		case protocol.Saved:
 			r.Saved = true
-			r.NoteSaved(i, i+1)
+			if r.NoteSaved(i, i+1); s.listing != nil {
+				listed = append(listed, r.Points.Key(i).Series)
+			}
 		case protocol.Expired:
 			r.NoteExpired(i, i+1, reply.Horizon)
 		case protocol.Again:
@@ -383,6 +389,9 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 		default:
 			s.fates[i], doubted = protocol.Doubted, append(doubted, i)
 		}
+	}
+	if len(listed) > 0 {
+		s.wave.NoteListed(s.listing, listed)
 	}
 	switch {
 	case len(doubted) == 0:

@@ -213,13 +213,13 @@ func (w *Wave) Limit(p *write.Piece, next protocol.WritePiece) protocol.WritePie
 	}
 	next.Tickets = cmp.Or(p.Offers, next.Tickets)
 	known, vouched := w.oldest.known[next.Range], w.oldest.vouched
-	if next.Seen, next.Since = known, min(next.Since, known); len(vouched) == 0 {
-		return next
-	}
+	next.Seen, next.Since = known, min(next.Since, known)
 	span := w.rounds.SpanOf(p.From, p.To)
 	if at := slices.IndexFunc(vouched, func(v voucher) bool { return v.span.Covers(span) }); at >= 0 {
 		p.Registered = vouched[at].registered
 		next.Registered = p.Registered
+	} else if listed := w.gatherer.listings.among(w.Now, next.Batch, span, w.oldest.date); len(listed.Positions) > 0 {
+		_ = next.Vouched.Set(w.Router, listed) // before version 6 they are registered again
 	}
 	return next
 }
@@ -255,6 +255,7 @@ func (w *Wave) IsCarried() bool { return w.carried }
 
 func (w *Wave) noteSaved(p *write.Piece, _ *cluster.Route, result *protocol.WriteResult) {
 	w.markSaved(p, result.Horizon)
+	w.gatherer.listings.drop(p.Batch)
 }
 
 func (w *Wave) giveBack(p *write.Piece, fate protocol.Fate) {

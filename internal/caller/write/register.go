@@ -95,9 +95,7 @@ func (r *Rounds) Register() {
 	for _, p := range pieces {
 		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.ids)
 	}
-	if r.Registration, r.tries = g, r.tries+1; g.Notify || g.IDs != declared.IDsPerFeeder {
-		g.Listing.OnSaved = g.noteListed
-	}
+	r.Registration, r.tries, g.Listing.OnSaved = g, r.tries+1, g.noteListed
 	if g.BeganAt = r.Job.Now; r.Proxy != nil {
 		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
 	}
@@ -136,8 +134,22 @@ func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) 
 
 // noteListed keeps the entries of a saved piece whose meters may have others.
 func (g *Registration) noteListed(p *Piece, _ *cluster.Route, result *protocol.WriteResult) {
-	for _, i := range FamiliarIn(p, result) {
+	var familiar []int
+	if g.Notify || g.IDs != declared.IDsPerFeeder {
+		familiar = FamiliarIn(p, result)
+	}
+	for _, i := range familiar {
 		g.entries = append(g.entries, g.Listing.Points.Key(i).Series)
+	}
+	if proxy := g.rounds.Proxy; proxy != nil {
+		var alone []string
+		slices.Sort(familiar)
+		for i := p.From; i < p.To; i++ {
+			if _, found := slices.BinarySearch(familiar, i); !found {
+				alone = append(alone, g.Listing.Points.Key(i).Series)
+			}
+		}
+		proxy.NoteListed(g, alone)
 	}
 }
 
@@ -214,6 +226,8 @@ func (g *Registration) stepLookUp() (done bool) {
 	}
 	if proxy := g.rounds.Proxy; proxy != nil && len(l.aside.Gaps) > 0 {
 		proxy.Bar(0, g.rounds.Points.Search(keys.EmptyFeeder.End)) // only their senders know whether they were looked up
+	} else if proxy != nil {
+		proxy.NoteListed(g, slices.DeleteFunc(slices.Clone(g.entries), func(entry string) bool { return !l.IsAlone(entry) }))
 	}
 	for _, gap := range l.aside.Gaps {
 		for _, entry := range g.entries {

@@ -56,6 +56,8 @@ type Proxy interface {
 	AwaitsRefusals(refused int) bool
 	// OfferEntries returns what comes before a new registration's listing, or nil.
 	OfferEntries(*Registration) Stage
+	// NoteListed hears of entries that are saved, and whose meters have no other that matters. Those need no more of the registration.
+	NoteListed(g *Registration, entries []string)
 	// CutsShort reports whether a slow registration is to end, for those of its pieces that it then has.
 	CutsShort(*Registration) bool
 }

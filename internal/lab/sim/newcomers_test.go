@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -215,32 +213,4 @@ func TestACourierHasTicketsInHand(t *testing.T) {
 			w.complain(w.write(w.newClient(), w.spread()))
 		}
 	})
-}
-
-// So while first writes run out of time, a cluster does the same work again and again, and saves nothing.
-func TestKnownBugARepeatRegistersItsMetersAgain(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	if _, err := play(1, nil, func(w *world) {
-		w.stage(calm)
-		w.beginCarrying(1)
-		points, c, listings := w.readingOf("1", "77"), w.newClient(), 0
-		w.weather.intercept = func(_ *machine, x *exchange) bool {
-			if listsMeter(x, "77") {
-				listings++
-			}
-			return false
-		}
-		c.detains = func(*route.Call) bool { return listings > 0 }
-		if w.write(c, points) == nil || listings == 0 {
-			w.failf("the story is stuck before a registered write is given up")
-		}
-		listings = 0
-		if w.complain(w.write(w.newClient(), points)); listings > 0 {
-			symptom = errors.New("the meter was listed a second time")
-		}
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, symptom)
 }

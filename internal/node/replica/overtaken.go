@@ -32,8 +32,8 @@ func (s *seat) lastMaybeCommitted() uint64 { return s.log.Last().Index }
 // Trace does the part of ordering that reads every point. Any goroutine may call it, once the other fields are set.
 func (w *Write) Trace() {
 	if w.ordered() && len(w.Unregistered) == 0 {
-		// Without Stored, it has its sender's word for the directory, and not the store's.
-		w.footprint, w.Outline = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && w.Stored == 0)
+		// Without Stored, or with a registration's stamp, it has its sender's word for the directory, and not the store's.
+		w.footprint, w.Outline = ordering.FootprintOf(w.Batch, w.Kind == whereabouts.Points && (w.Stored == 0 || w.Checked != 0))
 		w.Weight = max(w.Weight, len(w.Outline)/2) // with long ids it can be far longer than the batch
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -145,7 +146,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	w.Since = s.indexOf(w.SinceStamp)
 	if w.Stored != 0 && s.state.Whereabouts != nil {
-		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
+		stored := whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
+		w.Checked = min(cmp.Or(w.Checked, stored), stored)
 	}
 	s.passDeletes(w)
 	// What is applied is committed, so any seat can give these verdicts.

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple WriteRequest WritePiece WriteReply WriteResult
+//msgp:tuple WriteRequest WritePiece Vouched WriteReply WriteResult
 //msgp:replace whereabouts.Kind with:uint8
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace Ticket with:uint64
@@ -85,6 +85,17 @@ type WritePiece struct {
 	SampleWeight format.Field[format.V6, Weight]
 	// Onsets has a time for each of Joined, from which the others have yielded. Without it they have yielded all.
 	Onsets format.Field[format.V6, turns.Onsets]
+	// Vouched may come in place of Registered.
+	Vouched format.Field[format.V6, Vouched]
+}
+
+// Vouched names series of a piece whose meters were registered for earlier writes, before its senders last wanted it saved.
+// The leader takes them for stored, so it still asks for any other new meter, and for any that needs a turn.
+type Vouched struct {
+	// Positions ascend, and are among the batch's series.
+	Positions []uint32
+	// AskedAt is the earliest stamp at which a leader asked for one of them.
+	AskedAt whereabouts.Stamp
 }
 
 // Weight is that of a presplit.Sample.

@@ -17,6 +17,72 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Vouched) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o = msgp.AppendUint32(o, z.Positions[za0001])
+	}
+	o = msgp.AppendUint64(o, uint64(z.AskedAt))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vouched) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Positions")
+		return
+	}
+	if zb0002 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Positions) >= int(zb0002) {
+		z.Positions = (z.Positions)[:zb0002]
+	} else {
+		z.Positions = make([]uint32, zb0002)
+	}
+	for za0001 := range z.Positions {
+		z.Positions[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedAt")
+			return
+		}
+		z.AskedAt = whereabouts.Stamp(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vouched) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint32Size)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Weight) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendFloat64(o, float64(z))
@@ -650,10 +716,10 @@ type plainWritePiece WritePiece
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) ([]byte, error) {
-	if z.SampleWeight.IsZero() && z.Onsets.IsZero() {
+	if z.SampleWeight.IsZero() && z.Onsets.IsZero() && z.Vouched.IsZero() {
 		return (*plainWritePiece)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
+	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -661,15 +727,16 @@ func (z *WritePiece) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset WritePiece
 	z.SampleWeight = unset.SampleWeight
 	z.Onsets = unset.Onsets
+	z.Vouched = unset.Vouched
 	if !format.IsExtended(b) {
 		return (*plainWritePiece)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
+	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() int {
-	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets))
+	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
 }
 
 type plainWriteResult WriteResult

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+var listingBugs = []plantedBug{
+	{
+		name: "keep no registration for a repeat", file: "caller/gather/wave.go", old: "len(listed.Positions) > 0 {",
+		new: "!BUG && len(listed.Positions) > 0 {", story: "TestARepeatRegistersNoMeterAgain",
+	},
+	{
+		name: "vouch for an offer that is older than its meter's entry", file: "caller/gather/listings.go", old: "made.date < date",
+		new: "(BUG || made.date < date)", story: "TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration",
+	},
+	{
+		name: "forget that a vouched piece has brought meters", file: "node/replica/overtaken.go", old: "|| w.Checked != 0",
+		new: "|| !BUG && w.Checked != 0", story: "TestAnAbandonedFirstWriteCrossesNoDeleteByARepeatsPoints",
+	},
+	{
+		name: "take a kept registration for a fresh one", file: "node/write.go", old: "= vouched.AskedAt,",
+		new: "= map[bool]whereabouts.Stamp{false: vouched.AskedAt}[BUG],", story: "TestAKeptRegistrationLapsesWithTheRuleOfIDs",
+	},
+}
+
+// hasty returns a client that gives each write up at its second call with points, as one does whose time runs out before a sequel.
+func (w *world) hasty() *client {
+	c := w.newClient()
+	c.giveUpAt(2, func(*exchange) {}, w.call)
+	return c
+}
+
+// registerInVain has the first write of some meters given up once they are registered.
+func (w *world) registerInVain(points []point) {
+	if w.write(w.hasty(), points) == nil {
+		w.failf("the story is stuck before a registered write is given up")
+	}
+	w.runFor(4 * time.Second) // until no older ticket is in hand
+}
+
+// tellGatheredAndCarried tells a story in a small cluster, and in a large one.
+func tellGatheredAndCarried(t *testing.T, story func(*world)) {
+	t.Helper()
+	t.Parallel()
+	for name, begin := range map[string]func(*world){"gathered": (*world).beginGathering, "carried": func(w *world) { w.beginCarrying(1) }} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				begin(w)
+				story(w)
+			})
+		})
+	}
+}
+
+func TestARepeatRegistersNoMeterAgain(t *testing.T) {
+	tellGatheredAndCarried(t, func(w *world) {
+		points := w.readingOf("1", "77")
+		w.registerInVain(points)
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if listsMeter(x, "77") {
+				w.failf("the meter was listed a second time")
+			}
+			return false
+		}
+		w.complain(w.write(w.newClient(), points))
+		w.readOften()
+	})
+}
+
+func (w *world) deleteMeter(meter string) {
+	w.complain(w.await(func(then func(error)) {
+		w.admin.delete(read.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime}, then)
+	}))
+}
+
+// The delete finds no entry, and so never comes to the meter's range.
+func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		w.hireAdmin()
+		held := w.abandonOffer(w.readingOf("1", "77"))
+		w.deleteMeter("77")
+		if w.write(w.hasty(), slices.Concat(w.readingOf("1", "76"), w.readingOf("1", "77"))) == nil {
+			w.failf("the story is stuck before a registered write is given up")
+		}
+		w.deliverLate(held)
+		w.runFor(time.Second)
+		w.readOften()
+	})
+}
+
+func TestAnAbandonedFirstWriteCrossesNoDeleteByARepeatsPoints(t *testing.T) {
+	tellShaped(t, rememberAll, func(w *world) {
+		w.holdDice(true)
+		w.hireAdmin()
+		w.complain(w.write(w.clients[0], w.spread()))
+		deliver := w.abandonWrite(w.clients[0], w.readingOf("1", "77"))
+		w.beginGathering()
+		w.deleteMeter("77")
+		points := w.readingOf("1", "77")
+		w.registerInVain(points)
+		w.complain(w.write(w.newClient(), points))
+		deliver()
+		w.readOften()
+	})
+}
+
+// requireCall saves some points, and fails the story unless that takes a certain call.
+func (w *world) requireCall(points []point, what string, is func(*exchange) bool) {
+	made := false
+	w.weather.intercept = func(_ *machine, x *exchange) bool {
+		made = made || is(x)
+		return false
+	}
+	if w.complain(w.write(w.newClient(), points)); !made {
+		w.failf("the meter was written with no %s", what)
+	}
+}
+
+func TestAKeptRegistrationGivesNoTurn(t *testing.T) {
+	tellGatheredAndCarried(t, func(w *world) {
+		points := w.readingOf("1", "77")
+		w.registerInVain(points)
+		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
+		w.requireCall(points, "turn", func(x *exchange) bool { return x.method == protocol.MethodYield })
+		w.readOften()
+	})
+}
+
+// Under the old rule, its other feeders were not looked up.
+func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
+	tellGathered(t, func(w *world) {
+		j, points := &joiners{w: w, clients: w.clients}, w.readingOf("1", "77")
+		j.declare(1, declared.IDsPerFeeder)
+		w.registerInVain(points)
+		j.declare(2, declared.IDsUnique)
+		w.requireCall(points, "new registration", func(x *exchange) bool { return listsMeter(x, "77") })
+	})
+}
+
+// No try gets as far as a sequel, and machines fail meanwhile. Each batch must still be saved, and its meters found by their ids.
+func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
+	tellGatheredAndCarried(t, func(w *world) {
+		const batches, size = 6, 5
+		var meters []string
+		unsaved := batches
+		var collect func(points []point)
+		collect = func(points []point) {
+			c := w.newClient()
+			offered := map[keys.Span]bool{}
+			c.detains = func(call *route.Call) bool {
+				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return item.Request.Ticket.Gatherer == 0 })
+				if call.Method == protocol.MethodWrite || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
+					return true
+				}
+				for _, item := range items {
+					offered[item.Request.Span] = true
+				}
+				return false
+			}
+			c.write(points, func(err error) {
+				if err == nil {
+					unsaved--
+				} else {
+					w.after(time.Second, func() { collect(points) })
+				}
+			})
+		}
+		for batch := range batches {
+			var points []point
+			for i := range size {
+				meters = append(meters, fmt.Sprint("new", batch, "-", i))
+				points = append(points, w.readingOf(fmt.Sprint(1+i), meters[len(meters)-1])...)
+			}
+			w.after(w.upTo(4*time.Second), func() { collect(points) })
+		}
+		for range 2 {
+			w.runFor(w.upTo(3 * time.Second))
+			m := pick(w, w.machines...)
+			m.stop(true)
+			w.runFor(w.upTo(2 * time.Second))
+			m.start()
+		}
+		w.until("all is saved", func() bool { return unsaved == 0 })
+		w.requireHealth()
+		w.readOften()
+		w.complain(w.await(func(then func(error)) {
+			w.newClient().query(read.Request{Meters: meters, From: keys.MinTime, To: keys.MaxTime}, then)
+		}))
+	})
+}

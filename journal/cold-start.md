@@ -1,0 +1,26 @@
+# The cold start
+
+**The problem.** [484 one-core servers](where-the-time-goes.md#on-484-one-core-servers) saved almost none of 40 million new meters, long after their ranges had been placed.
+
+**We blamed repeated registrations, and that was only a part.** Summed over the servers, the counters show under ten offers a second in most of the 100 s after the ranges were placed, beside 25,000 requests for tickets.
+A write needs a ticket from each of about 100 gatherers. A few of those, whose hosts withheld a third of the core, refused every request as busy, though they had nothing to gather.
+So no write began, and the repeats kept them busy. Offers came back at second 165, when most collectors had given up.
+
+A repeat costs its node about 10 ms, of which 4 are in the process and the rest in carrying its body. At 25 a second that was a quarter of each core.
+
+## The changes
+
+| change | reason |
+|---|---|
+| A busy node turns writes away only while it has held an offer for a second. | Refusals then shed the load that they are about, and stop when it has gone. |
+| A gatherer remembers each meter that it has registered, and vouches for it in later waves. | A try that has time for one wave always gains something. It is noted entry by entry, since a whole registration waits for the slowest of 30 spans. |
+| A write that its client's throttle has kept out fails at its end, and not after 1.1 s. | Its repeats come half as often. |
+| With couriers, large sequels of new meters double a span's beat again. | [Pacing](pacing.md) had dropped that rule. It is right to, where the beat follows the cores, but couriers' beat has no room for a second wave. |
+
+**Why vouching is safe.** It does what a sequel does, later. Three conditions keep it so, and each has a story.
+
+- Every ticket of the wave is later than the entry. An older one's sender may have given up before a delete by meter, which then found no feeder.
+- The range judges by the stamp at which it asked, so a loss in the directory or a new rule of ids voids it.
+- It gives no turn. The leader takes the meter for stored, and still asks for any that another feeder has made yield.
+
+**A story found another bug.** A summit of the tree that restarted before it had stored the top, and led no range, never got another, since the others all had one. As a courier it then knew no gatherer. They now nominate their ranges while its copy is empty.
