@@ -28,8 +28,8 @@ type top struct {
 	digest  uint32 // 0 when empty
 	// lightest is the least weight among the entries.
 	lightest uint32
-	// stale is whether the uplink's copy may differ.
-	stale bool
+	// stale is whether the uplink's copy may differ, and lacking whether it is empty.
+	stale, lacking bool
 }
 
 func bucketOf(e TopEntry) uint8 { return uint8(mix(0, uint64(e.Route.ID)) % topBuckets) }
@@ -61,6 +61,9 @@ func (tp *top) wants(e TopEntry) bool {
 		}
 		return len(tp.entries) < tp.size || clearlyOver(e.Weight, tp.lightest)
 	}
+	if tp.lacking { // a summit that has lost its copy, and speaks for no range, would never get another
+		return true
+	}
 	old := tp.entries[i]
 	return e.Route.Generation() >= old.Route.Generation() && (outdated(old.Route, e.Route, true) ||
 		e.Reach != old.Reach || clearlyOver(e.Weight, old.Weight) || clearlyOver(old.Weight, e.Weight) ||
@@ -91,7 +94,7 @@ func (t *Tree) setTop(entries []TopEntry) {
 
 // electTop is the summit's part.
 func (t *Tree) electTop(nominees []TopEntry) {
-	if len(nominees) == 0 {
+	if t.top.lacking = false; len(nominees) == 0 {
 		return
 	}
 	for _, e := range nominees {
@@ -148,5 +151,5 @@ func (t *Tree) copyTop(reply *Reply) {
 		}
 		t.setTop(entries)
 	}
-	t.top.stale = reply.TopDigest != t.top.digest
+	t.top.stale, t.top.lacking = reply.TopDigest != t.top.digest, reply.TopDigest == 0
 }

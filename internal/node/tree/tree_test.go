@@ -216,3 +216,14 @@ func loadedTree() *Tree {
 	tr.started = true
 	return tr
 }
+
+func TestTheTopIsNominatedAgainToAnUplinkThatHasNone(t *testing.T) {
+	tr := newTree(1, nil)
+	entry := TopEntry{Route: routeAt(0, 2, 10), Reach: startAt(234), Weight: 234}
+	tr.electTop([]TopEntry{entry})
+	for _, digest := range []uint32{0, tr.top.digest} {
+		if tr.copyTop(&Reply{TopDigest: digest}); tr.top.wants(entry) != (digest == 0) || len(tr.top.entries) != 1 {
+			t.Errorf("with the digest %d above it, it has %d entries, and wants is %v", digest, len(tr.top.entries), tr.top.wants(entry))
+		}
+	}
+}
