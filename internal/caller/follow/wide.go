@@ -12,7 +12,7 @@ import (
 // A wide table is flat throughout. It takes nearly three times the memory, so it has only what the budget can spare.
 const (
 	// Widening costs about as much as it then saves in widenAfter deep reads.
-	widenAfter = 3
+	widenAfter = 6
 	// A table that is refused may try again after retryAfter more.
 	retryAfter = 32
 	// These are sixteenths of the budget. Newcomers need room to be made for them only above both.

@@ -88,7 +88,7 @@ func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
 		v := w.quietWatcher()
 		v.requireCopies()
 		narrow := v.follower.Stats().Bytes
-		for range 3 {
+		for range 6 {
 			v.requireCopies()
 		}
 		if wide := v.follower.Stats().Bytes; wide <= narrow {
