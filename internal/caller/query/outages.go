@@ -1,8 +1,8 @@
 package query
 
 import (
-	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +36,10 @@ type outageSearch struct {
 	bytes   map[*digest.SeriesSet]int
 	// directoryDown spares a partial answer a second wait for it.
 	directoryDown bool
+	// before and after are those stretches, with one more for readings that are dated ahead, and inside is the window. They remember a batch of series, which is looked into twice.
+	before, inside, after *side
+	// feeders has those of the meters that were last looked up.
+	feeders map[string][]string
 	// suspects have yet to be looked into for their reach.
 	suspects []keys.Series
 	// unfilled is what restores have yet to write of the keys that have been looked into.
@@ -48,31 +52,12 @@ type openSeries struct {
 	begins, ends bool
 }
 
-// distance says where a series' nearest reading on one side of the window is.
-type distance uint8
-
-const (
-	nowhere distance = iota
-	inMargin
-	beyondMargin
-)
-
-// sighting is some of a series' readings, in no order. They include those nearest to the window.
-type sighting struct {
-	distance
-	times []int64
-	// hiddenBy is set if keys that could not be read may have others, at any distance.
-	hiddenBy *scan.Gap
-}
-
-func (s sighting) isHidden() bool { return s.hiddenBy != nil }
-
 // findOutages sets the Far, Outages and Exchanges of an increase, and may set its Known. If it has one, that keeps only the meters that have points.
 func (r *run) findOutages(increase *read.Request) error {
 	if increase.From >= increase.To {
 		return nil
 	}
-	s := outageSearch{lookUp: lookUp{run: r}, increase: increase, bytes: map[*digest.SeriesSet]int{}}
+	s := outageSearch{lookUp: lookUp{run: r}, increase: increase, bytes: map[*digest.SeriesSet]int{}, feeders: map[string][]string{}}
 	from, to := increase.Digest.Margins()
 	all := stretch{keys.MinTime, keys.MaxTime}
 	// A reading that is dated ahead is not taken to end an outage, unless the present is not known.
@@ -86,6 +71,7 @@ func (r *run) findOutages(increase *read.Request) error {
 	const near = int64(3 * 7 * 24 * time.Hour)
 	earlier, later := stretch{max(from, keys.MinTime+near) - near, from}, stretch{to, min(to, all.to-near) + near}
 	s.earlier, s.later = append(s.earlier, earlier, stretch{all.from, earlier.from}), append(s.later, later, stretch{later.to, all.to})
+	s.forget()
 	// In this order, a series that is filled in meanwhile is found twice, and never missed.
 	err := s.scoutBeyond()
 	if err == nil {
@@ -95,6 +81,15 @@ func (r *run) findOutages(increase *read.Request) error {
 		slices.Sort(set.Keys)
 	}
 	return err
+}
+
+// forget bounds what the search remembers.
+func (s *outageSearch) forget() {
+	later := s.later
+	if s.aheadOf != 0 && !s.increase.Digest.Present.IsZero() {
+		later = append(slices.Clip(later), stretch{s.aheadOf, keys.MaxTime})
+	}
+	s.before, s.inside, s.after = newSide(s.earlier...), newSide(stretch{s.increase.From, s.increase.To}), newSide(later...)
 }
 
 // scout reads the margins once. It keeps their exchanges and their meters' names, and looks into the series that begin or end in the window, some at a time.
@@ -141,10 +136,15 @@ func (s *outageSearch) scout() error {
 		}
 		names.add(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
-		if !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series)) {
+		isOpen := !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series))
+		isSuspect := !times.empty() && (thin || back && times.from >= r.To || ahead && times.to <= r.From)
+		if (isOpen || isSuspect) && gapOver(rows.Gaps(), series) == nil {
+			s.noteEnds(series, times, ahead)
+		}
+		if isOpen {
 			batch = append(batch, open)
 		}
-		if !times.empty() && (thin || back && times.from >= r.To || ahead && times.to <= r.From) {
+		if isSuspect {
 			if err := s.suspect(series); err != nil {
 				return err
 			}
@@ -153,7 +153,9 @@ func (s *outageSearch) scout() error {
 			if err := s.lookInto(batch); err != nil {
 				return err
 			}
-			batch = batch[:0]
+			if batch = batch[:0]; more {
+				s.forget()
+			}
 		}
 	}
 	if err := s.endRead(rows); err != nil {
@@ -225,30 +227,28 @@ func (s *outageSearch) lookInto(batch []openSeries) error {
 	if err != nil {
 		return err
 	}
-	var before, after []keys.Series
-	begin, end := map[keys.Series]bool{}, map[keys.Series]bool{}
+	var before, after []want
 	for i, open := range batch {
-		if open.begins {
-			begin[open.Series] = true
-		}
-		if open.ends {
-			end[open.Series] = true
-		}
 		for _, lane := range lanes[i] {
 			apart := !s.merged(open.Series, lane.Feeder)
 			if apart || open.begins {
-				before = append(before, lane)
+				before = append(before, want{lane, 1})
 			}
 			if apart || open.ends {
-				after = append(after, lane)
+				after = append(after, want{lane, 1})
 			}
 		}
 	}
-	earlier, err := s.nearest(before, s.earlier, 1, begin)
+	// The suspects so far are mostly of the same meters, so their reads serve for both.
+	s.before.along, s.after.along = before, after
+	if err := s.findReaches(); err != nil {
+		return err
+	}
+	earlier, err := s.nearest(s.before, len(s.earlier), before)
 	if err != nil {
 		return err
 	}
-	later, err := s.nearest(after, s.later, 1, end)
+	later, err := s.nearest(s.after, len(s.later), after)
 	if err != nil {
 		return err
 	}
@@ -337,80 +337,31 @@ func (s *outageSearch) lanesOf(batch []openSeries) (lanes [][]keys.Series, err e
 
 // directoryOf returns the feeders of some series' meters. A partial answer goes without them if it must, and names the gap.
 func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, error) {
-	if len(series) == 0 || s.directoryDown {
-		return map[string][]string{}, nil
+	feeders := map[string][]string{}
+	var meters []string
+	for _, each := range series {
+		if own, known := s.feeders[each.Meter]; known {
+			feeders[each.Meter] = own
+		} else {
+			meters = append(meters, each.Meter)
+		}
 	}
-	meters := make([]string, len(series))
-	for i := range series {
-		meters[i] = series[i].Meter
+	if len(meters) == 0 || s.directoryDown {
+		return feeders, nil
 	}
-	feeders, err := s.feedersOfMeters(meters)
+	found, err := s.feedersOfMeters(meters)
+	maps.Copy(feeders, found)
 	if s.directoryDown = s.increase.Partial && errors.Is(err, route.ErrUnavailable); s.directoryDown {
 		s.lost, s.increase.Doubted = keys.Spans{directory}, scan.AddGap(s.increase.Doubted, scan.Gap{Span: directory, Reason: err.Error()}, true)
 		return feeders, nil
 	}
+	if len(s.feeders) > seriesPerLook {
+		clear(s.feeders)
+	}
+	if err == nil {
+		maps.Copy(s.feeders, found)
+	}
 	return feeders, err
-}
-
-// nearest seeks finite readings of each series in one stretch after another, until it has enough. Those in lackFirst are known to have none in the first.
-func (s *outageSearch) nearest(sought []keys.Series, stretches []stretch, enough int, lackFirst map[keys.Series]bool) (map[keys.Series]sighting, error) {
-	found, d := map[keys.Series]sighting{}, inMargin
-	sought = inKeyOrder(sought)
-	for _, times := range stretches {
-		if times.empty() {
-			continue
-		}
-		asked := sought
-		if d == inMargin {
-			asked = slices.DeleteFunc(slices.Clone(sought), func(series keys.Series) bool { return lackFirst[series] })
-		}
-		for some := range slices.Chunk(asked, seriesPerLook) {
-			rows, edges := s.run.readWhatIsLeft(s.edgesOf(some, times)), make([]digest.Edges, len(some))
-			places := make(map[keys.Series]int, len(some))
-			for at, series := range some {
-				places[series] = at
-			}
-			for rows.Next() {
-				if at, wanted := places[rows.Digested().Series]; wanted {
-					edges[at] = edges[at].Join(rows.Digested().Edges, digest.Window{From: times.from, To: times.to})
-				}
-			}
-			if err := s.endRead(rows); err != nil {
-				return nil, err
-			}
-			for _, gap := range rows.Gaps() {
-				if gap.Lost && !gap.WrittenOff() {
-					s.unfilled = append(s.unfilled, keys.Selection{Span: gap.Span, From: gap.Unfilled.From, To: gap.Unfilled.To})
-				}
-			}
-			for at, series := range some {
-				seen := found[series]
-				gap := slices.IndexFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Span.Overlaps(series.Span()) })
-				if gap >= 0 && seen.times == nil && edges[at] == nil {
-					found[series] = sighting{distance: beyondMargin, hiddenBy: &rows.Gaps()[gap]}
-				} else if edges[at] != nil {
-					found[series] = sighting{distance: cmp.Or(seen.distance, d), times: append(seen.times, edges[at]...)}
-				}
-			}
-		}
-		sought, d = slices.DeleteFunc(sought, func(series keys.Series) bool { return found[series].isHidden() || len(found[series].times) >= enough }), beyondMargin
-	}
-	return found, nil
-}
-
-// edgesOf takes series in key order. It goes round the feeders between them, which may be down, and in a short list round the other meters too.
-func (s *outageSearch) edgesOf(some []keys.Series, times stretch) read.Request {
-	spec := &digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: times.from, To: times.to}, Group: digest.EachFeeder, Listed: true}
-	request := read.Request{From: times.from, To: times.to, Digest: spec}
-	few := len(s.increase.Meters) > 0 && len(s.increase.Meters) <= read.FewListed
-	for i, series := range some {
-		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && !few)
-		request.Channels = append(request.Channels, series.Channel)
-		spec.Meters = append(spec.Meters, keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key())
-	}
-	slices.Sort(request.Channels)
-	request.Channels, spec.Meters = slices.Compact(request.Channels), slices.Compact(spec.Meters)
-	return request
 }
 
 // endRead has a partial answer name the keys that were down. Any other fails for them.

@@ -2,8 +2,10 @@ package query
 
 import (
 	"meterline/internal/caller/read"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
+	"slices"
 )
 
 // A total is made in several passes, and each goes by the feeders that earlier ones found readings on. So it is suspect if those have left.
@@ -56,13 +58,29 @@ func (s *source) searchWatched(request *read.Request) error {
 	if err := s.search(request); err != nil || !restsOnOthers {
 		return err
 	}
-	if _, outside := keys.Spans(request.Spans).Disjoint().Divide(spansOfMarks(r.deletions.Marks())); !r.deletions.Heard() || len(outside) == 0 {
+	if _, outside := keys.Spans(request.Spans).Disjoint().Divide(spansOfMarks(r.deletions.Marks())); !r.deletions.Heard() || len(outside) == 0 || p.areSpared(s) {
 		return nil
 	}
 	// Readings may have left another feeder before that had its mark.
 	*request = unsearched
 	request.Digest, p.known = &spec, map[string]bool{}
 	return s.search(request)
+}
+
+// areSpared reports whether the deletions that were news to a search took nothing of the meters that it looked up.
+func (p *passes) areSpared(s *source) bool {
+	news := filing{run: s.run, within: s.request.Reach(), partial: true, marks: s.run.deletions.News()}
+	// No range remembers all its deletions.
+	if len(p.known) >= maxNoted || slices.ContainsFunc(news.marks, func(mark changes.Mark) bool { return mark.Index == 0 }) {
+		return false
+	}
+	var met keys.Spans
+	for key := range p.known {
+		met = append(met, keys.Under(key))
+	}
+	met = met.Disjoint()
+	c, err := news.since()
+	return err == nil && len(c.down) == 0 && !slices.ContainsFunc(c.removed, func(gone keys.Selection) bool { return len(met.Near(gone.Span)) > 0 })
 }
 
 // filing returns nil unless the frames show that readings may have left a feeder between two passes.

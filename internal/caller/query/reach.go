@@ -75,6 +75,7 @@ func (s *outageSearch) suspect(series keys.Series) error {
 	if s.suspects = append(s.suspects, series); len(s.suspects) < seriesPerLook {
 		return nil
 	}
+	defer s.forget()
 	return s.findReaches()
 }
 
@@ -141,17 +142,17 @@ func (s *outageSearch) readingsAround(suspects []keys.Series) (map[keys.Series][
 	lanes, err := s.withAllFeeders(slices.Clone(suspects))
 	lanes = inKeyOrder(lanes) // once, for all sides
 	readings, hidden, r := map[keys.Series][]filed{}, map[keys.Series][]hiddenSide{}, s.increase
-	later := s.later
-	if s.aheadOf != 0 && !r.Digest.Present.IsZero() {
-		later = append(slices.Clip(later), stretch{s.aheadOf, keys.MaxTime})
-	}
-	for i, stretches := range [][]stretch{s.earlier, {{r.From, r.To}}, later} {
+	for i, d := range []*side{s.before, s.inside, s.after} {
 		if i == 2 { // most have only been fitted since
 			lanes = slices.DeleteFunc(lanes, func(lane keys.Series) bool { return readings[s.registerOf(lane)] == nil })
 		}
 		var found map[keys.Series]sighting
 		if err == nil {
-			found, err = s.nearest(slices.Clone(lanes), stretches, cadence.Lead, nil)
+			wants := make([]want, len(lanes))
+			for at, lane := range lanes {
+				wants[at] = want{Series: lane, enough: cadence.Lead}
+			}
+			found, err = s.nearest(d, len(d.stretches), wants)
 		}
 		for _, lane := range lanes {
 			seen, register := found[lane], s.registerOf(lane)

@@ -76,6 +76,8 @@ type DeletionWatch struct {
 type metRange struct {
 	changes.Mark
 	deletion uint64
+	// known is the latest that the client knew of at the start, if a frame has named a later one. Otherwise it is the greatest number.
+	known uint64
 }
 
 // Watch starts one.
@@ -111,11 +113,14 @@ func (w *DeletionWatch) Hear(f *Frame) {
 		w.expiry = e
 	}
 	deletion := f.At.Era.Deletion
-	w.heard = w.known.Hear(f.In, f.At.Era, w.began) < deletion || w.heard
+	known := w.known.Hear(f.In, f.At.Era, w.began)
 	if w.met[f.In] == nil {
-		w.met[f.In] = &metRange{Mark: changes.Mark{Index: math.MaxUint64}}
+		w.met[f.In] = &metRange{Mark: changes.Mark{Index: math.MaxUint64}, known: math.MaxUint64}
 	}
 	met := w.met[f.In]
+	if known < deletion {
+		w.heard, met.known = true, min(met.known, known)
+	}
 	met.Span, met.deletion = met.Span.Hull(f.Selection.Span), max(met.deletion, deletion)
 	met.Index = min(met.Index, max(f.At.Index, deletion, 1))
 }
@@ -124,7 +129,8 @@ func (w *DeletionWatch) Hear(f *Frame) {
 func (w *DeletionWatch) ranges() (joined []metRange) {
 	for _, met := range slices.SortedFunc(maps.Values(w.met), func(a, b *metRange) int { return a.Span.Start.Compare(b.Span.Start) }) {
 		if n := len(joined) - 1; n >= 0 && joined[n].Span.Overlaps(met.Span) {
-			joined[n] = metRange{changes.Mark{Span: joined[n].Span.Hull(met.Span), Index: min(joined[n].Index, met.Index)}, max(joined[n].deletion, met.deletion)}
+			last := &joined[n]
+			last.Span, last.Index, last.deletion, last.known = last.Span.Hull(met.Span), min(last.Index, met.Index), max(last.deletion, met.deletion), min(last.known, met.known)
 		} else {
 			joined = append(joined, *met)
 		}
@@ -136,6 +142,16 @@ func (w *DeletionWatch) ranges() (joined []metRange) {
 func (w *DeletionWatch) Marks() (marks []changes.Mark) {
 	for _, met := range w.ranges() {
 		marks = append(marks, met.Mark)
+	}
+	return marks
+}
+
+// News has a mark for each range that has named one, from before all that the client did not know of. Its Index is zero if it knew of none.
+func (w *DeletionWatch) News() (marks []changes.Mark) {
+	for _, met := range w.ranges() {
+		if met.known < met.deletion {
+			marks = append(marks, changes.Mark{Span: met.Span, Index: met.known})
+		}
 	}
 	return marks
 }

@@ -64,9 +64,12 @@ func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
 	return feeders, err
 }
 
+// From manyForQuery on, a query's meters share a call. It looks up every one that has changed feeder, each time.
+const manyForQuery = 4
+
 // readEntries may find an entry twice. A query gives its two ids the other way round.
 func (l *LookUp) readEntries(meters keys.Spans, found func(feeder, meter string) (goOn bool)) ([]scan.Gap, error) {
-	if len(meters) >= manyScans {
+	if len(meters) >= manyScans || l.Reader != nil && len(meters) >= manyForQuery {
 		starts := make([]string, len(meters))
 		for i, span := range meters {
 			starts[i] = span.Start.Series

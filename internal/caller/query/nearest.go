@@ -1,0 +1,212 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
+	"meterline/internal/points/cadence"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/estimator"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
+)
+
+// Every meter that has changed feeder has series that begin or end, so the search for their nearest readings must take few reads.
+// Each is a call to every feeder, and waits for the one before. journal/switched-meters.md has the figures.
+
+// distance says where a series' nearest reading on one side of the window is.
+type distance uint8
+
+const (
+	nowhere distance = iota
+	inMargin
+	beyondMargin
+)
+
+// sighting is some of a series' readings, in no order. They include those nearest to the window.
+type sighting struct {
+	distance
+	times []int64
+	// hiddenBy is set if keys that could not be read may have others, at any distance.
+	hiddenBy *scan.Gap
+}
+
+func (s sighting) isHidden() bool { return s.hiddenBy != nil }
+
+// want is so many finite readings of a series.
+type want struct {
+	keys.Series
+	enough int
+}
+
+// side is some stretches that lead away from the window, and what has been found in them.
+type side struct {
+	stretches []stretch
+	found     map[seriesIn]sighting
+	// along are sought with any others, since they will be wanted next.
+	along []want
+}
+
+// seriesIn has the place of a stretch.
+type seriesIn struct {
+	keys.Series
+	stretch int
+}
+
+func newSide(stretches ...stretch) *side {
+	return &side{stretches: stretches, found: map[seriesIn]sighting{}}
+}
+
+// noteEnds takes the times from a series' first reading within the margins to its last, and spares the reads that would find none.
+// Only if it looks ahead does the search read as far as the last.
+func (s *outageSearch) noteEnds(series keys.Series, times stretch, ahead bool) {
+	for _, d := range []*side{s.before, s.inside, s.after} {
+		if first := d.stretches[0]; first.to <= times.from || ahead && times.to <= first.from {
+			d.found[seriesIn{series, 0}] = sighting{}
+		}
+	}
+}
+
+// within returns what has been found in the first so many stretches, and whether the next is needed.
+func (d *side) within(stretches int, w want) (seen sighting, wantsMore bool) {
+	for i := range stretches {
+		switch found := d.found[seriesIn{w.Series, i}]; {
+		case found.times != nil:
+			if seen.distance, seen.times = cmp.Or(seen.distance, found.distance), append(seen.times, found.times...); len(seen.times) >= w.enough {
+				return seen, false
+			}
+		case found.isHidden() && seen.times == nil:
+			return found, false
+		}
+	}
+	return seen, true
+}
+
+// nearest seeks each series in one of the first so many stretches after another, until it has enough.
+func (s *outageSearch) nearest(d *side, stretches int, wants []want) (map[keys.Series]sighting, error) {
+	sought := slices.Concat(wants, d.along)
+	d.along = nil
+	for i := range stretches {
+		if i == 1 {
+			sought = s.withoutFullMargins(d, sought)
+			if err := s.ruleOutBeyond(d, d.unknown(i, sought)); err != nil {
+				return nil, err
+			}
+		}
+		for some := range slices.Chunk(d.unknown(i, sought), seriesPerLook) {
+			if err := s.readEdges(d, i, some); err != nil {
+				return nil, err
+			}
+		}
+	}
+	found := make(map[keys.Series]sighting, len(wants))
+	for _, w := range wants {
+		if seen, _ := d.within(stretches, w); seen.distance != nowhere {
+			found[w.Series] = seen
+		}
+	}
+	return found, nil
+}
+
+// unknown returns, in key order, the series that have yet to be sought in a stretch.
+func (d *side) unknown(stretch int, wants []want) (series []keys.Series) {
+	for _, w := range wants {
+		_, known := d.found[seriesIn{w.Series, stretch}]
+		if _, wantsMore := d.within(stretch, w); wantsMore && !known && !d.stretches[stretch].empty() {
+			series = append(series, w.Series)
+		}
+	}
+	return inKeyOrder(series)
+}
+
+// withoutFullMargins drops the unique ids whose feeders together have enough readings in the nearer half of the margin. Its other half has all that those are judged by.
+func (s *outageSearch) withoutFullMargins(d *side, wants []want) []want {
+	if !s.increase.Digest.HasUniqueIDs() {
+		return wants
+	}
+	times := map[keys.Series][]int64{}
+	near := digest.Window{From: timeline.Before(s.increase.From, estimator.Margin/2), To: timeline.After(s.increase.To, estimator.Margin/2)}
+	for _, w := range wants {
+		times[idOf(w.Series)] = append(times[idOf(w.Series)], d.found[seriesIn{w.Series, 0}].times...)
+	}
+	for id, own := range times {
+		slices.Sort(own)
+		first, end := digest.Edges(own).Inside(near)
+		times[id] = slices.Compact(own[first:end])
+	}
+	return slices.DeleteFunc(wants, func(w want) bool { return len(times[idOf(w.Series)]) >= cadence.Lead })
+}
+
+// ruleOutBeyond spares most series a read of each stretch beyond the margin. One listing shows that they have no point there, unless it has a gap.
+func (s *outageSearch) ruleOutBeyond(d *side, series []keys.Series) error {
+	var beyond stretch
+	for _, times := range d.stretches[1:] {
+		beyond = beyond.hull(times)
+	}
+	for some := range slices.Chunk(series, seriesPerLook) {
+		rows, listed := s.run.readWhatIsLeft(s.digestOf(some, beyond, &digest.Spec{Kind: digest.Channels})), map[keys.Series]bool{}
+		for rows.Next() {
+			listed[rows.Digested().Series] = true
+		}
+		if err := rows.Query.Err(); err != nil {
+			return err
+		}
+		for _, each := range some {
+			for i := 1; i < len(d.stretches) && !listed[each] && gapOver(rows.Gaps(), each) == nil; i++ {
+				d.found[seriesIn{each, i}] = sighting{}
+			}
+		}
+	}
+	return nil
+}
+
+func gapOver(gaps []scan.Gap, series keys.Series) *scan.Gap {
+	if at := slices.IndexFunc(gaps, func(gap scan.Gap) bool { return gap.Span.Overlaps(series.Span()) }); at >= 0 {
+		return &gaps[at]
+	}
+	return nil
+}
+
+func (s *outageSearch) readEdges(d *side, stretch int, some []keys.Series) error {
+	times := d.stretches[stretch]
+	window, edges := digest.Window{From: times.from, To: times.to}, map[keys.Series]digest.Edges{}
+	rows := s.run.readWhatIsLeft(s.digestOf(some, times, &digest.Spec{Kind: digest.Fringes, Window: window, Group: digest.EachFeeder}))
+	for rows.Next() {
+		part := rows.Digested()
+		edges[part.Series] = edges[part.Series].Join(part.Edges, window)
+	}
+	if err := s.endRead(rows); err != nil {
+		return err
+	}
+	for _, gap := range rows.Gaps() {
+		if gap.Lost && !gap.WrittenOff() {
+			s.unfilled = append(s.unfilled, keys.Selection{Span: gap.Span, From: gap.Unfilled.From, To: gap.Unfilled.To})
+		}
+	}
+	for _, series := range some {
+		found := sighting{distance: beyondMargin, times: edges[series]}
+		if found.times == nil {
+			found.hiddenBy = gapOver(rows.Gaps(), series)
+		} else if stretch == 0 {
+			found.distance = inMargin
+		}
+		d.found[seriesIn{series, stretch}] = found
+	}
+	return nil
+}
+
+// digestOf takes series in key order. It goes round the feeders between them, which may be down, and in a short list round the other meters too.
+func (s *outageSearch) digestOf(some []keys.Series, times stretch, spec *digest.Spec) read.Request {
+	request := read.Request{From: times.from, To: times.to, Digest: spec}
+	few := len(s.increase.Meters) > 0 && len(s.increase.Meters) <= read.FewListed
+	for i, series := range some {
+		request.Spans = extendRuns(request.Spans, series.Span(), i%seriesPerScan > 0 && some[i-1].Feeder == series.Feeder && !few)
+		request.Channels = append(request.Channels, series.Channel)
+		spec.Meters = append(spec.Meters, keyOfMeter(series))
+	}
+	slices.Sort(request.Channels)
+	request.Channels, spec.Meters, spec.Listed = slices.Compact(request.Channels), slices.Compact(spec.Meters), true
+	return request
+}
