@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/timeline"
 )
@@ -51,6 +52,7 @@ type sightedRead struct {
 	// found is what is left of the tracks that had been seen, and own has the first and last time of each channel on the read's own feeder.
 	found map[track]extent
 	own   map[string][2]int64
+	mask  digest.Mask
 }
 
 func newSightedRead(m *meterRead, s *sighting) *sightedRead {
@@ -72,6 +74,9 @@ func (r *sightedRead) nextPart(out *Part) scan.Progress {
 		}
 		name := track{p.Feeder, p.Channel}
 		r.channel = p.Channel
+		// A shared scan has hidden the invalid values and a meter's own has not, but both must count the same readings.
+		r.mask.Begin(r.query.digest, keys.AppendSeries(nil, p.Feeder, p.Meter, p.Channel))
+		p.Values = r.mask.Values(p.Values)
 		if slices.Contains(s.seen, p.Feeder) {
 			s.tracks[name].keep(p, r.foundOf(name))
 		} else {

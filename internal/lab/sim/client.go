@@ -65,13 +65,15 @@ type client struct {
 	within func(step func())
 }
 
-func (w *world) newClient() *client {
+func (w *world) newClient() *client { return w.newClientWith(queryPatience) }
+
+func (w *world) newClientWith(patience time.Duration) *client {
 	seeds := w.seeds()
 	// A client that is given no live member can do nothing.
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := caller.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife, Scattered: w.scattered})
+	router := caller.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: patience, IndexLife: w.indexLife, Scattered: w.scattered})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 
