@@ -19,6 +19,8 @@ const (
 	sharedBytes, partBytes = scan.QueryBytes, 400
 	// If a batch has room for only so few meters, their bytes outweigh their scans.
 	leastBatch = 16
+	// mostPairs bounds the meters that wait, each counted on all the feeders that it came with. A read takes a scan's memory for each.
+	mostPairs = 4 * scan.MetersPerLookUp
 )
 
 // FewListed are the most meters of a list that each have their own scans, which take fewer round trips. Only tests change it.
@@ -30,8 +32,8 @@ type sharing struct {
 	// queue has the shares that have not been taken. The first so many are fetched, or else are the batch that is under way.
 	queue          []*share
 	fetched, batch int
-	// room is the most meters of a batch.
-	room int
+	// room is the most meters of a batch, and pairs adds up those of the queue.
+	room, pairs int
 	// looksUp says that only the directory has all of a meter's feeders. Until then, they are in entries.
 	looksUp bool
 	// toHorizon says that loads are read so far, and not only to their margins.
@@ -64,6 +66,8 @@ type fetch struct {
 type share struct {
 	meter   string
 	feeders []string
+	// pairs is how many of those it came with.
+	pairs int
 	// begin, if set, makes its read, which has yet to make a call. due, if set, reports whether it may be fetched.
 	begin    func() *meterRead
 	due      func() bool
@@ -89,9 +93,12 @@ func (q *Query) sharesScans() bool {
 		(kind == digest.Totals || kind == digest.Summaries || kind == digest.Fringes || kind == digest.Ends)
 }
 
-func (s *sharing) isFull() bool { return len(s.queue) >= max(s.room, 1) }
+func (s *sharing) isFull() bool { return len(s.queue) >= max(s.room, 1) || s.pairs >= mostPairs }
 
-func (s *sharing) add(each *share) { s.queue = append(s.queue, each) }
+func (s *sharing) add(each *share) {
+	each.pairs = len(each.feeders)
+	s.queue, s.pairs = append(s.queue, each), s.pairs+each.pairs
+}
 
 // take returns the first share, if it has been fetched.
 func (s *sharing) take() (first *share) {
@@ -99,6 +106,7 @@ func (s *sharing) take() (first *share) {
 		return nil
 	}
 	first, s.queue[0], s.queue, s.fetched = s.queue[0], nil, s.queue[1:], s.fetched-1
+	s.pairs -= first.pairs
 	return first
 }
 
