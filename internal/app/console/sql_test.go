@@ -55,7 +55,7 @@ func TestBrowserRunsSQLOnAGateway(t *testing.T) {
 	open(s.addrs[0], "#sql")
 	b.see("#sql", "Only a gateway runs SQL")
 	open(addr, "#sql?q="+url.QueryEscape("select 6 * 7 as answer"))
-	b.evaluate(`void (uPlot = new Proxy(uPlot, {construct: (plot, given) => (window.plot = new plot(...given))}))`)
+	b.evaluate(`void (uPlot = new Proxy(uPlot, {construct: (plot, given) => (window.firstWidth = given[0].width, window.plot = new plot(...given))}))`)
 
 	b.run("a link runs only once it is asked to", func(b tab) {
 		if said := b.text("#sql-answer, #sql-status"); said != "" {
@@ -78,7 +78,9 @@ func TestBrowserRunsSQLOnAGateway(t *testing.T) {
 		b.runSQL("select meter, time at time zone 'UTC' as at, value, -value as less from readings where feeder in ('a', 'b') order by 1, 2")
 		b.see("#sql-plotted", "value by at: the first 8 of 12 lines")
 		b.click("#sql-columns button:last-child")
-		b.see("#sql-plotted", "less by at")
+		if b.see("#sql-plotted", "less by at"); b.evaluate("firstWidth > 1000") != "true" {
+			b.t.Fatalf("the plot began %s pixels wide", b.evaluate("firstWidth"))
+		}
 		b.evaluate(`plot.setCursor({left: plot.valToPos(Date.parse("2025-05-05T00:10Z"), "x"), top: 50})`)
 		b.see("#sql-plot", "2025-05-05 00:10:00a0-1.5a1-1.5b0-4")
 	})
