@@ -202,7 +202,7 @@ A quarter of those queries still went the plain way, most after waiting for a co
 
 ## Why the client's CPU is not halved
 
-Three of 16 drivers were profiled in the whole burst, with scattered collectors.
+Three of 16 drivers were profiled in the whole burst, with scattered collectors, before [copies were flat](flat-copies.md).
 
 | | share of a driver |
 |---|---|
@@ -214,5 +214,4 @@ Three of 16 drivers were profiled in the whole burst, with scattered collectors.
 | The benchmark's checks and writes | 10% |
 | Sockets, scheduling, memory and the rest | 33% |
 
-Flat copies, with a 16-bit time and value for each point, were tried before: reading them cost about half, for two to four times the memory. By this profile that would take the driver to 0.85, and a burst's copies past their budget. So they were not built.
-No part is large enough to give a half. What stands in the way is that each query decodes every series again, though most have not changed since the last query of that feeder.
+No part is large enough to give a half.

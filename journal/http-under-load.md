@@ -44,6 +44,24 @@ What is left to try is to stop accepting connections while refusals take over a 
 Nobody fails now, but p99 rises 3 to 50 times from about 7 ms, against an aim of twice. The runs were 12 s, so the flood's first second is all of the p99. We suspect, and have not shown,
 that this second goes on fresh memory and on accepting connections, neither of which takes a turn. A request also needs several looks at the network, and each waits 1 to 10 ms behind bulk work on a lone core.
 
+## Short queries beside long Arrow answers
+
+Nodes that serve Arrow themselves make some calm queries late. Five nodes shared three cores of a crowded machine, with `meterlab bench --mix daily --read-via arrow --fleet-history 10m --past-hours 1 --long-meters 8`.
+
+| queries a second; one run each | 180 | 500 |
+|---|---|---|
+| The nodes' cores in use | 0.9 | 1.8 to 2.3 |
+| A meter's hour, p50 and p99, ms | 1.5; 70 | 5 to 9; 44 to 76 |
+| Within 25 ms and 50 a million points | 99% | 82 to 95% |
+| Within 100 ms and 150 a million | all | 99.9% |
+
+At 500 a query cost the nodes 3.5 ms. Writing to sockets was 37% of that, filling and framing batches 13%, reading points 10%, the loop and peers 15%, and Go's scheduler 6%.
+The mean answer has 2.4 MB, so the socket alone needs about 1.3 ms. **The path is within three times its floor, and only fewer bytes would move that.** [The Python package](python.md) sends blocks.
+
+Each node's turns put short work first, but five nodes each believe that they have all the cores, and the kernel knows nothing of their classes. The first seconds after loading are worst, when compaction takes a further 15%.
+We had long answers give way to other threads before each piece, as analysis does (`Turn.YieldOften`). On two cores at 200 a second, three seeds in turn had 91, 92 and 93% within the tighter bound before, and **85, 88 and 71%** after.
+The yields cost 10 to 15% more CPU. It was not kept. A node with its own cores has not been measured for this.
+
 ## Writes as line protocol
 
 `perf` on five nodes with 16 writers of 1,000, on a busy machine, gave 2,600 ns a point: parsing 7%, sorting and calling 9%, net/http 6%, and the replicated write the rest. Work that grows with the points,

@@ -12,6 +12,12 @@ One 32-core machine carries a fifth of the utility at most, since its drivers ne
 
 2. Do 40 million new meters get saved from a cold start, are queries on time through churn, and where does the time go there?
 
+**16 servers again, with 24 drivers and [flat copies](flat-copies.md).** The first run was void, so it could not say whether the servers can carry the burst. One machine cannot: it has neither the network that fills cross, nor the cores.
+Its drivers were 78% busy or withheld. Half as many again should leave them under the host's throttle, though each fetches copies of its own.
+
+3. With drivers that keep their schedule, how much of the burst is on time, and what holds up the rest?
+4. With a fifth of the stricken meters switching feeder, and two servers dying, is every answer right and on time?
+
 ## Method
 
 [sample.py](../experiments/where-time-goes/sample.py) reads each machine's kernel counters and its node's metrics every 5 s, and [table.py](../experiments/where-time-goes/table.py) sums them by phase.
