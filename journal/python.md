@@ -31,5 +31,16 @@ A Python generator that has raised then says that it has ended, which would turn
 | Its hour | 13.8 to 15.7 | 6.2 to 6.8 |
 | **Weighted as `daily`** | **5.9 to 6.1** | **2.8 to 3.1** |
 
-That is 0.47 to 0.50, so **the aim is missed.** Long answers take a quarter, but short ones gain little, as they have few bytes to save. They have not been profiled.
-The likely costs are waking Go's threads for each step of a lone query, and Python's dozen calls for each batch. A rate of 20,000 a second has not been tried.
+That is 0.47 to 0.50, so **the aim is missed.** Long answers take a quarter, but short ones gain little, as they have few bytes to save. A later run on busy cores had 0.46.
+
+The floor is about 0.25: the Go client's 1.1 ms, and 0.4 to write the mean answer's 3 MB. `perf` on the reading process shows where short answers spend the rest.
+
+| % of the CPU | a meter's hour | a feeder's five minutes |
+|---|---|---|
+| The Go library | 36 | 59 |
+| The kernel, of which about two thirds is switching and waking threads | 31 | 18 |
+| Python and ctypes | 22 | 14 |
+| pyarrow and the allocator | 10 | 8 |
+
+Filling a batch on Python's own thread would spare some of the waking, but Ctrl-C would go unseen. Building the batch in C would spare much of Python's share, but needs a compiler for each version of Python.
+Each could give a tenth of `daily` at most, and neither was built. A rate of 20,000 a second would take about 60 cores of readers, and has not been tried.
