@@ -24,3 +24,9 @@ A repeat costs its node about 10 ms, of which 4 are in the process and the rest 
 - It gives no turn. The leader takes the meter for stored, and still asks for any that another feeder has made yield.
 
 **A story found another bug.** A summit of the tree that restarted before it had stored the top, and led no range, never got another, since the others all had one. As a courier it then knew no gatherer. They now nominate their ranges while its copy is empty.
+
+## Loaders by district
+
+Two of 16 loaders gave up on 484 servers, after one request had failed for a minute. The benchmark kept only the last try's error, which was its own time-out. It now keeps the one before too.
+Such a batch goes straight to a few ranges, but its new meters' ids lie all over the directory. Its node then had to find and dial about 480 ranges within 3.5 s, and each repeat came through another node.
+The two last nodes were indeed saturated for 5 to 15 s, with four times their usual packets. We infer that this was the cause. **Such a write now offers its entries to the directory's gatherers,** as a wave does.

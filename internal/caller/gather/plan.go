@@ -43,6 +43,12 @@ func (p *plans) get(now time.Duration) (plan *protocol.GatherPlan, renew bool) {
 	return p.plan, renew
 }
 
+func (p *plans) latest() *protocol.GatherPlan {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.plan
+}
+
 func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 	if plan == nil || !slices.IsSortedFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) }) {
 		plan = new(protocol.GatherPlan)

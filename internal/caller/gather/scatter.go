@@ -34,7 +34,7 @@ type scatter struct {
 	sender  *Sender
 	rounds  *write.Rounds
 	timeout time.Duration
-	// listing is set if the points are its directory entries. It is then a wave's.
+	// listing is set if the points are its directory entries. wave is set if that is a wave's.
 	listing *write.Registration
 	wave    *Wave
 	// planning fetches a plan. The write waits for that only if it has none.
@@ -378,7 +378,7 @@ func (s *scatter) takeOutcome(sh *share, ticket receipts.Ticket, reply *protocol
 		switch position++; s.fates[i] {
 		case protocol.Saved:
 			r.Saved = true
-			if r.NoteSaved(i, i+1); s.listing != nil {
+			if r.NoteSaved(i, i+1); s.wave != nil {
 				listed = append(listed, r.Points.Key(i).Series)
 			}
 		case protocol.Expired:

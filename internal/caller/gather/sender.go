@@ -12,6 +12,7 @@ import (
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
 	"meterline/internal/points/batch"
+	"meterline/internal/wire/protocol"
 )
 
 // Sender is a client's side of gathering, and has what its scattered writes leave each other. Any goroutine may use it.
@@ -43,6 +44,19 @@ func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
 	}
 	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true}
 }
+
+// OfferEntries implements Gathering. A district's new meters may have ids from all over the directory. In a large cluster,
+// to find and dial so many ranges can take a small node all of the write's time, and each repeat comes through another node.
+func (c *Sender) OfferEntries(job *write.Job, g *write.Registration) write.Stage {
+	entries, plan := g.Listing.Points, c.plans.latest()
+	if entries.Len() < manyEntries || plan == nil || plan.Pace != protocol.MaxWavePace || len(plan.Spans) == 0 || len(sharesOf(plan, entries)) < min(manySpans, c.scattered) {
+		return nil
+	}
+	return &scatter{Job: job, sender: c, rounds: g.Listing, timeout: job.Deadline - job.Now, undecided: true, begun: true, listing: g}
+}
+
+// So many entries in so many spans are worth a wait for their waves.
+const manyEntries, manySpans = 256, 4
 
 // Carrying implements Gathering.
 func (c *Sender) Carrying() bool { return c.throttle.inUse() }

@@ -26,8 +26,9 @@ func (n *willing) Close()                        {}
 // ungathered leaves every write to its rounds.
 type ungathered struct{}
 
-func (ungathered) Offer(*Rounds, time.Duration) Stage { return nil }
-func (ungathered) Carrying() bool                     { return false }
+func (ungathered) Offer(*Rounds, time.Duration) Stage     { return nil }
+func (ungathered) OfferEntries(*Job, *Registration) Stage { return nil }
+func (ungathered) Carrying() bool                         { return false }
 
 // BenchmarkPlacing cuts 5,000 points at a cached range for each feeder, and takes the replies of 16 nodes one by one.
 func BenchmarkPlacing(b *testing.B) {

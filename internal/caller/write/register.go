@@ -37,7 +37,7 @@ type Registration struct {
 	IDs    declared.IDs
 	// entries are those to look up.
 	entries []string
-	// offering comes before the steps of a wave's, and leaves them the entries for which gatherers have not done all. It began at BeganAt.
+	// offering comes before the other steps, and leaves them the entries for which gatherers have not done all. It began at BeganAt.
 	offering Stage
 	BeganAt  time.Duration
 	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
@@ -98,6 +98,8 @@ func (r *Rounds) Register() {
 	r.Registration, r.tries, g.Listing.OnSaved = g, r.tries+1, g.noteListed
 	if g.BeganAt = r.Job.Now; r.Proxy != nil {
 		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
+	} else if r.tries == 1 && r.IsPlain() { // a later one is of meters that have moved, whose entries would all come back
+		g.offering = cmp.Or(r.Job.writer.gathering.OfferEntries(r.Job, g), g.offering)
 	}
 	if g.step() {
 		r.Job.StepAgain()

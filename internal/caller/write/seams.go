@@ -13,6 +13,8 @@ import (
 type Gathering interface {
 	// Offer returns nil unless the points of some rounds, which have yet to begin, may be worth it.
 	Offer(r *Rounds, timeout time.Duration) Stage
+	// OfferEntries is Proxy.OfferEntries for a sender's own registration.
+	OfferEntries(job *Job, g *Registration) Stage
 	// Carrying reports whether some writes are with couriers, and so long silent on purpose.
 	Carrying() bool
 }

@@ -160,7 +160,11 @@ func persist(ctx context.Context, request func(context.Context) error) (failures
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for ; ; failures++ {
-		if err = request(ctx); err == nil || errors.Is(err, client.ErrDenied) || ctxtime.Sleep(ctx, 200*time.Millisecond) != nil {
+		before := err
+		if err = request(ctx); err != nil && before != nil && ctx.Err() != nil {
+			return failures, errors.Join(before, err) // the last try was cut short, and does not say why
+		}
+		if err == nil || errors.Is(err, client.ErrDenied) || ctxtime.Sleep(ctx, 200*time.Millisecond) != nil {
 			return failures, err
 		}
 	}

@@ -27,6 +27,10 @@ var listingBugs = []plantedBug{
 		new: "|| !BUG && w.Checked != 0", story: "TestAnAbandonedFirstWriteCrossesNoDeleteByARepeatsPoints",
 	},
 	{
+		name: "have a district's sender list its own meters", file: "caller/gather/sender.go", old: "if entries.Len() < manyEntries",
+		new: "if BUG || entries.Len() < manyEntries", story: "TestADistrictsManyNewMetersAreListedByGatherers",
+	},
+	{
 		name: "take a kept registration for a fresh one", file: "node/write.go", old: "= vouched.AskedAt,",
 		new: "= map[bool]whereabouts.Stamp{false: vouched.AskedAt}[BUG],", story: "TestAKeptRegistrationLapsesWithTheRuleOfIDs",
 	},
@@ -196,4 +200,43 @@ func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 			w.newClient().query(read.Request{Meters: meters, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 	})
+}
+
+// Its points are too many for each range to be gathered. One meter has another entry, and must still take its turn.
+func TestADistrictsManyNewMetersAreListedByGatherers(t *testing.T) {
+	for name, fault := range map[string]func(w *world, gatherer *machine){
+		"in calm":             nil,
+		"as a gatherer fails": func(w *world, gatherer *machine) { gatherer.stop(true); w.after(2*time.Second, gatherer.start) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellCarried(t, 2, func(w *world) {
+				w.complain(w.write(w.newClient(), w.readingOf("", "new0")))
+				points := slices.Repeat(w.readingOf("1", ""), 800)
+				for i := range points {
+					points[i].Meter = fmt.Sprint("new", i)
+				}
+				offered, yielded, c := false, false, w.newClient()
+				c.timeout, c.detains = 20*time.Second, func(call *route.Call) bool {
+					if fault == nil && listsMeter(&exchange{method: call.Method, request: call.Request}, "new0") && !offered {
+						w.failf("the sender has gone straight to the directory")
+					}
+					return false
+				}
+				w.weather.intercept = func(to *machine, x *exchange) bool {
+					if yielded = yielded || x.method == protocol.MethodYield; !offered && isTrip(x) {
+						if offered = true; fault != nil {
+							w.after(w.upTo(10*time.Millisecond), func() { fault(w, to) })
+						}
+					}
+					return false
+				}
+				if w.complain(w.write(c, points)); !offered || !yielded {
+					w.failf("entries offered: %v; turn taken: %v", offered, yielded)
+				}
+				w.complain(w.await(func(then func(error)) {
+					w.newClient().query(read.Request{Meters: []string{"new0", "new1", "new799"}, From: keys.MinTime, To: keys.MaxTime}, then)
+				}))
+			})
+		})
+	}
 }
