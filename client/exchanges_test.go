@@ -212,11 +212,14 @@ func TestAnExchangeFitsAcrossValuesThatAreNotValid(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindRegister, Valid: client.ValueRange{High: 60000}}))
-	f.fileSwapped("1", 0, 72)
-	for hour := 32; hour < 41; hour++ {
-		f.Load(keys.Series{Feeder: "1", Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{65535})
+	for _, feeder := range []string{"1", "2"} {
+		f.fileSwapped(feeder, 0, 72)
+		for hour := 32; hour < 41; hour++ {
+			f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{65535})
+		}
 	}
 	f.declareSwap("2", swap.Final)
+	f.unfile("2", "1")
 	if got := f.swapHoursOn("1"); math.Abs(got.Sum-12) > 1e-9 {
 		t.Errorf("the increase is %+v", got)
 	}

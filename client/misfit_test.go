@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -61,11 +60,21 @@ func TestAStepThatIsRefiledWithOtherValuesIsMarkedIfItLooksSound(t *testing.T) {
 	must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
 }
 
-// A refiling that corrects the readings gives the very same points.
-func TestKnownBugANamesakeTakesAnExchangeThatExplainsItsOwnBurst(t *testing.T) {
+// A refiling that corrects the readings gives the very same points, so only the admin can tell.
+func TestANamesakeDoesNotTakeAnExchangeThatExplainsItsOwnBurst(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	f.fileSteady("1", 1000.125)
 	f.fileSwapped("2", 0, 72)
-	knownbug.Shows(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
+	must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
+
+	f.declareSwap("2", swap.Final)
+	f.expectSwapHours("2", 12)
+}
+
+func TestANamesakeDoesNotTakeAnExchangeThatWasDeclaredAheadOfItsReadings(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	f.fileSwapped("2", 0, 72)
+	must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
 }

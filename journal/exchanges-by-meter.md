@@ -33,12 +33,13 @@ The move was cut off by killing `upgrade finish` and then every node. It had end
 **Where it holds is worked out on reading.** Joined feeders share it, as before. On another named feeder the id may be a namesake's, and only the readings can tell.
 The first rule was pace alone: the two legs of the step add up to no more than ten times what the neighbouring steps allow. That fails for a meter that was idle, whose pace is zero, so a step also fits if the exchange leaves it less growth than it would have without.
 It was also too loose. A meter is usually silent around its exchange, so its own feeder did not contest it, and a daily namesake that read 50 and 60 took an exchange from 82 to 0: a measured 182 for 100.
-So a step inherits an exchange only if that halves its distance from the neighbours' median.
+So an exchange explains a step only if it halves its distance from the neighbours' median.
 Two bounds on the pace then decided the rest, and each gave a wrong figure with no mark: 9.9 for 9 within the lower, and 2.7 for 8.7 beyond the upper. No bound can be right, since use has none.
 Marking all of those steps marked plain refilings too, which the simulator holds to be measured. So a record now has **prints**: hashes of the last two readings before it, taken when it is declared. A register that has either inherits it.
 Taking them at the delete would also serve exchanges that were declared before their readings, but puts a write before every delete by feeder.
 Without a match, a step is left alone only on proof: a leg would run backwards, or the two feeders' readings cannot be one register's. Every other is marked. The cost is one marked step for a namesake of a deleted meter, until an admin decides.
-What is left is a namesake whose own leap the exchange explains. Its points equal those of a refiling that corrects the readings, which is measured.
+For a time a step that the exchange explained inherited it too. But a namesake's own leap gives the same points as a refiling that corrects the readings, so now only prints inherit, and both of those are marked.
+So is the refiling of an exchange that has no prints, as it was declared ahead of its readings. The move to version 6 takes them, and a restore of an older backup takes them from a second pass over its readings.
 The readings are sought by number and not by time, so the verdict does not depend on the window.
 
 **Two tests conflicted.** One wanted a measured figure for a namesake with the very same values, and one wanted a half-refiled meter right or marked. The inputs are equal, so both get the mark. An admin ends it by deleting the old copy, or by withdrawing the exchange for that feeder.

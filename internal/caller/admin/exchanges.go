@@ -33,7 +33,7 @@ func (c *Client) WithdrawExchanges(ctx context.Context, exchanges []declared.Exc
 }
 
 func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchange, withdraw bool) error {
-	changes, err := c.planExchanges(ctx, exchanges, withdraw)
+	changes, facts, err := c.planExchanges(ctx, exchanges, withdraw)
 	if err != nil {
 		return unfinished{route.ErrRefused, "no exchange was changed", err}
 	}
@@ -41,7 +41,9 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 		if len(changes) > 1 {
 			ctx = admission.NextPart(ctx)
 		}
-		if touched, err := c.movedExchanges(ctx).Write(some); err != nil && (touched || i > 0) && !errors.Is(err, route.ErrUnknown) {
+		store := c.movedExchanges(ctx)
+		store.Declared = facts.Channels
+		if touched, err := store.Write(some); err != nil && (touched || i > 0) && !errors.Is(err, route.ErrUnknown) {
 			return unfinished{route.ErrUnknown, "the declaration is unfinished, and safe to repeat", write.CauseAlone(err)}
 		} else if err != nil {
 			return err
@@ -56,21 +58,20 @@ func (c *Client) movedExchanges(ctx context.Context) *exchange.Store {
 }
 
 // planExchanges checks them, and returns what to write, in parts.
-func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (changes [][]exchange.Record, err error) {
+func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchange, withdraw bool) (changes [][]exchange.Record, facts declared.Facts, err error) {
 	if len(exchanges) > query.MaxExchanges {
-		return nil, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
+		return nil, facts, route.Invalid(fmt.Errorf("the limit is %d exchanges at a time", query.MaxExchanges))
 	}
 	for i, e := range exchanges {
 		if err := e.Check(); err != nil {
-			return nil, route.Invalid(fmt.Errorf("exchange %d: %w", i+1, err))
+			return nil, facts, route.Invalid(fmt.Errorf("exchange %d: %w", i+1, err))
 		}
 	}
 	if err := c.MoveExchanges(ctx); err != nil {
-		return nil, err
+		return nil, facts, err
 	}
-	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
-	if err != nil {
-		return nil, err
+	if facts, err = c.remote.DeclarationsBy(ctx, setting.Get); err != nil {
+		return nil, facts, err
 	}
 	records := make([]exchange.Record, len(exchanges))
 	for i, e := range exchanges {
@@ -79,7 +80,7 @@ func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchang
 		}
 	}
 	if err := c.requireKept(ctx, records); err != nil {
-		return nil, err
+		return nil, facts, err
 	}
 	slices.SortStableFunc(records, func(a, b exchange.Record) int { return keys.CompareIDs(a.Meter, b.Meter) })
 	for _, some := range exchange.Chunks(records, query.MetersPerLook) {
@@ -87,17 +88,17 @@ func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchang
 			ctx = admission.NextPart(ctx)
 		}
 		if err := c.placeExchanges(ctx, some, facts); err != nil {
-			return nil, err
+			return nil, facts, err
 		}
 		store := c.movedExchanges(ctx)
 		store.Declared = facts.Channels
 		planned, err := store.Plan(some, facts.IDs)
 		if err != nil {
-			return nil, err
+			return nil, facts, err
 		}
 		changes = append(changes, planned)
 	}
-	return changes, nil
+	return changes, facts, nil
 }
 
 // requireKept refuses an exchange that is past the retention, as a range refuses such a reading.

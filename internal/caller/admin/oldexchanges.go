@@ -45,7 +45,7 @@ func (c *Client) MoveExchanges(ctx context.Context) error {
 	}
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
 	if err == nil {
-		err = (&exchange.Store{Cluster: c.remote.Operations(ctx)}).Move(facts.IDs)
+		err = (&exchange.Store{Cluster: c.remote.Operations(ctx), Declared: facts.Channels}).Move(facts.IDs)
 	}
 	if err == nil {
 		err = c.remote.NoteExchangesMoved(ctx)

@@ -28,7 +28,12 @@ func (a *Archive) OldExchanges(ctx context.Context, m *Manifest, feeders keys.Sp
 	for i := range records {
 		records[i].Scope = exchange.ScopeUnder(ids)
 	}
-	return records, err
+	if err != nil || len(records) == 0 || ids == declared.IDsPerFeeder {
+		return records, err
+	}
+	// Their prints must come from the backup, since the readings of their own feeders may not be restored.
+	printer := exchange.NewPrinter(records)
+	return records, a.EachBlock(ctx, m, printer.Wants, printer.Take)
 }
 
 // exchangesIn puts together a record whose points lie in two bands.

@@ -53,7 +53,7 @@ func (s *Store) Plan(wanted []Record, ids declared.IDs) (changes []Record, err e
 				some[i].Prints = stored[at].Prints
 			}
 			// A correction holds wherever the record that it corrects did.
-			if known && stored[at].Scope == Open || slices.ContainsFunc(others, func(f Fit) bool { return f.Verdict == Inherited && f.Scope == Open }) {
+			if known && stored[at].Scope == Open || slices.ContainsFunc(others, func(f Fit) bool { return f.isReplaced() && f.Scope == Open }) {
 				some[i].Scope = Open
 			}
 		}
@@ -69,7 +69,7 @@ func replacing(records []Record, rivals map[Place][]Fit) []Record {
 	changes := slices.Clone(records)
 	for _, r := range records {
 		for _, rival := range rivals[r.place()] {
-			if rival.Verdict == Inherited {
+			if rival.isReplaced() {
 				changes = append(changes, rival.replaced())
 			}
 		}

@@ -20,9 +20,15 @@ const (
 	Contested
 	// Twin is Contested with the very same readings on both feeders.
 	Twin
-	// Inherited: it fits, and its own feeder has lost those readings. It holds.
+	// Explained: it explains a step that its own feeder lacks, but no reading shows the two to be one meter.
+	// The step is marked, since a namesake's leap looks the same. A declaration for this feeder replaces it.
+	Explained
+	// Inherited: this feeder has a reading that it was declared beside, and its own has lost that step. It holds.
 	Inherited
 )
+
+// isReplaced reports whether a declaration for that feeder takes the record's place.
+func (v Verdict) isReplaced() bool { return v == Explained || v == Inherited }
 
 // Fit is the verdict on a record for one feeder.
 type Fit struct {
@@ -151,7 +157,7 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 	return apart
 }
 
-// verdict weighs that against the readings of the feeder that it was declared for. Only a step that has its prints, or that it explains, inherits it.
+// verdict weighs that against the readings of the feeder that it was declared for. Only a step that has its prints inherits it.
 // Any other that it may be of is marked, unless those readings show a second meter.
 func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 	from, to := there.Step()
@@ -170,8 +176,10 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Contested
 	case home.both() && there.Before[0] == home.Before[0] && there.After[0] == home.After[0]:
 		return Twin
-	case !hasStep && (c == printed || c == explaining && !namesakes):
+	case !hasStep && c == printed:
 		return Inherited
+	case !hasStep && c == explaining && !namesakes:
+		return Explained
 	case c == possible && namesakes:
 		return Unfit
 	}

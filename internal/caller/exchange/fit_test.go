@@ -36,12 +36,12 @@ func TestWhichReadingsAnExchangeFits(t *testing.T) {
 		there           Sides
 		deleted, silent Verdict
 	}{
-		"its own":                       {501.5, 0.5, sides(2, 500, 501, 1, 2), Inherited, Inherited},
-		"a swap for a higher meter":     {501.5, 504.5, sides(2, 500, 501, 505, 506), Inherited, Inherited},
+		"its own":                       {501.5, 0.5, sides(2, 500, 501, 1, 2), Explained, Explained},
+		"a swap for a higher meter":     {501.5, 504.5, sides(2, 500, 501, 505, 506), Explained, Explained},
 		"a swap for a little lower one": {501.5, 501.25, sides(2, 500, 501, 502, 503), Contested, Contested},
-		"corrected past it":             {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Inherited, Inherited},
-		"a meter that was idle":         {501.5, 600, sides(2, 501, 501, 600, 600), Inherited, Inherited},
-		"a net register":                {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Inherited, Inherited},
+		"corrected past it":             {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Explained, Explained},
+		"a meter that was idle":         {501.5, 600, sides(2, 501, 501, 600, 600), Explained, Explained},
+		"a net register":                {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Explained, Explained},
 		"only those before":             {501.5, 0.5, sides(2, 500, 501), Inherited, Unplaced},
 		"a burst of use, or a namesake": {501.5, 0.5, sides(2, 200, 201, 202, 203), Contested, Contested},
 		"a namesake beside the old":     {501.5, 0.5, sides(2, 500, 501, 502, 503), Contested, Contested},
@@ -63,7 +63,7 @@ func TestWhichReadingsAnExchangeFits(t *testing.T) {
 
 func TestTwoExchangesInOneStepFitTogether(t *testing.T) {
 	first, second, there := exchangeOn7(999, 501.5, 9000), exchangeOn7(1001, 9000, 0.5), sides(2, 500, 501, 1, 2)
-	if a, b := verdictOn(there, Sides{}, first, second), verdictOn(there, Sides{}, second, first); a != Inherited || b != Inherited {
+	if a, b := verdictOn(there, Sides{}, first, second), verdictOn(there, Sides{}, second, first); a != Explained || b != Explained {
 		t.Errorf("their verdicts are %d and %d", a, b)
 	}
 }
@@ -80,8 +80,8 @@ func TestAnExchangeIsContestedWhileItsOwnFeederHasItsStep(t *testing.T) {
 		"the same":          {there, Twin},
 		"others":            {sides(2, 500, 501.25, 1, 2), Contested},
 		"down":              {Sides{Unseen: true}, Contested},
-		"left before":       {sides(2, 500, 501), Inherited},
-		"deleted around it": {gap, Inherited},
+		"left before":       {sides(2, 500, 501), Explained},
+		"deleted around it": {gap, Explained},
 	} {
 		if got := verdictOn(there, c.home, exchangeOn7(1000, 501.5, 0.5)); got != c.want {
 			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
@@ -104,6 +104,16 @@ func TestItsOwnFeedersReadingsShowANamesake(t *testing.T) {
 	} {
 		if got := verdictOn(c.there, c.home, exchangeOn7(1000, 501.5, 0.5)); got != c.want {
 			t.Errorf("%s: the verdict is %d, and not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyItsPrintsLetAStepInheritAnExchange(t *testing.T) {
+	there, r := sides(2, 500, 501, 1, 2), exchangeOn7(1000, 501.5, 0.5)
+	for last, want := range map[float64]Verdict{501: Inherited, 501.25: Explained} {
+		r.Prints = sides(2, 499.5, last).prints()
+		if got := verdictOn(there, Sides{}, r); got != want {
+			t.Errorf("declared after a reading of %v, the verdict is %d, and not %d", last, got, want)
 		}
 	}
 }

@@ -73,11 +73,14 @@ func (s *Store) copyOld(some []Record, ids declared.IDs) error {
 			}
 			return err
 		}, func(stored []Record) ([]Record, error) {
-			_, err := reread()
-			return slices.DeleteFunc(slices.Clone(old), func(r Record) bool {
+			if _, err := reread(); err != nil {
+				return nil, err
+			}
+			due := slices.DeleteFunc(slices.Clone(old), func(r Record) bool {
 				_, taken := slices.BinarySearchFunc(stored, r, Record.Compare)
 				return taken
-			}), err
+			})
+			return due, s.takePrints(due)
 		}); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
 )
 
@@ -54,4 +55,43 @@ func (s *Store) takePrints(records []Record) error {
 		}
 	}
 	return err
+}
+
+// Printer gives prints to records from a backup that has none, by its readings. Each series' come in time order.
+type Printer struct {
+	records map[keys.Series][]*Record
+	feeders keys.Spans
+	// latest is the time of the last record.
+	latest int64
+}
+
+// NewPrinter changes the records in place.
+func NewPrinter(records []Record) *Printer {
+	p := &Printer{records: map[keys.Series][]*Record{}, latest: keys.MinTime}
+	for i := range records {
+		if r := &records[i]; r.Live() {
+			own := r.register(r.Feeder)
+			p.records[own], p.feeders, p.latest = append(p.records[own], r), append(p.feeders, keys.Feeders(r.Feeder, r.Feeder)), max(p.latest, r.Time)
+		}
+	}
+	p.feeders = p.feeders.Disjoint()
+	return p
+}
+
+// Wants reports whether some keys' readings from a time on may be needed.
+func (p *Printer) Wants(span keys.Span, from, _ int64) bool {
+	return from < p.latest && len(p.feeders.Near(span)) > 0
+}
+
+// Take is for a series' next readings. It never fails.
+func (p *Printer) Take(series keys.Series, times []int64, values []float64) error {
+	for _, r := range p.records[series] {
+		before, _ := slices.BinarySearch(times, r.Time)
+		for i := max(before-perSide, 0); i < before; i++ {
+			if run.Finite(values[i]) {
+				r.Prints = r.Prints>>printBits | printOf(run.Reading{Time: times[i], Value: values[i]})<<printBits
+			}
+		}
+	}
+	return nil
 }

@@ -40,6 +40,18 @@ type statement struct {
 	final, initial float64
 	// perFeeder says that ids were so when it was declared.
 	perFeeder bool
+	// beside are the last two readings that its feeder had before it, if the cluster is sure to have noted them.
+	beside [2]noted
+}
+
+type noted struct {
+	hour  int
+	value float64
+}
+
+func (s statement) says(other statement) bool {
+	s.beside = other.beside
+	return s == other
 }
 
 func (s statement) counts() bool { return s.standing == inForce || s.standing == withdrawn }
@@ -148,6 +160,16 @@ func (b *books) count(meter, feeder int, within hours) (n int) {
 		}
 	}
 	return n
+}
+
+// lastTwo returns a feeder's last readings before an exchange.
+func (b *books) lastTwo(s swap, feeder int) (last [2]noted) {
+	for hour := range s.hour + 1 {
+		if value, has := b.readings[cell{s.meter, feeder, hour}]; has {
+			last = [2]noted{{hour, value}, last[0]}
+		}
+	}
+	return last
 }
 
 func (b *books) feedersOf(meter int) (feeders []int) {
@@ -394,7 +416,7 @@ func (b *books) afterRestore(s swap, state, old statements, feeder int, overwrit
 		// Its rivals have been declared since, and would hold in its place.
 		var rivals []int
 		for g, other := range state {
-			if g != f && said.counts() && other.counts() && b.joined(f, g) && other != old[g] {
+			if g != f && said.counts() && other.counts() && b.joined(f, g) && !other.says(old[g]) {
 				rivals = append(rivals, g)
 			}
 		}
@@ -407,7 +429,7 @@ func (b *books) afterRestore(s swap, state, old statements, feeder int, overwrit
 		b.named[s.meter][f] = b.named[s.meter][f] || brought != never
 		states = branch(states, brought, func(state *statements) {
 			for _, g := range rivals {
-				if state[g] != old[g] {
+				if !state[g].says(old[g]) {
 					state[g] = statement{standing: superseded}
 				}
 			}
@@ -445,7 +467,7 @@ func (b *books) allows(got figure, c cell, state statements) bool {
 	first, last := b.readings[b.counted(c)], b.readings[cell{c.meter, c.feeder, c.hour + 1}]
 	holders, byFit := b.holders(state, c.feeder)
 	var twins []float64
-	doubted := false
+	doubted, nearest := false, b.lastTwo(swap{c.meter, c.hour}, c.feeder)
 	for _, f := range holders {
 		said, twin := state[f], last-first
 		if said.standing == inForce {
@@ -465,6 +487,9 @@ func (b *books) allows(got figure, c cell, state statements) bool {
 		if !slices.Contains(twins, twin) {
 			twins = append(twins, twin)
 		}
+		// Only a reading that it was declared beside tells its meter from a namesake.
+		known := slices.ContainsFunc(said.beside[:], func(r noted) bool { return r != noted{} && slices.Contains(nearest[:], r) })
+		doubted = doubted || byFit && !known
 		doubted = doubted || byFit && b.count(c.meter, f, hours{0, c.hour + 1}) > 0 && b.count(c.meter, f, hours{c.hour + 1, bookHours}) > 0
 	}
 	if len(twins) == 0 {
