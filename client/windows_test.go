@@ -87,6 +87,31 @@ func (s *district) addRegister(meter string) {
 	}
 }
 
+// addUneven is a register that idles or stands still between rare loads, and may show only whole units.
+// It goes from one of some feeders to another, and may come back.
+func (s *district) addUneven(meter string, feeders ...string) {
+	step := oneOf(s, 15*time.Minute, time.Hour, time.Hour, 6*time.Hour, oneDay, oneDay, 3*oneDay, 30*oneDay)
+	idle, unit, between := oneOf(s, 0, 0, 0.01, 0.2), oneOf(s, 0.001, 1), max(oneOf(s, oneDay, 3*oneDay, 10*oneDay), 4*step)
+	happens := func(every time.Duration) bool { return s.Int64N(int64(every)) < int64(step) }
+	at, feeder, value, load, left := s.begins, feeders[0], oneOf(s, 50.0, 5000), 0.0, 0
+	for end := s.begins.Add(min(max(60*oneDay, 30*step), 400*oneDay)); at.Before(end); {
+		s.add(feeder, meter, at, math.Floor(value/unit)*unit)
+		gap := step
+		if happens(max(15*oneDay, 5*step)) {
+			gap += time.Duration(s.IntN(1+s.IntN(12*24))) * time.Hour
+		}
+		if happens(max(8*oneDay, 4*step)) {
+			feeder = oneOf(s, feeders...)
+		}
+		if left--; happens(between) {
+			load, left = oneOf(s, 1.0, 5, 30)*(0.1+s.Float64()), 1+s.IntN(3)
+		}
+		if at, value = at.Add(gap), value+idle*gap.Hours(); left > 0 {
+			value += load * step.Hours()
+		}
+	}
+}
+
 func (s *district) split() {
 	for history, n := s.Rows(), s.IntN(3); n > 0; n-- {
 		inside := oneOf(s, history...)
@@ -178,6 +203,20 @@ func TestEachShortWindowHasTheIncreasesOfALongOne(t *testing.T) {
 	})
 }
 
+// One meter stays, one wanders, and one lacks its feeder for days at a time.
+func TestEachShortWindowHasTheIncreasesOfALongOneForIdleAndWanderingMeters(t *testing.T) {
+	eachDistrict(t, []time.Duration{500 * oneDay}, func(t *testing.T, s *district, c *client.Client) {
+		if s.IntN(3) == 0 {
+			must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: oneOf(s, client.KindRegister, client.KindNet)}))
+		}
+		s.addUneven("7", "1")
+		s.addUneven("8", "1", "2", "3")
+		s.addUneven("9", "1", "2", "")
+		s.split()
+		s.compareWindows(t, c, plan.Increases, oneOf(s, 6*time.Hour, oneDay, oneDay, 10*oneDay))
+	})
+}
+
 func TestAMonthlyRegistersMonthIsTheSameInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for month := range 6 {
@@ -209,17 +248,17 @@ func (s *district) differsOnDay(t *testing.T, c *client.Client, day time.Duratio
 }
 
 // A daily register uses twenty times as much on every tenth day.
-func TestKnownBugASteepRiseFindsItsPrecedentOnlyInALongWindow(t *testing.T) {
+func TestASteepRiseHasTheSamePrecedentsInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for day := range 60 {
 		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(5000+day+19*(day/10)))
 	}
 	must(t, s.differsOnDay(t, c, 25))
-	knownbug.Shows(t, s.differsOnDay(t, c, 29))
+	must(t, s.differsOnDay(t, c, 29))
 }
 
 // It is dark for a month, and then reports for three days on another feeder before it comes back.
-func TestKnownBugABriefStayMarksItsOldFeederOnlyInALongWindow(t *testing.T) {
+func TestABriefStayLeavesItsOldFeederTheSameRowsInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for hour := range 50 * 24 {
 		if day := hour / 24; day < 10 || day >= 40 {
@@ -227,7 +266,7 @@ func TestKnownBugABriefStayMarksItsOldFeederOnlyInALongWindow(t *testing.T) {
 		}
 	}
 	must(t, s.differsOnDay(t, c, 30))
-	knownbug.Shows(t, s.differsOnDay(t, c, 41))
+	must(t, s.differsOnDay(t, c, 41))
 }
 
 func TestAnExchangeCountsInAStepThatReachesFarOutsideTheWindow(t *testing.T) {
@@ -276,7 +315,7 @@ func TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored(t *testing.T) {
 }
 
 // A daily register is replaced, and the new one's first day is like two of long ago.
-func TestKnownBugAFallIsBookedByAPaceThatOnlyALongWindowReads(t *testing.T) {
+func TestAFallIsBookedByTheSamePaceInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for day := range 60 {
 		value := 5000 + day + 7*min(day, 3)
@@ -286,17 +325,61 @@ func TestKnownBugAFallIsBookedByAPaceThatOnlyALongWindowReads(t *testing.T) {
 		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
 	}
 	must(t, s.differsOnDay(t, c, 25))
-	knownbug.Shows(t, s.differsOnDay(t, c, 39))
+	must(t, s.differsOnDay(t, c, 39))
 }
 
 // An hourly register stands still, but for an hour and three minutes on every tenth day.
-func TestKnownBugAnIdleRegistersBurstIsInDoubtOnlyInAShortWindow(t *testing.T) {
+func TestAnIdleRegistersBurstIsTheSameInEveryWindow(t *testing.T) {
 	s, c := newDistrict(t, 0, 500*oneDay)
 	for hour := range 60 * 24 {
 		s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+20*((hour+12)/240)+(hour+11)/240))
 	}
 	must(t, s.differsOnDay(t, c, 24))
-	knownbug.Shows(t, s.differsOnDay(t, c, 29))
+	must(t, s.differsOnDay(t, c, 29))
+}
+
+// The step across the silence is judged by the day before it, which the margin of a window 3.9 days into it lacks.
+func TestASilenceHasThePaceOfItsEndsInEveryWindow(t *testing.T) {
+	s, c := newDistrict(t, 0, 500*oneDay)
+	const dark, back = 10*24 + 6, 20 * 24
+	for hour, value := 0, 5000.0; hour < 30*24; hour++ {
+		if hour <= dark || hour >= back {
+			s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), value)
+		}
+		if value += 0.001; hour < dark-10 || dark <= hour && hour < back {
+			value += 5
+		}
+	}
+	for day := range time.Duration(12) {
+		must(t, s.differsOnDay(t, c, 9+day))
+	}
+}
+
+// An hourly register reads zero for ten days, and is then back on its course. A day amid those sees only a meter that has never been used.
+func TestKnownBugLongFalseZerosAreMendedOnlyInALongWindow(t *testing.T) {
+	s, c := newDistrict(t, 0, 500*oneDay)
+	for hour := range 30 * 24 {
+		s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64((5000+hour)*(1-hour/240%2)))
+	}
+	must(t, s.differsOnDay(t, c, 5))
+	symptom := s.differsOnDay(t, c, 15)
+	must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindRegister, Valid: client.ValueRange{Low: 1, High: 1e6}}))
+	must(t, s.differsOnDay(t, c, 15))
+	knownbug.Shows(t, symptom)
+}
+
+// A daily register is replaced, and the new one is not used for five days. Only then is it plain that its zeros were true.
+func TestKnownBugAFallIsExplainedByReadingsThatOnlyALongWindowReads(t *testing.T) {
+	s, c := newDistrict(t, 0, 500*oneDay)
+	for day := range 40 {
+		value := 5000 + day
+		if day > 20 {
+			value = max(day-25, 0)
+		}
+		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
+	}
+	must(t, s.differsOnDay(t, c, 10))
+	knownbug.Shows(t, s.differsOnDay(t, c, 20))
 }
 
 func TestALongStepIsEstimatedWhileItsNeighboursAreRestored(t *testing.T) {

@@ -48,18 +48,46 @@ That first held for any register that lacked some of its rows, which stopped the
 
 A unique id's earlier feeder was left out if it had no step in the window, so a rise whose precedents lay there was in doubt only in a short one. It is now read whenever it has readings in the margins.
 
-One cause is still open. The pace comes from 128 changes on each side, at any distance, while a short window reads four days. So a daily register's steep rise can be in doubt alone, and measured among a hundred days.
+## A step's sight
+
+The pace came from 128 changes on each side, at any distance, while a short window reads four days. So a daily register's steep rise was in doubt alone and measured among a hundred days, and a fall was booked in two ways.
+A new property, with idle, bursty and wandering registers, showed how common that was: about 180 of 3,000 random windows differed from a long one, in 36 of 50 districts.
 
 | option | |
 |---|---|
-| Read further for each register with a step that is not plain use | Every counter that is reset has one. A step between two feeders is seen by no keeper, so it needs a second read. |
-| Bound every pace by time | It would also change what falls are booked as, which long windows get right. |
-| A rise that is too steep by what every window reads stays so | Built, and taken out. It put sound pumps and daily car chargers in doubt in long windows too. |
+| Read further for each register with a step that is not plain use | Every counter that is reset has one, and an idle register's 128 changes may take years. |
+| Judge each step by an account of its own sight alone | Exact, even for falls. But it weighs every fall once for each step near it, neighbours can disagree on a false reading, and long false zeros are no longer mended. Not built. |
+| **Bound the pace, and each rule that counted changes, by what every window reads** | Chosen. |
+
+That is four days from the step's far end, since a window may have only the step's last moment. It leaves a week's silence no sight at all, so 36 hours and two steps on each side always count.
+Keepers therefore also call a series thin if it is silent for the 2½ days beside the window. To tell, they decode an unevenly spaced block that long if it lies across the window's end.
+
+Each of these looked further, and was found by the property or by an older test:
+
+| rule | now |
+|---|---|
+| Jumps were found first, and the pace again without them. But whether one is a jump needs its own sight. | Two lone rises that are ten times the third, and the step, count as the third. With no such rule, two swaps made a false zero's leap back pass for use. |
+| A declared register's doubted leaps showed no pace to later ones. | Removed. |
+| A standstill of any length was in doubt if its leap was. | Removed. Stuck readings last up to 2½ days, and are judged as one step. |
+| A rise was suspect within four changes of a fall, which may be weeks. | Only a fall in sight counts. |
+| The first change's rate went by a level that may have begun out of sight. | It goes by what is seen. |
+| Marks beside a declared register's doubt, the changes that show a tick, an excursion's open end, and the readings that are compared with another feeder's | Bounded by time. |
+| A feeder with no known interval went on if it ever reported again. | That still has two lanes compared, but marks only within 2½ days or two readings. |
+
+**What it costs.** A sound load of one step, with under two more like it in sight, is now in doubt in long windows too. Of 1,074 days of the tests' namesakes, five are so where two were.
+An earlier attempt was taken out for marking pumps. Their burst ends in a small remainder, which adjoined it and so set its pace, while the same burst with no remainder went by the register's size. Now both do.
+Stored figures vouch for use by four rises and not three, so their version rose.
+
+## Stays
+
+A window amid a stay on another feeder does not read the old feeder's step, or two polls with no feeder, a year apart, would have every window between read a year of each meter. A long window marked all of that step if the stay was a small part of it.
+Now no window has rows where the other feeder reports. A window in which the step ends reads it after all, as the next step is judged by it. So does one with readings that have no feeder, which it may take in.
+
+With both changes, none of 36,000 windows differs (`-window-seeds 600`).
 
 ## What remains
 
-- A steep rise, and what a fall is booked as, still go by the pace of all that is read. The first option above is the one that keeps the better answer.
-  Keepers could name the sparse registers that have a steep rise, and the search could fetch the stays of those that have moved.
-- Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes.
-- A step that a meter spends on another feeder, all through the window, is not followed to its ends. Otherwise two polls with no feeder, a year apart, would have every window between read a year of each meter.
-  A long window marks the old feeder for all of that step if the stay was a small part of it.
+- An account of a fall joins several steps, each with its own sight, and zeros may be false for any time. With falls added, 17 of 150 random registers had some window that differed, mostly in a mark or in `count`.
+  A window amid long false zeros sees what it does of a register that has never been used. Only a scan of every such register's history could tell them apart, and many an export register is one.
+  Not mending those zeros would make all windows agree, on a month that is short by their days. That was judged worse.
+- Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes, and no case is known.

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/scan"
@@ -20,12 +19,8 @@ import (
 // maxFarRegisters bounds the series that one answer reads so. Past it, every figure is an estimate.
 const maxFarRegisters = 250_000
 
-const (
-	// An id with over maxVisited other feeders is not looked for on them.
-	maxVisited = 16
-	// changeover is how long a meter that moves may be filed under both feeders.
-	changeover = int64(24 * time.Hour)
-)
+// An id with over maxVisited other feeders is not looked for on them.
+const maxVisited = 16
 
 // filed names a reading.
 type filed struct {
@@ -248,6 +243,9 @@ func (s *outageSearch) stepsOf(own keys.Series, readings []filed) []step {
 	// However long a meter stays elsewhere, its steps there are not read.
 	for i := range steps {
 		each := &steps[i]
+		if s.mayBeSpanned(own) && !s.merged(own, each.to.lane.Feeder) {
+			continue // it may take in those with no feeder, wherever else the meter went
+		}
 		each.visits = s.visitsIn(each, readings)
 		if !s.merged(own, "") || !s.merged(own, each.to.lane.Feeder) {
 			each.visits = slices.DeleteFunc(each.visits, lacksFeeder)
@@ -270,23 +268,29 @@ func (s *outageSearch) stepsAmong(readings []filed, counts func(lane keys.Series
 		at, _ := slices.BinarySearchFunc(readings, time, func(f filed, time int64) int { return cmp.Compare(f.time, time) })
 		return at
 	}
-	if i := place(s.increase.From); 0 < i && i < n && readings[max(i-cadence.Lead, 0)].time < margins.From {
+	if i := place(s.increase.From); 0 < i && i < n && min(readings[max(i-cadence.Lead, 0)].time, timeline.Before(readings[i-1].time, estimator.LeastSight)) < margins.From {
 		from := min(readings[max(i-cadence.Context, 0)].time, timeline.Before(readings[i-1].time, estimator.Margin))
 		steps = append(steps, step{from: readings[i-1], to: readings[i], reach: timeline.Period{From: from, To: margins.To}})
 	}
-	if i := place(s.increase.To); 0 < i && i < n && readings[min(i+cadence.Lead, n)-1].time >= margins.To {
+	if i := place(s.increase.To); 0 < i && i < n && max(readings[min(i+cadence.Lead, n)-1].time, timeline.After(readings[i].time, estimator.LeastSight)) >= margins.To {
 		to := max(timeline.After(readings[min(i+cadence.Context, n)-1].time, 1), timeline.After(readings[i].time, estimator.Margin))
 		steps = append(steps, step{from: readings[i-1], to: readings[i], reach: timeline.Period{From: margins.From, To: to}})
 	}
 	return steps
 }
 
-// visitsIn returns a reading within a step for each other feeder that reports all through the step's part of the window.
+// visitsIn returns a reading within a step for each other feeder that reports all through the window.
+// It has none if the step ends in the window, as the next is judged by it.
 func (s *outageSearch) visitsIn(each *step, readings []filed) (visits []filed) {
-	from := max(timeline.After(each.from.time, uint64(changeover)), timeline.After(s.increase.From, 1))
-	to := min(timeline.Before(each.to.time, uint64(changeover)), s.increase.To)
+	if each.from.time > s.increase.From || each.to.time < s.increase.To {
+		return nil
+	}
+	from := max(timeline.After(each.from.time, uint64(digest.Changeover)), timeline.After(s.increase.From, 1))
+	to := min(timeline.Before(each.to.time, uint64(digest.Changeover)), s.increase.To)
 	reports := func(lane keys.Series, from, to int64) bool {
-		return slices.ContainsFunc(readings, func(f filed) bool { return f.lane == lane && from <= f.time && f.time < to })
+		return slices.ContainsFunc(readings, func(f filed) bool {
+			return f.lane == lane && max(from, each.from.time+1) <= f.time && f.time < min(to, each.to.time)
+		})
 	}
 	for _, f := range readings {
 		if each.from.time < f.time && f.time < each.to.time && !slices.ContainsFunc(visits, func(visit filed) bool { return visit.lane == f.lane }) &&
@@ -307,7 +311,7 @@ func (s *outageSearch) withoutStays(steps []step) ([]step, error) {
 	}
 	var probes keys.Spans
 	for i, each := range steps {
-		if len(each.visits) == 0 || each.from.time < keys.MinTime+2*changeover || each.to.time == keys.MaxTime {
+		if len(each.visits) == 0 || each.from.time < keys.MinTime+2*digest.Changeover || each.to.time == keys.MaxTime {
 			steps[i].visits = nil
 			continue
 		}
@@ -327,7 +331,9 @@ func (s *outageSearch) withoutStays(steps []step) ([]step, error) {
 }
 
 // beside returns the times at which another feeder's readings show it to have a namesake.
-func (s *step) beside() stretch { return stretch{s.from.time - 2*changeover, s.from.time - changeover} }
+func (s *step) beside() stretch {
+	return stretch{s.from.time - 2*digest.Changeover, s.from.time - digest.Changeover}
+}
 
 // probe returns the values of some steps' readings, and the visits whose feeders reported beside the meter.
 func (s *outageSearch) probe(probes keys.Spans, steps []step) (values map[filed]float64, beside map[filed]bool, err error) {

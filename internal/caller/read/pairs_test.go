@@ -18,7 +18,9 @@ const firstPairDay, pairDays = 8, 6
 
 type pair struct {
 	*rand.Rand
-	w     *world
+	w *world
+	// apart, if set, has the same readings with an id for each feeder.
+	apart *world
 	about string
 	load  string
 	// A counter is reset after each midnight. Feeder 15 stamps its readings skew seconds late.
@@ -80,6 +82,22 @@ func (p *pair) file(feeder int, value func(k int) float64) {
 		}
 	}
 	p.w.Cluster.Load(keys.Series{Feeder: fmt.Sprint(feeder), Meter: "7", Channel: "kwh"}, times, values)
+	if p.apart != nil {
+		p.apart.Cluster.Load(keys.Series{Feeder: fmt.Sprint(feeder), Meter: fmt.Sprint(feeder), Channel: "kwh"}, times, values)
+	}
+}
+
+// doubtsApart counts the days on which a meter has a step in doubt whatever its id, such as a rare load's.
+func (p *pair) doubtsApart() (days int) {
+	if p.apart == nil {
+		return 0
+	}
+	for _, row := range p.apart.increase(digest.AllTogether, dayLength, firstPairDay*dayLength, (firstPairDay+pairDays)*dayLength) {
+		if float64(row.Count) < row.Held {
+			days++
+		}
+	}
+	return days
 }
 
 // changeover returns when feeder 15 begins, and for how many readings 14 goes on.
@@ -140,7 +158,7 @@ func (p *pair) oneOf(values ...float64) float64 { return values[p.IntN(len(value
 
 // pairs has the ways to file one, and how many rows in a hundred each may have in doubt.
 var pairs = map[string]struct {
-	doubts int
+	doubts float64
 	file   func(*pair)
 }{
 	"exact copies": {1, func(p *pair) { p.move(true, func(shown []float64, k int) float64 { return shown[k] }) }},
@@ -164,7 +182,10 @@ var pairs = map[string]struct {
 	"like meters": {80, func(p *pair) {
 		p.namesakes(p.IntN(2) == 0, p.oneOf(1, 1.02, 1.1)+when(p.counter, 0.1), p.oneOf(0.2/float64(p.perDay()), -0.15, 0.2, 0.5, -2))
 	}},
-	"unlike meters": {5, func(p *pair) { p.namesakes(false, p.oneOf(0.5, 1.3, 3), p.oneOf(-20, 100, 300)) }},
+	"unlike meters": {4.8, func(p *pair) {
+		p.apart = newWorld(p.w.T.(*testing.T), 1, 5)
+		p.namesakes(false, p.oneOf(0.5, 1.3, 3), p.oneOf(-20, 100, 300))
+	}},
 }
 
 // check returns how many rows are in doubt, of how many. Each of the others must be what was used.
@@ -202,7 +223,7 @@ func TestAnIDOnTwoFeedersIsRightOrInDoubt(t *testing.T) {
 	for name, c := range pairs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			doubts, rows := 0, 0
+			doubts, apart, rows := 0, 0, 0
 			for seed := range uint64(3 * *seeds) {
 				p := newPair(t, seed)
 				if c.file(p); p.twins {
@@ -213,10 +234,11 @@ func TestAnIDOnTwoFeedersIsRightOrInDoubt(t *testing.T) {
 				}
 				p.check(t, seed, p.perDay(), "7")
 				d, n := p.check(t, seed, p.perDay())
-				doubts, rows = doubts+d, rows+n
+				own := min(d, p.doubtsApart())
+				doubts, apart, rows = doubts+d-own, apart+own, rows+n
 			}
-			if t.Logf("%d of %d days are in doubt", doubts, rows); doubts*100 > c.doubts*rows {
-				t.Errorf("over %d%% are in doubt", c.doubts)
+			if t.Logf("%d of %d days are in doubt, and %d more whatever the ids", doubts, rows, apart); float64(doubts*100) > c.doubts*float64(rows) || apart*200 > rows {
+				t.Errorf("over %v%% are in doubt, or over 0.5%% more", c.doubts)
 			}
 		})
 	}

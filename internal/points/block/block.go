@@ -134,6 +134,12 @@ func (b Block) Count() int {
 	return r.readCount(b)
 }
 
+// IsEvenlySpaced reports whether the header alone gives all the times.
+func (b Block) IsEvenlySpaced() bool {
+	var r reader
+	return r.readHeader(b) && r.header.clock == evenClock
+}
+
 // Times returns the first and last time.
 func (b Block) Times() (first, last int64) {
 	_, at := usualCount(b)

@@ -19,6 +19,8 @@ const (
 	strayReach = 4
 	// ClashShare says that two feeders have two meters if more than that part of the steps between them clash. One clash is a replaced meter.
 	ClashShare = 3
+	// Changeover is how long a meter that moves may be filed under both feeders, or neither.
+	Changeover = int64(cadence.LongestInterval)
 )
 
 // Elsewhere is what an id has read on feeders that were not asked for. What its meter used while it was there is theirs.
@@ -100,10 +102,9 @@ func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest esti
 		return estimator.UnknownGrowth, true
 	}
 	from, to, silent := own.At(i), own.At(i+1), cadence.SilenceAfter(own.Times, i)
-	near := own.Cut(max(i+1-AbsenceReach, 0), min(i+1+AbsenceReach, len(own.Times)))
-	away := 0
+	near, away := around(own, i), 0
 	for k, other := range e.readings {
-		if (!e.Named || slices.Contains(e.Billed, e.feeders[k]) && !mirrors(other, from, to)) && spans(other, from, to) {
+		if slices.Contains(e.Billed, e.feeders[k]) && !mirrors(other, from, to) && spans(other, from, to) {
 			return estimator.UnknownGrowth, true
 		}
 		switch n := fitting(other.Between(from.Time+1, to.Time), from, to, v); {
@@ -119,6 +120,10 @@ func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest esti
 			v.Estimated = true
 		}
 	}
+	// A stay within the step comes first, since a window amid it does not read the feeders around it.
+	if away == 0 && !e.Named && slices.ContainsFunc(e.readings, func(other run.Points) bool { return spans(other, from, to) }) {
+		return estimator.UnknownGrowth, true
+	}
 	if away == 0 {
 		v.Doubtful = v.Doubtful || e.blindAt(own.Times, i)
 		return v, true
@@ -128,6 +133,39 @@ func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest esti
 	length := timeline.Between(from.Time, to.Time)
 	interval := (timeline.Between(near.Times[0], near.Times[len(near.Times)-1]) - length) / float64(len(near.Times)-2)
 	return estimator.UnknownGrowth, !silent || float64((away+1)*copyShare/2)*interval < length
+}
+
+// stays returns the times within the step after reading i that other feeders account for, if it is longer than the margins and adds nothing.
+// A window amid such a stay does not read the step, so it has no rows there in any. A changeover at either end goes with the stay.
+// The step was judged as v before any claim, and claimed says that one has taken its growth.
+func (e *Elsewhere) stays(own run.Points, i int, v estimator.Verdict, claimed bool) (all timeline.Periods) {
+	from, to := own.At(i), own.At(i+1)
+	if e == nil || uint64(to.Time-from.Time) <= estimator.Margin || v.Growth != 0 && !claimed {
+		return nil
+	}
+	for _, other := range e.readings {
+		inside := other.Between(from.Time+1, to.Time)
+		if fitting(inside, from, to, v) == 0 || !claimed && runsAlongside(other, around(own, i)) {
+			continue
+		}
+		stay := timeline.Period{From: inside.Times[0], To: inside.Times[len(inside.Times)-1]}
+		if stay.From-from.Time < Changeover {
+			stay.From = from.Time
+		}
+		if to.Time-stay.To <= Changeover {
+			stay.To = to.Time
+		}
+		if stay.From < stay.To {
+			all = all.With(stay)
+		}
+	}
+	return all
+}
+
+// around returns the readings that are compared for the step after reading i. Every window reads them.
+func around(own run.Points, i int) run.Points {
+	near := own.Cut(max(i+1-AbsenceReach, 0), min(i+1+AbsenceReach, len(own.Times)))
+	return near.Between(estimator.SightAround(own.Times, i))
 }
 
 // spans reports whether a feeder has a step that takes in all of another.
@@ -199,8 +237,12 @@ func runsAlongside(other, own run.Points) bool {
 }
 
 // keepsReporting reports whether another feeder is not silent at most of own's readings on each side of step i,
-// for a day and for AbsenceReach readings.
+// for a day and for AbsenceReach readings, as far as those are in sight.
 func keepsReporting(other, own []int64, i int) bool {
+	from, to := estimator.SightAround(own, i)
+	unseen, _ := slices.BinarySearch(own, from)
+	seen, _ := slices.BinarySearch(own, to)
+	own, i = own[unseen:max(seen, i+2)], i-unseen
 	first, _ := slices.BinarySearch(own, timeline.Before(own[i], cadence.LongestInterval))
 	end, _ := slices.BinarySearch(own, timeline.After(own[i+1], cadence.LongestInterval))
 	for _, side := range [...][]int64{own[max(min(first, i+1-AbsenceReach), 0) : i+1], own[i+1 : min(max(end, i+1+AbsenceReach), len(own))]} {

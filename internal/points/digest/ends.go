@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"meterline/internal/points/cadence"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 // ender finds the times of a series' first and last finite readings, mostly from its blocks' headers.
@@ -25,10 +27,21 @@ type ends struct {
 	// least and most are of the gaps, unless dense says that some were not seen.
 	least, most uint64
 	dense       bool
+	// closeBefore and closeAfter say that one is so near that end of the window that the margin has all the sight of the step across it.
+	closeBefore, closeAfter bool
 }
 
 // A run whose readings are a sparseGap apart is decoded, since it is short.
 const sparseGap = uint64(2 * time.Hour)
+
+// closeEnough is how near that is.
+const closeEnough = estimator.Margin - estimator.LeastSight
+
+// mayHideASilence reports whether only its times can tell how near a run comes to an end of the window.
+func mayHideASilence(r *run.Run, w *Window) bool {
+	straddles := func(edge int64) bool { return r.First < edge && edge <= r.Last }
+	return uint64(r.Last-r.First) > closeEnough && (straddles(w.From) || straddles(w.To)) && !r.Block.IsEvenlySpaced()
+}
 
 // addRun takes those points of the series' next run with from <= time < to.
 func (e *ender) addRun(r *run.Run, w *Window, from, to int64) error {
@@ -37,7 +50,7 @@ func (e *ender) addRun(r *run.Run, w *Window, from, to int64) error {
 	case plain && r.First == r.Last:
 		s.add(r.First, w)
 		return nil
-	case plain && uint64(r.Last-r.First) < uint64(r.Count()-1)*sparseGap:
+	case plain && uint64(r.Last-r.First) < uint64(r.Count()-1)*sparseGap && !mayHideASilence(r, w):
 		s.extendDensely(r, w)
 		return nil
 	}
@@ -49,6 +62,8 @@ func (e *ender) addRun(r *run.Run, w *Window, from, to int64) error {
 			s.extend(p.Times[0], p.Times[n])
 			first, end := Edges(p.Times).Inside(*w)
 			s.before, s.after, s.dense = s.before+first, s.after+len(p.Times)-end, true
+			s.noteCloseness(p.Times[max(first-1, 0)], p.Times[max(first-1, 0)], w)
+			s.noteCloseness(p.Times[min(end, int(n))], p.Times[min(end, int(n))], w)
 			continue
 		}
 		for _, at := range p.Times {
@@ -65,8 +80,15 @@ func (s *ends) extend(first, last int64) {
 	s.last = last
 }
 
+// noteCloseness takes readings between two times that have no silence at an end of the window.
+func (s *ends) noteCloseness(first, last int64, w *Window) {
+	s.closeBefore = s.closeBefore || first < w.From && last >= timeline.Before(w.From, closeEnough)
+	s.closeAfter = s.closeAfter || last >= w.To && first < timeline.After(w.To, closeEnough)
+}
+
 func (s *ends) extendDensely(r *run.Run, w *Window) {
 	s.extend(r.First, r.Last)
+	s.noteCloseness(r.First, r.Last, w)
 	s.before, s.after, s.dense = s.before+r.CountBetween(r.First, w.From), s.after+r.Count()-r.CountBetween(r.First, w.To), true
 }
 
@@ -75,6 +97,7 @@ func (s *ends) add(at int64, w *Window) {
 		s.least, s.most = min(s.least, uint64(at-s.last)), max(s.most, uint64(at-s.last))
 	}
 	s.extend(at, at)
+	s.noteCloseness(at, at, w)
 	s.before, s.after = s.before+oneIf(at < w.From), s.after+oneIf(at >= w.To)
 }
 
@@ -84,10 +107,10 @@ func (b *Builder) isThin(s *ends) bool {
 	present, asked := b.spec.Present.Get()
 	least := cadence.Lead
 	if !s.dense && s.most <= s.least+s.least/2 {
-		least = cadence.Reach - 1
+		least = estimator.LeastSteps + 1
 	}
 	w := &b.spec.Window
-	return asked && (s.before < least && s.first <= w.From && b.from < w.From || s.after < least && s.last >= w.To && b.to <= int64(present))
+	return asked && ((s.before < least || !s.closeBefore) && s.first <= w.From && b.from < w.From || (s.after < least || !s.closeAfter) && s.last >= w.To && b.to <= int64(present))
 }
 
 // addToEnds is Builder.Add for that kind. A few readings from the window's end on are as good as the last, so years may be skipped.

@@ -12,7 +12,7 @@ import (
 )
 
 // RegisterSight is how many readings on each side of a step are sure to be at hand when it is judged.
-const RegisterSight = 1 << 15
+const RegisterSight = estimator.MostChanges
 
 // Register turns one meter's readings into growth.
 type Register struct {
@@ -162,7 +162,7 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 		if r.booked = max(end, i+1); end > i {
 			s.spread(times[i], times[end], estimator.Verdict{Growth: a.Values[end] - a.Values[i], Doubtful: r.Outage.around, Estimated: unchecked}, false)
 		} else if !r.isForeign(times[i+1]) {
-			v, left, silent := a.Verdict(i), true, r.Declared.SilenceAfter(times, i)
+			v, silent := a.Verdict(i), r.Declared.SilenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.Doubtful = v.Doubtful || v.Kind == estimator.Restart && silent || r.Outage.around
 			v.Estimated = v.Estimated || i == guessed || unchecked
@@ -171,11 +171,9 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 				h := r.Declared.Hold(times, i)
 				v.Paused = h.Followed && !h.Estimated
 			}
-			if v.Growth != 0 && contested(i) {
-				v.Unordered = v.Kind == estimator.InLegs || r.Declared.IsNet()
-				v, left = r.Elsewhere.claim(a.Points, i, v)
-			}
-			if left {
+			if contested(i) {
+				r.spreadWhatIsLeft(s, a.Points, i, v, silent)
+			} else {
 				r.spread(s, a.At(i), a.At(i+1), v, silent)
 			}
 		}
@@ -192,6 +190,28 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 		r.Readings.Discard(rest - r.booked)
 		copy(r.Readings.Times, times[:r.booked])
 		copy(r.Readings.Values, a.Values[:r.booked])
+	}
+}
+
+// spreadWhatIsLeft is spread for the step after reading i, once other feeders have had their claims.
+func (r *Register) spreadWhatIsLeft(s *Spreader, p run.Points, i int, v estimator.Verdict, silent bool) {
+	v.Unordered = v.Kind == estimator.InLegs || r.Declared.IsNet()
+	rest, left := v, true
+	if v.Growth != 0 {
+		rest, left = r.Elsewhere.claim(p, i, v)
+	}
+	if !left {
+		return
+	}
+	stays := r.Elsewhere.stays(p, i, v, rest.Growth != v.Growth)
+	if stays == nil {
+		r.spread(s, p.At(i), p.At(i+1), rest, silent)
+		return
+	}
+	from := p.Times[i]
+	for _, stay := range append(stays, timeline.Period{From: p.Times[i+1]}) {
+		s.spread(from, stay.From, estimator.UnknownGrowth, silent)
+		from = stay.To
 	}
 }
 

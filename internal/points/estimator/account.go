@@ -26,8 +26,8 @@ const (
 	// costSmallRegister is for one that holds only a few steps' worth, as it does if it is reset often.
 	costSmallRegister = 8
 	// costFrozen is for an unusual standstill after which the register leaps to where it would be, and costFrozenMaybe for any other
-	// after which it is where it could be. One that lasts too long is never booked, but is not ruled out.
-	costFrozen, costFrozenMaybe, costFrozenLong = 30, 36, costUsedMeter + 1
+	// after which it is where it could be.
+	costFrozen, costFrozenMaybe = 30, 36
 	// costOpenZeros is for zeros whose other end is out of sight.
 	costOpenZeros = 24
 )
@@ -123,16 +123,8 @@ type accounts struct {
 // likeliestAccount is accountOf for readings with no dips. It leaves their falls to be marked.
 func likeliestAccount(p run.Points, settled int, inOneBucket func(from, to int64) bool) Account {
 	a := accounts{Levels: LevelsOf(p), settled: settled}
-	jumps := a.findStops()
-	if a.stops == nil {
+	if a.findStops(); a.stops == nil {
 		return Account{Points: p}
-	}
-	if len(jumps) > 1 {
-		// Together they may have set the pace for other steps.
-		for _, k := range jumps {
-			a.suspect[k] = true
-		}
-		a.findStops()
 	}
 	for at := len(a.stops) - 2; at >= 0; at-- {
 		s := &a.stops[at]
@@ -193,11 +185,11 @@ func isNoRegister(values []float64) bool {
 	return slips > maxSlips && slips*slipShare > levels
 }
 
-// findStops finds none if there is no break. It returns the changes that are too steep for use, and not yet suspect.
-func (a *accounts) findStops() (jumps []int) {
+// findStops finds none if there is no break.
+func (a *accounts) findStops() {
 	// Heavy use is no break in a register that never falls, since no reading could be false.
 	enough, worst := float64(PlainPace), 0
-	if a.stops = nil; !a.everFell {
+	if !a.everFell {
 		enough, worst = HeavyPace, costHeavyUse
 	}
 	first, last := a.Of(a.settled), a.Len()-1
@@ -212,11 +204,9 @@ func (a *accounts) findStops() (jumps []int) {
 			if a.LikeTheLast(k, enough) && a.Value(k) != 0 {
 				continue
 			}
-			cost := a.Pace(k, enough).Likeliest(a.change(k)).cost
-			if cost == costUsedMeter && !a.suspect[k] {
-				jumps = append(jumps, k)
-			}
-			if cost <= worst && !a.silentAtZero(k) {
+			pace := a.Pace(k, enough)
+			// With no pace it goes by the register's size, but the missing readings may show one.
+			if unsure := a.partial && (pace.alone || pace.expected(a.change(k)) == 0); !unsure && pace.Likeliest(a.change(k)).cost <= worst && !a.silentAtZero(k) {
 				continue
 			}
 		}
@@ -232,7 +222,6 @@ func (a *accounts) findStops() (jumps []int) {
 	if a.stops != nil && a.stops[len(a.stops)-1].level < last {
 		a.stops = append(a.stops, stop{level: last})
 	}
-	return jumps
 }
 
 // silentAtZero reports whether change k leads from zero over a silence, which is how false zeros often end.
@@ -354,7 +343,7 @@ func (a *accounts) couldBeFalse(at, end int, v Verdict, small bool) bool {
 // justRestarted reports whether the register fell by over half shortly before a level, and has stayed low. A leap
 // from there and a fall back are what a burst of use and the next reset look like.
 func (a *accounts) justRestarted(k int) bool {
-	for earlier := k - 1; earlier >= max(k-cadence.Context, 0); earlier-- {
+	for earlier, first := k-1, max(k-cadence.Context, a.sightOf(k).first); earlier >= first; earlier-- {
 		if a.Falls(earlier) {
 			return a.Value(k) < a.Value(earlier)/2
 		}
@@ -366,12 +355,8 @@ func (a *accounts) justRestarted(k int) bool {
 func (a *accounts) costOfFreezing(k int, pace Pace) (cost int, could bool) {
 	since, to := a.At(a.First(k)), a.At(a.First(k+1))
 	rise := to.Value - since.Value
-	if a.First(k) < a.settled || a.First(k) == a.Last(k) || since.Value == 0 || rise < 0 || rise > PlainPace*pace.expected(since, to) {
+	if a.First(k) < a.settled || a.First(k) == a.Last(k) || !a.standsBriefly(k) || since.Value == 0 || rise < 0 || rise > PlainPace*pace.expected(since, to) {
 		return 0, false
-	}
-	// A standstill that reaches back to the first reading in sight may be of any length.
-	if k == 0 || timeline.Between(since.Time, a.Times[a.Last(k)]) > longestFalse {
-		return costFrozenLong, true
 	}
 	length := timeline.Between(since.Time, to.Time)
 	if mean, longest := a.waits(k, pace); rise > PlainPace*mean*length || length < cadence.Reach*longest {

@@ -127,7 +127,7 @@ func (a *Account) sizes() *Levels {
 	l := LevelsOf(run.Points{Times: a.Times, Values: values})
 	for k := 1; k+1 < l.Len(); k++ {
 		if out, back := a.Verdicts[l.Last(k-1)].Growth, a.Verdicts[l.Last(k)].Growth; math.Abs(out+back)*HeavyPace < math.Abs(out) {
-			l.suspect[k-1], l.suspect[k] = true, true
+			l.suspect[k-1], l.suspect[k] = inItself, inItself
 		}
 	}
 	if l.findRises(); len(l.rises) == 0 {
@@ -153,7 +153,7 @@ func (a *Account) fallsWildly(l *Levels, k int, habit Pace) bool {
 		return false
 	}
 	from, to := l.change(k)
-	usual := l.atLeastUsual(Pace{}, k, timeline.Between(from.Time, to.Time)).expected(from, to)
+	usual := l.atLeastUsual(Pace{}, l.sightOf(k), k, timeline.Between(from.Time, to.Time)).expected(from, to)
 	if !v.Doubtful {
 		usual = max(usual, habit.expected(from, to))
 	}
@@ -194,7 +194,7 @@ func (d *Declaration) doubtLeaps(a *Account, sizes *Levels) {
 		}
 		m, wide := a.meaningAt(sizes, i, v.Growth), math.Abs(v.Growth)*smallShare > d.Top
 		if m.Doubtful || v.Kind == Rollover && (wide && m.cost > 0 || d.SilenceAfter(a.Times, i)) {
-			v.Doubtful, sizes.suspect[k] = true, true
+			v.Doubtful = true
 		}
 	}
 }
@@ -210,16 +210,17 @@ func (a *Account) meaningAt(sizes *Levels, i int, growth float64) Meaning {
 	return pace.meaningOfRise(math.Abs(growth), register, pace.expected(a.At(i), a.At(i+1)))
 }
 
-// estimateBesideDoubts marks the change on each side of a doubtful step, and the standstill between them.
+// estimateBesideDoubts marks the change on each side of a doubtful step, and the standstill between them, as far as LeastSight.
 // Where the guess shares the doubt, it marks only what the guess does, or a true declaration would cost a measured figure.
 func (a *Account) estimateBesideDoubts(guess *Account) {
 	n := len(a.Verdicts)
 	for _, way := range [...]struct{ first, by int }{{0, 1}, {n - 1, -1}} {
-		for i, beside, shared := way.first, false, false; 0 <= i && i < n; i += way.by {
-			v := &a.Verdicts[i]
+		for i, doubt, beside, shared := way.first, 0, false, false; 0 <= i && i < n; i += way.by {
+			v, first, last := &a.Verdicts[i], min(i, doubt), max(i, doubt)
+			beside = beside && (last-first <= LeastSteps || uint64(a.Times[last+1]-a.Times[first]) <= LeastSight)
 			v.Estimated = v.Estimated || beside && (!shared || !guess.vouchesFor(a.Times[i], a.Times[i+1]))
 			if beside = v.Doubtful || beside && a.Values[i] == a.Values[i+1]; v.Doubtful {
-				shared = !guess.vouchesFor(a.Times[i], a.Times[i+1])
+				doubt, shared = i, !guess.vouchesFor(a.Times[i], a.Times[i+1])
 			}
 		}
 	}

@@ -15,9 +15,6 @@ import (
 	"meterline/internal/points/run"
 )
 
-// Margin is how far outside a window a register's readings are sought.
-const Margin = cadence.Reach * cadence.LongestInterval
-
 // accountOf is Account with nothing declared. It judges the steps after reading settled, and marks each that is not plain subtraction.
 func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool) Account {
 	if onlyRises(p) {

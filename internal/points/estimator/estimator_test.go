@@ -39,7 +39,7 @@ func troubledID(r *rand.Rand, l *lanes.Lanes) {
 
 // A change that fails this test changes figures that users have seen. Read estimator.go before you accept it.
 func TestTheEstimatorIsFrozen(t *testing.T) {
-	for increase, want := range map[bool]uint32{false: 0x96f0ed69, true: 0x713cf727} {
+	for increase, want := range map[bool]uint32{false: 0x96f0ed69, true: 0x04a07c89} {
 		figures := crc32.NewIEEE()
 		for seed := range uint64(300) {
 			var total digest.Total

@@ -108,7 +108,7 @@ func (a *Account) estimateExcursions(whole *Account) {
 }
 
 // openEnds returns the excursions that may have begun before the first reading, or have yet to end, given those between.
-// Each reaches from a leap like theirs to that end of the readings, which is within a day of it, or has only a standstill between.
+// Each reaches from a leap like theirs, within cadence.LongestHold of the nearest, to that end of the readings, which is within a day of it, or has only a standstill between.
 func (a *Account) openEnds(whole []excursion) []excursion {
 	if len(whole) == 0 {
 		return nil
@@ -123,12 +123,12 @@ func (a *Account) openEnds(whole []excursion) []excursion {
 	}
 	opening, closing := excursion{0, -1, first.calm}, excursion{end, end - 1, last.calm}
 	for i := 0; i < first.out && (near(0, i+1) || a.Values[i] == a.Values[0]); i++ {
-		if math.Abs(a.move(i)) > leap {
+		if math.Abs(a.move(i)) > leap && uint64(a.Times[first.back+1]-a.Times[i]) <= cadence.LongestHold {
 			opening.back = i
 		}
 	}
 	for i := end - 1; i > last.back && (near(i, end) || a.Values[i+1] == a.Values[end]); i-- {
-		if math.Abs(a.move(i)) > leap {
+		if math.Abs(a.move(i)) > leap && uint64(a.Times[i+1]-a.Times[last.out]) <= cadence.LongestHold {
 			closing.out = i
 		}
 	}

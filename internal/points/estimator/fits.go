@@ -14,6 +14,8 @@ const (
 	habitParts, habitSamples = 9, 61
 	// A part is busy at the pace that a busyShare-th of its changes reach.
 	busyShare = 10
+	// An export has at least leastExport falls.
+	leastExport = 3
 )
 
 // habit returns the pace at which most parts are busy.
@@ -39,7 +41,7 @@ func (l *Levels) habit() Pace {
 // isExport reports whether a fit is several credible falls and nothing else, which no rise in sight could undo. False readings come back, and a swap falls once.
 func (a *Account) isExport(fit []int, habit Pace) bool {
 	first, last, fall := fit[0], fit[len(fit)-1], 0.0
-	if len(fit) < vouchers || first == 0 || last+1 == len(a.Verdicts) {
+	if len(fit) < leastExport || first == 0 || last+1 == len(a.Verdicts) {
 		return false
 	}
 	for _, i := range fit {
@@ -87,7 +89,7 @@ func (a *Account) discountFits(l *Levels, habit Pace) (exports timeline.Periods)
 		}
 		for _, step := range fit {
 			if k := l.Of(step); fell && l.Last(k) == step {
-				l.rises[k], l.suspect[k] = rise{}, true
+				l.rises[k], l.suspect[k] = rise{}, inItself
 			}
 		}
 		fit, fell = fit[:0], false

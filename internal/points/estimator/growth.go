@@ -122,6 +122,8 @@ func (p Pace) meaningOfRise(rise, register, expected float64) Meaning {
 		expected, unknown = register/HeavyPace, !run.Finite(rise)
 	case expected == 0:
 		expected, unknown = register/smallShare, rise > register
+	case p.idle: // what a burst leaves to the step beside it is no reason to doubt it
+		expected = max(expected, register/smallShare)
 	}
 	switch {
 	case rise <= HeavyPace*expected && run.Finite(rise):

@@ -21,16 +21,18 @@ type Levels struct {
 	run.Points
 	// starts has the first reading of each, and then the number of readings.
 	starts []int
-	// suspect changes show no pace: they are jumps, or near a fall, so that false readings may have made them.
-	suspect  []bool
+	// suspect changes show no pace: they are near a fall, so that false readings may have made them.
+	suspect  []suspicion
 	everFell bool
+	// partial says that readings in sight may be missing, so that a pace is the least that it could be.
+	partial bool
 	// rises has every change, once the pace of one has been sought.
 	rises []rise
 }
 
 // LevelsOf takes finite readings.
 func LevelsOf(p run.Points) *Levels {
-	l := &Levels{Points: p, starts: make([]int, 0, len(p.Values)+1), suspect: make([]bool, len(p.Values)+cadence.Reach)}
+	l := &Levels{Points: p, starts: make([]int, 0, len(p.Values)+1), suspect: make([]suspicion, len(p.Values)+cadence.Reach)}
 	for i, value := range p.Values {
 		if i == 0 || value != p.Values[i-1] {
 			l.starts = append(l.starts, i)
@@ -48,12 +50,6 @@ func LevelsOf(p run.Points) *Levels {
 		}
 	}
 	return l
-}
-
-func (l *Levels) suspectNear(k int) {
-	for near := max(k-cadence.Reach, 0); near <= k+cadence.Reach; near++ {
-		l.suspect[near] = true
-	}
 }
 
 // Len returns the number of levels.
@@ -85,10 +81,10 @@ func (l *Levels) change(k int) (from, to run.Reading) {
 type Pace struct {
 	// step is a growth in the time of that step, and Rate one in a nanosecond.
 	step, Rate float64
-	// sight is how many changes on each side were looked at.
-	sight int
-	// alone says that the series has no other step.
-	alone bool
+	// away is how many changes on each side were looked at.
+	away int
+	// alone says that the series has no other step, and idle that the step is part of the only use in sight.
+	alone, idle bool
 }
 
 // AtLeast raises it to another.
@@ -114,90 +110,113 @@ func (r *rise) step(length float64) float64 {
 	return r.size * (length / r.took)
 }
 
-func (l *Levels) stood(k int) float64 {
-	return timeline.Between(l.Times[l.First(k)], l.Times[l.First(k+1)])
-}
-
 func (l *Levels) findRises() {
 	l.rises = make([]rise, max(l.Len()-1, 0))
 	for k := range l.rises {
 		from, to := l.change(k)
 		if size := to.Value - from.Value; size > 0 && from.Value != 0 && run.Finite(size) {
-			l.rises[k] = rise{size, timeline.Between(from.Time, to.Time), size / l.stood(k)}
+			l.rises[k] = rise{size, timeline.Between(from.Time, to.Time), size / timeline.Between(l.Times[l.First(k)], to.Time)}
 		}
+	}
+	if l.partial && len(l.rises) > 0 {
+		l.rises[0].rate = 0 // its level may have begun long before
 	}
 }
 
-// topTwo is the greatest two of some numbers.
-type topTwo struct{ first, second float64 }
+// topThree is the greatest of what some changes show, and which changes have the first two.
+type topThree struct {
+	first, second, third float64
+	firstAt, secondAt    int
+}
 
-func (t topTwo) with(x float64) topTwo {
-	if x > t.first {
-		return topTwo{x, t.first}
+func (t *topThree) add(x float64, k int) {
+	switch {
+	case x > t.first:
+		*t = topThree{x, t.first, t.second, k, t.firstAt}
+	case x > t.second:
+		t.second, t.third, t.secondAt = x, t.second, k
+	case x > t.third:
+		t.third = x
 	}
-	if x > t.second {
-		t.second = x
+}
+
+// matched returns the second, unless the first two are jumps: apart, and too steep for the third and for the change that is judged.
+func (t *topThree) matched(own float64) float64 {
+	if apart := max(t.firstAt-t.secondAt, t.secondAt-t.firstAt) > 1; apart && t.third > 0 && t.second > HeavyPace*max(t.third, own) {
+		return t.third
 	}
-	return t
+	return t.second
 }
 
 // fastest is the greatest steps and rates of some rises.
-type fastest struct{ steps, rates topTwo }
+type fastest struct{ steps, rates topThree }
 
-// withRises adds the changes from first up to end that are not suspect, for a step of some length.
-func (l *Levels) withRises(f fastest, first, end int, length float64) fastest {
-	end = min(max(end, 0), len(l.rises))
-	first = min(max(first, 0), end)
-	rises := l.rises[first:end]
-	for i, suspect := range l.suspect[first:end] {
-		if r := &rises[i]; !suspect && (r.size > f.steps.second || r.rate > f.rates.second) {
-			f = fastest{f.steps.with(r.step(length)), f.rates.with(r.rate)}
+// addRises adds the changes from first up to end that are in sight and not suspect, for a step of some length.
+func (l *Levels) addRises(f *fastest, s sight, first, end int, length float64) {
+	for k, end := max(first, s.first), min(end, s.end); k < end; k++ {
+		if r := l.riseIn(s, k); (r.size > f.steps.third || r.rate > f.rates.third) && !l.suspectIn(s, k) {
+			f.steps.add(r.step(length), k)
+			f.rates.add(r.rate, k)
 		}
 	}
-	return f
 }
 
-// Pace is that of the fastest rise near change k that does not stand alone: another is as fast, or it adjoins the change.
+// Pace is that of the fastest rise in sight of change k that does not stand alone: another is as fast, or it adjoins the change.
 // So one jump does not make the next look slow. The search ends once the change is no more than so many times the pace.
 func (l *Levels) Pace(k int, enough float64) Pace {
 	if l.rises == nil {
 		l.findRises()
 	}
 	var from, to run.Reading
+	var own rise
+	s := l.sightOf(k)
 	if k+1 < l.Len() {
-		from, to = l.change(k)
+		if from, to = l.change(k); !l.suspectIn(s, k) {
+			own = l.riseIn(s, k)
+		}
 	}
 	length, growth := timeline.Between(from.Time, to.Time), to.Value-from.Value
 	var f fastest
 	for _, near := range [...]int{k - 1, k + 1} {
 		if shared := max(k, near); near >= 0 && shared < l.Len() && l.First(shared) == l.Last(shared) {
-			f = l.withRises(f, near, near+1, length) // so it counts twice
+			l.addRises(&f, s, near, near+1, length) // so it counts twice
 		}
 	}
 	p, mayEnd := Pace{alone: len(l.Times) == 2}, enough > 0 && growth > 0
-	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (away <= k || k+away+1 < l.Len()); away++ {
+	// A load that runs for one step a day has its precedents beyond paceReach.
+	seeksPrecedent := func() bool { return from.Value != 0 && growth > HeavyPace*p.expected(from, to) && !l.suspectIn(s, k) }
+	for away := 1; (away <= paceReach || seeksPrecedent()) && (k-away >= s.first || k+away < s.end); away++ {
 		if !mayEnd {
 			away = max(away, paceReach)
 		}
-		f = l.withRises(l.withRises(f, k-away, k-p.sight, length), k+p.sight+1, k+away+1, length)
-		if p.step, p.Rate, p.sight = f.steps.second, f.rates.second, away; mayEnd && growth <= enough*p.expected(from, to) {
+		l.addRises(&f, s, k-away, k-p.away, length)
+		l.addRises(&f, s, k+p.away+1, k+away+1, length)
+		if p.step, p.Rate, p.away = f.steps.matched(own.size), f.rates.matched(own.rate), away; mayEnd && growth <= enough*p.expected(from, to) {
 			return p
 		}
 	}
-	return l.atLeastUsual(p, k, length)
+	if l.partial {
+		return p
+	}
+	p = l.atLeastUsual(p, s, k, length)
+	p.idle = l.isOnlyBurst(s, k)
+	return p
+}
+
+// isOnlyBurst reports whether the register stands still in all that is in sight of a rise, but for it and any that adjoin it.
+func (l *Levels) isOnlyBurst(s sight, k int) bool {
+	stands := func(level int) bool { return l.First(level) < l.Last(level) }
+	return s.first < s.end && s.first >= k-1 && s.end <= k+2 && stands(s.first) && stands(s.end) &&
+		(s.first == k || !stands(k)) && (s.end == k+1 || !stands(k+1))
 }
 
 // waits returns the mean rate of the rises that gave change k its pace, and the most nanoseconds that one of them took.
 func (l *Levels) waits(k int, p Pace) (mean, longest float64) {
-	grown, took := 0.0, 0.0
-	for away := 1; away <= p.sight; away++ {
-		for _, near := range [...]int{k - away, k + away} {
-			if near >= 0 && near < len(l.rises) && !l.suspect[near] && l.rises[near].size > 0 {
-				stood := l.stood(near)
-				if grown, took = grown+l.rises[near].size, took+stood; stood > longest {
-					longest = stood
-				}
-			}
+	grown, took, s := 0.0, 0.0, l.sightOf(k)
+	for near := max(k-p.away, s.first); near < min(k+p.away+1, s.end); near++ {
+		if near != k && l.rises[near].size > 0 && !l.suspectIn(s, near) {
+			stood := l.stoodIn(s, near)
+			grown, took, longest = grown+l.rises[near].size, took+stood, max(longest, stood)
 		}
 	}
 	if took > 0 {
@@ -206,33 +225,22 @@ func (l *Levels) waits(k int, p Pace) (mean, longest float64) {
 	return mean, longest
 }
 
-// seeksPrecedent reports whether change k is still too steep for use, while one so far away is within the margin of a register's readings.
-// A load that runs for one step a day shows no pace nearer than that.
-func (l *Levels) seeksPrecedent(k, away int, p Pace) bool {
-	if k+1 >= l.Len() || l.suspect[k] || l.Value(k) == 0 {
-		return false
-	}
-	from, to := l.change(k)
-	return to.Value-from.Value > HeavyPace*p.expected(from, to) &&
-		(away <= k && timeline.Between(l.Times[l.Last(k-away)], from.Time) <= longestFalse || k+away+1 < l.Len() && timeline.Between(to.Time, l.Times[l.First(k+away+1)]) <= longestFalse)
-}
-
 // LikeTheLast is a quick way to tell that change k is no more than so many times the pace, since the one before sets that.
 func (l *Levels) LikeTheLast(k int, enough float64) bool {
 	i := l.First(k)
-	if k == 0 || i != l.Last(k) || i-1 != l.First(k-1) || l.suspect[k-1] || l.Values[i-1] == 0 {
+	if k == 0 || i != l.Last(k) || i-1 != l.First(k-1) || l.suspect[k-1] != 0 || l.Values[i-1] == 0 {
 		return false
 	}
 	return (l.Values[i+1]-l.Values[i])*timeline.Between(l.Times[i-1], l.Times[i]) <= enough*(l.Values[i]-l.Values[i-1])*max(timeline.Between(l.Times[i], l.Times[i+1]), shortestStep)
 }
 
 // atLeastUsual raises the pace of change k to what a quarter of the nearest rises reach. That serves where all are near a fall, as in a register that is reset often.
-func (l *Levels) atLeastUsual(p Pace, k int, length float64) Pace {
+func (l *Levels) atLeastUsual(p Pace, s sight, k int, length float64) Pace {
 	// Only those above the pace can raise it, and they are seldom enough to need sorting.
 	var room [2][2 * usualReach]float64
 	steps, rates, n := room[0][:0], room[1][:0], 0
-	for near := max(k-usualReach, 0); near < min(k+usualReach+1, len(l.rises)); near++ {
-		r := &l.rises[near]
+	for near := max(k-usualReach, s.first); near < min(k+usualReach+1, s.end); near++ {
+		r := l.riseIn(s, near)
 		if r.size == 0 || near == k {
 			continue
 		}

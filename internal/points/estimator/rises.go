@@ -3,17 +3,18 @@ package estimator
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"meterline/internal/points/run"
 	"meterline/internal/points/timeline"
 )
 
 // Nearly every change of a register is use, which findStops would show by working out its pace. This file shows the same for
-// many at once. The pace of a change is at least the second fastest of those within paceReach. So if three of some neighbouring
-// changes are fast enough for the steepest of them all, each has two others that vouch for it.
+// many at once. The pace of a change is at least the third fastest of those within paceReach and LeastSight. So if four of some neighbouring
+// changes are fast enough for the steepest of them all, each has three others that vouch for it.
 
 const (
-	vouchers = 3
+	vouchers = 4
 	// vouchingSlack is far more than rounding, so that nothing is passed which the pace would just fail.
 	vouchingSlack = 1 + 1e-9
 )
@@ -21,10 +22,10 @@ const (
 // plainUntil returns how far after change k, and short of last, all changes are sure to be rises of at most so many times their pace.
 // It has looked as far as tried.
 func (l *Levels) plainUntil(k, last int, enough float64) (end, tried int) {
-	steepest := 0.0
-	for end = k; end < min(k+paceReach, last) && !l.suspect[end]; end++ {
+	steepest, until := 0.0, timeline.After(l.Times[l.Last(k)], LeastSight)
+	for end = k; end < min(k+paceReach, last) && l.suspect[end] == 0; end++ {
 		from, to := l.change(end)
-		if from.Value == 0 || to.Value < from.Value {
+		if from.Value == 0 || to.Value < from.Value || to.Time > until {
 			break
 		}
 		steepest = steeper(steepest, to.Value-from.Value, from.Time, to.Time)
@@ -64,10 +65,15 @@ func onlyRises(p run.Points) bool {
 	if last < vouchers || p.Values[0] <= 0 {
 		return false
 	}
-	for next := 0; next < last; next += paceReach {
-		// The last stretch reaches back, or it might have too few changes.
-		first := max(min(next, last-paceReach), 0)
-		stretch := p.Cut(first, min(first+paceReach, last)+1)
+	for end := 0; end < last; {
+		first := end
+		if end = reachFrom(p.Times, first, 1); end == last {
+			first = min(first, reachFrom(p.Times, last, -1)) // or the last stretch might have too few changes
+		}
+		if end-first < vouchers {
+			return false
+		}
+		stretch := p.Cut(first, end+1)
 		rise := greatestRise(stretch.Values)
 		if math.Signbit(rise) {
 			return false
@@ -83,6 +89,16 @@ func onlyRises(p run.Points) bool {
 		}
 	}
 	return true
+}
+
+// reachFrom returns the furthest reading in one direction that is within paceReach and LeastSight of reading i.
+func reachFrom(times []int64, i, direction int) int {
+	far := min(max(i+direction*paceReach, 0), len(times)-1)
+	isBeyond := func(j int) bool { return uint64(times[max(i, j)]-times[min(i, j)]) > LeastSight }
+	if !isBeyond(far) {
+		return far
+	}
+	return i + direction*sort.Search((far-i)*direction, func(n int) bool { return isBeyond(i + direction*(n+1)) })
 }
 
 // greatestRise has a sign if there is a fall, which makes its bits the greatest.
@@ -114,6 +130,7 @@ func OnlyUse(p run.Points) bool {
 		return false
 	}
 	a := accounts{Levels: LevelsOf(p)}
+	a.partial = true
 	a.findStops()
 	return a.stops == nil
 }

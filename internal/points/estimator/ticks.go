@@ -37,14 +37,15 @@ func (d *Declaration) doubtSteep(a *Account) {
 	}
 }
 
-// ticksByOver reports whether step i and the changes near it are all multiples of one tick, which is over some size.
+// ticksByOver reports whether step i and the nearest changes in its sight are all multiples of one tick, which is over some size.
 func (d *Declaration) ticksByOver(a *Account, i int, size float64) bool {
 	// Far more than subtraction rounds by, even after it is multiplied by the ticks in a step.
 	noise := max(size/1000, 1e-11*max(math.Abs(a.Values[i]), math.Abs(a.Values[i+1]), d.Top))
 	own := math.Abs(a.Verdicts[i].Growth)
 	tick := own
+	from, to := SightAround(a.Times, i)
 	for _, way := range [...]int{-1, 1} {
-		for near, changes := i+way, 0; 0 <= near && near < len(a.Verdicts) && changes < cadence.Lead; near += way {
+		for near, changes := i+way, 0; 0 <= near && near < len(a.Verdicts) && from <= a.Times[near] && a.Times[near+1] < to && changes < cadence.Lead; near += way {
 			v := &a.Verdicts[near]
 			if v.Kind == InLegs || v.Growth == 0 {
 				continue

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	version, versionShift = 1, 4
+	version, versionShift = 2, 4
 
 	// The flags of the first byte.
 	hasAreas, plainAreas, onlyUse = 1, 2, 4

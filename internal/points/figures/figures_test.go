@@ -72,7 +72,7 @@ func TestFiguresChangeOnlyWithTheirVersion(t *testing.T) {
 		times, values := sample(seed)
 		all = m.Append(all, block.Append(nil, times, values))
 	}
-	if sum := crc32.ChecksumIEEE(all); version != 1 || sum != 0x1b796327 {
+	if sum := crc32.ChecksumIEEE(all); version != 2 || sum != 0xbf90b04b {
 		t.Errorf("the figures of version %d have the checksum %#x", version, sum)
 	}
 }

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -22,9 +23,11 @@ type overlaps struct {
 	spec     *digest.Spec
 	declared cadence.Interval
 	tracks   map[string]*track
-	// newest has the readings at the latest time, and last those at the time before. Before both came one at earlier.
+	// newest has the readings at the latest time, and last those at the time before.
 	newest, last []sighted
-	earlier      int64
+	// beforeNewest and beforeLast are the times of the id's reading before each, which may have no feeder. unfiled has those with none since newest.
+	beforeNewest, beforeLast int64
+	unfiled                  timeline.Period
 	// value is that of the first of newest. clash says that another differs, and stays that one is on a feeder of last.
 	value        float64
 	clash, stays bool
@@ -61,7 +64,8 @@ type sighted struct {
 // crossing is a clash among the readings of to, or a change of feeder that leads to them.
 type crossing struct {
 	from, to []sighted
-	clash    bool
+	// parted says that readings with no feeder lie between them.
+	clash, parted bool
 	// steps reaches to the id's readings before and after all those.
 	steps timeline.Period
 }
@@ -78,6 +82,13 @@ func (o *overlaps) reset() {
 // add takes the id's next readings, which come in time order. There is at least one.
 func (o *overlaps) add(feeder string, times []int64, values []float64) {
 	if feeder == "" {
+		if len(o.newest) > 0 && times[0] == o.newest[0].time {
+			times = times[1:]
+		}
+		if len(times) > 0 {
+			fresh := timeline.Period{From: times[0], To: times[len(times)-1] + 1}
+			o.unfiled = cmp.Or(o.unfiled, fresh).With(fresh)
+		}
 		return
 	}
 	own := o.tracks[feeder]
@@ -101,19 +112,23 @@ func (o *overlaps) take(r sighted, value float64) {
 		o.newest, o.clash = append(o.newest, r), o.clash || math.Float64bits(value) != math.Float64bits(o.value)
 		return
 	}
-	switch o.endTime(r.time); {
-	case len(o.last) > 0:
-		o.earlier = o.last[0].time
-	case len(o.newest) == 0:
-		o.earlier = r.time
+	before, next := r.time, r.time
+	if len(o.newest) > 0 {
+		before = o.newest[0].time
 	}
+	if o.unfiled != (timeline.Period{}) && o.unfiled.From < r.time {
+		before, next = min(o.unfiled.To-1, r.time), o.unfiled.From
+	}
+	o.endTime(next)
+	o.beforeLast, o.beforeNewest, o.unfiled = o.beforeNewest, before, timeline.Period{}
 	o.last, o.newest, o.value, o.clash, o.stays = o.newest, append(o.last[:0], r), value, false, false
 }
 
 // endTime is called once all the newest readings have come, with the time of the next.
 func (o *overlaps) endTime(next int64) {
 	if len(o.last) > 0 && !o.stays && !o.spec.HasUniqueIDs() {
-		o.open = append(o.open, crossing{from: slices.Clone(o.last), to: slices.Clone(o.newest), steps: timeline.Period{From: o.earlier, To: next}})
+		steps, parted := timeline.Period{From: o.beforeLast, To: next}, o.beforeNewest != o.last[0].time
+		o.open = append(o.open, crossing{from: slices.Clone(o.last), to: slices.Clone(o.newest), parted: parted, steps: steps})
 	}
 	if o.clash {
 		steps := timeline.Period{From: o.newest[0].time, To: next}
@@ -157,7 +172,8 @@ func (o *overlaps) judge(crossings []crossing, seen timeline.Period) {
 		overlap, held, followed := c.clash, mixed, false
 		for _, r := range c.from {
 			h := o.holdOf(r)
-			overlap = overlap || h.Followed || h.IsAssumed() && o.goesOn(r) || timeline.After(r.time, h.Longest(r.time)) > seen.To
+			o.found = o.found || o.spec.Increase && h.IsAssumed() && r.place+1 < r.count()
+			overlap = overlap || h.Followed || h.IsAssumed() && o.goesOn(r, c) || timeline.After(r.time, h.Longest(r.time)) > seen.To
 			if mixed.From, held = r.time, held.With(timeline.Period{From: r.time, To: h.End}); h.Followed {
 				mixed.To, followed = max(mixed.To, h.End+1), true
 			}
@@ -182,9 +198,16 @@ func (o *overlaps) judge(crossings []crossing, seen timeline.Period) {
 	}
 }
 
-// goesOn is for a feeder whose interval is not known, so that any later reading may be its next. None past the horizon bears on a load.
-func (o *overlaps) goesOn(r sighted) bool {
-	return r.place+1 < r.count() && (o.spec.Kind == digest.Summaries || o.spec.Increase || cadence.InSight(r.time, r.times[r.place+1-r.spent]))
+// goesOn is for a feeder whose interval is not known, so that any later reading may be its next. Only one that every window reads can mark a figure.
+func (o *overlaps) goesOn(r sighted, c crossing) bool {
+	if r.place+1 == r.count() {
+		return false
+	}
+	next := r.times[r.place+1-r.spent]
+	if o.spec.Increase {
+		return next <= c.steps.To && !c.parted || next <= timeline.After(r.time, cadence.LongestHold)
+	}
+	return o.spec.Kind == digest.Summaries || cadence.InSight(r.time, next)
 }
 
 func (o *overlaps) holdOf(r sighted) cadence.Hold { return o.declared.Hold(r.times, r.place-r.spent) }
