@@ -174,7 +174,7 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Unfit
 	case home.Unseen:
 		return Contested
-	case home.both() && there.Before[0] == home.Before[0] && there.After[0] == home.After[0]:
+	case there.isTwin(home):
 		return Twin
 	case !hasStep && c == printed:
 		return Inherited

@@ -248,6 +248,11 @@ func (s *exchangeSearch) isAsked(feeder string) bool {
 	return len(s.increase.Spans) == 0 || takesIn(s.increase, feeder)
 }
 
+// mergesSeveral reports whether an id's readings on several of the feeders that are asked for make one series.
+func (s *exchangeSearch) mergesSeveral() bool {
+	return merges(s.increase) && (len(s.increase.Meters) > 0 || s.increase.ManyFeeders)
+}
+
 // finish gives the increase its exchanges.
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
@@ -301,12 +306,20 @@ func (s *exchangeSearch) place(all []digest.Exchange, meters []*exchange.Meter, 
 	for _, name := range travellers {
 		spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
 	}
+	store := exchange.Store{Reader: s.run, Declared: s.run.facts.Channels}
+	var disputed map[exchange.Place]bool
+	if err == nil && s.mergesSeveral() && !spec.HasUniqueIDs() {
+		disputed, err = store.Disputes(meters, s.isAsked)
+	}
 	for _, m := range meters {
 		for _, feeder := range feeders[m.ID] {
 			m.AddFeeder(feeder)
 		}
 		for _, feeder := range m.Feeders {
 			for _, r := range m.Joined(feeder, spec.IDs) {
+				if disputed[exchange.Place{Event: r.Event, Feeder: feeder}] {
+					r = r.Marked()
+				}
 				all = append(all, r.On(feeder))
 			}
 		}
@@ -314,7 +327,7 @@ func (s *exchangeSearch) place(all []digest.Exchange, meters []*exchange.Meter, 
 	if err != nil {
 		return nil, err
 	}
-	fits, err := (&exchange.Store{Reader: s.run, Declared: s.run.facts.Channels}).Fits(meters, spec.IDs, func(_ *exchange.Meter, feeder string) bool { return s.isAsked(feeder) })
+	fits, err := store.Fits(meters, spec.IDs, func(_ *exchange.Meter, feeder string) bool { return s.isAsked(feeder) })
 	return s.appendFits(all, fits), err
 }
 
@@ -325,7 +338,7 @@ func (s *exchangeSearch) appendFits(all []digest.Exchange, fits []exchange.Fit) 
 		// Where feeders are merged, the same readings on two count once. Readings may yet come to a feeder that has no step there.
 		together := merges(s.increase) && s.isAsked(f.Feeder)
 		switch {
-		case f.Verdict == exchange.Unplaced && merges(s.increase) && (len(s.increase.Meters) > 0 || s.increase.ManyFeeders):
+		case f.Verdict == exchange.Unplaced && s.mergesSeveral():
 			continue
 		case f.Verdict != exchange.Inherited && (f.Verdict != exchange.Twin || !together):
 			f.Record = f.Marked()
