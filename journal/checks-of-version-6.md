@@ -100,11 +100,11 @@ Another model that wrote none of the store made these, side by side on a shared 
 | 71840528 | Bills, undeclared, seed 7312, `kill-two`, `pause-leader`, `cut-minority` | 5 | **Failed** 38 of 3,122 owed calls |
 | 71840528 | Bills, unique, seed 7313, the same faults | 5 | **Failed** 153 of 3,195 owed calls, and had three `wrong-mark` |
 
-The failed calls that we read had timed out at 6 s. Their cause was not traced.
+The failed calls that we read had timed out at 6 s. [Their cause](switched-meters.md#why-bills-timed-out) was traced later.
 
 Two of those marks were the checker's fault. While a long correction was under way, it passed the mark that a fall owes from each changing step to the next. With that mended, the same record has only the third.
 That one is the store's. As two nodes were killed, the increase of all meters by feeder left out one step, from a reading with no feeder, over an invalid one, to a reading with a feeder. It marked the row.
-The same query had the step before and afterwards, and that meter was not being written. We have no test of it.
+The same query had the step before and afterwards, and that meter was not being written. It is [mended](switched-meters.md#two-wrong-answers-of-those-runs).
 
 Reading the code found two losses, which are mended: a [503 that left out unsaved lines](what-a-write-means.md#naming-what-is-not-saved), and a restore that undid a load or a delete of attributes.
 

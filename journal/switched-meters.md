@@ -45,9 +45,59 @@ Windows are ten minutes, but for the last. Meters that are *back again* spent tw
 The last readings were over an hour old by then. In a run some minutes after them, the total of both was 1.0 to 1.5 just after a switch or a return.
 A plain list of the 500 went from about 800 ms to 40-150 for a total, and from 900 to 110-210 for an increase. The parts were built together, so what each gains by itself was not measured.
 
+## Why bills timed out
+
+[Fault runs with bills](checks-of-version-6.md#with-shutdown-turns-by-time-and-stays) failed 1 to 5% of their owed calls, nearly all increases of a feeder. We guessed at a wait or a loop, and found neither.
+With nine nodes on four cores, the calls fail once the cores are full, and every kind of call has then slowed: a write takes over a second. The profile is flat.
+Scans have 17%, the nodes' loops 18%, the transport 14%, the queries' own work 14%, and flushes and merges 18%, since the deletes and backlogs leave 4,500 small files.
+
+So we counted each query's calls. **A feeder's increase made 150, in 30 reads that each waited for the one before.** Its sum took 14 of those. The rest were the search for readings beyond the margins,
+which every series that begins or ends sets off, and so every switch. With unique ids that search ran twice whenever a range told of a deletion, which was 9 times in 10.
+
+These are the scans of `TestTheSearchOfSwitchedMetersTakesFewScans`, with unique ids and then undeclared ones. Each row after the second takes out one change, and so shows what that gains by itself.
+The first window has all the readings, and the second is two hours around a switch.
+
+| | a feeder | the same, two hours | four meters | all by feeder |
+|---|---|---|---|---|
+| Before | 158; 48 | 114; 40 | 221; 221 | 276; 263 |
+| **All the changes** | 42; 26 | 23; 24 | 102; 102 | 155; 155 |
+| Without the look-up of four or more meters in one call, where it took 32 | 88; 33 | 45; 31 | 105; 105 | 155; 155 |
+| Without one listing that rules out all stretches beyond a margin | 60; 35 | 23; 30 | 138; 138 | 191; 191 |
+| Without one read for both the open series and the suspects | 62; 28 | 27; 25 | 102; 102 | 155; 155 |
+| Without what the first pass has shown to be empty | 46; 28 | 25; 26 | 126; 126 | 179; 179 |
+| Without stopping at a unique id's full margin | 42; 26 | 28; 24 | 102; 102 | 155; 155 |
+| Without asking whose the deletions were | 42; 26 | 32; 24 | 102; 102 | 155; 155 |
+| Without remembering the directory's answer | 29; 26 | 23; 24 | 103; 103 | 156; 155 |
+
+Trust the first column's unique figures only to 13. The queries came in any order then, and the first deletion that a client hears of still costs a second search.
+
+Each run has `kill-two`, `pause-leader` and `cut-minority`, with nine nodes on four cores of a machine whose load was 50 to 125. The first three had a few lines added for tracing.
+
+| program | run | owed calls that failed |
+|---|---|---|
+| Before | Unique, seed 7313, beside process tests | **34** of 3,512 |
+| Before | The same, under `perf` | **38** of 3,264 |
+| After | The same, beside a test suite | **37** of 3,047. A feeder's increase made 97 calls, and one by meter 50. |
+| 8ed54b1d | Undeclared, seed 7312 | None of 3,504, but **three `wrong-bill`** (below) |
+| 8ed54b1d | Unique, seed 7313, with `--reads 200`, which is half | None of 2,687 |
+
+A traced run of the earlier program with `kill-two` alone, which gave the counts of calls, failed none.
+
+**So the whole load with unique ids still does not fit four cores.** Increases by meter make 60% of its calls, since each of their passes asks the directory and every feeder for each meter.
+And nine in ten totals of all meters meet a refiling, and are made again from pins. To begin with those when the last one needed them would halve that, but was not tried.
+
+## Two wrong answers of those runs
+
+**A step was left out, and its row marked,** as two nodes were killed. A later feeder's read counts the readings that the first one saw, and takes any shortfall for a delete.
+Keepers hide [invalid values](../docs/guide/declarations.md) in a shared scan, and not in a meter's own, to which a range that refuses turns its batch. So the counts differed by one, and the step that began before that value counted as given.
+Both reads now hide them. We had first suspected pins and late debts. `TestAStepOverAnInvalidReadingOutlastsACrashBeforeAnyScan` gave 4 for 6 before.
+
+**A withdrawn exchange still counted, with no mark.** With undeclared ids a meter had the same readings on two feeders, and its exchange was declared for one and withdrawn for the other. Each feeder's figure was right, but the meter's took the first's.
+A merged step is now marked if its copies' exchanges differ. To carry the change over to the twin when it is declared would miss readings that are copied afterwards.
+
 ## What stands in the way
 
-- **Long windows miss the target.** The client is sent every point of the window, unpacks it to judge the flanks and again to add it, and copies it into the lanes. Keepers adding up the inside, the first option, is what would mend that.
+- **Long windows miss the target.** With 150 meters at 8ed54b1d, a whole day's increase took 2.4 to 4.3 times, and its total of a list 1.9 to 2.8. The lanes have about a quarter of that, and the rest of the profile is flat. The client is sent every point of the window, unpacks it to judge the flanks and again to add it, and copies it into the lanes. Keepers adding up the inside, the first option, is what would mend that.
 - **With undeclared ids** a feeder's increase still unpacks the margins for each meter's course, which is a third pass.
-- **A total of a past window** looks over the horizon for each series that ends in it, and a switch ends one for each meter.
+- **A total of a past window** took up to 3.3 times in that run. It looks over the horizon for each series that ends in it, and a switch ends one for each meter.
 - Registers that fall or leap near the window, and those that are read far, still have scans of their own. So has everything before version 6, and the points and last readings of a list.
