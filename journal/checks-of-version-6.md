@@ -110,3 +110,49 @@ Reading the code found two losses, which are mended: a [503 that left out unsave
 
 No run of these reached power cuts, full or rolled-back disks, zones, wrong clocks, accepted losses, pulls, or tokens' rights.
 Nor did any reach presplitting, stored figures of long history, sampled backups, sliced restores, ignored tags, or attributes under faults.
+
+## Before the release
+
+A third model, which changed no product code, did the rest of this page. These runs were on four shared cores.
+
+### What was found
+
+| bug | found by | mended in |
+|---|---|---|
+| **A wrong answer with no mark.** A row of attributes that was loaded during an HTTP delete of its meter stayed, but left the index, so `--where` omitted the meter. | Reading the delete's steps. A race on processes showed it in the sixth try. | 895a5871 |
+| A total of 1,000 feeders that reuse 2,000 ids took a node with `--memory 512MiB` past 1 GiB. e91e0900 peaks at 379 MiB. | An old bug script | 8ed54b1d |
+| While history was being restored, increases of live readings failed. e91e0900 answers them. | An old bug script | 06c61c44 |
+
+Both regressions had passed CI. The scripts had not been run whole since e91e0900.
+
+### Reaching the new mechanisms
+
+`experiments/mixed-versions/featurecheck.py` takes presplitting, ignored tags, stored figures, attributes, sampled backups, `shutdown` and a sliced restore through kills, pauses and partitions. Each answer has one right value.
+Its first run presplit nothing, since a dead node left nine and that needs ten. So its first fault now waits for the first planned split.
+
+Three planted bugs show that it reaches what it should: stored areas 0.01% high, stored growth likewise, and a band left out of a restore's slices. They gave 64 wrong totals, 51 wrong increases and 7 short meters.
+No bug was planted in the sampling of backups, and no file was damaged for it.
+
+### The checks themselves
+
+[The patch](../experiments/adapted-checks/README.md#version-6) restores the three checks that had been loosened. Its changes have had no outside reader.
+
+`promisecheck --doctor` named two corruptions wrongly again with seed 7472399, and both were the checker's fault. With these mended, the same record has all 48 named rightly.
+
+- An abandoned write that lands late is also stale if a later answer has the right value. The checker stopped at the first rule that a value broke.
+- It doubled the first retention's period, and wanted points to be missing. But the next retention removed the same points before any was read.
+
+### Runs
+
+| commit | run | result |
+|---|---|---|
+| cc2dfc6f | 81 bug scripts | 80 behaved. `k50` could not tell on shared cores. |
+| 67435988 | 180 bug scripts, with Telegraf | 175 behaved. **Five failed:** the three bugs above, `k15` as restored, and one that read a page which had been rewritten. |
+| cc2dfc6f | `featurecheck.py`, unique ids, seed 1 | No wrong answer, but nothing was presplit. |
+| 4e1ff0cb | The same, undeclared ids, seed 3 | Passed |
+| 67435988 | `upgrade`, `changes`, `ids`, both manuals' examples | Passed |
+| 67435988 | `doctor`, seed 7472399 | The record was clean. The checker **failed,** as above. |
+| 4e1ff0cb | `recordcheck`, `storecheck`, `plans`, `quick-couriers` | Clean |
+| 4e1ff0cb | `modelcheck` | **Failed** 12 increases, as its model wanted 0 for steps of over four days. Adapted, it was clean at 805fd28a with the same seed. |
+| 4e1ff0cb | `vouched` | **Failed** by the check's fault. It took twelve nodes for eleven partners each, though they had four ranges. So a right refusal left ranges down. |
+| 805fd28a | `vouched` | **Failed** by the check's fault, which asked for too long a survey. All four plain commands were accepted, and no owed call failed. |
