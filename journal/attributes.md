@@ -51,12 +51,13 @@ Three groups cost as much as 200, so a total's extra time is not in the adding u
 
 - The client holds a label for every meter of a total, so one is refused past 4 million. The whole fleet by tariff takes ten queries or more.
 - Keepers reduce little if a frame's meters have nearly as many labels as there are meters.
-- The Python package has no `where` or `by`.
 
 ## Ignored tags
 
 The list is a declaration, so backups and losses treat it as they do the others. A writer's token cannot read those, so `meterline write` asks a node.
 An ignored tag is a hole in the parser's shape of a line, so hosts with different tags share one shape. In `BenchmarkDescriptiveTags`, on one busy core, parsing takes 660 ns a point with eight such tags kept, and 364 with them ignored.
 That includes a look-up of each point, to refuse a second value. The gain of the shorter channels in the store was not measured.
+
+`TestIgnoredTagsFollowTheirDeclarationsThroughFaults` holds the list and its refusals to a model in the simulator.
 
 TSBS was not run, since its module could not be fetched. So neither its loader nor its 28 kinds of query have been tried against `SHOW DATABASES` and the ignored tags. `DROP DATABASE` is refused.

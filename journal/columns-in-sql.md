@@ -52,6 +52,30 @@ Instead the gateway computes the statement's own expressions of time for each of
 Each row is one run, and the machine's load differed. Bands were expected to be a pure gain, and at first were a loss: with a step, the engine held the whole sweep, found it too long to give unchecked, and made it all again from pins.
 It now checks what it already holds, up to 32 MiB of rows.
 
+Then the keepers' own loops were shortened. These are the nodes' seconds for a bill of 8,000 meters, each from one profile of six to nine runs.
+
+| change | the part that it touches | nodes in all |
+|---|---|---|
+| Before | | 2.2 |
+| A band's rows are added in one loop, and rows are written in place | 0.53 to 0.14 | |
+| Loads that already ascend are not sorted | 0.10 to 0.02 | 1.6 with the one above |
+| Buckets that have a reading at each end are booked with no search or division | 0.39 to 0.06 | 1.3 with the next |
+| Loads are filled in place, and whole coverage takes no division | 0.14 to 0.11 | |
+
+Over three runs of the script each, the bill went from 2.2 to 2.3 times DuckDB's CPU to 1.4 to 1.5. Booking straight into bands was expected to be needed. It could now save at most another 0.3 s, and would fit only `sum`.
+
+## PostgreSQL's wire
+
+The gateway's CPU for 12 million rows, against that for CSV from `/v1/points`. Loads repeat their values, and registers do not. Each figure is a median of three or five on a busy machine, where CSV itself varied by a fifth.
+
+| | loads | registers | `COPY` as CSV |
+|---|---|---|---|
+| Before | 1.7 | 1.9 | 9 to 12 |
+| `COPY` shares the loop of other rows; times have consecutive places among the known fields; constants are one store | 1.4 | 1.8 | 1.3 to 1.7 |
+| And writes of 240 KiB in place of 60 | 1.0 to 1.1 | 1.3 to 1.7 | 0.9 to 1.7 |
+
+The misses of the cache had been blamed. In fact 45% was the socket, and waking the two goroutines that each write takes. Ending a write with each batch lost much of the gain, so writes span batches.
+
 ## Parquet
 
 Two million rows of the jobs' shape, through the library's column writers, in one run each on a starved machine. Only the ratios mean anything.
@@ -65,19 +89,41 @@ Two million rows of the jobs' shape, through the library's column writers, in on
 
 ## Where the misses go
 
-[The figures](../docs/reference/performance.md#a-utilitys-month) are of the change as a whole. Batches and stretches came together, and were not timed apart.
+[The manual's figures](../docs/reference/performance.md#a-utilitys-month) are from an idle machine. These are of commit 805fd28a and 8,000 meters, with five nodes and the gateway on three cores of a busy one.
+The jobs ran three times, and each answer matched DuckDB's. `experiments/sql/targets.py` gave the rest, once.
 
-| job | profile | what stands in the way |
-|---|---|---|
-| Energy | The nodes take 3 s and the gateway 1.2. In an earlier profile, at 2.9 s, 65% of the gateway's time sought the readings around the window. Before that search was widened it took 0.45 s. | The search, and the keepers' accounting for registers. The executor sees 20,000 rows. |
-| Bill | On a keeper, 28% books the register into hours, 28% turns those into rows and groups them, and 10% copies shares into loads. The gateway's time is the same search. | Each of 15 million hours is booked before it is merged. Booking straight into bands would leave 124 a meter, but changes what `count` and `min` of those rows mean, so it fits only `sum`. |
-| Transformers' peaks | On the gateway, 20% numbers groups, 6% adds up, and about 40% receives and decodes. Nodes take two to four times a plain scan's CPU, for 40 lots with their look-ups in the directory. | Keepers adding up by the join's key. `totals(..., by => ...)` does that, but this statement asks for plain sums. |
-| Gaps | Two thirds is the read itself. | Only keepers could do better. |
-| PostgreSQL's wire | 47% is the loop that copies known fields, whose tables of 390 KB for each column miss the cache. 21% prints values that they lack, and 11% is the socket. | Times could be found by their place in the series, and values printed without a table. |
+| measure | result | target | profile of a miss |
+|---|---|---|---|
+| Meters' maxima; their peaks with times, against DuckDB | 0.38 to 0.54; 0.49 to 0.52 | 0.5 | At the target, within the noise. |
+| Energy | **1.6 to 1.7** | 0.5 | About two fifths is [the search](#the-search-around-the-window). The rest is three passes over the blocks: two that look for outages and exchanges, and the read. On the nodes, 45% walks pages and checks their sums, and 14% decodes and judges readings. DuckDB subtracts two numbers. |
+| Bill | **1.4 to 1.5** | 0.5 | The same, and a quarter of the nodes' time to book hours and add them up. |
+| Transformers' peaks | **0.73 to 0.77** | 0.5 | In an earlier profile of the gateway, 20% numbers groups, 6% adds up, and 40% receives and decodes. Keepers could add up by the join's key, as they do for `totals(..., by => ...)`. |
+| Gaps | **0.82 to 0.87** | 0.5 | Two thirds was the read itself, so only keepers could do better. |
+| Millions of rows a second of CPU: a filter; a group by band and size; `stddev` | **26**; **21**; 41 | 30 | The nodes' scan is three tenths of the first two. The gateway alone does 37 and 29. |
+| Raw rows over PostgreSQL's wire against CSV, with the nodes' CPU: loads; registers | 0.94; **1.52** | 1.5 | A row has 1.5 times the bytes. A value that is not known is printed through three calls, and then stored in vain. |
+| One transformer's day, by a join | 15.5 ms of CPU, and 10.6 in all | 20 ms | |
+| The bill's bytes against its blocks' | **6.0%** | 2% | Three quarters is the search. |
+| A small query's p99 beside one bill after another | **3.1** times its usual 9 ms | 2 | Not profiled. The bills kept two of the three cores busy, which the callers shared. |
+
+The month as Parquet was not timed again. No job was timed at ten times the meters. `TestStreamingJobsHoldNoMoreForMoreMeters` holds their memory.
+[TSBS was not run](attributes.md#ignored-tags).
+
+### The search around the window
+
+The script's readings begin and end exactly at the window's bounds. So every register looks as if it had too few readings in the margins, and its neighbours are sought: a look-up in the directory and seven scans, for each 8,192.
+A fleet that has been reporting before and after has no such search. For 27 days within the same data, energy takes 0.86 s and not 1.59, the bill's bands 0.94 s and not 1.73, and their bytes are 1.4% of the month's blocks'.
+
+Looking beyond the margins first, and dropping the registers that have nothing there, was tried. It took energy to 1.2 times DuckDB, and the bill to 1.2, in two runs.
+It was not kept: it helps only a fleet's first month, and gives up to four more scans to every register that really is read seldom.
+
+## The catalogue
+
+The columns of `meters` are whatever attributes have been loaded. So `pg_attribute`, `information_schema.columns` and `relnatts` ask the cluster for their names, once each time that a statement runs.
+Reading them as it is prepared would have left a driver's cached look-up stale for good. The price is that those look-ups, one of which ADBC makes as it connects, fail while the range with the names is down. Listing the tables does not.
 
 ## Not built
 
-- **Several cores for one statement.** A statement's turn and its account of memory belong to one goroutine. Lots and feeders are the natural units, once those can be shared.
+- **Several cores for one statement.** It would shorten waits and save no CPU. A statement's turn and its account of memory belong to one goroutine. Lots and feeders are the natural units, once those can be shared.
 - **Prefixes of channels on the keepers.** A scan selects channels only by whole names.
 - **Stretches by meter alone for `increases`,** whose moved meters cannot be read apart afterwards. Grouped by feeder too, they stream.
 - **`meters` in the order of an attribute.** Grouping readings by one holds the meters' ids and that attribute whole.

@@ -77,3 +77,16 @@ Checked on five nodes that shared two cores of a busy machine with `meterlab ben
 For 60 s a browser opened random windows of 10 minutes to 3 days on such a feeder, while one node was paused, then three, and
 then one was killed. Of 788 views, 786 showed a total of exactly 20 in every figure, and 2 were stamped partial. The
 whole ones took 47 ms at the median and 105 ms at the 99th percentile. That was one run, with buckets of at least 10 s.
+
+## The page for SQL
+
+It calls `POST /v1/sql` like any other client, so it has no rights or limits of its own.
+
+| choice | why |
+|---|---|
+| The page reads JSON a line at a time, and keeps numbers as their text | `JSON.parse` rounds a `bigint`, and puts a column named `1` first. CSV cannot tell NULL from empty text. |
+| It stops reading at 20,000 rows, which ends the statement | An added `LIMIT` would need a parser in the page. |
+| A download runs the statement again | The gateway's CSV already guards against formulas, and has all rows. The browser holds the file until it is whole, so a broken answer leaves none. |
+| A link does not run its statement | One can take hours. |
+
+The first plot was drawn with no width, since a card hides what is empty, and was mended by the next resize. One run of the test in 20 looked in between. It now checks the first width.
