@@ -105,6 +105,8 @@ The jobs ran three times, and each answer matched DuckDB's. `experiments/sql/tar
 | The bill's bytes against its blocks' | **6.0%** | 2% | Three quarters is the search. |
 | A small query's p99 beside one bill after another | **3.1** times its usual 9 ms | 2 | Not profiled. The bills kept two of the three cores busy, which the callers shared. |
 
+With 2,000 meters loaded in time order, and a minute's rest, three noisier runs gave 0.4 to 1.0 for maxima, 1.7 to 2.6 for energy and 1.6 for the bill. Transformers' peaks were 0.6 to 0.8, meters' peaks 0.5 to 1.0, and gaps 0.5 to 0.9. Every answer matched.
+
 The month as Parquet was not timed again. No job was timed at ten times the meters. `TestStreamingJobsHoldNoMoreForMoreMeters` holds their memory.
 [TSBS was not run](attributes.md#ignored-tags).
 
