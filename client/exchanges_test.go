@@ -207,17 +207,33 @@ func TestANamesakeWithOtherReadingsIsNeitherChangedNorMarked(t *testing.T) {
 	}
 }
 
+// No reading shows the exchange to be this meter's, so it only marks the step, which is found beyond the placeholders.
+func TestAnExchangeWithNoPrintsMarksAStepAcrossValuesThatAreNotValid(t *testing.T) {
+	t.Parallel()
+	f := newRandomFleet(t, 1)
+	must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindRegister, Valid: client.ValueRange{High: 60000}}))
+	f.fileSwappedAmidPlaceholders("1")
+	f.declareSwap("2", swap.Final)
+	// The old meter's part of the step is left out.
+	if got := f.swapHoursOn("1"); math.Abs(got.Sum-11.5) > 1e-9 || got.Estimated != 1 {
+		t.Errorf("the increase is %+v", got)
+	}
+}
+
+func (f randomFleet) fileSwappedAmidPlaceholders(feeder string) {
+	f.fileSwapped(feeder, 0, 72)
+	for hour := 32; hour < 41; hour++ {
+		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{65535})
+	}
+}
+
 // The old meter sends a placeholder for hours before it is replaced.
 func TestAnExchangeFitsAcrossValuesThatAreNotValid(t *testing.T) {
 	t.Parallel()
 	f := newRandomFleet(t, 1)
 	must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindRegister, Valid: client.ValueRange{High: 60000}}))
-	for _, feeder := range []string{"1", "2"} {
-		f.fileSwapped(feeder, 0, 72)
-		for hour := 32; hour < 41; hour++ {
-			f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kwh"}, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{65535})
-		}
-	}
+	f.fileSwappedAmidPlaceholders("1")
+	f.fileSwappedAmidPlaceholders("2")
 	f.declareSwap("2", swap.Final)
 	f.unfile("2", "1")
 	if got := f.swapHoursOn("1"); math.Abs(got.Sum-12) > 1e-9 {

@@ -74,9 +74,16 @@ Each of these looked further, and was found by the property or by an older test:
 | Marks beside a declared register's doubt, the changes that show a tick, an excursion's open end, and the readings that are compared with another feeder's | Bounded by time. |
 | A feeder with no known interval went on if it ever reported again. | That still has two lanes compared, but marks only within 2½ days or two readings. |
 
-**What it costs.** A sound load of one step, with under two more like it in sight, is now in doubt in long windows too. Of 1,074 days of the tests' namesakes, five are so where two were.
+**What it costs.** A sound load of one step, with under two more like it in sight, is now in doubt in long windows too. Of 1,074 days of the tests' namesakes, five are so where two were, which took that test past its bound of 5%. It now bounds the two causes apart, at 4.8% and 0.5%, so that was a trade and not a check that held.
 An earlier attempt was taken out for marking pumps. Their burst ends in a small remainder, which adjoined it and so set its pace, while the same burst with no remainder went by the register's size. Now both do.
 Stored figures vouch for use by four rises and not three, so their version rose.
+
+| CPU nanoseconds to judge a reading: the least of 21 rounds, on shared cores | before | after |
+|---|---|---|
+| Every 10 s or 15 minutes | 0.8 | 0.8 |
+| Hourly | 6.2 | 6.9 |
+| Daily, where no four rises lie within 36 hours to vouch for each other | 6 | 40 |
+| An undeclared counter that is reset daily | 320 | 420 |
 
 ## Stays
 
@@ -87,7 +94,7 @@ With both changes, none of 36,000 windows differs (`-window-seeds 600`).
 
 ## What remains
 
-- An account of a fall joins several steps, each with its own sight, and zeros may be false for any time. With falls added, 17 of 150 random registers had some window that differed, mostly in a mark or in `count`.
+- An account of a fall joins several steps, each with its own sight, and zeros may be false for any time. In a trial with falls added, 17 of 150 random registers had some window that differed, mostly in a mark or in `count`.
   A window amid long false zeros sees what it does of a register that has never been used. Only a scan of every such register's history could tell them apart, and many an export register is one.
   Not mending those zeros would make all windows agree, on a month that is short by their days. That was judged worse.
 - Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes, and no case is known.

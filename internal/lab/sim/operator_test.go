@@ -312,13 +312,13 @@ func (o *operator) declareFor(s swap, feeder int) {
 	if slices.Equal(o.feedersOf(s.meter), []int{feeder}) && o.choose(2) == 0 {
 		e.Feeder = ""
 	}
-	if !o.stormy && o.ids != declared.IDsPerFeeder { // a declaration goes without the readings that are down
-		said.beside = o.lastTwo(s, feeder)
-	}
-	o.declare(s, feeder, said)
 	o.do(fmt.Sprintf("declare %v for %q as %v, naming %q", s, bookFeeders[feeder], said.final, e.Feeder), func(ctx context.Context) error {
 		return o.client.DeclareExchanges(ctx, []declared.Exchange{e})
 	})
+	if !o.stricken && o.ids != declared.IDsPerFeeder { // a declaration goes without the readings that are down
+		said.beside = o.lastTwo(s, feeder)
+	}
+	o.declare(s, feeder, said)
 	o.owed = []swap{s}
 }
 
