@@ -69,6 +69,8 @@ type operator struct {
 	backups       []savedBooks
 	// old says that the cluster has yet to reach version 6, and stormy that it meets faults.
 	old, stormy bool
+	// reshape, if set, comes before the founding.
+	reshape func(*world)
 	// stricken says that a fault may be under way.
 	stricken bool
 	// versions counts what it has sent, so that a correction has other values.
@@ -150,6 +152,9 @@ func (o *operator) found(w *world) {
 		calm(w)
 		if w.shape.clients, w.shape.store.PieceBytes = 0, pick(w, 100, 4096); o.old {
 			w.foundedAt = earlierVersion
+		}
+		if o.reshape != nil {
+			o.reshape(w)
 		}
 		o.site = w.keepTimeOfDay()
 	})
