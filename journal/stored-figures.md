@@ -18,6 +18,7 @@ Its neighbours are decoded as if the series began or ended there. An outage in t
 | **For a register, all or nothing** | Exact. A register that falls, jumps or is declared with a top, a rate or an interval is decoded whole, as before. |
 
 `TestStoredFiguresChangeNoTotalOrIncrease` compares every field with a store of version 5, under outages, bursts, false readings, corrections and deletes.
+`TestStoredFiguresFollowTheReadingsThroughFaults` holds a simulated cluster's to sums of the readings, amid corrections, splits and faults. Its meters never miss a reading.
 
 ## Measured
 

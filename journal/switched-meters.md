@@ -95,6 +95,20 @@ Both reads now hide them. We had first suspected pins and late debts. `TestAStep
 **A withdrawn exchange still counted, with no mark.** With undeclared ids a meter had the same readings on two feeders, and its exchange was declared for one and withdrawn for the other. Each feeder's figure was right, but the meter's took the first's.
 A merged step is now marked if its copies' exchanges differ. To carry the change over to the twin when it is declared would miss readings that are copied afterwards.
 
+## Totals and increases in a burst
+
+In one run of `--mix switch` at 6d9e1bc8, six nodes filled 16 cores, of which the calm took 8.3. Then 845 of 912 increases and 865 of 1,736 totals failed, and at most 1% of the raw queries.
+We looked into it with 30,000 meters on six cores that were far too busy, so only counts and shares of CPU hold. At `--rate 200` nearly everything failed. At `--rate 15`:
+
+- **They are 2.4% of the queries, and took about half of the servers' CPU.** The keepers' scans for 72 totals and 35 increases took 22 s, and the client 4 s. Seven tenths of the keepers' part is opening and merging runs of tiles, files and heads, on each pass over four days.
+- **An increase made 97 calls, in six reads.** A total made 23, and spent three quarters of its time in the two reads that look for far series, since each switched meter's series begins in the window.
+- **A full node serves them last.** A reply ends after 200 ms on the clock, and the rest of that scan is bulk, with one share of the cores to a short scan's eight. So is a read's seventeenth call. This is by reading, and is what spares the raw queries.
+- **Each read stands in the client's line anew,** with no age. So an increase can be refused after its search, which is then wasted.
+
+We first took `cannot read ...: busy` for a later read that gives up at the first refusal. It does not: a refused call is repeated for as long as the patience lasts.
+
+Nothing was changed, as no quiet machine was at hand to judge it on. To let a total in once, with one age for all its reads, should finish more of them. But 46 increases and 87 totals a second would still need more cores than were left.
+
 ## What stands in the way
 
 - **Long windows miss the target.** With 150 meters at 8ed54b1d, a whole day's increase took 2.4 to 4.3 times, and its total of a list 1.9 to 2.8. The lanes have about a quarter of that, and the rest of the profile is flat. The client is sent every point of the window, unpacks it to judge the flanks and again to add it, and copies it into the lanes. Keepers adding up the inside, the first option, is what would mend that.
