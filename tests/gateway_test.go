@@ -99,6 +99,7 @@ func TestAGatewayServesAllWithCredentialsThatAreNoPeers(t *testing.T) {
 	eventually(t, "a write", func() error { return g.post(line, admin...).is(http.StatusNoContent) })
 	check(t, g.get(query, admin...).is(http.StatusOK, "power.kw"))
 	check(t, meterline(t, "sql", "--addr", g.addr, "--credentials", filepath.Join(c.secrets, "read"), "select 42 * count(*) from readings").is(0, "42"))
+	check(t, meterline(t, "status", "--addr", g.addr, "--credentials", filepath.Join(c.secrets, "read")).is(1, "this is a gateway"))
 	check(t, g.get("/v1/purge", admin...).is(http.StatusOK))
 	check(t, expect(!strings.Contains(g.logged(), "speak as a peer"), "it took the node's folder"))
 	hangUp([]*node{g}, reloaded)

@@ -101,6 +101,7 @@ func TestInitWaitsForFiveNodes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{nodes: 4})
 	c.nodes[0].awaitMetric("meterline_partners", func(n float64) bool { return n == 3 })
+	c.nodes[0].awaitLogged("has no cluster yet")
 	check(t, c.command("init", "--timeout", "2s").is(1, "4 of the 5"))
 	check(t, c.nodes[0].get("/health").is(http.StatusServiceUnavailable))
 	check(t, c.nodes[0].post("power,meter=1 kw=1 1767225600").is(http.StatusServiceUnavailable, "meterline init"))

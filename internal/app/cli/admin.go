@@ -40,7 +40,7 @@ func initCommand() *cobra.Command {
 		Short: "Found the cluster, once",
 		Long: "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.\n" +
 			"It adds the cluster's id to the write token that lies beside --credentials, so that collectors write to no other.",
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
 	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
@@ -182,7 +182,7 @@ func credentialsCommand() *cobra.Command {
 		Use:     "credentials DIR",
 		Short:   "Make a cluster's certificates and tokens",
 		Example: "  meterline credentials ./secrets --host meterline.example.com,10.0.0.1",
-		Args:    cobra.ExactArgs(1),
+		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cluster != "" && !clusterID.MatchString(cluster) {
 				return usagef("--cluster: want the 16 hex digits that `meterline status` shows")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,7 +20,7 @@ func asideCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "aside",
 		Short: "List, export or discard the points that nodes have set aside after a loss",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE:  func(*cobra.Command, []string) error { return usagef("choose list, export or discard") },
 	}
 	cmd.AddCommand(asideListCommand(), asideExportCommand(), asideDiscardCommand())
@@ -27,7 +28,7 @@ func asideCommand() *cobra.Command {
 }
 
 func asideListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List what the running nodes have set aside", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List what the running nodes have set aside", Args: arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return connected(cmd, 0, func(c *client.Client, _ []string) error {
 		all, err := findAsides(cmd, c, nil)
@@ -76,7 +77,7 @@ func asideExportCommand() *cobra.Command {
 		Long: `Write its points as CSV, which 'meterline import' reads. Parts that are damaged are left out.
 The points may since have been corrected or deleted, and importing them would undo that.
 Any declared exchanges are listed on standard error.`,
-		Args: cobra.ExactArgs(1),
+		Args: arguments(1, 1),
 	}
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file`, which appears only once it is whole")
 	return connected(cmd, 0, func(c *client.Client, names []string) error {
@@ -144,7 +145,7 @@ func scrapCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "scrap NAME...",
 		Short: "Declare the disks of replaced nodes wiped or destroyed, so that 'purge' stops listing them",
-		Args:  cobra.MinimumNArgs(1),
+		Args:  arguments(1, math.MaxInt),
 	}
 	return administer(cmd, func(ctx context.Context, c *client.Client, names []string) (string, error) {
 		return "`meterline purge` no longer lists " + strings.Join(names, ", "), c.ScrapNodes(ctx, names...)

@@ -69,7 +69,7 @@ func backupCommand() *cobra.Command {
 		Long: "Add a backup to those in DEST, which is a folder or s3://BUCKET/PREFIX. It holds every point acknowledged before it began.\n" +
 			"Only what has changed is stored. If it is interrupted, run it again.",
 		Example: "  meterline backup /mnt/backups --keep 14\n  meterline backup s3://backups/meters --s3-endpoint https://s3.example.com",
-		Args:    cobra.ExactArgs(1),
+		Args:    arguments(1, 1),
 	}
 	parsed(cmd, &options.Rate, "rate", "each node reads at most this `size` a second (default 8MiB)", params.Bytes)
 	cmd.Flags().IntVar(&options.Keep, "keep", 0, "then remove all but this `number` of backups (default all)")
@@ -92,7 +92,7 @@ func backupCommand() *cobra.Command {
 }
 
 func backupListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list SOURCE", Short: "List the backups in a folder or in S3", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "list SOURCE", Short: "List the backups in a folder or in S3", Args: arguments(1, 1)}
 	storage, asJSON := storageFlags(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	storageTimeoutFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -106,7 +106,7 @@ func backupListCommand() *cobra.Command {
 }
 
 func backupPruneCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "prune SOURCE", Short: "Verify the last finished backup and remove older ones, to free a full place", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "prune SOURCE", Short: "Verify the last finished backup and remove older ones, to free a full place", Args: arguments(1, 1)}
 	keep := cmd.Flags().Int("keep", 0, "remove all but this `number` of finished backups")
 	strict(cmd.Flags())
 	storageTimeoutFlag(cmd)
@@ -153,7 +153,7 @@ func chooseFlags(cmd *cobra.Command, options *client.VerifyOptions) {
 
 func verifyCommand() *cobra.Command {
 	var options client.VerifyOptions
-	cmd := &cobra.Command{Use: "verify SOURCE", Short: "Read and check every point of a backup, with no cluster", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "verify SOURCE", Short: "Read and check every point of a backup, with no cluster", Args: arguments(1, 1)}
 	chooseFlags(cmd, &options)
 	onNodes := cmd.Flags().Bool("on-nodes", false, "have a cluster's nodes share the work")
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
@@ -175,7 +175,7 @@ func restoreCommand() *cobra.Command {
 		Short:   "Write a backup's points into a running, newly founded cluster",
 		Long:    "Verify a backup, and write its points and settings into the cluster. If it is interrupted, run it again.",
 		Example: "  meterline restore /mnt/backups\n  meterline restore /mnt/backups --number 12 --feeder 14..20",
-		Args:    cobra.ExactArgs(1),
+		Args:    arguments(1, 1),
 	}
 	chooseFlags(cmd, &options.VerifyOptions)
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "restore into feeders that have points, and replace the values of equal keys")

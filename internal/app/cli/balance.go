@@ -17,7 +17,7 @@ func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "balance",
 		Short: "Show, pause or resume the splits and moves that are not repairs",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.AddCommand(
@@ -39,7 +39,7 @@ It returns once nothing is moving. Only an explicit --timeout ends that wait, an
 }
 
 func setBalanceCommand(paused bool, cmd *cobra.Command) *cobra.Command {
-	cmd.Args = cobra.NoArgs
+	cmd.Args = arguments(0, 0)
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		ctx, cancel := withinExplicitTimeout(cmd)
 		defer cancel()

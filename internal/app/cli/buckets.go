@@ -16,7 +16,7 @@ func bucketsCommand() *cobra.Command {
 		Short: "Show or set the names that HTTP writes may give as their bucket or db",
 		Long: `Show the names that HTTP writes may give as their bucket or db, and as their org. All share one set of readings.
 A write with another name gets a 503, so its collector keeps it. The name "" stands for a write that gives none.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.AddCommand(setBucketsCommand())

@@ -31,7 +31,7 @@ func changesCommand() *cobra.Command {
 A row with no value is a deletion. Apply all of those first, and then the points. A change may come again.`,
 		Example: `  meterline changes --all --cursor billing.cursor --output "changes-$(date +%s).parquet"
   meterline changes --feeder 14..20 --channel energy.kwh --cursor north.cursor --format csv`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&o.All, "all", false, "every feeder")

@@ -26,6 +26,11 @@ func TestMistakesInTheCommandLine(t *testing.T) {
 		"node --dir x --split-bytes big": "64MiB",
 		"node leave":                     "name some nodes",
 		"up --nodes 3":                   "at least 5",
+		"list":                           "missing; use `meterline list (feeders | meters | channels)",
+		"backup":                         "missing; use `meterline backup DEST",
+		"query 8812":                     "use `meterline query (--meter M |",
+		"sql select 1":                   `unexpected argument "1"`,
+		"node lst":                       `unknown command "lst"`,
 	} {
 		_, stderr := u.run(exitUsage, "", strings.Fields(line)...)
 		u.contains(stderr, message)

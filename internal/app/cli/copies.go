@@ -29,7 +29,7 @@ For more, run this on each while its node is stopped. The original must never be
 
 With --current you say that the copy has all that the node ever acknowledged: it was made after the node last ran.
 If that is not so, acknowledged writes can be missing with no mark.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if old == current {
 				return errors.New("give --current if the copy was made after its node last ran, or --old if it is an earlier backup or you are not sure")
@@ -56,7 +56,7 @@ func separateCommand() *cobra.Command {
 		Short: "Make a copy of a cluster's folders a cluster of its own",
 		Long: `Give a copied folder a new cluster id, so that the copy can run beside its original, as in a restore drill.
 Run it on every folder of the copy, with the same label, while their nodes are stopped. The data stays as it is.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if label == "" {
 				return errors.New("--as needs a label, such as drill-2027-01")

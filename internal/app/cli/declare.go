@@ -23,7 +23,7 @@ func declareCommand() *cobra.Command {
 		Short: "Show or state what ids, channels and exchanged meters are",
 		Long: `Show what has been declared about ids and channels. A figure that follows from a declaration is
 measured, where it would otherwise be a guess and be marked as estimated.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.AddCommand(declareIDsCommand(), declareChannelCommand(), declareExchangeCommand(), listExchangesCommand(), ignoreTagsCommand(), confirmDeclarationsCommand())
@@ -46,7 +46,7 @@ func declareIDsCommand() *cobra.Command {
               If two meters do share an id, each then overwrites the other for good.
   per-feeder  It is another meter on each feeder.
   undeclared  Nobody has said. Figures that depend on it are marked as estimated.`,
-		Args:      cobra.ExactArgs(1),
+		Args:      arguments(1, 1),
 		ValidArgs: []string{client.IDsUnique.String(), client.IDsPerFeeder.String(), client.IDsUndeclared.String()},
 	}
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
@@ -89,7 +89,7 @@ func declareChannelCommand() *cobra.Command {
   meterline declare channel energy.kwh register --top 1000000 --max-rate 25
   meterline declare channel energy.kwh net --meter 700000..799999
   meterline declare channel energy.today counter --reset 1d --tz Europe/Berlin`,
-		Args: cobra.RangeArgs(1, 2),
+		Args: arguments(1, 2),
 	}
 	var text params.Channel
 	flags := cmd.Flags()
@@ -123,7 +123,7 @@ func declareChannelCommand() *cobra.Command {
 }
 
 func confirmDeclarationsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "confirm", Short: "Say that no declaration is missing, after an accepted loss", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "confirm", Short: "Say that no declaration is missing, after an accepted loss", Args: arguments(0, 0)}
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		return sayIfDone(cmd, c.ConfirmDeclarations(cmd.Context()), "the declarations are confirmed")
 	})

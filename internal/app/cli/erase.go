@@ -24,7 +24,7 @@ A delete of all of a meter's channels and times removes its attributes too.
 Without --yes it says how many, and asks. A delete that fails is safe to repeat.`,
 		Example: `  meterline delete --meter 8812
   meterline delete --feeder 14 --channel power.kw --from 2026-01-01 --to 2026-02-01 --yes`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	o.addSelectionFlags(flags)
@@ -78,7 +78,7 @@ func retentionCommand() *cobra.Command {
 		Short: "Show or set the age beyond which points are removed",
 		Long: `Show or set the age beyond which points are removed for good, and refused when written. The default is off.
 It first says how many points will go now, and asks unless the period grows and there are none.`,
-		Args: cobra.MaximumNArgs(1),
+		Args: arguments(0, 1),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
@@ -133,7 +133,7 @@ func purgeCommand() *cobra.Command {
 		Short: "Show which nodes may still hold the bytes of deleted points",
 		Long: `Show which nodes may still hold the bytes of deleted points, and have them hurry. They remove those bytes unasked too.
 The exit code is 0 only if none does.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait until none does")
 	return connected(cmd, 0, func(c *client.Client, _ []string) error {

@@ -29,7 +29,7 @@ final reading, and on from the new one's initial reading. This replaces any exch
 A file is CSV with the columns meter,channel,time,final,initial, and perhaps feeder. If a line is bad, none is stored.`,
 		Example: `  meterline declare exchange --meter 8812 --channel energy.kwh --time 2026-03-02T10:15:00Z --final 48211.6 --initial 0.4
   meterline declare exchange --file fitted.csv --tz Europe/Berlin`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	var o exchangeOptions
 	flags := cmd.Flags()
@@ -85,7 +85,7 @@ func listExchangesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "exchanges [--meter M | --feeder F] [--channel C] [--from T] [--to T]",
 		Short: "List the declared exchanges, as CSV that 'declare exchange --file' reads",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 	}
 	var o queryOptions
 	o.addSelectionFlags(cmd.Flags())

@@ -17,7 +17,7 @@ func gatewayCommand() *cobra.Command {
 		Long: `Serve the HTTP API, the console and PostgreSQL's protocol on one port, from a process that stores nothing.
 Run beside the readers, it fetches compact blocks from the nodes and spares them the encoding.
 Beyond loopback it needs --credentials. SIGHUP reloads the tokens and certificates.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Nodes, "addr", []string{client.DefaultAddr}, "any nodes, as `HOST:PORT,...`")

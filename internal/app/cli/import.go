@@ -31,7 +31,7 @@ Wide form: a time column, and one column a channel, named by its header.
 The layout is worked out from the file. Where it could be read in two ways, the
 message names the flag that settles it. It is safe to import a file again.`,
 		Example: "  meterline import house4.csv --meter 4 --tz Europe/London",
-		Args:    cobra.ExactArgs(1),
+		Args:    arguments(1, 1),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Feeder, "feeder", "", "the feeder `id`, if no column gives it")

@@ -25,7 +25,7 @@ func listCommand() *cobra.Command {
   meterline list meters --feeder 14
   meterline list channels --meter 8812`,
 		ValidArgs: []string{string(client.Feeders), string(client.Meters), string(client.Channels)},
-		Args:      cobra.ExactArgs(1),
+		Args:      arguments(1, 1),
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&selection.Meters, "meter", nil, "only these meter `ids`, as in 8812,8813")

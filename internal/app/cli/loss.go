@@ -15,7 +15,7 @@ func lossCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "loss",
 		Short: "Show or lift the marks that 'node forget --accept-loss' or an incomplete restore leaves",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE:  func(*cobra.Command, []string) error { return usagef("choose list or resent") },
 	}
 	cmd.AddCommand(lossListCommand(), resentCommand())
@@ -23,7 +23,7 @@ func lossCommand() *cobra.Command {
 }
 
 func lossListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the keys that may lack acknowledged points", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List the keys that may lack acknowledged points", Args: arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return connected(cmd, 0, func(c *client.Client, _ []string) error {
 		ctx, cancel := withinTimeout(cmd)

@@ -24,7 +24,7 @@ func metersCommand() *cobra.Command {
 		Example: `  meterline meters load connections.csv
   meterline meters --meter 8812
   meterline meters --where transformer=T5100 --at now --format csv`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	var o queryOptions
 	flags := cmd.Flags()
@@ -70,7 +70,7 @@ func loadMetersCommand() *cobra.Command {
 A value holds from valid_from, or since always, until a later row of its meter has that attribute. An empty cell ends it.
 If a line is bad, nothing is stored. A load that fails later is safe to repeat.`,
 		Example: "  meterline meters load connections.csv --tz Europe/Berlin",
-		Args:    cobra.ExactArgs(1),
+		Args:    arguments(1, 1),
 	}
 	var s params.Selection
 	cmd.Flags().StringVar(&s.Zone, "tz", "", "the time `zone` of dates and local times (default UTC)")

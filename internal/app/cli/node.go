@@ -20,14 +20,14 @@ func nodeCommand() *cobra.Command {
 One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
 SIGTERM or Ctrl-C hands over leadership, waits a while if a range cannot spare this node, then stops.
 SIGHUP reloads the tokens and certificates.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "the data `folder`")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8420", "the `HOST:PORT` to listen on")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of other nodes; may include this one")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default --listen)")
-	flags.StringVar(&config.Name, "name", "", "this node's lasting `name` (default the advertised address)")
+	flags.StringVar(&config.Name, "name", "", "this node's lasting `name` (default the one in --dir, or else the advertised address)")
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the only cluster that this node may belong to")
 	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
 	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")

@@ -12,7 +12,7 @@ import (
 )
 
 func nodeListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List every node, with its zone, version, state and disk", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List every node, with its zone, version, state and disk", Args: arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		nodes, err := c.Nodes(cmd.Context())

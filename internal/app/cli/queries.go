@@ -43,9 +43,9 @@ func (p queryPlace) ask(ctx context.Context, security transport.Security, method
 }
 
 func queriesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "queries", Short: "List or cancel the queries that nodes and gateways are running", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "queries", Short: "List or cancel the queries that nodes and gateways are running", Args: arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cancel := &cobra.Command{Use: "cancel ID", Short: "Stop a query, on the keepers too", Args: cobra.ExactArgs(1)}
+	cancel := &cobra.Command{Use: "cancel ID", Short: "Stop a query, on the keepers too", Args: arguments(1, 1)}
 	cmd.AddCommand(withQueries(cancel, func(security transport.Security, all []placedQuery, args []string) error {
 		err := transport.ErrNotFound
 		if i := slices.IndexFunc(all, func(q placedQuery) bool { return q.ID == args[0] }); i >= 0 {

@@ -40,7 +40,7 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
   meterline query --feeder 14..20 --channel energy.kwh --last 7d --every 1d --increase --by-feeder
   meterline query --feeder 14..20 --latest
   meterline query --where tariff=night --last 1d --every 15m --by transformer,phase`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	o.addSelectionFlags(flags)

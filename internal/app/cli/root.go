@@ -29,6 +29,21 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
+// arguments bounds how many a command takes. Its errors show the command's form, where cobra's only count.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return usagef("an argument is missing; use `%s`", cmd.UseLine())
+		case len(args) <= most:
+			return nil
+		case most == 0 && cmd.HasSubCommands():
+			return cobra.NoArgs(cmd, args) // an unknown command
+		}
+		return usagef("unexpected argument %q; use `%s`", args[most], cmd.UseLine())
+	}
+}
+
 // Run runs one command line and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := &cobra.Command{

@@ -14,7 +14,7 @@ func shutdownCommand() *cobra.Command {
 		Short: "Stop every node, so that the cluster can start again with a machine missing",
 		Long: `Stop every node. Start them again as usual, in any order: each range then resumes once four of its five machines are back.
 Gateways go on running. Stop collectors first, or their writes fail meanwhile.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	return connected(cmd, 2*time.Minute, func(c *client.Client, _ []string) error {
 		done, err := c.Shutdown(cmd.Context())

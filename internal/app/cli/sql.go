@@ -26,11 +26,11 @@ func sqlCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sql STATEMENT",
 		Short: "Ask in SQL",
-		Long: `Run a SELECT of the tables readings and latest, or the functions totals and increases, as PostgreSQL would.
+		Long: `Run a SELECT of the tables readings, latest and meters, or the functions totals and increases, as PostgreSQL would.
 A statement of - is read from standard input. The exit code is 0 only for a complete answer.`,
 		Example: `  meterline sql "select feeder, max(value) from readings where channel = 'power.kw' and time > now() - interval '1 day' group by 1"
   meterline sql "set time zone 'Europe/Berlin'; select time::date, avg(value) from readings where meter = '8812' group by 1" --output days.parquet`,
-		Args: cobra.ExactArgs(1),
+		Args: arguments(1, 1),
 	}
 	to.addFlags(cmd)
 	return connected(cmd, 0, func(c *client.Client, args []string) error {

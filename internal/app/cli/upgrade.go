@@ -12,7 +12,7 @@ import (
 )
 
 func upgradeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "upgrade", Short: "Show where an upgrade stands, or finish it", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "upgrade", Short: "Show where an upgrade stands, or finish it", Args: arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.AddCommand(finishUpgradeCommand())
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
@@ -31,7 +31,7 @@ func finishUpgradeCommand() *cobra.Command {
 		Long: `Raise the cluster's version to that of its nodes' program. There is no way back: earlier programs are refused from then on.
 It changes nothing while a node, gateway or client runs one. Machines that are switched off do not count, and need the new program when they return.
 Only an explicit --timeout ends its wait.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	var options client.FinishOptions
 	cmd.Flags().BoolVar(&options.IgnoreClients, "ignore-clients", false, "go on although earlier gateways or clients are connected")

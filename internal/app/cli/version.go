@@ -38,7 +38,7 @@ func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print this program's version",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		Run: func(cmd *cobra.Command, _ []string) {
 			out := cmd.OutOrStdout()
 			sayf(out, "meterline %s %s %s/%s", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)

@@ -33,7 +33,7 @@ func writeCommand() *cobra.Command {
 		Short:   "Save InfluxDB line protocol from a file or standard input",
 		Long:    "Save InfluxDB line protocol from a file or standard input.\nGood lines are saved and bad ones are named. The exit code is 0 only if every line is saved.",
 		Example: "  echo 'power,feeder=14,meter=8812 kw=1.25 1767225600' | meterline write --precision s",
-		Args:    cobra.MaximumNArgs(1),
+		Args:    arguments(0, 1),
 	}
 	parsed(cmd, &parser.Precision, "precision", "the unit of timestamps: `ns|us|ms|s` (default ns)", lineproto.ParsePrecision)
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {

@@ -171,6 +171,10 @@ func Run(ctx context.Context, config Config) error {
 		go s.ignoredTags.KeepCurrent(running)
 	}
 	s.Logger.Info("listening", "node", own.Name, "address", config.Advertise, "version", config.Version)
+	if own.Cluster == "" {
+		// Only Node.Unjoined can tell whether it is safe to advise init.
+		s.Logger.Info("this node has no cluster yet; if that lasts, `meterline status` at its address says what to do")
+	}
 	s.port = transport.NewServer(served)
 	if socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort())); err != nil {
 		s.Logger.Warn("peers will use TCP alone, which costs more packets", "error", err)

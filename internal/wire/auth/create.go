@@ -17,6 +17,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"meterline/internal/wire/transport"
 )
 
 // Of the folders that Create makes, these are for every node and every gateway.
@@ -37,9 +39,6 @@ const (
 // lets one certificate serve on any machine.
 const NodeName = "node.meterline.internal"
 
-// GatewayName is in every gateway's certificate in place of NodeName, so that no node or Go client takes a gateway for a node.
-const GatewayName = "gateway.meterline.internal"
-
 // server is a kind of process that has a certificate.
 type server struct {
 	folder, name string
@@ -49,7 +48,7 @@ type server struct {
 var (
 	nodeServer = &server{NodeFolder, NodeName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
 	// A gateway calls nodes with a token, as any client does.
-	gatewayServer = &server{GatewayFolder, GatewayName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+	gatewayServer = &server{GatewayFolder, transport.GatewayName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
 )
 
 func (s *server) certificateFile() string { return s.folder + ".crt" }

@@ -107,7 +107,7 @@ func OrGateway(security transport.Security) transport.Security {
 	config := security.DialTLS.Clone()
 	config.InsecureSkipVerify = true // the built-in check takes only one name
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if verify(state.PeerCertificates, config.RootCAs, GatewayName) == nil {
+		if verify(state.PeerCertificates, config.RootCAs, transport.GatewayName) == nil {
 			return nil
 		}
 		return verify(state.PeerCertificates, config.RootCAs, NodeName)

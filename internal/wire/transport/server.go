@@ -161,7 +161,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	case path == callsPath && s.config.Calls != nil:
 		s.upgrade(w, r)
 	case s.config.HTTP != nil && s.config.Calls == nil && s.config.Messages == nil && (path == callsPath || path == messagesPath):
-		Refuse(w, http.StatusNotFound, "this is a gateway, which serves no Go client, command or peer; give the address of a node")
+		Refuse(w, http.StatusNotFound, notANode)
 	case s.config.HTTP != nil:
 		if err := s.config.Security.Member.checkNamed(r.Header); err != nil {
 			w.Header().Set(CauseHeader, CauseCluster)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -38,6 +40,11 @@ var ErrOtherRelease = fmt.Errorf("%w", errIncompatible)
 
 // ErrGateway marks an address that is a gateway's, where a node's is needed.
 var ErrGateway = fmt.Errorf("%w", errIncompatible)
+
+// GatewayName is in every gateway's certificate in place of the nodes' name, so that no node or Go client takes a gateway for a node.
+const GatewayName = "gateway.meterline.internal"
+
+const notANode = "this is a gateway, which serves no Go client, command or peer; give the address of a node"
 
 func upgradeHeader(self identity, offered format.Span) http.Header {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocols(offered)}}
@@ -201,6 +208,9 @@ func readRefusal(response *http.Response) error {
 
 // explainTLS marks the failures that trying again will not cure.
 func explainTLS(err error) error {
+	if wrong, ok := errors.AsType[x509.HostnameError](err); ok && slices.Contains(wrong.Certificate.DNSNames, GatewayName) {
+		return fmt.Errorf("%w: %s", ErrDenied, notANode)
+	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return fmt.Errorf("%w: the node's certificate is not trusted: %w", ErrDenied, err)
 	}
