@@ -26,7 +26,7 @@ No step gave a wrong answer, or needed the code to get past.
 | A new node logged `listening`, and then nothing, while it waited for `init`. | It logs that it has no cluster, and points to `status`. It does not advise `init`, which is wrong for a node that has lost its way. |
 | A routine `node forget` printed `too few partners answer to vouch for…`, which reads like a failure. Only the section on blackouts explained it. | The section on losing machines says that it needs nothing. |
 | In `meterline credentials new`, the folder looked like a subcommand. | It is `new-secrets`. |
-| A token that was added for the nodes was unknown to the gateway, which has its own file. | The page says to copy the file into each folder. |
+| A token that was added for the nodes was unknown to the gateway, which has its own file. The reader had skipped the copying. | The page now names the folders. |
 | The first query by attribute found nothing, since the page's own file moves that meter to another transformer. | It asks for the later one. |
 | `sql --help` left out the table `meters`, and `node --help` had another default for `--name` than the manual. | Mended. |
 | The packaged manual has dead links, as the journal is not packaged. | The page on installing says so. |
@@ -35,7 +35,7 @@ No step gave a wrong answer, or needed the code to get past.
 
 ## What was left
 
-- psql at a node's port says that the server `probably terminated abnormally`. A node would have to recognise PostgreSQL's first bytes to say more. Setting up now says which address each client needs.
+- psql at a node's port says that the server probably `terminated abnormally`. A node would have to recognise PostgreSQL's first bytes to say more. Setting up now says which address each client needs.
 - `/v1/sql` on a node, and `every` on `/v1/points`, list what is allowed, but do not point to a gateway or to `/v1/summary`.
 - Errors that the Go client shares with the commands name no flag, as in `ask to overwrite them`.
 - While no node answers, an error can show internal keys, as in `cannot read [settings "\xf0exchanges…`. The cause, a time-out, comes last.
