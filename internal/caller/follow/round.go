@@ -28,7 +28,7 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 		f.waiters = slices.DeleteFunc(f.waiters, s.dismiss)
 		if f.copy != nil {
 			for _, p := range f.copy.Parts {
-				unasked := func(w *Waiter) bool { return f.serves(w.From) && w.lacks(p) && p.Asked <= w.after }
+				unasked := func(w *Waiter) bool { return p.Asked <= w.after && f.serves(w.From) && w.lacks(p) }
 				if (wave || len(p.Tried) > 0) && slices.ContainsFunc(f.waiters, unasked) {
 					needs = append(needs, Need{Copy: f.copy, Part: p, Record: p.Record})
 				}

@@ -98,15 +98,15 @@ func (f *Follower) take(call *followCall, need follow.Need, result *protocol.Fol
 // outlived ends a silent call that nobody needs any more or that is too old, and hedges one that is slow.
 func (f *Follower) outlived(call *followCall) bool {
 	r := f.Router
-	needed := slices.ContainsFunc(call.needs, call.owes)
-	if call.hedged && !needed || f.Due(call.owedSince+followPatience(r)) {
+	needed := func() bool { return slices.ContainsFunc(call.needs, call.owes) } // every step comes here for every open call
+	if call.hedged && !needed() || f.Due(call.owedSince+followPatience(r)) {
 		r.Overtaken(f.Now, call.Call)
 		f.hangUp(call)
 		return true
 	}
 	if !call.hedged && f.Due(call.owedSince+f.hedgeDelay(call)) {
 		call.env.Now = f.Now
-		if sentAt, _ := r.Progress(call.Call); !needed || f.Due(call.owedSince+flow.Silence) || sentAt > 0 && r.Afford() {
+		if sentAt, _ := r.Progress(call.Call); !needed() || f.Due(call.owedSince+flow.Silence) || sentAt > 0 && r.Afford() {
 			f.passOn(call)
 		}
 	}
