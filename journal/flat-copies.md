@@ -48,7 +48,7 @@ Five nodes had two cores, and the driver two, with 2,000 queries a second about 
 | On time in those five | 81, 81, 94% | 77, 85, 84% | |
 | Copies, MB | 83 to 92 | 263 to 304 | |
 
-**The half is missed, and the cold seconds are no shorter.** Widening took 5 to 10% of them, which is why it now waits for six reads and not three. They go on fills, as the table on 16 servers shows.
+**The half is missed, and the cold seconds are no shorter.** Widening took 5 to 10% of them, which is why it now waits for six reads and not three. They go on fills, as [the runs on 16 servers](where-the-time-goes.md#on-16-servers-again) show.
 
 ## What stands in the way
 

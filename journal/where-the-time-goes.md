@@ -58,6 +58,68 @@ Writes mostly wait, so their pacing must change. The host's throttle begins when
 
 A first try was void: we allowed 160 s for loading. The run above reused its history.
 
+## On 16 servers again
+
+Commit dbf67be2, on AMD EPYC machines with AVX-512. There were three runs, each on a fresh store, and **the benchmark calls each void,** since some drivers fell behind in the burst. *On time* is within 100 ms, plus 150 for each million points.
+The host withheld 8 to 23% of the servers' time on average, and up to 63% of one's. The bare network was not measured again. The flags are as above, but for these:
+
+| run | drivers | flags |
+|---|---|---|
+| Whole | 24 | `--seed 9141 --workers 8` |
+| Stepped | 16 | `--seed 9142 --workers 12 --warmup 20s --duration 90s --burst-at 20s --rates 5000,5001,5002,5003,5004,10000,15000,20000,20001` |
+| Switch | 16 | `--seed 9143 --workers 8 --mix switch --meters 4000000 --long-meters 32 --past-feeders 16 --check-share 1 --warmup 10s --duration 60s --burst-at 20s --rates $(seq -s, 1000 1005)` |
+
+The switch has a tenth of the fleet and a twentieth of the queries. Its whole history would be 20 billion points, and its totals and increases alone would need some 600 cores.
+Machines' time is the percentage computing, sending, on disk, withheld and idle. Waits are of the queries that were served.
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | servers | drivers | why the last were last |
+|---|---|---|---|---|---|---|
+| **Whole:** loading 1.8 billion points | 99 s | 32 s: the servers' CPU for it, over their 128 cores | Drivers ended at 88; 95; 99 s | 17, 12, 2, 9, **60** | 2, 3, 0, 3, 92 | No tail. All waited for replies, with 192 batches in flight. |
+| 20,000 queries a second, for 30 s | All served, **99.0 to 99.7%** on time | Two round trips of 3 ms | Typical 21 to 24 ms; slowest 1% 97 to 117 | 25, 21, 2, 16, 35 | 11, 10, 0, 10, 68 | Slower machines: one server lost 39% to its host. |
+| 800 batches a second beside them | None sent again | About 15 ms: three round trips, a sync and sending | Typical 0.23 s; slowest 1% 0.84, in the middle 10 s | The same | | Waiting for others. An offer spends 170 ms at its gatherer. |
+| 200,000: the first 10 s | **60% served, 10% on time** | 3.4 s: 24 clients fetch 425 MB each, and the servers sent 3 GB a second | Typical 353 ms; slowest 1% 4.0 s | 43, 20, 1, 16, 19 | 38, 20, 0, 16, 25 | All were late, as 16,600 copies were filled. |
+| Its next 20 s | **61 to 67% served, 8 to 9% on time** | 47 server cores, as when the burst came in steps. They used 65. | Typical 515 to 563 ms; slowest 1% 3.3 s | 44, 22, 1, 13, 20 | 44, 14, 0, 10, 30 | A slower machine, and waiting for it. One server lost 49%, and synced in 29 ms against the median's 5. |
+| Then with two servers killed, for 20 s | **65 to 68% served, 8 to 11% on time** | As above | Typical 467 ms; slowest 1% 3.4 s | 47, 24, 1, 8, 19, of the living | 45, 14, 0, 11, 29 | It had not recovered, so the fault hardly shows. |
+| Batches in those 50 s | **46% were given up,** after 30 s of tries | | | | | An offer spent 0.7 to 1.5 s at its gatherer, and nodes refused batches as busy. |
+| **Stepped:** 50,000, the first 10 s | 99.8% served, **88.5%** on time | 0.6 s, or about 94%: 16 clients fetch 105 MB each | Typical 30 ms; slowest 1% 1.2 s | 30, 20, 2, 15, 32 | 23, 14, 0, 14, 48 | 12,000 copies were filled. The best driver had 94%, and three had under 79. |
+| Its next 20 s, in which the drivers kept their schedule | All served, **99.7 to 99.8%** on time | | Typical 20 to 23 ms; slowest 1% 71 to 81 | 25, 21, 2, 12, 38 | 18, 10, 0, 11, 59 | Not traced |
+| 100,000; 150,000 | 97; 93% served, 89; 83% on time | | Typical 40 ms; slowest 1% 1.4 s | | | Not traced, but some drivers were already behind. |
+| 200,000, for 20 s | **90 to 94% served, 86% on time;** no batch given up | About a core a driver, as above, of the 4.3 used | Typical 30 to 34 ms; slowest 1% 0.4 to 1.0 s | 29, 22, 2, 10, 35 | 41, 13, 0, 11, 33 | Slower machines. In the last 10 s, **the 13 drivers that lost 15% or less had 98.7 to 99.9% on time.** Two that lost 27% had 39 and 47, and one that lost 56% served next to nothing. |
+| **Switch:** 1,000 a second, for 20 s | All served, 98% on time | | Typical 20 to 24 ms; slowest 1% 250 to 280 | 10, 12, 2, 23, 53 | 4, 3, 0, 5, 88 | Slower machines: one server lost 63%. |
+| 10,000 and the switch, for 20 s | **98% served, 47 to 52% on time.** Of the increases, 39% and then 81% failed. | About a core for the 270 totals and increases a second, at 3 ms each. Their scans took some 30. | Typical 98 to 114 ms; slowest 1% 2.2 to 2.9 s | 43, 16, 1, 21, 18 | 28, 12, 0, 23, 36 | More work: those scans were 46% of the servers' CPU. See [their profile](switched-meters.md#totals-and-increases-in-a-burst). |
+| Then with two servers killed, for 20 s | **98 to 99% served, 58 to 71% on time** | | Typical 45 to 77 ms; slowest 1% 2.1 to 2.5 s | 52, 18, 1, 12, 17, of the living | | The same. Ten of the burst's 3,800 batches were given up, all due in its first 10 s. |
+
+**No checked answer was wrong.** All 415,000 of the switch's were checked. In the other two runs that was every answer by meter or about a past hour, and 2% of the rest, since checking all would take a driver's eight cores.
+Reading everything back found nothing wrong, but with several drivers that misses another driver's lost reading unless the counts agree. Where batches were given up, more points were found than had been acknowledged.
+The stepped run found **31,658 fewer,** of 2.3 billion. Its slowest driver was still writing for a second after the others began to read, which would explain that many. The store was gone before we saw it, so this is not proven.
+
+| % of the CPU, in 8 s on two or three machines | whole, after 20 s | stepped, the first 8 s | stepped, at 200,000 |
+|---|---|---|---|
+| Servers: scans; answering copies' checks; taking lines | 23; 14; 15 | 29; 8; 8 | 22; 13; 6 |
+| Drivers: reading copies, of which making their first flat points | 13 | 23, 10 | 26 |
+| Drivers: the goroutine that makes the waves | **21** | 11 | 9 |
+| Drivers: fills | | 10 | |
+
+**What stands in the way.** Once they have their copies, 16 servers carry the whole burst on 47 cores, and so does any driver that has its own. **It is the cold start that they cannot carry,** and more drivers made it worse, since each fetches every copy.
+The servers reach their host's throttle, refused batches come back every second, and thousands of queries wait in each client. Its waves' goroutine then goes through all of them at every step, and took 0.8 of a core. Two of its comparisons, a third of that, are now made last; that has not been measured.
+We guessed wrongly that the drivers' cores were all that was missing. What might mend it is not built:
+
+- Clients near each other could share one fetch, as readers behind a [gateway](gateway.md) do.
+- Fills of an hour could wait until those of 15 minutes are done, and then fetch only what is missing. They are three quarters of the bytes, for 2% of the queries.
+- Fills could give way to writes on a full server.
+
+## The targets for an outage
+
+| measure | target | result |
+|---|---|---|
+| CPU of a total or an increase after a switch | 2 times | About met for ten minutes, and [up to 5 for a day](switched-meters.md#measured) |
+| The slowest query beside a switched backlog | 2 times, and none fails | [Met](turns-by-time.md#what-it-gains) |
+| The whole burst on 16 servers: on time in its first 10 s; after | 95%; 99.9% | **Missed:** 10%; 9%. A quarter of it had 88.5%; 99.8%. The first 10 s cannot reach 95% while fills take 2 to 3 s. |
+| The same with the switch, while two servers die | 99% | **Missed:** 58 to 71%, at a twentieth of the rate |
+| The client's CPU | 0.5 | **Missed:** [0.71 to 0.85](flat-copies.md) |
+| `daily` into pyarrow | 0.4 of the CPU, and 99% of 20,000 on time | **Missed:** [0.46 to 0.50](python.md#figures). That rate was not tried. |
+| Server CPU beside the peer, and the slowest query beside a paused node | | [Performance](../docs/reference/performance.md) has the results, and [the costs beside the peer](beside-the-peer.md) the floors and profiles. |
+
 ## On 484 one-core servers
 
 **More than 500 machines were refused,** so this is 484 servers and 16 drivers of eight cores. The build had the first draft of [presplitting](presplitting.md), and none of the later changes to repairs, pacing or reads.
