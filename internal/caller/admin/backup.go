@@ -72,7 +72,9 @@ type BackupOptions struct {
 	// OnNodes leaves all the reading back of the stored files to the nodes, and none to this client.
 	OnNodes bool
 	// ReadBackOneIn, if it is over 1, has it read back only its new files and, in turn, one in so many of those that it shares with the last backup.
-	// Such a backup removes no older one, so Keep must be zero.
+	// Such a backup removes no older one, so Keep must be zero. At 25 it reads about a twentieth of a long history.
+	// It is off by default because damage to a file then goes unseen for up to so many backups. Set it once reading
+	// everything no longer fits between two. See "Years of history" in journal/backup.md.
 	ReadBackOneIn int
 	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
 	Keep int
