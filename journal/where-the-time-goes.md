@@ -18,6 +18,14 @@ Its drivers were 78% busy or withheld. Half as many again should leave them unde
 3. With drivers that keep their schedule, how much of the burst is on time, and what holds up the rest?
 4. With a fifth of the stricken meters switching feeder, and two servers dying, is every answer right and on time?
 
+**120 one-core servers with their share of the meters,** once [the cold start was mended](cold-start.md) in the model. That is the least that keeps couriers through deaths. The model only assumes the price of a packet, and has no splits or moves.
+
+3. Does a cold start now drain, with no batch given up? Are `daily` queries then on time through churn, with no promise broken?
+
+**484 of them,** only if those hold. A write there needs four times as many gatherers, the ranges take three rounds to place, and the model still collapses.
+
+4. The same, and do the loaders by district now finish?
+
 ## Method
 
 [sample.py](../experiments/where-time-goes/sample.py) reads each machine's kernel counters and its node's metrics every 5 s, and [table.py](../experiments/where-time-goes/table.py) sums them by phase.
