@@ -17,7 +17,39 @@ A repeat costs its node about 10 ms, of which 4 are in the process and the rest 
 | A write that its client's throttle has kept out fails at its end, and not after 1.1 s. | Its repeats come half as often. |
 | With couriers, large sequels of new meters double a span's beat again. | [Pacing](pacing.md) had dropped that rule. It is right to, where the beat follows the cores, but couriers' beat has no room for a second wave. |
 
-**Why vouching is safe.** It does what a sequel does, later. Three conditions keep it so, and each has a story.
+## In the model
+
+[`fleet`](../experiments/gathering) had been too kind again. It now charges for each repeat's body, can keep some gatherers busy, and turns a piece back if another batch has just brought one of its meters.
+With two busy gatherers it fails just as the real servers did. These are 120 servers, whose share of the utility is 96 batches a second. Cells are the percent of 40 s of batches that were saved, for three seeds; 96 or more is no backlog.
+
+| | all new; 100 a second; two busy gatherers | all new; 150 | an eighth new; 200 |
+|---|---|---|---|
+| None of the changes | 0, 0, 0 | 14, 4, 6 | 2, 1, 3 |
+| **All four** | **96, 99, 98** | **98, 27, 98** | **91, 39, 23** |
+| Without the rule for busy nodes | 0, 0, 0 | 98, 98, 98 | 74, 57, 60 |
+| Without vouching | 96, 98, 97 | 96, 11, 97 | 57, 28, 40 |
+| Without the late refusal | 97, 99, 97 | 97, 10, 61 | 14, 6, 1 |
+| Without doubling | 98, 97, 70 | 24, 6, 14 | 12, 11, 13 |
+| With [rejoining](../experiments/gathering/rejoin.patch) in place of doubling | 98, 98, 98 | 96, 97, 92 | 99, 98, 99 |
+
+**Vouching, the fix that we set out to make, gains least here.** It matters only where no try has time for a sequel, and there the simulator's cold start never ends without it.
+The rule for busy nodes ends the one total failure, and costs something where gatherers are full of their own work.
+
+**It is a cliff.** On 300 modelled servers the busiest gatherer needs 35% of a core while all meters are new, and 16% afterwards. With 45% to spare, drafts drained in 15 s. With the model's usual 30% none did, and 484 such servers still save only 3%.
+The cost is in waves and parcels, and hardly in points, so letting fewer writes in does not lower it.
+
+| what else was tried | verdict |
+|---|---|
+| Rejoining: new meters come again in the next ordinary wave, vouched for, and have no sequel. | The best above, and not applied. With 2% new meters it adds 0.3 s to the median, a draft did not save 484 servers either, and it has not met the simulator. It is the next thing to try. |
+| Doubling only once registrations take 0.8 s | Too late: the backlog had formed by then. |
+| Sequels that leave at the common beat | Worse in all four runs. |
+| A throttle of at least six or eight writes a client, in place of two | Worse. Requests for tickets fill the couriers. |
+| Refusing whenever a busy node holds any offer | Under a fifth was saved, since it nearly always holds one. |
+| Refusing a body before it is parsed | Not built. It would save 4 ms of a repeat's 10, and the door cannot tell a scattered body from another. |
+
+## Safety
+
+Vouching does what a sequel does, later. Three conditions keep it so, and each has a story.
 
 - Every ticket of the wave is later than the entry. An older one's sender may have given up before a delete by meter, which then found no feeder.
 - The range judges by the stamp at which it asked, so a loss in the directory or a new rule of ids voids it.

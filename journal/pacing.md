@@ -3,6 +3,7 @@
 **The problem.** The beat of scattered writes followed the number of nodes. So 96 idle nodes kept a write for up to 0.4 s, and twice that if a few meters were new. A small cluster gave each offer a wave of its own, at a high price in CPU.
 
 **The choice.** A wave costs each range an entry of about 0.85 ms over its five seats. The beat is what a twentieth of the cores can afford, and a span that has credit waits for none. The rules for a quiet cluster and for the doubled beat are gone.
+The doubling [has come back](cold-start.md) where there are couriers, which none of these runs had.
 
 ## Results
 
