@@ -15,7 +15,7 @@ A repeat costs its node about 10 ms, of which 4 are in the process and the rest 
 | A busy node turns writes away only while it has held an offer for a second. | Refusals then shed the load that they are about, and stop when it has gone. |
 | A gatherer remembers each meter that it has registered, and vouches for it in later waves. | A try that has time for one wave always gains something. It is noted entry by entry, since a whole registration waits for the slowest of 30 spans. |
 | A write that its client's throttle has kept out fails at its end, and not after 1.1 s. | Its repeats come half as often. |
-| With couriers, large sequels of new meters double a span's beat again. | [Pacing](pacing.md) had dropped that rule. It is right to, where the beat follows the cores, but couriers' beat has no room for a second wave. |
+| With couriers, a span's beat doubles again while a quarter of its ranges have new meters. | [Pacing](pacing.md) had dropped that rule. It is right to, where the beat follows the cores, but couriers' beat has no room for a second wave. |
 
 ## In the model
 
@@ -41,6 +41,7 @@ The cost is in waves and parcels, and hardly in points, so letting fewer writes 
 | what else was tried | verdict |
 |---|---|
 | Rejoining: new meters come again in the next ordinary wave, vouched for, and have no sequel. | The best above, and not applied. With 2% new meters it adds 0.3 s to the median, a draft did not save 484 servers either, and it has not met the simulator. It is the next thing to try. |
+| Doubling for any large sequel with a new meter, as in the runs above | The sequels that follow a death then doubled the beat too, and the test of seven deaths failed. Two of those runs were repeated with the present rule, and did as before. |
 | Doubling only once registrations take 0.8 s | Too late: the backlog had formed by then. |
 | Sequels that leave at the common beat | Worse in all four runs. |
 | A throttle of at least six or eight writes a client, in place of two | Worse. Requests for tickets fill the couriers. |

@@ -91,7 +91,7 @@ type gathering struct {
 	warm bool
 	// carriedRanges counts its ranges, if it is carried to.
 	carriedRanges int
-	// Until crowdedUntil its waves are likely to have large sequels of new meters, which cost as much again.
+	// Until crowdedUntil its waves are likely to have new meters for a quarter of its ranges or more, whose sequels cost as much again.
 	crowdedUntil time.Duration
 	// behind counts the waves that are mostly unsaved, though their ranges have had time.
 	behind int
@@ -363,7 +363,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, tempo: of.tempo}
 	switch {
 	case of.sequel && of.awaited >= manyPieces:
-		if b.leaveAt += of.beat; len(of.vouched) > 0 { // each part of so many would call most ranges
+		if b.leaveAt += of.beat; 4*len(of.vouched) > len(of.known) { // each part of so many would call most ranges
 			of.crowdedUntil = now + senderMemory
 		}
 	case apart:
