@@ -99,7 +99,8 @@ Machines' time is the percentage computing, sending, on disk, withheld and idle.
 
 **No checked answer was wrong.** All 415,000 of the switch's were checked. In the other two runs that was every answer by meter or about a past hour, and 2% of the rest, since checking all would take a driver's eight cores.
 Reading everything back found nothing wrong, but with several drivers that misses another driver's lost reading unless the counts agree. Where batches were given up, more points were found than had been acknowledged.
-The stepped run found **31,658 fewer,** of 2.3 billion. Its slowest driver was still writing for a second after the others began to read, which would explain that many. The store was gone before we saw it, so this is not proven.
+The stepped run found **31,658 fewer,** of 2.3 billion. Its slowest driver was still writing after the others began to read. The store was gone before we saw it, so we generated the run's points again, which matched all 16 drivers' counts of what they wrote.
+Each of the 15 that read early lacked 1,658 to 2,417 points of its feeders. The slow one, which read after the last write, lacked none. Batches are scattered, so a lost one would have left it short too.
 
 | % of the CPU, in 8 s on two or three machines | whole, after 20 s | stepped, the first 8 s | stepped, at 200,000 |
 |---|---|---|---|
