@@ -76,17 +76,33 @@ analyst() {
 	return $status
 }
 
+# month needs a Python with duckdb. Its data has no seed, so it is loaded once and asked three times.
+month() {
+	local port=${PORT:-8420} own
+	local jobs=(python3 "$here/utility-jobs.py" "127.0.0.1:$((port - 1))" "$scratch/parquet" --ways natural "${more[@]}")
+	"$programs/meterline" up --dir "$scratch/own" --port "$port" >"$scratch/log" 2>&1 &
+	own=$!
+	timeout 60 sh -c "until grep -q ^ready $scratch/log; do sleep 0.2; done" && "${jobs[@]}" --load && sleep 40 &&
+		for _ in 1 2 3; do "${jobs[@]}"; done
+	local status=$?
+	kill $own
+	wait
+	return $status
+}
+
 case $job in
-ages | analyst) $job ;;
+ages | analyst | month) $job ;;
 slow-disk) slow_disk ;;
 calm) tenth --mix daily --duration 15s ;;
 outage) tenth --mix outage --duration 16s --burst-at 1s --check-share 0.1 --final-check=false ;;
+switch) tenth --mix switch --meters 400000 --rate 500 --duration 21s --burst-at 1s --check-share 0.1 --final-check=false ;;
 whole-district) "$here/../burst/run.sh" "$programs" --seed "$seed" --settle 3s --warmup 2s --duration 21s --burst-at 1s --json "${more[@]}" | sum_up ;;
 pause) bench --rate 500 --collectors none --settle 3s --warmup 2s --duration 8s --fault pause --fault-at 3s --fault-for 4s ;;
 many-ranges) ops writes --via line --batch 5000 --nodes 16 --meters 4000000 --split-bytes 2MiB --rate 800 --settle 20s --duration 4s --rounds 2 ;;
 write-wait) ops district --via line --rate 500 --settle 10s --duration 4s --rounds 2 ;;
 writes) ops writes --via line,line-no-feeder --batch 1000,10000 --settle 10s --duration 3s ;;
-queries) ops meter-1h meter-90d feeder-1h summary-90d feeder-total feeder-increase --via client,arrow,csv,json --settle 8s --duration 1500ms ;;
+raw) ops meter-1h meter-90d feeder-1h --via client,arrow,csv,json --settle 8s --duration 1500ms ;;
+reduced) ops summary-90d feeder-total feeder-increase meter-latest feeder-latest --via client,json --settle 8s --duration 1500ms ;;
 headline) "$programs/meterlab" bench --binary "$programs/meterline" --seed "$seed" --meters 30000 --settle 10s --mix headline --rate 50 --collectors none \
 	--warmup 1s --duration 6s "${more[@]}" ;;
 import) ops import ;;
