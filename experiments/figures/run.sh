@@ -76,14 +76,13 @@ analyst() {
 	return $status
 }
 
-# month needs a Python with duckdb. Its data has no seed, so it is loaded once and asked three times.
+# month needs a Python with duckdb. Its data has no seed.
 month() {
 	local port=${PORT:-8420} own
 	local jobs=(python3 "$here/utility-jobs.py" "127.0.0.1:$((port - 1))" "$scratch/parquet" --ways natural "${more[@]}")
 	"$programs/meterline" up --dir "$scratch/own" --port "$port" >"$scratch/log" 2>&1 &
 	own=$!
-	timeout 60 sh -c "until grep -q ^ready $scratch/log; do sleep 0.2; done" && "${jobs[@]}" --load && sleep 40 &&
-		for _ in 1 2 3; do "${jobs[@]}"; done
+	timeout 60 sh -c "until grep -q ^ready $scratch/log; do sleep 0.2; done" && "${jobs[@]}" --load && sleep 40 && "${jobs[@]}"
 	local status=$?
 	kill $own
 	wait
