@@ -124,13 +124,13 @@ the queries of meters that only lie between those of the backup, at the price of
 Random samples would leave some unread for good. A listing still finds a file that is missing or cut. One in 25 reads 4% and the day's new files, against a target of 5%; that is calculated, and a test checks only the rotation.
 
 **One part on many nodes.** A backup of one large range was restored by one node. Its bands are now dealt out, since they share no key and time.
-[A restore](../docs/reference/performance.md#imports-and-restores) makes 14.6 million points a second, and the target is 50. It had three of four cores busy, and was not run on more.
+[A restore](figures-before-version-6.md#imports-and-restores) makes 14.6 million points a second, and the target is 50. It had three of four cores busy, and was not run on more.
 A point still costs what a write does, about 200 ns over five nodes: it is decoded, put in a batch, checked by the leader, and encoded by three keepers. So 50 million would take ten cores.
 To be rid of that, a log entry must carry finished blocks, and the leader must check their keys and times without decoding them. That is a new kind of entry for every reader of the log, and was not built.
 
 **Many feeders.** A restore looked at each feeder in turn to see that it was empty, about 24,000 scans for 6,000 feeders. It now looks at their hull, and halves that only where it finds other feeders' points.
 
-**Parquet** takes [404 ns of CPU a point](../docs/reference/performance.md#imports-and-restores), where CSV takes 750 and the target is 250. Half is the same cost of a write. The command's half was not profiled.
+**Parquet** takes [404 ns of CPU a point](figures-before-version-6.md#imports-and-restores), where CSV takes 750 and the target is 250. Half is the same cost of a write. The command's half was not profiled.
 
 ## Not done
 

@@ -1,7 +1,7 @@
 # The costs beside the peer
 
 **The problem.** Nearly every target for CPU against one-node VictoriaMetrics was [missed](final-figures.md), and two ratios looked worse than the last release's.
-This entry has each such row's profile, its floor, and what was tried. [Performance](../docs/reference/performance.md#beside-the-peer) has the results.
+This entry has each such row's profile, its floor, and what was tried. [Performance](figures-before-version-6.md#beside-the-peer) has the results.
 
 **The method.** The machine had no cycle counters, and a load average of 100 to 200, so runs in turn differed by half. Builds that ran *at the same time* agreed far better:
 to about 2% for a loop on one core, and 2 to 20% for clusters. "Idle" below means another machine, where eight clusters of five nodes ran side by side, each on four cores with its driver, on seeds 7711 to 7713.

@@ -89,7 +89,7 @@ Two million rows of the jobs' shape, through the library's column writers, in on
 
 ## Where the misses go
 
-[The manual's figures](../docs/reference/performance.md#a-utilitys-month) are from an idle machine. These are of commit 805fd28a and 8,000 meters, with five nodes and the gateway on three cores of a busy one.
+[The manual's figures](figures-before-version-6.md#a-utilitys-month) are from an idle machine. These are of commit 805fd28a and 8,000 meters, with five nodes and the gateway on three cores of a busy one.
 The jobs ran three times, and each answer matched DuckDB's. `experiments/sql/targets.py` gave the rest, once.
 
 | measure | result | target | profile of a miss |

@@ -1,7 +1,7 @@
 # Figures of earlier releases
 
 These were measured at the commits that they name. Writes, reads and the bearing of floods have all changed since, so they show how the system behaved then, and how to measure it.
-The machines and settings are those of [performance](../docs/reference/performance.md), and on separate machines of [scaling](../docs/reference/scaling.md), which defines `$fleet`.
+The machines and settings are those of [performance](figures-before-version-6.md#performance), and on separate machines of [scaling](figures-before-version-6.md#scaling), which defines `$fleet`.
 
 ## Writes and totals beside the peer
 
@@ -170,7 +170,7 @@ meterlab scale --nodes 100,1000 --dir /dev/shm/scale --patience 120s --linger 10
 | `status`, ms | 0.9 | 1.2 | 1,000 |
 | Hops of a search with an empty cache, mean and p99 | 2.5, 3 | 2.8, 3 | |
 
-[Scaling](../docs/reference/scaling.md) has the measured results and plots from 25 to 1,000 separate machines, where most targets are missed. [The tree](../docs/internals/tree.md#results) has simulated results for up to 10,000.
+[Scaling](figures-before-version-6.md#scaling) has the measured results and plots from 25 to 1,000 separate machines, where most targets are missed. [The tree](../docs/internals/tree.md#results) has simulated results for up to 10,000.
 
 ## The outage on 100 machines
 

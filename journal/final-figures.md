@@ -2,7 +2,7 @@
 
 **The problem.** The manual mixed runs of many commits, crowded cores and an untuned peer. So one commit, fb7c8ea8, was measured by [one script](../experiments/figures/run.sh).
 This entry sets its results against each target. A target counts as met only if every run meets it.
-[Performance](../docs/reference/performance.md) has the method, and the results of [a later commit](#measured-again) where there are any.
+[Performance](figures-before-version-6.md#performance) has the method, and the results of [a later commit](#measured-again) where there are any.
 
 ## The runs
 
@@ -41,7 +41,7 @@ Our first run was void, as its driver fell behind. It is also the one from which
 
 | measure | target | result | met |
 |---|---|---|---|
-| 40 million scattered meters on 16 servers | p99 of 250 ms on 16 cores | See [scaling](../docs/reference/scaling.md). That rate from 4 million meters, on one machine: 234 to 464 ms on 13.5 to 16.2 cores | no |
+| 40 million scattered meters on 16 servers | p99 of 250 ms on 16 cores | See [scaling](figures-before-version-6.md#scaling). That rate from 4 million meters, on one machine: 234 to 464 ms on 13.5 to 16.2 cores | no |
 | Scattered against district CPU, over 150 ranges | 1.5 | 1.42, 1.55, 1.40. The first rounds gave 0.97 to 1.17, as districts were still dear | in two of three |
 | The same on 100 and 1,000 machines | 2 | Not measured again: [real networks](waves-on-real-networks.md), [couriers](couriers.md) | |
 | District lines against the peer: 1,000; 10,000 | 0.4; 0.25 | 0.71, 0.77, 0.87; 0.43, 0.30, 0.53 | no |
@@ -56,8 +56,8 @@ Our first run was void, as its driver fell behind. It is also the one from which
 
 | measure | target | result | met |
 |---|---|---|---|
-| The burst on 16 servers | 99% on time from the tenth second | See [scaling](../docs/reference/scaling.md). One driver's share on one machine: 100%, in three void runs, with no server killed | |
-| The calm p99, its cores, and Arrow at the full rate | | Not measured here: [scaling](../docs/reference/scaling.md), [the calm wait](calm-wait.md) | |
+| The burst on 16 servers | 99% on time from the tenth second | See [scaling](figures-before-version-6.md#scaling). One driver's share on one machine: 100%, in three void runs, with no server killed | |
+| The calm p99, its cores, and Arrow at the full rate | | Not measured here: [scaling](figures-before-version-6.md#scaling), [the calm wait](calm-wait.md) | |
 | HTTP at twice and ten times capacity | 90% | Not measured again: [handshake floods](handshake-floods.md) | |
 | Times less CPU than the native export: 90 days; a feeder's hour | 5; 12 | 1.04, 1.37, 1.30; 5.6, 4.7, 5.6 | no |
 | A meter's hour as JSON, against the peer | 0.8 | 1.91, 1.67, 1.35 | no |

@@ -34,7 +34,7 @@ We kept that tier: to drop it would have had one correction rewrite each such wi
 
 ## Measured
 
-[A start with 22 TB](../docs/reference/performance.md#a-large-disk) meets the targets of 2 GB and 60 s, on a warm folder. The figures of before were calculated, so neither change was measured by itself.
+[A start with 22 TB](figures-before-version-6.md#a-large-disk) meets the targets of 2 GB and 60 s, on a warm folder. The figures of before were calculated, so neither change was measured by itself.
 What is left is 850 bytes of heap and 7 µs for each file.
 
 ## What stands in the way

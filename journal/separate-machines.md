@@ -62,7 +62,7 @@ Again no more than 500 were to be had, so that stays unanswered. **350 servers a
 ## Every run
 
 The machines are virtual, and differ in speed by up to a half. A tunnel on each one's own cores carries its traffic, and the host throttles one that is about two thirds busy.
-Each run had a fresh store, TLS, five zones and default settings. The commands are in [scaling](../docs/reference/scaling.md).
+Each run had a fresh store, TLS, five zones and default settings. The commands are in [scaling](figures-before-version-6.md#scaling).
 
 | commit | machines | load | outcome |
 |---|---|---|---|

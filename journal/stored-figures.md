@@ -22,7 +22,7 @@ Its neighbours are decoded as if the series began or ended there. An outage in t
 
 ## Measured
 
-[The manual](../docs/reference/performance.md#long-queries) has the runs. The targets are for 1,000 meters. Single runs of that size, on busy cores, read 347 MB in 3.5 to 5.3 s of CPU for a total (from 2,967 MB and 14 s), and 22 MB for `latest` (from 327).
+[The manual](figures-before-version-6.md#long-queries) has the runs. The targets are for 1,000 meters. Single runs of that size, on busy cores, read 347 MB in 3.5 to 5.3 s of CPU for a total (from 2,967 MB and 14 s), and 22 MB for `latest` (from 327).
 So both read too much. Ten times the idle runs' CPU would just meet the target. Increases gain under half, since the registers that also run backwards are decoded whole.
 At 926f286b the benchmark itself adds up `latest` and increases wrongly, so use its present source on both sides.
 
