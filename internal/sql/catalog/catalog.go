@@ -75,6 +75,17 @@ func (t *Table) TellsOfAttributes(used func(column int) bool) bool {
 	return t.Name == "pg_attribute" || t.Name == "columns" || count >= 0 && used(count)
 }
 
+// IsOfAnotherTable reports whether a row with some value in a column is sure to describe a table other than meters.
+func (t *Table) IsOfAnotherTable(column int, v value.Value) bool {
+	switch meters := Find("public", "meters"); t.Columns[column].Name {
+	case "attrelid", "oid":
+		return v.Int != meters.id
+	case "table_name", "relname":
+		return v.Text != meters.Name
+	}
+	return false
+}
+
 func readTable(words []string) *Table {
 	t := &Table{id: value.OID.Parse(words[1], nil).Int}
 	t.Schema, t.Name, _ = strings.Cut(words[0], ".")

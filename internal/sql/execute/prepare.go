@@ -33,6 +33,8 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone, r.eval)
 	case algebra.Meters:
 		ready.Source = pushdown.Meters(source, ready.Steps)
+	case algebra.Catalog:
+		ready.Source = pushdown.Catalog(source, ready.Steps)
 	case algebra.Values:
 		ready.Source = algebra.Values(algebra.Map(source, func(list []*expr) []*expr { return algebra.Map(list, r.fold) }))
 	case algebra.Unnest:

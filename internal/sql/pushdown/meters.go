@@ -8,17 +8,40 @@ import (
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/catalog"
+	"meterline/internal/sql/value"
 )
 
 // Meters narrows that table by the conditions which come first among some steps. They must still be checked.
 func Meters(source algebra.Meters, steps []algebra.Step) algebra.Source {
-	var columns, conditions []*expr
-	for i, c := range catalog.MetersColumns(source.Names) {
+	conditions := firstConditions(catalog.MetersColumns(source.Names), steps)
+	meters, _ := namesIn(allOf(conditions), algebra.MeterOfPeriod)
+	if source.Meters = plan.StorableMeters(meters); meters != nil && len(source.Meters) == 0 {
+		return algebra.Table{}
+	}
+	source.Where = whereOf(allOf(conditions), algebra.FirstAttribute, source.Names)
+	return source
+}
+
+// Catalog spares a look-up the read of the attributes' names, whose range may be down, if it asks about one table and that is not meters.
+func Catalog(source algebra.Catalog, steps []algebra.Step) algebra.Source {
+	for _, condition := range allOf(firstConditions(source.Columns, steps)).Conjuncts() {
+		subject, operator, constant := comparison(condition)
+		if operator == "=" && subject.Kind == algebra.Column && subject.Up == 0 && source.IsOfAnotherTable(subject.Index, constant.Value) {
+			return algebra.Table{Columns: source.Columns, Rows: source.Rows}
+		}
+	}
+	return source
+}
+
+// firstConditions returns those which come first among some steps, in terms of their source's columns.
+func firstConditions(ofSource []value.Column, steps []algebra.Step) (conditions []*expr) {
+	var columns []*expr
+	for i, c := range ofSource {
 		columns = append(columns, algebra.NewColumn(i, c))
 	}
 	var inline func(*expr) *expr
 	inline = func(e *expr) *expr {
-		if e.Kind == algebra.Column {
+		if e.Kind == algebra.Column && e.Up == 0 {
 			return columns[e.Index]
 		}
 		return e.Map(inline)
@@ -32,12 +55,7 @@ func Meters(source algebra.Meters, steps []algebra.Step) algebra.Source {
 			break
 		}
 	}
-	meters, _ := namesIn(allOf(conditions), algebra.MeterOfPeriod)
-	if source.Meters = plan.StorableMeters(meters); meters != nil && len(source.Meters) == 0 {
-		return algebra.Table{}
-	}
-	source.Where = whereOf(allOf(conditions), algebra.FirstAttribute, source.Names)
-	return source
+	return conditions
 }
 
 // whereOf returns what a condition requires of some attributes, whose columns begin at first.
