@@ -54,6 +54,18 @@ select time, value from readings order by 1, 2;`
 	psql(t, ours, "\\d+ latest\n\\dt+\n\\dn\n\\l")
 }
 
+// Past its first thousands of rows, an answer's fields are copied from those that it has had.
+func TestLongAnswersKeepPostgreSQLsBytesInEachFormat(t *testing.T) {
+	rows := `select '` + strings.Repeat("long", 20) + `', timestamptz '2026-01-01Z' + i % 9000 * interval '1 s', i % 3, (i % 7 - 3)::float8 * 0 / 3, (i % 11)::float8 / 3, 1, i % 2 = 0,
+		nullif(i % 5, 0), i % 4 * -1e300::float8, i * 35184372088832, (array['', '0', '\.', 'a"b', e'\n'])[1 + i % 5], null from generate_series(1, 20000) i`
+	script := rows + ";\n"
+	for _, options := range []string{"format text", "format binary", "format csv, header", "format csv, delimiter ':', null '0'", "delimiter ' ', null 't'"} {
+		script += "copy (" + rows + ") to stdout (" + options + ");\n"
+	}
+	script += "begin; declare c cursor for " + rows + "; fetch 10000 c; set timezone = 'Asia/Kolkata'; " + rows + "; commit;"
+	equal(t, psql(t, ours, script), psql(t, theirs, script))
+}
+
 func TestPythonsDriversGetWhatTheyDoFromPostgreSQL(t *testing.T) {
 	needs(t, "METERLINE_TEST_POSTGRES")
 	python := needs(t, "METERLINE_TEST_SQL_PYTHON")

@@ -150,6 +150,20 @@ func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
 	})
 }
 
+// The lost entry may be the one that the gatherer remembers, and mending lists only the meters that have points.
+func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
+	tellGatheredAndCarried(t, func(w *world) {
+		points := w.readingOf("1", "77")
+		w.registerInVain(points)
+		for _, m := range w.machines {
+			m.doubtRecords()
+		}
+		w.runFor(time.Second)
+		w.requireCall(points, "new registration", func(x *exchange) bool { return listsMeter(x, "77") })
+		w.readOften()
+	})
+}
+
 // No try gets as far as a sequel, and machines fail meanwhile. Each batch must still be saved, and its meters found by their ids.
 func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 	tellGatheredAndCarried(t, func(w *world) {
