@@ -78,6 +78,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
 | | [Splitting `route`](splitting-route.md) | Where are its seams, and what shows that nothing changed? |
 | | [Splitting `seat`](splitting-seat.md) | Which of its parts can have state and tests of their own? |
+| | [Reading version 6](reading-version-6.md) | Can its last mechanisms lose a point or answer wrongly? |
 | | [A newcomer's trial](newcomer.md) | What stops a reader who has only the manual? |
 | | [Packaging](packaging.md) | How is a release built and checked with no container engine? |
 | | [A model of exchanges and backups](model-of-exchanges.md) | How can the simulator run code that waits on goroutines, and what did that find? |
