@@ -128,6 +128,11 @@ Random samples would leave some unread for good. A listing still finds a file th
 A point still costs what a write does, about 200 ns over five nodes: it is decoded, put in a batch, checked by the leader, and encoded by three keepers. So 50 million would take ten cores.
 To be rid of that, a log entry must carry finished blocks, and the leader must check their keys and times without decoding them. That is a new kind of entry for every reader of the log, and was not built.
 
+**Both under faults.** The simulator's operator rots every file between sampled backups, amid crashes and interruptions, and restores 800,000 points in two slices, through an interruption and two dead machines.
+That lost nothing. Reading the code found [a backup that could fail for ever](bugs/sampled-backup-is-stuck-on-a-rotten-file.md). Of five faults planted by hand, the stories caught a turn that never passes and two ways to skip a band.
+The other two do no harm there: a missing file that is trusted is found as the backup finishes, and a part with no extents claims all keys.
+A sampled backup inherits its base's extents, so they only grow. Until one reads all, a restore marks more than it must, and a manifest may have the id of an erased meter as a bound.
+
 **Many feeders.** A restore looked at each feeder in turn to see that it was empty, about 24,000 scans for 6,000 feeders. It now looks at their hull, and halves that only where it finds other feeders' points.
 
 **Parquet** takes [404 ns of CPU a point](figures-before-version-6.md#imports-and-restores), where CSV takes 750 and the target is 250. Half is the same cost of a write. The command's half was not profiled.

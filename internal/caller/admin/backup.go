@@ -73,6 +73,7 @@ type BackupOptions struct {
 	OnNodes bool
 	// ReadBackOneIn, if it is over 1, has it read back only its new files and, in turn, one in so many of those that it shares with the last backup.
 	// Such a backup removes no older one, so Keep must be zero. At 25 it reads about a twentieth of a long history.
+	// If it meets damage in a file whose turn it is not, it begins again and reads back all.
 	// It is off by default because damage to a file then goes unseen for up to so many backups. Set it once reading
 	// everything no longer fits between two. See "Years of history" in journal/backup.md.
 	ReadBackOneIn int
@@ -240,6 +241,11 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	// Its tasks cannot tell why the place or their files have gone.
 	if errors.Is(err, backup.ErrUnseen) || errors.Is(err, backup.ErrDamaged) {
 		err = cmp.Or(archive.MayFinish(ctx, m.ID), err)
+	}
+	// Only a read in its turn mends a file, and turns pass only with a finished backup. So a repeat could meet the same damage for ever.
+	if errors.Is(err, backup.ErrDamaged) && options.ReadBackOneIn > 1 {
+		options.ReadBackOneIn = 0
+		return c.Backup(ctx, dest, options)
 	}
 	if err != nil {
 		return BackupReport{}, fmt.Errorf("backup %d is unfinished, so run it again: %w", m.ID.Number(), err)

@@ -474,10 +474,12 @@ func (o *operator) upgrade() {
 	o.old = false
 }
 
-func (o *operator) backUp() {
+func (o *operator) backUp() { o.backUpWith(operating.BackupOptions{}) }
+
+func (o *operator) backUpWith(options operating.BackupOptions) {
 	saved := savedBooks{books: o.clone(), Storage: operating.Storage{Path: o.place}}
 	o.do(fmt.Sprint("backup ", len(o.backups)), func(ctx context.Context) error {
-		report, err := o.client.Backup(ctx, saved.Storage, operating.BackupOptions{})
+		report, err := o.client.Backup(ctx, saved.Storage, options)
 		if saved.number = report.Number; err == nil && report.Points != int64(len(saved.readings)) && !o.old {
 			return route.Invalid(fmt.Errorf("it counts %d points for %d", report.Points, len(saved.readings)))
 		}
