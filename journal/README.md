@@ -43,6 +43,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? How are years of history copied quickly? |
 | | [Zones, drains and health](zones.md), [pausing](pausing.md) | What does a fleet wait for, and how is it held still? |
 | | [Rolling upgrades](rolling-upgrades.md) | How do two programs share a cluster, and how is a new field held back? |
+| | [Version 5 held back](version-5-held-back.md), [its checks](checks-of-version-5.md), [its cost](cost-of-version-5.md) | Why did it wait, and what did its fixes find and cost? |
 | | [The end of version 4](end-of-version-4.md) | How does an old folder reach version 5 if no range serves before that? |
 | | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |

@@ -31,7 +31,7 @@ looked for those that no run on real processes had checked, and added runs for t
 | The last release's folders and backups open whole, and its manual's examples run. | `upgrade`, `examples` |
 | Rights, import, copied folders, accepted losses and `purge` | The 133 scripts of `finds`, which are not recorded runs |
 
-Nothing here checks the brief's rates or its O(log N) hops, which [are measured apart](../docs/reference/scaling.md). Nor does it check S3 under faults, or real power loss.
+Nothing here checks the target rates or the O(log N) hops, which [are measured apart](../docs/reference/scaling.md). Nor does it check S3 under faults, or real power loss.
 
 ### Wrong clocks without setting one
 

@@ -26,7 +26,7 @@ Four stories still hold moves for balance, or wait out splits, since they arrang
 
 ## The independent checks
 
-[The patch](../experiments/adapted-checks) lists the changes. These runs were of this round's code as it was at cc0efeb6, with seed 4100, on two to four shared cores.
+[The patch](../experiments/adapted-checks) lists the changes. These runs were of commit cc0efeb6, with seed 4100, on two to four shared cores.
 
 | check | result |
 |---|---|
