@@ -30,11 +30,6 @@ func MeterOf(entries []Entry) Meter {
 	return entries
 }
 
-// NamesFeeders reports whether what holds may depend on a reading's feeder.
-func (m Meter) NamesFeeders(ids declared.IDs) bool {
-	return ids != declared.IDsUnique && slices.ContainsFunc(m, func(e Entry) bool { return e.Feeder != "" })
-}
-
 // On returns what holds for its readings on a feeder, in periods that cover all times.
 func (m Meter) On(feeder string, ids declared.IDs, names []string) []Period {
 	return joined(m.steps(names, func(e *Entry) bool { return e.HoldsOn(feeder, ids) }), func(*Period) string { return feeder })

@@ -163,9 +163,6 @@ func (f *Fleet) number(i int) uint32 {
 // Name returns the meter's id.
 func (m *Meter) Name() string { return strconv.FormatUint(uint64(m.Number), 10) }
 
-// AppendName appends the meter's id.
-func (m *Meter) AppendName(dst []byte) []byte { return strconv.AppendUint(dst, uint64(m.Number), 10) }
-
 // FeederAt returns the feeder under which the meter reports the slot's reading.
 func (m *Meter) FeederAt(slot Slot) int {
 	if slot < m.Moved {

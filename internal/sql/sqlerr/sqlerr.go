@@ -69,7 +69,6 @@ const (
 	PastLimit          Code = "54000"
 	TooComplex         Code = "54001"
 	WrongState         Code = "55000"
-	FixedSetting       Code = "55P02"
 	Canceled           Code = "57014"
 	Shutdown           Code = "57P01"
 	Unavailable        Code = "58000"
