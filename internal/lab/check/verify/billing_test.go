@@ -87,6 +87,14 @@ func TestDoctoredBills(t *testing.T) {
 		row.Covered, row.Estimated = 0.75, 1
 		return row
 	}
+	// Feeder 8 is given an exchange and then a correction, and feeder 7 a smaller one after that.
+	twoFeeders := func(s *story, ids history.IDs) {
+		s.Billing = ids
+		s.exchange(30, ack, 3)
+		s.exchange(32, ack, 2)
+		s.exchange(34, ack, 1.5)
+		s.Exchanges[2].Feeder = "7"
+	}
 	marked := func(r *history.Read) {
 		for i := range r.Summaries {
 			r.Summaries[i].Estimated, r.Summaries[i].Sum = 1, 3
@@ -128,6 +136,9 @@ func TestDoctoredBills(t *testing.T) {
 		{"correction undone", WrongBill, func(s *story) { s.exchange(30, ack, 1.5); s.exchange(32, ack, 2); s.bill(40, "8", 4.5, 2) }},
 		{"withdrawal undone", WrongBill, func(s *story) { s.exchange(30, ack, 1.5); s.exchange(32, ack, 0); s.bill(40, "8", 4.5, 2) }},
 		{"failed exchange lands, or not", "", func(s *story) { s.exchange(30, unknown, 1.5); s.bill(40, "8", 4.5, 2); s.bill(40, "8", 4, 2) }},
+		{"a feeder's own exchange", "", func(s *story) { twoFeeders(s, history.Undeclared); s.bill(40, "8", 5, 2) }},
+		{"but not its earlier one", WrongBill, func(s *story) { twoFeeders(s, history.Undeclared); s.bill(40, "8", 6, 2) }},
+		{"nor with unique ids", WrongBill, func(s *story) { twoFeeders(s, history.Unique); s.bill(40, "8", 5, 2) }},
 		{"refused exchange lands", WrongBill, func(s *story) { s.exchange(30, history.Refused, 1.5); s.bill(40, "8", 4.5, 2) }},
 
 		{"fall is marked", "", func(s *story) { fallen(s) }},

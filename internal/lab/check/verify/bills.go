@@ -135,6 +135,9 @@ func (m *meterBills) add(p piece) {
 			continue
 		}
 		p, every := p, int64(m.Every)
+		if own, has := p.ownAmounts[feeder]; m.byFeeder && has {
+			p.amount = p.amount.with(own)
+		}
 		if m.byFeeder && slices.Contains(p.skippers, feeder) {
 			p.amount.high = history.MostPerStep * float64((p.to-p.from)/billingStep)
 		}

@@ -20,8 +20,15 @@ type account struct {
 	readings  map[int64]*states[filing]
 	times     []int64
 	exchanges map[int64]*states[exchange]
+	// declared has the exchanges again, apart for each feeder that was named.
+	declared map[feederStep]*states[exchange]
 	// feeders are all that it has been sent under.
 	feeders []string
+}
+
+type feederStep struct {
+	feeder string
+	to     int64
 }
 
 // filing is a stored reading. It has no feeders while it is absent. They are in order, with the empty one last.
@@ -90,7 +97,8 @@ func entry[K comparable, V any](m map[K]*V, key K) *V {
 func (l ledger) account(s history.Series) *account {
 	a := entry(l, accountName{s.Meter, s.Channel})
 	if a.readings == nil {
-		*a = account{accountName: accountName{s.Meter, s.Channel}, readings: map[int64]*states[filing]{}, exchanges: map[int64]*states[exchange]{}}
+		*a = account{accountName: accountName{s.Meter, s.Channel}, readings: map[int64]*states[filing]{}}
+		a.exchanges, a.declared = map[int64]*states[exchange]{}, map[feederStep]*states[exchange]{}
 	}
 	return a
 }
@@ -135,7 +143,9 @@ func (l ledger) exchange(e *history.Exchange) {
 		is = exchange{}
 	}
 	const step = int64(history.BillingStep)
-	entry(l.account(e.Series).exchanges, bucketOf(e.Time, step)+step).set(is, e.Call)
+	a, to := l.account(e.Series), bucketOf(e.Time, step)+step
+	entry(a.exchanges, to).set(is, e.Call)
+	entry(a.declared, feederStep{e.Feeder, to}).set(is, e.Call)
 }
 
 func without(feeders []string, feeder string) []string {

@@ -22,6 +22,8 @@ type piece struct {
 	owned   bool
 	// skippers may lack one of its readings, and have others on both sides. With undeclared ids, each shares out its own longer step.
 	skippers []string
+	// ownAmounts are the growth by each feeder's own exchange, which with undeclared ids holds there whatever another was given.
+	ownAmounts map[string]bounds
 	// mayGuess and mustGuess say whether it may, or must, be estimated.
 	mayGuess, mustGuess bool
 }
@@ -85,11 +87,11 @@ func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
 		p := piece{from: from.time, to: to.time, amount: nothing(), sure: from.sure && to.sure, mustGuess: true}
 		if p.feeders, p.owned = a.owners(to, ids); ids != history.Unique {
 			p.skippers = slices.DeleteFunc(slices.Clone(a.feeders), func(feeder string) bool { return !skips(feeder, readings, i) })
+			p.ownAmounts = a.ownAmounts(read, from, to)
 		}
 		exchanges := a.exchanges[to.time].during(read)
 		for _, e := range exchanges {
-			replaced := e.final - e.initial
-			if growth := (bounds{to.value.low - from.value.high + replaced, to.value.high - from.value.low + replaced}); growth.high >= 0 {
+			if growth := e.growth(from, to); growth.high >= 0 {
 				p.amount, p.mustGuess = p.amount.with(growth), false
 			}
 		}
@@ -110,6 +112,30 @@ func (a *account) steps(read history.Call, ids history.IDs) (pieces []piece) {
 		}
 	}
 	return pieces
+}
+
+func (e exchange) growth(from, to sighted) bounds {
+	replaced := e.final - e.initial
+	return bounds{to.value.low - from.value.high + replaced, to.value.high - from.value.low + replaced}
+}
+
+func (a *account) ownAmounts(read history.Call, from, to sighted) map[string]bounds {
+	var amounts map[string]bounds
+	for _, feeder := range a.feeders {
+		amount := nothing()
+		for _, e := range a.declared[feederStep{feeder, to.time}].during(read) {
+			if growth := e.growth(from, to); e != (exchange{}) && growth.high >= 0 {
+				amount = amount.with(growth)
+			}
+		}
+		if amount != nothing() {
+			if amounts == nil {
+				amounts = map[string]bounds{}
+			}
+			amounts[feeder] = amount
+		}
+	}
+	return amounts
 }
 
 // skips reports whether a feeder may have a longer step that spans the one which the ith reading closes.
