@@ -11,15 +11,19 @@ All were on 32 AMD EPYC cores. e91e0900 is release 0.5.0. It was built with toda
 | commit | jobs | seeds | notes |
 |---|---|---|---|
 | 6d9e1bc8 | `calm`, in turn with e91e0900 | 6001 | Before pacing by credit. Both took 8.3 cores, with a write's median at 16 and 17 ms. So nothing else in version 6 had changed the job's cost. |
-| 6d9e1bc8 | `switch` | 6001 | **Void, on 15.6 of 16 cores.** 88% were on time. 93% of the increases failed, half of the totals, and 0.6% of the rest. |
+| 6d9e1bc8 | `switch` | 6001 | **Void, on 15.6 of 16 cores.** 88% of the queries of one meter or feeder were on time. 93% of the increases failed, half of the totals, and 0.6% of the rest. |
 | 6d9e1bc8 | `raw`, `reduced`, `month` | 6010 to 6012 | Trials of the scripts. `raw` failed, as today's driver cannot start c53c559. `month` was cut off at 400 s, with no result. |
 | c0795052 | `history.sh`: one load, `repair` and `long` three times, `backup` and `restore` once | 6101 | The third `long` began while seats were still moving, and is the worst. Stored figures have changed their version since. |
 | c0795052 | `reload.sh`, on all 32 cores | | Parquet took 378 ns a point in the command and 474 on the nodes, and CSV 808 and 388. |
 | f4ddcde5 | `reload.sh` three times at once; `BenchmarkRepair` three times; `BenchmarkLargeDisk` | | A restore of those 31 million points made 9.5 to 11.6 million a second. Each copy was timed for 2.5 s, and so not compared with its source. |
 | f4ddcde5 | `pause` | 6021 | The slowest query took 111 ms, and 98 just before the pause. |
-| f4ddcde5 | `switch` | 6001 | 89% were on time. **93% of the increases failed,** 55% of the totals, and 0.4% of the rest. |
+| f4ddcde5 | `switch` | 6001 | 89% of those were on time. **93% of the increases failed,** 55% of the totals, and 0.4% of the rest. |
 | dcf46460 | `calm` and `outage`, in turn with e91e0900 and c53c559 | 6201 to 6203 | See below. The code differs from 9bf04bf0's only in how exchanges are read. |
-| dcf46460 | `raw`, `reduced` | 6210 to 6212 | `raw` failed again, for the same reason. |
+| dcf46460 | `raw`, `reduced` | 6210 to 6212 | `raw` failed again, for the same reason. So c53c559 has only the main job. |
+| 9bf04bf0 | `raw`; `writes`; `headline` and `import` | 6210 to 6212; 6220 to 6222; 6240 to 6242 | Three seeds at once, on ten cores each. One `headline` of the peer was void. The median wait for a meter's 90 days was 3.8 to 4.1 ms, and the peer's 12 to 13. Importing 7.2 million rows took 1.7 to 1.9 s, e91e0900 1.9 to 2.3, and the peer 1.2 to 1.4. |
+| 9bf04bf0 | `month` three times at once; `compare.py` three times; `measure.py` for unique ids and both feeders, beside e91e0900 | | `targets.py` was not yet in this commit, and did not run. |
+| 9bf04bf0 | `pause` | 6231 to 6233 | 93, 60 and 72 ms |
+| 9bf04bf0 | `switch --rate 200`, in turn with e91e0900 | 6251, 6252 | We lowered the rate after the two runs above. 9.7 and 9.4 server cores against 14.2 and 13.3, and 4.2 and 4.0 in the driver against 11.7 and 13.5. Both of e91e0900's were void. See [below](#totals-that-the-checker-rejected). |
 
 | by seed | dcf46460 | e91e0900 | c53c559 |
 |---|---|---|---|
@@ -30,10 +34,16 @@ All were on 32 AMD EPYC cores. e91e0900 is release 0.5.0. It was built with toda
 | `outage`: withheld | 87, 28, 41 | 75, 65, 40 | 58, 126, 69 |
 | Server cores | 6.1, 6.0, 6.6 | 8.7, 8.9, 9.3 | 14.4, 11.2, 14.4 |
 | The driver's cores | 6.5, 6.9, 6.8 | 8.5, 9.1, 9.0 | |
-| On time, % | 96.9, 99.7, 99.66 | 94.26, 99.57, 96.45 | 76 to 88% failed |
+| On time, % | 96.9, 99.7, 99.66 | 94.26, 99.57, 96.45 | 76 to 89% failed |
 | The driver's p99 lateness, ms; over 10 is void | 38, 4, 7 | 31, 11, 20 | 85, 2,318, 78 |
 
 **One regression:** a scattered write's median is two to three times what it was. [Pacing](pacing.md) bought a third of the CPU with it, and had expected 9 ms for a fifth.
+In closed loops, scattered batches of 1,000 also cost 3 to 19% more than in e91e0900, seed by seed, and district ones 13 to 20% less.
+
+## Totals that the checker rejected
+
+With seed 6251 the checker called 4 of 728 `outage-total-10m` wrong, and 8 of e91e0900's. With seed 6252 it called none wrong. The script had dropped the messages.
+Whether the store or the checker is at fault is not known.
 
 ## Loss and cost, from the runs on history
 
@@ -49,3 +59,40 @@ With 60 disks lost a day, some range loses its history once in 18 years. By the 
 That is 6.3 × 10¹⁴ points, at the measured 0.94 bytes in each of three copies and 0.86 in a backup. The prices are assumed. Without rollups or a cold tier, nothing has made the disks cheaper.
 
 **A restore is no cheaper than before.** It took 479 ns a point on the nodes, as e91e0900's did. It is five times as fast only because it uses 13 cores. Writing blocks without decoding them is [not built](backup.md).
+
+## The targets
+
+A target is met only if every run meets it. Linked results are from their own entries, and were not measured again here.
+
+| | measure | target | result | |
+|---|---|---|---|---|
+| An outage | CPU of a total or an increase after a switch, against none | 2 | 0.9 to 2.0 for ten minutes, and 1.7 to 2.1 for a day; e91e0900 had 1.4 to 13. One run. [Other selections](switched-meters.md#measured) reach 5. | missed |
+| | The slowest query beside a switched backlog | 2 times, and none fails | [Its entry](turns-by-time.md#what-it-gains) | met |
+| | The whole burst on 16 servers: the first 10 s; after | 95%; 99.9% | [10%; 9%](where-the-time-goes.md#on-16-servers-again) | missed |
+| | With the switch, while two servers die | 99% | 58 to 71%, at a twentieth of the rate | missed |
+| | The client's CPU in the burst | 0.5 | 0.76, with the driver's own; 0.30 to 0.36 with the switch | missed |
+| | `daily` into pyarrow: CPU; 20,000 a second on time | 0.4; 99% | 0.57 to 0.62; not measured | missed |
+| | Against the peer: 90 days; a feeder's hour; its increase | 0.5; 0.1; 0.5 | 0.21 to 0.56; 0.10 to 0.16; 1.2 to 1.7. The first is better than it was only because the peer did worse here. | missed |
+| | The slowest query beside a paused node | 100 ms | 60, 72, 93 and 111 | missed in one run of four |
+| A large fleet | A write's p99 on 96 processes; with 2% new meters | 0.15; 0.45 s | [0.07; 0.28](pacing.md#results) | met |
+| | Light scattered writes' CPU, against district batches' | 2 | [2.0 to 2.1](pacing.md#results) | missed |
+| | Job `calm`: server cores; a write's median | 0.65; 30 ms | 0.58, 0.64 and 0.75; 49 to 92 | missed |
+| | A cold start on 20 nodes | 12 s; 60 s of CPU | [9 to 10; 32 to 35](presplitting.md) | met |
+| | 1,000 machines: 40 million new meters | no backlog after 60 s | That size was refused. [It failed on 484.](where-the-time-goes.md#on-484-one-core-servers) | not measured |
+| | There, a write's p99, and queries on time through churn | 0.8 s; 99.9% | A modelled p99 of [1.2 to 1.6 s](pacing.md#results) | not measured |
+| | There, the worst 5 s after seven deaths | 90% | [Modelled](pacing.md#slack): all with 4.5 ranges a node, and 14% with eight | not measured |
+| | There, hops and the busiest node's searches | reported | On 484: 3 hops, or once 6; four times the median's | not measured |
+| | 3,000 modelled servers under a sudden load | under 50 failed tries | | not measured |
+| History | Repair of a five-year range, from any order | 100 MB/s | 197 to 549 | met |
+| | 1,000 meters' year by day, as a total | 200 MB; 3 s | 410 to 520 MB; 6 to 8 s, scaled from 400 meters on a cluster. [The cause](stored-figures.md#measured) | missed |
+| | Their first `latest` | 10 MB | 22 to 28, likewise | missed |
+| | 20 TB: tables; ready | 2 GB; 60 s | 1.0 GB; 8.8 s, of linked files with a warm cache | met |
+| | Restoring one range | 50 million points/s | 27 million, for one feeder in 29 ranges | missed |
+| | A day's backup: share read back | 5% | One in 30 took 4.1% of the CPU of reading all | met |
+| | Loading Parquet | 250 ns | 840 to 990 | missed |
+| | A raw point that has been rolled up | 0.12 bytes | [Not built](rollups.md) | missed |
+| SQL | The seven jobs, against DuckDB | 0.5, and none over 1 | One is under 0.5, four under 1, and two 1.4 to 2.0. [The profiles](columns-in-sql.md#where-the-misses-go) | missed |
+| | Filters and groups | 30 million rows/s | [21 to 41](columns-in-sql.md), on busy cores | missed |
+| | PostgreSQL's wire against CSV | 1.5 | 0.94 for loads and 1.52 for registers, likewise | missed |
+| | One transformer's day | 20 ms | 15.5, likewise | met |
+| | The bill's bytes | 2% | 6.0% | missed |
