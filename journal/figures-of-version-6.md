@@ -43,7 +43,17 @@ In closed loops, scattered batches of 1,000 also cost 3 to 19% more than in e91e
 ## Totals that the checker rejected
 
 With seed 6251 the checker called 4 of 728 `outage-total-10m` wrong, and 8 of e91e0900's. With seed 6252 it called none wrong. The script had dropped the messages.
-Whether the store or the checker is at fault is not known.
+Three more runs of that seed, at befa5469, had none, but the readings depend on the time of day. So we loaded four stores with `--start` near the two failures, and ran on each, two at a time, which made them void.
+
+| the history ends, and the meters switch, at | totals rejected | feeder 94's total for that minute | the checker's |
+|---|---|---|---|
+| 09:17:50 on 2027-01-10 | 5 | 219.2 | 204.3 |
+| 09:18:50 | 6 | 251.6 | 235.7 |
+| 09:18:00; 09:19:00 | none | | |
+
+**Each message that we saw is about the minute of the switch, and the store's figure is 7% higher.** That minute is judged only if it ends within the run, so most runs never look at it.
+e91e0900 is rejected too, so this is no regression. **Whether the store or the checker is wrong is not known,** and no test shows it yet. The next step is to add up that minute from the raw readings.
+To repeat it, run job `switch` with seed 6251, `--rate 200`, a `--dir` and `--start 2027-01-10T09:17:50Z`. That loads and stops. Then run it again without `--start`.
 
 ## Loss and cost, from the runs on history
 
