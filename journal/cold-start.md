@@ -2,6 +2,8 @@
 
 **The problem.** [484 one-core servers](where-the-time-goes.md#on-484-one-core-servers) saved almost none of 40 million new meters, long after their ranges had been placed.
 
+**The result.** [On 120 servers](where-the-time-goes.md#on-120-one-core-servers) writes no longer stand still, but 58% of the batches were given up.
+
 **We blamed repeated registrations, and that was only a part.** Summed over the servers, the counters show under ten offers a second in most of the 100 s after the ranges were placed, beside 25,000 requests for tickets.
 A write needs a ticket from each of about 100 gatherers. A few of those, whose hosts withheld a third of the core, refused every request as busy, though they had nothing to gather.
 So no write began, and the repeats kept them busy. Offers came back at second 165, when most collectors had given up.

@@ -56,8 +56,8 @@ The stories now idle first, and failed until the plan counted as a change. We ha
 **In a second run, a load of history by district was refused for over 60 s,** and its loaders gave up. Its meters' ids were scattered, so the directory made plans, and every large write waited for them.
 Now only scattered writes send samples or wait, a client waits for 15 s in all, and a range plans once. None of this has been run at that size, where placing may take longer than 15 s, and would then end under load.
 
-**The rest is not mended.** Placed ranges do not make registration fit in a write's 3.5 s on such machines, a write that runs out of time keeps none of its work, and its repeats crowd out the others. The nodes spent 19% of their CPU on parsing bodies that they then refused.
-What stands in the way is to refuse a body before it is parsed, and to let a repeat keep its registrations.
+**That left the rest.** Placed ranges do not make registration fit in a write's 3.5 s on such machines, a write that runs out of time keeps none of its work, and its repeats crowd out the others. The nodes spent 19% of their CPU on parsing bodies that they then refused.
+[The cold start](cold-start.md) takes that up.
 
 Planners also had rolls of 451 to 483 nodes. Each then deals its own ring, so a node may have more than 16 partners.
 

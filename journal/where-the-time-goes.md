@@ -152,10 +152,47 @@ Collectors sent a failed batch again each second, for 60 s.
 A recorder ran beside each, and found no lost point and no wrong answer, in 24,436 and 51,510 calls. **It found 4,204 of 23,159 owed calls failed in the first, and 75 of 34,729 in the second.**
 Nine cold searches took 3 hops, or once 6. In calm the busiest node had 5.5 searches a second, and the median one 1.3. Deaths were kills of the process, and a replacement was a wiped folder.
 
+## On 120 one-core servers
+
+Commit 89187258, with three drivers of eight cores and a recorder. 4.8 million meters report in 96 scattered batches a second, each sent again for 60 s. **The cold start did not hold, so 484 were not tried.**
+Seed 8301 is the cold start. Seeds 8302 and 8303 have 2,400 `daily` queries a second, on different machines. The first of those had only the zone's fault, since our script's kills did not fire. In the second the drivers began requests late, so its waits are partly theirs.
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | servers: computing, sending, on disk, withheld, idle | why the last were last |
+|---|---|---|---|---|---|
+| Cold start: cutting and placing 544 ranges | About 17 s | 7 s: three rounds of five moves, at 0.45 s | Not timed by range | 12, 26, 1, 9, 52% | Waiting for moves. No range planned twice. |
+| Then saving, until second 50 | **Nine in ten of the first 50 s of batches were given up** | 0.6 s of every core, at 15 µs a new meter | A first try that was saved took 2.7 to 3.5 s of its 3.5 | 16, 25, 1, 8, **51%** | Waiting. An offer spent 1 to 2 s at its gatherer. One server lost 69% of its core to the host. |
+| From second 50 | **Caught up at second 135,** 35 s after the load ended. **5,586 of 9,631 batches were given up.** | The same | | 20, 35, 2, 11, 32% | More work: ranges split by size from 550 to 830, and moved. |
+| Loading 192 million points by district | 151 s, with 18 repeats | 3 s of every core, at 1.8 µs a point | Drivers ended at 138; 147; 151 s | 9, 18, 1, 7, **66%** | No tail. Each had eight batches in flight. No loader gave up, in either run. |
+| Calm, for 80 s (8302) | All served, **97.5 to 99.7% on time**; no batch sent again | 0.4 s for a batch: a round, and the slowest sync | Queries: typical 11 to 15 ms, slowest 1% 87 to 225. Batches: **0.7 to 1.1 s; 1.5 to 3.0** | 11, 23, 1, 11, 56% | Slower machines: a tenth lost a third of their core or more. |
+| Three gatherers are killed and wiped (8303) | 99.4% on time; 14 of 966 batches sent again | | Batches: 0.7; 1.5 s | | |
+| A fourth server is then paused for 30 s | **67 to 93% on time; 98% of batches sent again,** none given up | | Those took up to 45 s | 15, 29, 1, 9, 46%, with the kills | A fault. One range had its three keepers among the four, and stopped until the pause ended. Every batch needs it, and the repeats then slowed queries. |
+| A zone is cut off for 25 s, and comes back | **85 to 99% on time**; a tenth to nearly all batches sent again, none given up | | Up to 55 s | 14, 26, 1, 13, 47% (8302) | Collectors kept sending to the cut-off nodes. With 96 servers left the couriers also fell out of use, and at the zone's return up to 43 servers were saturated. |
+
+No checked answer was wrong, and the recorder found no lost point and no wrong answer, in 29,925, 49,271 and 50,767 calls. **It found 498 of 28,460 owed calls failed in the cold start, and 39 of 44,439 and 511 of 41,647 in the others,** most of them refused as busy.
+In calm the busiest node had 8.6 searches a second, and the median one 4.8. Hops were not counted.
+
+## The targets for scattered writes
+
+| measure | target | outcome |
+|---|---|---|
+| p99 on 96 processes; with 2% new meters | 0.15; 0.45 s | Met: [0.07; 0.27](pacing.md#results) |
+| Light scattered CPU over district | 2 | Just missed: 2.0 to 2.1. An entry's cost is fixed. |
+| Job `calm`: cores; a write's median | 0.65; 30 ms | 0.58 to 0.75; **missed at 49 to 54 ms, where it was 15 to 32.** With no credit left, a write waits for the beat that saves those cores. |
+| A cold start on 20 nodes | 12 s; 60 s of CPU | Met: [9 to 10; 32 to 35](presplitting.md) |
+| A cold start on 1,000 machines | No backlog after 60 s | **Missed on 120,** above. [Designs tried](cold-start.md). |
+| There, a write's p99; queries on time in churn | 0.8 s; 99.9% | **Missed on 120:** 1.5 to 3.0 s; 90% over the whole run. [A shorter beat collapses.](pacing.md#results) |
+| The worst 5 s after seven deaths | 90% | Met in one modelled run of 1,000 with 4.5 ranges a node, at 824 of 800 a second. **Missed [with eight](pacing.md#slack),** and in one of five seeds on 200. |
+| Hops; the busiest node's searches | Reported | Above, and on 484 |
+| 3,000 modelled servers under a sudden load: failed tries in 10 s | 50 | **Missed: 6,919, where it was 2,369.** Every first write asks over 600 gatherers for tickets, which fills the couriers. Relayed adds need none, and are not built. |
+
+**Is pacing by credit to blame for batches that are given up in an overload?** We could not tell. Ten processes on busy cores took 250 batches a second, four times for each build in turn.
+They failed 0, 704, 1,264 and 4,174 tries without it, and 0, 1,008, 5,457 and 15,726 with it. It did worse in three of the four pairs, but the noise is as large.
+
 ## What stands in the way
 
-**On small machines it is coordination, and not CPU.** With 28 to 47% of their cores idle, the servers acknowledged almost no batch.
-A batch that has a new meter needs a wave, a wave for the directory and a sequel, at every one of its gatherers. If one is late, all of that is thrown away. Each failed batch then comes back every second, so 800 a second became 13,000 or more.
-Writes on this scale need work that is kept when a batch times out, such as relayed adds, and senders who are turned away before their bodies are read. Neither is built.
+**On small machines it is coordination, and not CPU.** In the cold start half of the cores were idle.
+A batch with new meters needs a ticket, a wave, a wave for the directory and a sequel, at every gatherer, which takes about all of its 3.5 s. Clients then narrow their throttles to two writes each, and 240 writes of 4 s are 60 a second, where 96 arrive.
+Registrations are now kept, so the cluster no longer stands still. But a repeat that shares its wave with mostly new meters still waits for their sequel.
+The next things to try are [rejoining](cold-start.md#in-the-model), a throttle that does not count registration as load, and no splits by size in the first minutes. The model, which drains this load in 20 s, is still too kind.
 
-We guessed wrongly that cutting ranges first would be enough, as it is on 20 processes. We also spent a run on it before it had met more than 40 simulated nodes.
+We guessed wrongly that cutting ranges first would be enough, as it is on 20 processes, and then that keeping registrations would be.
