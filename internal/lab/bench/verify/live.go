@@ -93,12 +93,8 @@ func (r *readings) sum(sums map[int64]float64, q workload.Query, how workload.Re
 		shareSteps(sums, q, r.times[start:end], r.values[start:end])
 		return
 	}
-	// A reading holds until its meter's next, on any feeder.
-	until := q.To.Start()
-	if end < len(r.times) {
-		until = r.times[end]
-	}
-	addHoldsUntil(sums, q.From.Start(), until, r.times[start:end], r.values[start:end])
+	// A total sees only its feeder, so a meter that leaves holds as one that falls silent does.
+	addHoldsUntil(sums, q.From.Start(), q.To.Start(), r.times[start:end], r.values[start:end])
 }
 
 // bounds are a bucket's sum with all that was sent, and the extremes with any meter's part as it was owed.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,23 @@ func TestAStepOverAGapIsSharedBetweenBuckets(t *testing.T) {
 			if (err == nil) != (figure == shared) {
 				t.Errorf("%v: %v", figure, err)
 			}
+		}
+	}
+}
+
+func TestAMeterThatLeavesAFeederHoldsItsLastLoadThere(t *testing.T) {
+	const minute = meters.SlotsPerHour / 60
+	from := testEpoch - testEpoch%minute
+	m := meters.Meter{Former: 0, Home: 1, Moved: from + 1}
+	var r readings
+	for slot := from; slot < from+minute; slot++ {
+		r.add(slot.Start(), 6)
+	}
+	for feeder, want := range []float64{2.5, 5} {
+		sums := map[int64]float64{}
+		r.sum(sums, workload.FeederQuery(feeder, from, from+minute), workload.Total, &m)
+		if got := sums[int64(from/minute)]; math.Abs(got-want) > 1e-9 {
+			t.Errorf("feeder %d has %v, want %v", feeder, got, want)
 		}
 	}
 }
