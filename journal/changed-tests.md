@@ -642,6 +642,8 @@ A model that wrote none of these changes read each. None is looser on a reading 
 | test | why | now |
 |---|---|---|
 | The benchmark's live sums | They gained bounds for the readings in doubt, and kept the 3% that had stood for those. A sum could be 5.5% low. | Either margin is allowed, and not both. |
+| The simulator's model of exchanges | It let any step that holds one by fit be marked in seeds with faults. | That is allowed only where no reading that it was declared beside is sure to be there, as when a fault struck the declaration. |
+| `TestAnExchangeFitsAcrossValuesThatAreNotValid` | Its exchange gained prints, so nothing tried one with none. | A twin does. |
 
 ### Weaker, and left so
 
@@ -649,8 +651,6 @@ A model that wrote none of these changes read each. None is looser on a reading 
 |---|---|
 | `TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored` | It lost the case of a meter whose first live reading is in the window. That failure was a regression, which an independent script showed. The answer now has every row marked, as in 0.5.0, but lacks the rows before that reading and is not partial. A new test pins its sum and marks. |
 | `TestAnIDOnTwoFeedersIsRightOrInDoubt`, unlike meters | **Its limit was raised after it failed,** from 5% of days in doubt to 4.8% for the shared id and 0.5% for the rest. Three more sound days of 1,074 are marked, which is the price of a pace that is the same in every window. |
-| The simulator's model of exchanges | A step that holds one by fit may be marked unless it has a reading that the exchange was declared beside. In seeds with faults that is never taken as known, so a needless mark passes there. |
-| `TestAnExchangeFitsAcrossValuesThatAreNotValid` | Its exchange now has prints, so it no longer tries one that has none. |
 
 ### As strict
 
@@ -662,3 +662,5 @@ A model that wrote none of these changes read each. None is looser on a reading 
 | SQL's lists of tables | They have `meters`, whose columns are compared with PostgreSQL's too. |
 | `TestOutageWithASwitch` | Its old load stays under another name. It now has meters that do switch. |
 | Exchanges' verdicts, the definition of a pace, and the estimator's checksums | They follow rules that the changelog names, and are still exact. |
+| The checker of bills | With undeclared ids, a feeder's row may follow that feeder's own last exchange, as the manual says. Three doctored cases show that an earlier one, or unique ids, still fail. |
+| The benchmark's live totals | A meter that leaves a feeder now holds there for 2.5 intervals, as the manual says. One meter on real nodes gave that figure, with e91e0900 too. The tolerance is the same. |

@@ -1,6 +1,6 @@
 # Checks of version 6
 
-A model that wrote none of the store made these runs, on two to four cores of a machine whose load was between 30 and 200.
+[The last checks](#the-last-checks) are at the end. A model that wrote none of the store made the first runs, on two to four cores of a machine whose load was between 30 and 200.
 **No run lost a reading or gave a wrong figure. Many failed calls that were owed service.**
 
 ## Bills in the fault run
@@ -142,6 +142,8 @@ No bug was planted in the sampling of backups, and no file was damaged for it.
 - An abandoned write that lands late is also stale if a later answer has the right value. The checker stopped at the first rule that a value broke.
 - It doubled the first retention's period, and wanted points to be missing. But the next retention removed the same points before any was read.
 
+The last checks showed a third. It dropped a point that a retention could reach and a later answer had, which is `flicker` and not `missing`. It now picks another, and that record has all 48 too.
+
 ### Runs
 
 | commit | run | result |
@@ -156,3 +158,37 @@ No bug was planted in the sampling of backups, and no file was damaged for it.
 | 4e1ff0cb | `modelcheck` | **Failed** 12 increases, as its model wanted 0 for steps of over four days. Adapted, it was clean at 805fd28a with the same seed. |
 | 4e1ff0cb | `vouched` | **Failed** by the check's fault. It took twelve nodes for eleven partners each, though they had four ranges. So a right refusal left ranges down. |
 | 805fd28a | `vouched` | **Failed** by the check's fault, which asked for too long a survey. All four plain commands were accepted, and no owed call failed. |
+
+## The last checks
+
+These were of **9bf04bf0**, with seed 61061, side by side on 26 cores. The simulator filled their idle time, so nodes saw no idle core. Each `promisecheck` had a share of eleven cores with four others.
+**No run lost a reading. Thirteen of 56 checks failed, most of them for calls that were owed service.**
+
+| check | result |
+|---|---|
+| All 71 faults, in twelve shards with power cuts | Clean |
+| `tls`, `tls-gateway`, `five-zones`, `three-zones`, `throng`, `quick-couriers`, `skip-directory`, `drain-two`, `vouched`, `heavy`, and three with harmed datagrams | Clean. With the shards, that is 244,100 owed calls. |
+| `modelcheck`, `storecheck`, `recordcheck`, `ids`, `plans`, `changes`, `handshakes`, and `featurecheck.py` with both ids | Passed |
+| The roll from e91e0900 and back: `meterlab`'s, and `rollcheck.py` with both ids | Passed |
+| e91e0900's folders and backups; the examples of two manuals; the README's demo and queries in a fresh clone | Passed. Of e91e0900's 105 examples, the 73 that run unchanged with it still do. |
+| `churn`, `zone-and-a-reboot`, `slow-disk` | Passed |
+| `meterlab check --erase`, on four cores | **Failed** 7,123 of 241,683 owed calls. Nine in ten came in its last eight minutes, with over 200 ranges, and its nodes logged 516 hold-ups. |
+| Bills, unique | **Failed** 1 of 4,333 owed calls, a feeder's increase in a partition. At 71840528 it was 153 of 3,195. |
+| Bills, undeclared | All 4,238 owed calls were served. **Nine `wrong-bill` were the checker's fault** (1). |
+| `gateway`, on six cores | **Failed** 52 of 43,718 owed calls, as it grew to 360 ranges, and one 503 took 5 s. Not traced. |
+| `couriers`; `large` | **Failed** 2 of 14,398; 5 of 14,519. All were HTTP writes in a bridged partition, which their range kept turning back for later writes or deletes. Not traced further. |
+| `two-clocks` | **Failed** 1 of 19,865: a late write met a retention's step that was stuck. |
+| `clocks-ahead` | **Failed.** Twenty points, and a summary, outlived the retention (2). Only 22% of its totals' rows had one right answer, where it wants 25%. |
+| `all-clocks` | **Failed.** One total lacked eight rows (3), and four 503s took up to 5.5 s. |
+| `doctor` | Its record was clean. The checker **named one corruption wrongly,** as above. |
+| `resize` | **Failed** one write, while three disks took 0.7 s a sync. |
+| The simulator, 2,200 seeds | **Six failed,** each for one write that was owed service in a storm (4). |
+| 256 bug scripts | 253 behaved. **`k15` failed,** as is known. **`k25` failed** beside four other jobs on five cores, and passed alone on five. `k50` could not tell, twice, for want of idle cores. |
+
+1. A meter's readings lay under two feeders, and each was given an exchange of its own. Each feeder's row followed its own, as the manual says, but the checker kept one for the meter. Mended by another model, it finds that record clean.
+2. A partition held up the retention's step for 11 s, and the checker allows 10. Queries fail only once a step is 15 s overdue. The manual of e91e0900 said so, the new one had lost that figure, and it is back. The rule stays.
+3. Its window ended 5 s before the true present, and every clock was wrong. We infer that they were slow together, which the promises [assume away](../docs/reference/promises.md#assumptions). The clocks' values were not recorded.
+4. They are seeds 6106100171 and 6106100175 of `--gather --join`, 6106100454 of `--carry --join`, 6106100547 of `--mirror`, 6106100811 of `--join`, and 6106101007 of `--ids`. Four were asking or telling a meter's other feeders.
+   **It seems new in version 6.** With `--gather --join`, e91e0900 failed 0 of 600 seeds, cc2dfc6f 2 of 331, and 9bf04bf0 3 of 475. That is too few to be sure, and the simulator's load has changed too.
+
+Not run: the seven large scale scripts, nine tenths of the simulator's 22,000 seeds, and real power loss on separate machines.
