@@ -15,8 +15,8 @@ import (
 	"meterline/internal/dataio/params"
 )
 
-// maxAttributesBody has room for some 500,000 rows.
-const maxAttributesBody = 16 << 20
+// attributesBody has room for some 500,000 rows.
+var attributesBody = bodyLimit{16 << 20, "; send the file in parts, or use `meterline meters load`, which has no limit"}
 
 var attributeFormats = []export.Format{export.CSV, export.JSON, export.Arrow, export.PlainArrow}
 
@@ -55,7 +55,7 @@ func (a *API) attributeChanges(w http.ResponseWriter, cursor string) producer {
 }
 
 func (a *API) postAttributes(w http.ResponseWriter, r *http.Request) {
-	table, err := readAttributes(w, r)
+	table, err := readAttributes(r)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
@@ -66,7 +66,7 @@ func (a *API) postAttributes(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-func readAttributes(w http.ResponseWriter, r *http.Request) (table client.AttributeTable, err error) {
+func readAttributes(r *http.Request) (table client.AttributeTable, err error) {
 	f, err := parseForm(r.URL.RawQuery, nil, "tz")
 	if err != nil {
 		return table, err
@@ -75,9 +75,9 @@ func readAttributes(w http.ResponseWriter, r *http.Request) (table client.Attrib
 	if err != nil {
 		return table, err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAttributesBody))
+	body, err := io.ReadAll(r.Body)
 	if err != nil {
-		return table, fmt.Errorf("%w; the limit is %d MiB, and `meterline meters load` has none", err, maxAttributesBody>>20)
+		return table, err
 	}
 	return params.AttributeFile{File: bytes.NewReader(body), Size: int64(len(body)), Zone: zone, Whole: true}.Table()
 }

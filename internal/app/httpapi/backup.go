@@ -130,7 +130,7 @@ func withStorage[Body any, Request interface {
 			return
 		}
 		request := Request(new(Body))
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
+		decoder := json.NewDecoder(r.Body)
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(request)
 		if err == nil && decoder.More() {

@@ -228,8 +228,7 @@ func keepBody(body []byte) {
 func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 	unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
 	if errors.Is(err, errTooLarge) && !unsent || errors.Is(err, errNoFile) {
-		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
-		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
+		a.drain(r)
 	}
 	switch {
 	case errors.Is(err, errTooLarge):
@@ -243,4 +242,9 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))
 	}
+}
+
+// drain drops the rest of a refused body. Closing on a sender in mid-body resets the connection, and it never sees the refusal.
+func (a *API) drain(r *http.Request) {
+	_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 }

@@ -103,7 +103,7 @@ func (a *API) putBuckets(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var buckets client.Buckets
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10))
+	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&buckets); err != nil || decoder.More() || buckets.Names == nil && !buckets.All {
 		refuse(w, http.StatusBadRequest, `send {"names": ["NAME", ...]}, with "orgs": ["ORG", ...] to change those too, or {"all": true}`)

@@ -20,7 +20,7 @@ func (a *API) routeDeclarations() {
 		a.declare(channelChange, "channel", "meter", "kind", "top", "reset", "reset_offset", "tz", "interval", "max_rate", "valid"))
 	a.route("DELETE "+path+"/channel", "DELETE", auth.Admin, a.declare(channelWithdrawal, "channel", "meter"))
 	a.routeQuery(path+"/exchanges", "GET, POST", a.read(a.exchanges))
-	a.route("POST "+path+"/exchanges", "POST", auth.Admin, a.whileSenderWaits(a.postExchanges))
+	a.route("POST "+path+"/exchanges", "POST", auth.Admin, a.whileSenderWaits(exchangesBody, a.postExchanges))
 	a.route(path+"/ignored-tags", "PUT", auth.Admin, a.declare(func(f form) (declared.Change, error) {
 		return declared.Ignoring(strings.FieldsFunc(f.Get("tags"), func(r rune) bool { return r == ',' })), nil
 	}, "tags"))
@@ -40,7 +40,7 @@ func (a *API) getDeclarations(w http.ResponseWriter, r *http.Request) {
 // declare serves the change that some parameters describe. It takes a consent, so that a late request undoes no later one.
 func (a *API) declare(read func(form) (declared.Change, error), parameters ...string) http.HandlerFunc {
 	parameters = append(parameters, "yes")
-	return a.whileSenderWaits(func(w http.ResponseWriter, r *http.Request) {
+	return a.whileSenderWaits(smallBody, func(w http.ResponseWriter, r *http.Request) {
 		f, err := parseForm(r.URL.RawQuery, nil, parameters...)
 		if err != nil {
 			refuse(w, http.StatusBadRequest, err.Error())

@@ -1,9 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"time"
 
@@ -13,8 +11,8 @@ import (
 	"meterline/internal/dataio/params"
 )
 
-// maxExchangesBody has room for some 60,000.
-const maxExchangesBody = 4 << 20
+// exchangesBody has room for some 60,000.
+var exchangesBody = bodyLimit{4 << 20, "; send the file in parts"}
 
 func (a *API) exchanges(rawQuery string, _ []string) (plan, error) {
 	f, err := parseForm(rawQuery, listParameters, "from", "to", "last", "tz")
@@ -29,7 +27,7 @@ func (a *API) exchanges(rawQuery string, _ []string) (plan, error) {
 }
 
 func (a *API) postExchanges(w http.ResponseWriter, r *http.Request) {
-	exchanges, withdraw, err := readExchanges(w, r)
+	exchanges, withdraw, err := readExchanges(r)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
@@ -55,7 +53,7 @@ func (a *API) actInParts(w http.ResponseWriter, r *http.Request, act func(contex
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func readExchanges(w http.ResponseWriter, r *http.Request) (exchanges []client.Exchange, withdraw bool, err error) {
+func readExchanges(r *http.Request) (exchanges []client.Exchange, withdraw bool, err error) {
 	f, err := parseForm(r.URL.RawQuery, nil, "tz", "withdraw")
 	if err != nil {
 		return nil, false, err
@@ -67,10 +65,6 @@ func readExchanges(w http.ResponseWriter, r *http.Request) (exchanges []client.E
 	if reader.Withdraw, err = f.flag("withdraw"); err != nil {
 		return nil, false, err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxExchangesBody))
-	if err != nil {
-		return nil, false, err
-	}
-	exchanges, err = reader.File(bytes.NewReader(body))
+	exchanges, err = reader.File(r.Body)
 	return exchanges, reader.Withdraw, err
 }

@@ -25,39 +25,47 @@ var (
 )
 
 // whileSenderWaits guards a handler that changes something.
-func (a *API) whileSenderWaits(serve http.HandlerFunc) http.HandlerFunc {
+func (a *API) whileSenderWaits(limit bodyLimit, serve http.HandlerFunc) http.HandlerFunc {
+	serve = a.withBody(limit, serve)
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx := r.Context()
-		if _, err := a.deadlineOf(ctx); err != nil {
+		if _, err := a.deadlineOf(r.Context()); err != nil {
 			unavailable(w, err)
 			return
 		}
-		r = r.WithContext(whileWanted(ctx)) // a copy, as the server needs its own Body
-		if err := a.awaitBody(w, r); err != nil {
-			unavailable(w, err)
-			return
-		}
-		serve(w, r)
+		serve(w, r.WithContext(whileWanted(r.Context())))
 	}
 }
 
-// awaitBody receives all that any guarded handler takes of a body, and leaves it there for that to read.
-func (a *API) awaitBody(w http.ResponseWriter, r *http.Request) error {
-	if r.ContentLength == 0 {
-		return nil
+// bodyLimit is the longest body that a route takes.
+type bodyLimit struct {
+	bytes int64
+	// advice ends the refusal of a longer one.
+	advice string
+}
+
+// smallBody is for routes that take some JSON, or nothing.
+var smallBody = bodyLimit{bytes: 64 << 10}
+
+// withBody calls a handler only once all of the body is in memory, so the handler needs no limit of its own.
+func (a *API) withBody(limit bodyLimit, serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		arrival := &stallWatch{Reader: r.Body, last: time.Now()}
+		body, err := io.ReadAll(io.LimitReader(arrival, limit.bytes+1))
+		switch {
+		case err != nil:
+			unavailable(w, fmt.Errorf("%w, and nothing was changed: %w", errNotArrived, err))
+		case int64(len(body)) > limit.bytes:
+			a.drain(r)
+			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, and nothing was changed%s", limit.bytes, limit.advice))
+		case a.hasStalled(r, arrival):
+			unavailable(w, errRequestStalled)
+		default:
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // it was for the body, and would end a long act
+			whole := *r                                                    // the server needs its own Body
+			whole.Body = io.NopCloser(bytes.NewReader(body))
+			serve(w, &whole)
+		}
 	}
-	arrival := &stallWatch{Reader: r.Body, last: time.Now()}
-	body, err := io.ReadAll(io.LimitReader(arrival, maxExchangesBody+1))
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w, and nothing was changed: %w", errNotArrived, err)
-	case a.hasStalled(r, arrival):
-		return errRequestStalled
-	case len(body) <= maxExchangesBody:
-		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // it was for the body, and would end a long act
-	}
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	return nil
 }
 
 // hasStalled is for a sender who states the length, and so has all the bytes. One who sends chunks may be waiting for more.
