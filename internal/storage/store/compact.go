@@ -123,7 +123,8 @@ func (e *Engine) nextAmong(stores []*Store, which Lane, last *cluster.RangeID) (
 			continue
 		}
 		s.tidy.Store(false)
-		if len(inputs) == 1 && s.spare(v, inputs[0]) {
+		// A delete may have come since the long merge was found to be of use. That keeps its layers until the next step ends it.
+		if len(inputs) == 1 && !e.isMerging(inputs) && s.spare(v, inputs[0]) {
 			return nil, true
 		}
 		if inputs = s.fitIntoRoom(v, inputs); inputs == nil || e.isMerging(inputs) {
@@ -223,7 +224,7 @@ func (c *compaction) complete(e *Engine) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	v, inputs := c.store.view.Load().edit(), c.reader.layers
-	if v.epoch != c.epoch {
+	if v.epoch != c.epoch || !c.hasInputsIn(v) {
 		return nil
 	}
 	last := inputs[len(inputs)-1]
@@ -233,13 +234,18 @@ func (c *compaction) complete(e *Engine) error {
 		l.file.replaced.Store(true)
 	}
 	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes, c.asOf)...)
-	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool {
-		merged := len(inputs) > 0 && l == inputs[0]
-		if merged {
-			inputs = inputs[1:]
-		}
-		return merged
-	})
+	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool { return c.inputs[l] })
 	c.store.change(v)
 	return nil
+}
+
+// hasInputsIn reports whether a view still has every layer that the merge's files are to replace.
+func (c *compaction) hasInputsIn(v *view) bool {
+	found := 0
+	for _, l := range v.layers {
+		if c.inputs[l] {
+			found++
+		}
+	}
+	return found == len(c.inputs)
 }
