@@ -8,7 +8,6 @@ import (
 )
 
 func TestALargeLoadOfAttributesOverHTTPIsSavedToItsLastRow(t *testing.T) {
-	t.Parallel()
 	const meters = 20_000
 	n, value := startCluster(t, setup{}).nodes[0], strings.Repeat("x", 250)
 	var file strings.Builder // of about 5 MiB
