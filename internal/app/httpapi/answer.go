@@ -45,7 +45,7 @@ func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease 
 		out.format = export.NearArrow
 	}
 	if lease.covered, lease.overhead = firstMemory, p.overhead; p.class == flow.Bulk {
-		lease.covered = queryMemory // nothing else bounds how many of these read ahead at once
+		lease.covered = lease.safeShare(queryMemory) // nothing else bounds how many of these read ahead at once
 	}
 	v := visit{class: p.class, memory: lease.covered + p.memory, request: r}
 	if p.query != nil {
@@ -165,7 +165,7 @@ func (a *answer) write(p []byte) (_ int, err error) {
 	}
 	// Once a long answer has begun, a lack of memory could only break it.
 	if len(p) >= smallMemory/2 && !a.whole {
-		err = a.lease.cover(queryMemory + a.lease.overhead)
+		err = a.lease.cover(a.lease.wholeShare())
 	} else {
 		err = a.lease.cover(min(2*len(p), queryMemory))
 	}

@@ -23,12 +23,14 @@ type limits struct {
 
 var defaultLimits = limits{bodyBytes: 32 << 20, heldPoints: 1 << 20, slowPeer: 30 * time.Second, patience: 3500 * time.Millisecond}
 
-// pool lends memory. A request waits for it only briefly, so none can deadlock over it.
+// pool lends memory. A request waits for it only briefly.
 type pool struct {
 	limit           int64
 	requests, bytes atomic.Int64
 	// small is the part of bytes that is lent to requests other than large ones.
 	small atomic.Int64
+	// parts is what totals hold that may yet need their whole share.
+	parts atomic.Int64
 	// waiting counts the requests that lack room.
 	waiting atomic.Int64
 	// deniedAt is when a request last found no room.
@@ -37,6 +39,9 @@ type pool struct {
 
 // short reports whether the pool is half used.
 func (p *pool) short() bool { return p.bytes.Load() > p.limit/2 }
+
+// bulkLimit is how far large requests may fill the pool.
+func (p *pool) bulkLimit() int64 { return p.limit - p.limit/4 }
 
 // lease is one request's share of a pool, and its place at the door.
 type lease struct {
@@ -50,6 +55,8 @@ type lease struct {
 	turn *admission.Turn
 	// A query's memory follows the bytes that it has received. It has covered so much, and may need overhead beyond queryMemory.
 	received, covered, overhead int
+	// part is what it counts for in the pool's parts.
+	part int64
 }
 
 func (p *pool) lease() *lease {
@@ -63,7 +70,7 @@ func (l *lease) grow(bytes int) error {
 	limit, more := l.pool.limit, int64(bytes)
 	small := l.bytes + more
 	if l.class == flow.Bulk {
-		limit, small = limit-limit/4, 0
+		limit, small = l.pool.bulkLimit(), 0
 	}
 	total, allSmall := l.pool.bytes.Add(more), l.pool.small.Add(small-l.small)
 	inOwnQuarter := l.class != flow.Bulk && allSmall <= limit/4
@@ -111,25 +118,52 @@ func (l *lease) cover(bytes int) error {
 	if bytes <= l.covered {
 		return nil
 	}
-	err := l.growSoon(bytes - l.covered)
-	if err == nil {
-		l.covered = bytes
+	bytes = l.safeShare(bytes)
+	if err := l.growSoon(bytes - l.covered); err != nil {
+		return err
 	}
-	return err
+	if l.covered = bytes; bytes >= l.wholeShare() {
+		l.setPart(0)
+	}
+	return nil
 }
 
-// Received implements admission.Account. Past queryMemory it takes all at once, or totals could each hold a part and wait for the rest.
+func (l *lease) wholeShare() int { return queryMemory + l.overhead }
+
+// safeShare returns how much a query should take if it needs so many bytes now.
+// Totals that each hold a part and wait for the rest would deadlock. So their parts together
+// leave room for one whole share, and a total whose part does not fit takes its whole share instead.
+func (l *lease) safeShare(bytes int) int {
+	if l.overhead == 0 || bytes <= smallMemory || bytes >= l.wholeShare() {
+		return bytes
+	}
+	room := l.pool.bulkLimit() - int64(l.wholeShare()) - maxWaiting*smallMemory
+	if before := l.part; l.setPart(int64(bytes)) > room {
+		l.setPart(before)
+		return l.wholeShare()
+	}
+	return bytes
+}
+
+// setPart returns the sum of all parts.
+func (l *lease) setPart(bytes int64) int64 {
+	more := bytes - l.part
+	l.part = bytes
+	return l.pool.parts.Add(more)
+}
+
+// Received implements admission.Account.
 func (l *lease) Received(bytes int) error {
 	if l.received += bytes; replyGrowth*l.received < queryMemory {
 		return l.cover(replyGrowth * l.received)
 	}
-	return l.cover(queryMemory + l.overhead)
+	return l.cover(l.wholeShare())
 }
 
 // InTheWay implements admission.Account.
 func (l *lease) InTheWay() bool {
 	p := l.pool
-	return l.bytes > smallMemory && (p.waiting.Load() > 0 || p.bytes.Load()+queryMemory > p.limit-p.limit/4)
+	return l.bytes > smallMemory && (p.waiting.Load() > 0 || p.bytes.Load()+queryMemory > p.bulkLimit())
 }
 
 // Wanted implements admission.Account. Small leases matter only when there are enough to fill a quarter of the pool.
@@ -148,5 +182,6 @@ func (l *lease) release() {
 	l.pass.End()
 	l.pool.bytes.Add(-l.bytes)
 	l.pool.small.Add(-l.small)
+	l.setPart(0)
 	l.pool.requests.Add(-1)
 }
