@@ -53,7 +53,7 @@ func (s *Store) addDeletion(v *view, d *removal) {
 		s.engine.files.taintReplaced(d.bounds.Span, v.files())
 	}
 	if d.erasure != nil {
-		s.engine.erasePinned(d.erasure)
+		s.engine.erasePinned(d)
 	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty
 	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *removal) bool {

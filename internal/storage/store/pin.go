@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/points/keys"
+	"meterline/internal/storage/store/head"
 )
 
 // A pin is a store that takes no writes, and has another's points as they were at one index. It holds that view's files.
@@ -54,7 +55,7 @@ func (s *Store) Unpin() {
 	s.show(&view{head: e.newHead(), dropped: true})
 }
 
-// Erasure is a deletion whose points have to leave the disk.
+// Erasure is a deletion whose points have to leave the machine.
 type Erasure struct {
 	// Selection takes in all its parts. It is empty if the machine has let go of the keys, and would not hear of one.
 	Selection keys.Selection
@@ -62,30 +63,57 @@ type Erasure struct {
 	At time.Duration
 }
 
-// erasePinned notes a deletion on the files that only pins still use. Engine.mu must be held.
-func (e *Engine) erasePinned(erasure *Erasure) {
+// erasePinned notes a deletion on the snapshots that have its points, and on the files that only pins still use. Engine.mu must be held.
+func (e *Engine) erasePinned(d *removal) {
 	for _, pin := range e.pins {
-		for _, l := range pin.view.Load().layers {
-			if l.file != nil && fileLayer(l.file, 0, 0, 0).meets(&erasure.Selection) && len(e.usesOf(l.file)) == 0 {
+		v := pin.view.Load()
+		if pin.snapshotErasure.Load() == nil && d.selectsFrom(v.head, v.span) {
+			pin.snapshotErasure.Store(d.erasure)
+		}
+		for _, l := range v.layers {
+			if l.file != nil && fileLayer(l.file, 0, 0, 0).meets(&d.bounds) && len(e.usesOf(l.file)) == 0 {
 				l.file.tainted.Store(true)
-				l.file.erasure.CompareAndSwap(nil, erasure)
+				l.file.erasure.CompareAndSwap(nil, d.erasure)
 			}
 		}
 	}
 }
 
-// Delays returns the earliest erasure whose points would have left the disk but for pins such as this, or nil.
-func (s *Store) Delays(now time.Duration) (first *Erasure) {
-	e := s.engine
-	var kept keys.Spans
-	for _, l := range s.view.Load().layers {
-		if l.file == nil || len(e.usesOf(l.file)) > 0 {
+// selectsFrom errs towards true, since it goes by whole blocks.
+func (r *removal) selectsFrom(h *head.Head, span keys.Span) bool {
+	var cursor head.Cursor
+	for part := range r.near(span) {
+		within := *part
+		if within.Span = part.Span.Intersect(span); within.Span.Empty() {
 			continue
 		}
+		if cursor.Reset(h, within); cursor.Next() != nil || cursor.Err() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Delays returns the earliest erasure whose points would have left the machine but for pins such as this, or nil.
+func (s *Store) Delays(now time.Duration) *Erasure {
+	e, v := s.engine, s.view.Load()
+	var kept keys.Spans
+	isHandedOn := func(span keys.Span) bool {
 		if kept == nil {
 			kept = e.spans()
 		}
-		if _, strange := kept.Divide([]keys.Span{l.file.outline.Span}); len(strange) > 0 {
+		_, strange := kept.Divide([]keys.Span{span})
+		return len(strange) > 0
+	}
+	if v.head.Series() > 0 && isHandedOn(v.span) {
+		s.snapshotErasure.CompareAndSwap(nil, &Erasure{At: now})
+	}
+	first := s.snapshotErasure.Load()
+	for _, l := range v.layers {
+		if l.file == nil || len(e.usesOf(l.file)) > 0 {
+			continue
+		}
+		if isHandedOn(l.file.outline.Span) {
 			l.file.tainted.Store(true)
 			l.file.erasure.CompareAndSwap(nil, &Erasure{At: now})
 		}

@@ -128,3 +128,38 @@ func TestAPinNamesTheDeleteWhoseBytesOnlyItKeeps(t *testing.T) {
 		})
 	}
 }
+
+func TestAPinNamesTheDeleteOfPointsInItsSnapshot(t *testing.T) {
+	const deletedAt, now = time.Minute, time.Hour
+	erase := func(d Deletion) func(*rig) {
+		d.At = deletedAt
+		return func(r *rig) { r.delete(d) }
+	}
+	meter := wholeMeter("49").Selection
+	for name, c := range map[string]struct {
+		act  func(*rig)
+		want *Erasure
+	}{
+		"a delete":              {erase(wholeMeter("49")), &Erasure{meter, deletedAt}},
+		"keys that leave":       {func(r *rig) { r.engine.Drop(1) }, &Erasure{At: now}},
+		"a drop":                {erase(Deletion{Selection: meter, Dropped: true}), nil},
+		"a meter that it lacks": {erase(wholeMeter("48")), nil},
+		"a meter beyond it":     {erase(wholeMeter("50")), nil},
+		"times that it lacks":   {erase(Deletion{Selection: keys.Selection{Span: meter.Span, From: epoch + hour, To: keys.MaxTime}}), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Options{})
+			r.write(at(seriesKey(1, 49, "kw"), epoch, 1), at(seriesKey(1, 50, "kw"), epoch, 1))
+			pin := r.store.Pin(keys.Meter("1", "40").Hull(meter.Span), 1<<20)
+			defer pin.Unpin()
+			if got := pin.Delays(now); got != nil {
+				t.Errorf("before any delete, the pin delays %+v", got)
+			}
+			c.act(r)
+			settle(t, r.engine)
+			if got := pin.Delays(now); fmt.Sprint(got) != fmt.Sprint(c.want) {
+				t.Errorf("the pin delays %+v, want %+v", got, c.want)
+			}
+		})
+	}
+}

@@ -32,6 +32,8 @@ type Store struct {
 	longDue bool
 	// pinned says that Pin has made it.
 	pinned bool
+	// snapshotErasure is the first that has met the head of a pin.
+	snapshotErasure atomic.Pointer[Erasure]
 
 	// saved is the files that the manifest lists, held so that they stay. Guarded by Engine.saveMu.
 	saved []*file
