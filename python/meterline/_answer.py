@@ -4,12 +4,13 @@ import ctypes
 import dataclasses
 import warnings
 from collections.abc import Hashable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import pyarrow as pa
 
 from . import _library
 from ._errors import AheadWarning
+from ._exit import Loan
 from ._stream import Stream
 
 if TYPE_CHECKING:
@@ -33,7 +34,7 @@ _schemas: dict[Hashable, pa.Schema] = {}
 
 
 class Answer:
-    """Each reading of it runs the query again, over the same window. pyarrow, pandas, Polars and DuckDB take it as it is."""
+    """Each reading of it runs the query again, over the same window. pyarrow, Polars and DuckDB take it as it is."""
 
     def __init__(self, connection: "Connection", request: bytes, partial: bool, shape: Hashable) -> None:
         self._connection, self._request, self._partial = connection, request, partial
@@ -51,6 +52,9 @@ class Answer:
         self.ahead = False
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
+        return self._run()
+
+    def _run(self) -> Stream:
         return Stream(self._connection, self._request, self.schema, self._partial, self._note_ending)
 
     def _note_ending(self, ending: dict[str, Any]) -> None:
@@ -61,7 +65,7 @@ class Answer:
 
     def to_reader(self) -> pa.RecordBatchReader:
         """Streams the answer, in bounded memory."""
-        return pa.RecordBatchReader.from_batches(self.schema, iter(self))
+        return pa.RecordBatchReader.from_batches(self.schema, Loan(self._run()))
 
     def to_arrow(self) -> pa.Table:
         return pa.Table.from_batches(list(self), self.schema)
@@ -69,6 +73,10 @@ class Answer:
     def to_pandas(self, **options: Any) -> Any:
         """The options are those of pyarrow's Table.to_pandas."""
         return self.to_arrow().to_pandas(**options)
+
+    def __array__(self, *_: object, **__: object) -> NoReturn:
+        """Without this, pandas.DataFrame(answer) would make a row of each batch."""
+        raise TypeError("an answer is not an array: use answer.to_pandas(), or pandas.DataFrame.from_arrow(answer)")
 
     def __arrow_c_schema__(self) -> object:
         return self.schema.__arrow_c_schema__()

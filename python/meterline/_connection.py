@@ -123,7 +123,7 @@ class Connection:
             "To": _options.time("to", to),
             "Last": _options.length("last", last),
             "Latest": latest,
-            "Zone": "" if tz is None else str(tz),
+            "Zone": _options.zone(tz),
             "Summary": summary,
             "Partial": partial,
             "Now": time.time_ns(),

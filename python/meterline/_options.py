@@ -70,6 +70,13 @@ def time(name: str, given: Time | None) -> str:
     return _text(name, given, "text, a datetime or a date")
 
 
+def zone(given: str | datetime.tzinfo | None) -> str:
+    """A fixed offset goes by its value. Its name, such as the CET that astimezone() gives, may be that of a zone with summer time."""
+    if isinstance(given, datetime.timezone):
+        return datetime.time(tzinfo=given).isoformat().removeprefix("00:00:00")
+    return "" if given is None else str(given)
+
+
 def length(name: str, given: Length | None) -> str:
     if isinstance(given, datetime.timedelta):
         return f"{given // datetime.timedelta(microseconds=1)}us"

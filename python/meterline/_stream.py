@@ -1,4 +1,7 @@
-"""One run of a query. pyarrow owns the memory of each batch, and lends it to the library to be filled."""
+"""One run of a query. pyarrow owns the memory of each batch, and lends it to the library to be filled.
+
+No batch refers to a Python object, so any thread can free one, even while the interpreter ends.
+"""
 
 import collections
 import ctypes
@@ -22,7 +25,7 @@ BATCH_ROWS = 1 << 17
 _WAIT_MILLISECONDS = 50
 _NAMES = 3
 # Every column that has a single name shares these indexes.
-_ZEROS = pa.py_buffer(bytes(4 * BATCH_ROWS))
+_ZEROS = pa.repeat(pa.scalar(0, pa.int32()), BATCH_ROWS).buffers()[1]
 
 # The library may write to a stream's buffers until it has been closed, whatever exception comes first.
 _lent: dict[int, list[pa.ResizableBuffer]] = {}
@@ -49,6 +52,7 @@ class Stream:
         self._ready: collections.deque[pa.RecordBatch] = collections.deque()
         self._ended = False
         self._failure: Error | None = None
+        self._abandoned = False
 
     def __iter__(self) -> Self:
         return self
@@ -72,6 +76,15 @@ class Stream:
             raise StopIteration
         return batch
 
+    def abandon(self) -> None:
+        """Fails the stream from any thread, since the program is ending."""
+        self._abandoned = True
+
+    def _check_wanted(self) -> None:
+        if self._abandoned:
+            # The stream would keep an Error, and through its traceback the loan.
+            raise InterruptedError("the program is ending")
+
     def _start(self) -> Library:
         self._client = self._connection._open()
         library = self._client.library
@@ -80,6 +93,7 @@ class Stream:
         return library
 
     def _fetch(self) -> None:
+        self._check_wanted()
         library = self._library = self._library or self._start()
         if not library.is_own():
             raise Closed("this answer was being read when the process forked; read it from its start")
@@ -88,9 +102,11 @@ class Stream:
         columns, count, filled = (ctypes.c_void_p * len(buffers))(*[buffer.address for buffer in buffers]), len(buffers), Batch()
         while not library.next(self._id, columns, count, self._dictionaries, BATCH_ROWS, _WAIT_MILLISECONDS, filled):
             count = 0
-        names = library.take(filled.names, filled.size)
+            self._check_wanted()
+        names = pa.allocate_buffer(filled.size)
+        ctypes.memmove(names.address, library.take(filled.names, filled.size), filled.size)
         if filled.rows:
-            self._ready.append(self._batch_of(filled.rows, pa.py_buffer(names), buffers))
+            self._ready.append(self._batch_of(filled.rows, names, buffers))
         if filled.ending:
             self._end(json.loads(library.take(filled.ending)))
 

@@ -9,6 +9,7 @@ import os
 import pickle
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import unittest
@@ -124,6 +125,15 @@ class Answers(unittest.TestCase):
         self.assertEqual(rows_of(db.query(meter=pandas.Series([900]), from_=start.date(), every=datetime.timedelta(hours=1))), 5)
         self.assertEqual(db.query(meter=[ODD_ID]).to_arrow()["meter"].to_pylist(), [ODD_ID])
 
+    def test_a_fixed_offset_has_no_summer_time(self) -> None:
+        for name, hours in [("CET", 0), ("EET", -1)]:  # the zones of those names are at +01:00 and +02:00
+            fixed = datetime.timezone(datetime.timedelta(hours=hours), name)
+            first = db.query(meter=900, from_=datetime.datetime(2026, 1, 1, 2), tz=fixed).to_arrow()["value"][0].as_py()
+            self.assertEqual(first, 6 * (2 - hours))
+
+    def test_pandas_makes_no_rows_of_batches(self) -> None:
+        self.assertRaisesRegex(TypeError, "to_pandas", pandas.DataFrame, db.query(**FLEET))
+
     def test_attributes_select_and_add_up(self) -> None:
         for partial in False, True:
             total = db.query(where={"transformer": ["T1", "T2"]}, from_="2026-01-01", to="2026-01-01T02:00", every="1h", by=["transformer", "phase"], partial=partial)
@@ -206,6 +216,20 @@ def in_child(test: Callable[[], None]) -> None:
     assert child.exitcode == 0, child.exitcode
 
 
+# Its batches are small and slow, so Arrow is still reading ahead when the program comes to its end.
+READS_AHEAD = """
+import sys, time, duckdb, meterline
+from meterline import _stream
+
+fetch = _stream.Stream._fetch
+_stream.Stream._fetch = lambda stream: time.sleep(0.3) or fetch(stream)
+_stream.BATCH_ROWS = 1 << 14
+answer = meterline.connect(sys.argv[1], credentials=sys.argv[2], timeout=60).query(all=True)
+source = {}
+print(len(duckdb.sql("select meter, value from source limit 10").fetchall()))
+"""
+
+
 class Processes(unittest.TestCase):
     def test_a_connection_survives_forks(self) -> None:
         inherited, begun = [db.query(**FLEET).to_arrow()], iter(db.query(**FLEET))
@@ -222,6 +246,12 @@ class Processes(unittest.TestCase):
 
         in_child(child)
         self.assertEqual(first + sum(batch.num_rows for batch in begun), fleet_rows)
+
+    def test_a_program_exits_while_arrow_reads_ahead(self) -> None:
+        for source in ["answer", "answer.to_reader()"]:
+            with self.subTest(source):
+                done = subprocess.run([sys.executable, "-c", READS_AHEAD.format(source), ADDRS, READER], capture_output=True, timeout=60)
+                self.assertEqual((done.returncode, done.stdout, done.stderr), (0, b"10\n", b""))
 
     def test_an_answer_can_be_sent_to_another(self) -> None:
         self.assertEqual(rows_of(pickle.loads(pickle.dumps(db.query(feeder=90)))), 60)
