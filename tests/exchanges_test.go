@@ -212,8 +212,8 @@ func TestAfterALossOfExchangesFiguresAreEstimatedUntilAnAdminConfirms(t *testing
 	c.fileExchanged("14")
 	check(t, c.say("loss resent --all").is(0))
 	other, dest := newCluster(t, setup{}).found(), t.TempDir()
-	c.backUp(dest)
-	check(t, other.command("restore", dest, "--feeder", "14").is(0))
+	check(t, c.command("backup", dest).is(3, "declare confirm"))
+	check(t, other.command("restore", dest, "--feeder", "14", "--partial").is(3, "is restored"))
 	for _, each := range []*cluster{c, other} {
 		day, err := daysIncrease(t, each.db)
 		check(t, expect(err == nil && day.Estimated == 1, "the increase is %+v: %v", day, err))

@@ -7,10 +7,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/caller/remote"
-	"meterline/internal/caller/route"
-	"meterline/internal/cluster/setting"
-	"meterline/internal/wire/transport"
 )
 
 // deleteBeforeAnExchange backs up a meter that was exchanged between two feeders, and deletes the first.
@@ -92,13 +88,10 @@ func TestARepeatedRestoreLeavesADeclarationWithdrawn(t *testing.T) {
 func TestARepeatedRestoreLeavesDeclarationsConfirmed(t *testing.T) {
 	old, dest := newCluster(t, setup{}).found(), t.TempDir()
 	old.send("1", "3@0=2")
-	// This is the entry that an accepted loss of the settings makes.
-	doubter := remote.New(route.Config{Seeds: addrs(old.nodes)}, transport.NewPoolFor(transport.Security{}, addrs(old.nodes)), time.Minute)
-	defer doubter.Close()
-	check(t, setting.Set(t.Context(), doubter.Setting(remote.DeclarationsSetting), `{"unsure":true}`))
-	old.backUp(dest)
+	old.doubtDeclarations()
+	check(t, old.command("backup", dest).is(3))
 	c := newCluster(t, setup{}).found()
-	c.interruptRestore(dest, client.RestoreOptions{}, "load")
+	c.interruptRestore(dest, client.RestoreOptions{Partial: true}, "load")
 	check(t, c.command("declare").is(0, "declare confirm"))
 	isSure := func() error {
 		shown := c.command("declare")
@@ -107,6 +100,6 @@ func TestARepeatedRestoreLeavesDeclarationsConfirmed(t *testing.T) {
 	}
 	check(t, c.say("declare confirm").is(0))
 	check(t, isSure())
-	check(t, c.command("restore", dest).is(0))
+	check(t, c.command("restore", dest, "--partial").is(3, "is restored"))
 	check(t, isSure())
 }

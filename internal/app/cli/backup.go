@@ -153,7 +153,7 @@ func chooseFlags(cmd *cobra.Command, options *client.VerifyOptions) {
 
 func verifyCommand() *cobra.Command {
 	var options client.VerifyOptions
-	cmd := &cobra.Command{Use: "verify SOURCE", Short: "Read and check every point of a backup, with no cluster", Args: arguments(1, 1)}
+	cmd := &cobra.Command{Use: "verify SOURCE", Short: "Read and check every file of a backup, with no cluster", Args: arguments(1, 1)}
 	chooseFlags(cmd, &options)
 	onNodes := cmd.Flags().Bool("on-nodes", false, "have a cluster's nodes share the work")
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {

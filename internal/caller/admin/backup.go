@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strconv"
 	"time"
 
 	"meterline/internal/base/format"
@@ -16,7 +15,6 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -99,7 +97,7 @@ type Backup struct {
 	// Points and Bytes are all that it holds, with what it shares with other backups.
 	Points int64 `json:"points"`
 	Bytes  int64 `json:"bytes"`
-	// Missing lists the keys that were marked as possibly lost.
+	// Missing lists the keys that were marked as possibly lost, or were in doubt. A backup with any is partial.
 	Missing []query.Gap `json:"missing,omitempty"`
 	// ReadBackOneIn is set if only that share of its older files was read back.
 	ReadBackOneIn int `json:"read_back_one_in,omitzero"`
@@ -123,19 +121,12 @@ func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backu
 	if sample, _ := m.Sample.Get(); sample.Base != "" {
 		b.ReadBackOneIn = sample.OneIn
 	}
-	var gaps []scan.Gap
 	for _, part := range m.AllParts() {
-		ofMeters := keys.MeterRecords.Covers(keys.Span(part.Span))
-		if b.Bytes += part.Bytes; !ofMeters {
+		if b.Bytes += part.Bytes; !keys.MeterRecords.Covers(keys.Span(part.Span)) {
 			b.Points += part.Points
 		}
-		for _, lost := range part.Lost {
-			if ofMeters || backup.Wanted(only, keys.Span(lost)) {
-				gaps = append(gaps, scan.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
-			}
-		}
 	}
-	b.Missing = query.NewPartialError(gaps).Missing
+	b.Missing = query.NewPartialError(gapsOf(m, only)).Missing
 	return b
 }
 
@@ -148,6 +139,7 @@ func (b *Backup) partial() error {
 
 // Backup adds a backup to those in dest, and needs the admin right. It holds every point that was acknowledged before
 // the call, and none that had been removed by then. Only what has changed is stored, so after a failure, call it again.
+// While declarations or the retention are in doubt after an accepted loss, it finishes as partial, and ends with a *PartialError.
 //
 // It runs until the context ends, or parts have been failing for Config.Timeout while no other gets on.
 func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions) (report BackupReport, err error) {
@@ -170,7 +162,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
-	m, err := c.newManifest(ctx)
+	m, err := c.newManifest(ctx, before)
 	if err != nil {
 		return report, err
 	}
@@ -206,16 +198,10 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	// A delete takes the readings first, so in this order it leaves none without its exchange.
-	for _, parts := range [][]backup.Part{m.MeterParts(), m.Parts} {
-		var results []backup.Result
-		if err == nil {
-			results, err = crew.Run(ctx, task, parts)
-		}
-		for i, result := range results {
-			parts[i], report.Moved = result.Part, report.Moved+result.Moved
-		}
+	var copied, refiled, untangled, unified int64
+	if report.Moved, err = c.copyRecords(ctx, crew, task, m.MeterParts()); err == nil {
+		copied, err = crew.copy(ctx, task, m.Parts)
 	}
-	var refiled, untangled, unified int64
 	if err == nil {
 		refiled, err = c.mendRefilings(ctx, archive, m, filing)
 	}
@@ -225,14 +211,14 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err == nil {
 		unified, err = c.giveOneValue(ctx, archive, m)
 	}
-	if report.Moved += refiled + untangled + unified; err == nil {
-		err = c.requireSameIDs(ctx, before)
+	if report.Moved += copied + refiled + untangled + unified; err == nil {
+		err = c.requireSameDeclarations(ctx, before)
 	}
 	var overtaken bool
 	if err == nil && m.ByMeter.IsZero() { // exchanges may have left the points meanwhile
 		overtaken, err = c.moveExchangesIfDue(ctx)
 	}
-	if overtaken || errors.Is(err, errIDsChanged) {
+	if overtaken || errors.Is(err, errDeclarationsChanged) {
 		return c.Backup(ctx, dest, options)
 	}
 	if m.Lineage = crew.lineage(); err == nil {
@@ -298,7 +284,7 @@ func explainBackup(err error) error {
 	return err
 }
 
-func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
+func (c *Client) newManifest(ctx context.Context, declarations setting.State) (*backup.Manifest, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	info, err := c.foundedInfo(ctx)
@@ -310,7 +296,7 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 	if m.Settings, err = c.settings(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.backUpDeclarations(ctx, m.Settings); err != nil {
+	if err := backUpDeclarations(declarations, m.Settings); err != nil {
 		return nil, err
 	}
 	buckets, err := c.bucketsToBackUp(ctx)
@@ -387,7 +373,7 @@ func PruneBackups(ctx context.Context, source Storage, keep int, progress func(B
 	}
 	report, err = VerifyBackup(ctx, source, VerifyOptions{Number: last.Number(), Progress: progress})
 	if _, partial := errors.AsType[*query.PartialError](err); partial {
-		return BackupReport{}, route.Invalid(fmt.Errorf("backup %d is partial, so no older one is removed", report.Number))
+		return BackupReport{}, route.Invalid(fmt.Errorf("backup %d is partial, so no older one is removed; it may lack %s", report.Number, report.Missing[0]))
 	} else if err != nil {
 		return report, archive.ExplainPruning(ctx, last, err)
 	}
@@ -477,23 +463,19 @@ func (b *chosen) runOn(ctx context.Context, crew *backup.Crew, action backup.Act
 // verifyPatience lets a verification ride out a brief failure of a folder.
 const verifyPatience = 5 * time.Second
 
-// VerifyBackup reads and checks every point of a backup on this machine, and needs no cluster.
+// VerifyBackup reads and checks every point, exchange and attribute of a backup on this machine, and needs no cluster.
 // A sound backup that is partial ends with a *PartialError.
 func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (BackupReport, error) {
 	b, err := options.choose(ctx, source)
 	if err != nil {
 		return BackupReport{}, explainBackup(err)
 	}
-	report, err := b.run(ctx, &backup.Crew{
+	return b.verify(ctx, &backup.Crew{
 		Machines: make([]string, runtime.GOMAXPROCS(0)), Patience: cmp.Or(b.archive.Place.Patience, verifyPatience), Progress: tellProgress(options.Progress),
 		Do: func(ctx context.Context, _ string, task backup.Task) (backup.Result, error) {
 			return new(backup.Worker).Do(ctx, task)
 		},
-	}, backup.Check)
-	if err == nil {
-		_, err = b.archive.Exchanges(ctx, b.manifest)
-	}
-	return report, cmp.Or(explainBackup(err), report.partial())
+	})
 }
 
 // VerifyBackup is the function of that name with the nodes sharing the work. It needs the admin right.
@@ -503,12 +485,24 @@ func (c *Client) VerifyBackup(ctx context.Context, source Storage, options Verif
 		return report, explainBackup(err)
 	}
 	crew, err := c.newCrew(ctx, protocol.MethodBackup, b.archive, options.Progress)
-	if err == nil {
-		report, err = b.run(ctx, &crew.Crew, backup.Check)
-		report.Relayed = crew.relayed.Load()
+	if err != nil {
+		return report, explainBackup(err)
 	}
-	if err == nil {
-		_, err = b.archive.Exchanges(ctx, b.manifest)
+	report, err = b.verify(ctx, &crew.Crew)
+	report.Relayed = crew.relayed.Load()
+	return report, err
+}
+
+func (b *chosen) verify(ctx context.Context, crew *backup.Crew) (report BackupReport, err error) {
+	if err = b.checkRecords(ctx, *crew, b.manifest.MeterParts()...); err == nil {
+		report, err = b.run(ctx, crew, backup.Check)
 	}
 	return report, cmp.Or(explainBackup(err), report.partial())
+}
+
+// checkRecords reads parts of exchanges or attributes whole, since a restore of any feeder needs them.
+func (b *chosen) checkRecords(ctx context.Context, crew backup.Crew, parts ...backup.Part) error {
+	crew.Progress = nil // which counts the parts of points
+	_, err := crew.Run(ctx, backup.Task{Action: backup.Check, Place: b.task.Place, Backup: b.task.Backup, Rate: b.task.Rate}, parts)
+	return err
 }

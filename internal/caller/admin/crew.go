@@ -95,6 +95,15 @@ func (w *crew) learnRanges(ctx context.Context) (bounds []keys.Key, err error) {
 	return bounds, err
 }
 
+// copy fills in the parts, and returns the bytes that it has stored.
+func (w *crew) copy(ctx context.Context, task backup.Task, parts []backup.Part) (moved int64, err error) {
+	results, err := w.Run(ctx, task, parts)
+	for i, result := range results {
+		parts[i], moved = result.Part, moved+result.Moved
+	}
+	return moved, err
+}
+
 func (w *crew) do(ctx context.Context, addr string, task backup.Task) (backup.Result, error) {
 	result, err := w.send(ctx, addr, task)
 	if !errors.Is(err, backup.ErrUnseen) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
@@ -132,8 +133,8 @@ func (c *Client) doubtDeclarations(ctx context.Context) error {
 }
 
 // backUpDeclarations adds those in force, if any, to a backup's settings.
-func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]string) error {
-	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
+func backUpDeclarations(read setting.State, settings map[string]string) error {
+	facts, err := declared.Fold(read.History)
 	if err != nil || facts.IsEmpty() {
 		return err
 	}
@@ -142,19 +143,26 @@ func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]str
 	return err
 }
 
-var errIDsChanged = errors.New("the ids have changed")
+var errDeclarationsChanged = errors.New("the ids have changed, or a loss has been accepted")
 
-// requireSameIDs fails a backup whose points may have been written by other ids than those of a state.
-func (c *Client) requireSameIDs(ctx context.Context, before setting.State) error {
+// requireSameDeclarations fails a backup that holds those of a state, if its points may have been written by other ids.
+// So too if a loss has been accepted since, whose marks on exchanges and attributes may have gone before the backup came to them.
+func (c *Client) requireSameDeclarations(ctx context.Context, before setting.State) error {
 	then, err := declared.Fold(before.History)
 	if err != nil {
 		return err
 	}
 	now, err := declarations{c.remote, ctx}.Get()
-	for n := min(len(before.History), len(now.History)); n <= len(now.History) && err == nil; n++ {
+	if err != nil {
+		return err
+	}
+	if len(now.History) < len(before.History) || !slices.Equal(now.History[:len(before.History)], before.History) {
+		return errDeclarationsChanged
+	}
+	for n := len(before.History) + 1; n <= len(now.History) && err == nil; n++ {
 		var facts declared.Facts
-		if facts, err = declared.Fold(now.History[:n]); err == nil && facts.IDs != then.IDs {
-			return errIDsChanged
+		if facts, err = declared.Fold(now.History[:n]); err == nil && (facts.IDs != then.IDs || facts.Unsure && !then.Unsure) {
+			return errDeclarationsChanged
 		}
 	}
 	return err

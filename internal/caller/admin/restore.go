@@ -32,7 +32,7 @@ type RestoreOptions struct {
 	// Overwrite restores into feeders that have points. The backup's values then replace those of the same keys,
 	// and a reading with no feeder is corrected on the feeder that it has since been sent with. The cluster keeps its settings.
 	Overwrite bool
-	// Partial accepts a backup with keys that were marked as possibly lost. The restore ends with a *PartialError.
+	// Partial accepts a backup that is partial, or whose exchanges or attributes are damaged. The restore ends with a *PartialError.
 	Partial bool
 }
 
@@ -296,6 +296,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if err == nil && r.owesIDs {
 		marks, err = r.giveIDs(ctx)
 	}
+	if err == nil {
+		err = r.verifyRecords(ctx)
+	}
 	if err != nil {
 		return report, false, err
 	}
@@ -335,6 +338,22 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		err = r.requireOneValue(ctx)
 	}
 	return report, false, err
+}
+
+// verifyRecords checks the exchanges and attributes. A partial restore takes damaged ones for lost, so that the points can still be had.
+func (r *restore) verifyRecords(ctx context.Context) error {
+	parts := r.manifest.MeterParts()
+	for i, part := range parts {
+		switch err := r.checkRecords(ctx, r.crew.Crew, part); {
+		case errors.Is(err, backup.ErrDamaged) && r.options.Partial:
+			parts[i] = backup.Part{Span: part.Span, Lost: []backup.Span{part.Span}}
+		case errors.Is(err, backup.ErrDamaged):
+			return fmt.Errorf("%w; that file has exchanges or attributes, so choose another backup, or ask for a partial restore and then give them again", err)
+		case err != nil:
+			return err
+		}
+	}
+	return nil
 }
 
 // requireHeldEmpty makes one query for each window. Nobody else can write there now, so what is empty stays so.

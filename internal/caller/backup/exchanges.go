@@ -11,10 +11,6 @@ import (
 
 // Exchanges returns, in order, those that a backup has under meters.
 func (a *Archive) Exchanges(ctx context.Context, m *Manifest) ([]exchange.Record, error) {
-	// Damage is found also in a part that has none.
-	if err := sideBySide(ctx, m.MeterParts(), a.confirm); err != nil {
-		return nil, err
-	}
 	return a.exchangesIn(ctx, m.partsOf(exchange.Space), everyPiece)
 }
 

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/scan"
+	"meterline/internal/caller/settle"
+	"meterline/internal/points/keys"
+)
+
+// gapsOf returns what a backup may lack, of all that a restore of some feeders needs. A backup with any gap is partial:
+// it removes no older one, does not count for the age of backups, and is restored only on request.
+func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
+	add := func(span keys.Span, reason string) {
+		gaps = append(gaps, scan.Gap{Span: span, Lost: true, Reason: fmt.Sprintf(reason, m.ID.Number())})
+	}
+	// Declarations that cannot be read fail a restore anyway.
+	saved, _ := (&chosen{manifest: m}).savedDeclarations()
+	if saved.Unsure && (len(only) == 0 || !m.ByMeter.IsZero()) {
+		add(meterRecords.Hull(settingsSpace), "declarations, exchanges, attributes and settings were possibly lost when backup %d was made, as `meterline declare confirm` had yet to run")
+	}
+	if m.Settings[retentionSetting] == lostRetention && len(only) == 0 {
+		add(keys.Setting(retentionSetting), "the retention was lost when backup %d was made, and `meterline retention` had yet to set it again")
+	}
+	for _, part := range m.AllParts() {
+		for _, lost := range part.Lost {
+			if span := keys.Span(lost); keys.MeterRecords.Covers(span) || backup.Wanted(only, span) {
+				add(span, "marked as possibly lost when backup %d was made")
+			}
+		}
+	}
+	return gaps
+}
+
+// copyRecords copies the meters' exchanges and attributes. A restore marks none of their keys, and may have ended
+// by the time that the points are copied. So one that is unfinished before or after this marks the copy here.
+func (c *Client) copyRecords(ctx context.Context, crew *crew, task backup.Task, parts []backup.Part) (moved int64, err error) {
+	restoring := false
+	look := func() (err error) {
+		if len(parts) > 0 && !restoring {
+			restoring, err = settle.Restoring(c.remote.Operations(ctx))
+		}
+		return err
+	}
+	if err := persist(ctx, look); err != nil {
+		return 0, err
+	}
+	if moved, err = crew.copy(ctx, task, parts); err == nil {
+		err = persist(ctx, look)
+	}
+	for i := range parts {
+		if restoring {
+			parts[i].Lost = []backup.Span{parts[i].Span}
+		}
+	}
+	return moved, err
+}
