@@ -160,6 +160,7 @@ func (n *Node) presplit() {
 	n.peers.NoteWork(n.now)
 	status, _ := n.index.Status()
 	founding := balance.Founding{Roll: n.index.Roll(), Ranges: status.Ranges, Begun: n.index.Youth().Presplitting}
+	_, founding.Leavers = n.index.Leavers()
 	n.index.SetPresplitting(n.balancer.Presplit(n.now, n.ledRanges(), founding))
 }
 

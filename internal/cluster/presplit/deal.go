@@ -11,6 +11,9 @@ import (
 // The nodes stand in a ring, on which zones take turns. A range has five that are one of two strides apart, so a node has 16 partners at any size.
 // The next range is far away, so that an outage's neighbouring feeders share no machine. Each lap of the ring gives every node one lead, three copies and five seats.
 
+// ZoneTakes is how many times its share of seats a machine takes so that ranges may use its zone.
+const ZoneTakes = 1.5
+
 // Deal places the ranges that some ascending cuts make. It needs five nodes or more.
 func Deal(cuts []string, nodes []cluster.Node) Plan {
 	d := newDealer(nodes[:min(len(nodes), math.MaxUint16)])
@@ -39,20 +42,25 @@ func newDealer(nodes []cluster.Node) *dealer {
 	slices.SortFunc(ring, func(a, b cluster.Node) int {
 		return cmp.Or(cmp.Compare(place(a), place(b)), cmp.Compare(a.Zone, b.Zone))
 	})
-	room := 0
+	// afforded is the seats of each range that the zones could take with none having two, times the number of nodes.
+	room, afforded := 0, 0.0
 	for _, size := range sizes {
 		room += min(size, cluster.Quorum-1)
+		afforded += min(float64(size)*ZoneTakes*cluster.Voters, float64(len(ring)))
 	}
-	return &dealer{ring: ring, zones: len(sizes), zonesSuffice: room >= cluster.Voters, keeps: make([]int, len(ring)), witnesses: make([]int, len(ring))}
+	return &dealer{
+		ring: ring, zones: len(sizes), zonesSuffice: room >= cluster.Voters, zoneEach: afforded >= float64(cluster.Voters*len(ring)),
+		keeps: make([]int, len(ring)), witnesses: make([]int, len(ring)),
+	}
 }
 
 // dealer counts the copies and the witnesses that it has given each node of a ring.
 type dealer struct {
 	ring  []cluster.Node
 	zones int
-	// zonesSuffice means that no zone need have a majority.
-	zonesSuffice     bool
-	keeps, witnesses []int
+	// zonesSuffice means that no zone need have a majority, and zoneEach that none need have two seats.
+	zonesSuffice, zoneEach bool
+	keeps, witnesses       []int
 }
 
 // seatsFrom deals one range. A node that does not suit it gives way to the neighbour that does, and has had least.
@@ -79,10 +87,10 @@ func (d *dealer) seatsFrom(at, stride int) (seats [cluster.Voters]uint16) {
 	return seats
 }
 
-// suits is false if a node has one of a range's seats so far, or its zone would have two keepers or a majority. Some node always does.
+// suits is false if a node has one of a range's seats so far, or its zone would have two keepers, a majority, or a needless second seat. Some node always does.
 func (d *dealer) suits(at int, seats []uint16) bool {
 	most, fellows := cluster.Quorum-1, 0
-	if len(seats) < cluster.Copies {
+	if len(seats) < cluster.Copies || d.zoneEach {
 		most = 1
 	}
 	for _, other := range seats {

@@ -187,7 +187,8 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 			continue
 		}
 		if held {
-			r.begun = b.trimKeepers(r) || r.begun // which ends a move
+			// The first ends a move, and the second is a repair.
+			r.begun = b.trimKeepers(r) || r.healthy() && now-r.since >= reportsIn && b.mendZones(r) || r.begun
 		} else {
 			r.begun = b.improve(r) || r.begun
 		}

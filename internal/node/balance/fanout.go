@@ -115,7 +115,7 @@ func (b *Balancer) moveReads(r *Range, load float64, ofKeeper bool) bool {
 			from, gap = b.load(p.machine), b.machineShare(r, cluster.Voters)+idleGap/2
 		}
 		offer := func(to *cluster.Machine, goal layout, handicap float64) {
-			if b.load(to) < from-gap && !b.shunned(r, to) && b.risk(r, &goal) <= b.risk(r, &present) {
+			if b.load(to) < from-gap && !b.shunned(r, to) && b.allows(r, optional, i, &goal) {
 				best.consider(i, goal, b.load(to)-from+handicap)
 			}
 		}

@@ -105,6 +105,7 @@ type change struct {
 	// goal is the layout once any keeper that the step makes surplus is dropped.
 	goal layout
 	cost float64
+	need need
 }
 
 // choice keeps the cheapest of the changes that it is shown.
@@ -117,14 +118,18 @@ type choice struct {
 }
 
 func (c *choice) consider(seat int, goal layout, cost float64) {
+	c.considerFor(optional, seat, goal, cost)
+}
+
+func (c *choice) considerFor(need need, seat int, goal layout, cost float64) {
 	if !c.found || cost < c.cost {
-		c.change, c.found = change{seat: seat, goal: goal, cost: cost}, true
+		c.change, c.found = change{seat: seat, goal: goal, cost: cost, need: need}, true
 	}
 }
 
 // begin takes the chosen step, if there is one.
 func (b *Balancer) begin(r *Range, c *choice, why string) bool {
-	if !c.found {
+	if !c.found || !b.allows(r, c.need, c.seat, &c.goal) {
 		return false
 	}
 	from, to := &r.Members[c.seat], c.goal[c.seat]

@@ -27,7 +27,7 @@ func (b *Balancer) considerOffer(r *Range, offer *replica.Offer, best *choice) {
 		return
 	}
 	consider := func(seat int, goal layout, saving float64) {
-		if b.risk(r, &goal) <= b.risk(r, &present) {
+		if b.allows(r, optional, seat, &goal) {
 			best.consider(seat, goal, b.placementCost(r, &goal)-saving)
 		}
 	}

@@ -94,7 +94,7 @@ func (b *Balancer) unload(r *Range) bool {
 			if b.expectedFullness(to)+share >= fullLoad || b.shunned(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
 				continue
 			}
-			if c := b.handOver(r, i, to, 0); c.found && b.risk(r, &c.goal) <= b.risk(r, &present) {
+			if c := b.handOver(r, i, to, 0); c.found && b.allows(r, optional, c.seat, &c.goal) {
 				// Other leaders see the same idle machines. One that is copying may just have been given the range's other half.
 				_, copying := b.holdings(to)
 				if slices.Contains(b.around.Entering, to.Node.Name) {

@@ -2,11 +2,11 @@ package balance
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/presplit"
+	"meterline/internal/node/replica"
 )
 
 // A range with a presplit.Plan is all but empty, and the writes that would fill it are waiting. So it takes each step as soon as it can.
@@ -37,6 +37,8 @@ type Founding struct {
 	Ranges int
 	// Begun means that the writes are waiting for other ranges.
 	Begun bool
+	// Leavers may have been dealt seats before they were told to leave.
+	Leavers []string
 }
 
 // presplitting says that a machine has led ranges with plans from beganAt until seenAt.
@@ -61,8 +63,9 @@ func (b *Balancer) Presplit(now time.Duration, ranges []Range, founding Founding
 		switch {
 		case b.pause.paused || now > p.beganAt+presplitLife || r.Unchanged > stuckAfter:
 			r.Presplit.EndPresplit()
+		case r.count(func(m *replica.Member) bool { return unwanted(&m.Machine) }) > 0: // repair goes first, or the two would undo each other's steps
 		case !r.Changing && !r.Descriptor.Moving() && r.complete():
-			b.carryOut(r)
+			b.carryOut(r, founding)
 		}
 	}
 	return awaited, wantsRoll
@@ -83,11 +86,11 @@ func (b *Balancer) beginPresplit(r *Range, founding Founding) bool {
 }
 
 // carryOut takes the next step of a range's plan.
-func (b *Balancer) carryOut(r *Range) {
+func (b *Balancer) carryOut(r *Range, founding Founding) {
 	var step choice
 	splitsLeft := bits.Len(uint(len(r.Plan.Parts) - 1))
 	if splitsLeft == 0 || splitsLeft%splitsPerStage == 0 && r.Plan.Dealt >= leastGroups*len(r.Plan.Parts) {
-		step = b.stepHome(r)
+		step = b.stepHome(r, founding)
 	}
 	switch r.history = new(history); {
 	case step.found:
@@ -97,53 +100,4 @@ func (b *Balancer) carryOut(r *Range) {
 	case r.Settled:
 		b.splitAt(r, r.Plan.Middle(), "plan")
 	}
-}
-
-// stepHome returns the next step to the seats of the plan's first part, if any is left. A node that has failed to take its seat is left out.
-func (b *Balancer) stepHome(r *Range) (step choice) {
-	home, present := r.Plan.Home(), r.layout()
-	spare := present.keepers() > cluster.Copies
-	// These are the places of its seats in home.
-	var ranks [cluster.Voters]int
-	for i := range ranks {
-		ranks[i] = slices.IndexFunc(home[:], func(n cluster.Node) bool { return n.Name == r.Members[i].Node.Name })
-	}
-	// The lead goes first, and takes the rest of the work off a machine that has many such ranges.
-	if i := slices.Index(ranks[:], 0); i >= 0 && present[i].keeper && !present[i].leader && r.Unchanged < reportsIn {
-		step.consider(i, present.withLeader(i), 0)
-	}
-	for rank := 0; rank < len(home) && !step.found; rank++ {
-		keeper, to := rank < cluster.Copies, &cluster.Machine{Node: home[rank]}
-		if i := slices.Index(ranks[:], rank); i >= 0 {
-			if keeper && !present[i].keeper {
-				step.consider(i, present.withKeeper(i, true), 0)
-			}
-		} else if _, failed := b.lapsed(r, to); !failed {
-			for i, p := range present {
-				if goal := present.withSeat(i, to, keeper); ranks[i] < 0 && (!p.keeper || spare) {
-					step.consider(i, goal, evictionCost(p, &goal))
-				} else if !p.keeper && !spare { // so that a keeper can go
-					step.consider(i, present.withKeeper(i, true), doubtfulCost)
-				}
-			}
-		}
-	}
-	for i, p := range present {
-		if !step.found && spare && p.keeper && (ranks[i] < 0 || ranks[i] >= cluster.Copies) {
-			step.consider(i, present.withKeeper(i, false), 0)
-		}
-	}
-	return step
-}
-
-// evictionCost keeps a range safe from a zone's loss on its way, and has keepers go before witnesses, so that no role has to change. A leader cannot replace itself.
-func evictionCost(gone place, goal *layout) float64 {
-	cost := 2 * float64(goal.exposure().seats)
-	if !gone.keeper {
-		cost++
-	}
-	if gone.leader {
-		cost += unwantedCost
-	}
-	return cost
 }

@@ -151,10 +151,9 @@ func (b *Balancer) replaceLost(r *Range) bool {
 		if !b.lost(r, m) {
 			continue
 		}
+		need := orderedIf(m.Forgotten)
 		b.eachOutsider(r, keeper, func(to *cluster.Machine, handicap float64) {
-			// Three seats in a zone could acknowledge a write alone, which is worse
-			// than a dead seat. So that is done only if an operator insists.
-			if goal := present.withSeat(i, to, keeper); m.Forgotten || goal.exposure().seats <= present.exposure().seats && !b.holdsForZone(r, i, &goal) {
+			if goal := present.withSeat(i, to, keeper); b.allows(r, need, i, &goal) && (m.Forgotten || !b.holdsForZone(r, i, &goal)) {
 				if m.Keeper {
 					handicap -= unwantedCost
 				}
@@ -162,7 +161,7 @@ func (b *Balancer) replaceLost(r *Range) bool {
 				if to.Node.Zone == m.Node.Zone && to.Node.Zone != "" && !goal.sharesZone(i) && !b.affords(r, to) {
 					handicap -= riskCost / 2
 				}
-				best.consider(i, goal, b.placementCost(r, &goal)+handicap)
+				best.considerFor(need, i, goal, b.placementCost(r, &goal)+handicap)
 			}
 		})
 	}
@@ -194,7 +193,7 @@ func (b *Balancer) promoteInstead(r *Range, replacement *choice) bool {
 	for i := range r.Members {
 		if m := &r.Members[i]; !m.Keeper && m.Running && !m.Stalled {
 			goal := replacement.goal.withKeeper(replacement.seat, false).withKeeper(i, true)
-			best.consider(i, b.surviving(r).withKeeper(i, true), cost(&goal, i))
+			best.considerFor(forRepair, i, b.surviving(r).withKeeper(i, true), cost(&goal, i))
 		}
 	}
 	return best.cost < least && b.begin(r, &best, "a keeper is lost")
@@ -213,7 +212,7 @@ func (b *Balancer) promote(r *Range) bool {
 	for i := range r.Members {
 		if m := &r.Members[i]; !m.Keeper && m.Running && !m.Stalled {
 			goal := present.withKeeper(i, true)
-			best.consider(i, goal, b.placementCost(r, &goal))
+			best.considerFor(forRepair, i, goal, b.placementCost(r, &goal))
 		}
 	}
 	return b.begin(r, &best, "a keeper is lost")
@@ -236,13 +235,13 @@ func (b *Balancer) vacate(r *Range) bool {
 		case m.Keeper && staying >= cluster.Copies:
 			// This is declined until the successor is whole. A seat that does not run may have a copy too.
 			if m.Running || r.count(whole) >= cluster.Copies {
-				best.consider(i, r.layout().withKeeper(i, false), 0)
+				best.considerFor(forRepair, i, r.layout().withKeeper(i, false), 0)
 			}
 		case m.Machine.Leaving || m.Keeper && !m.Whole || b.rand.Int64N(int64(lookEvery)*int64(max(m.Machine.Seats, 1))) < fullSheds*int64(PlanEvery):
-			present := r.layout()
+			need := orderedIf(m.Machine.Leaving)
 			b.eachSuccessor(r, i, func(c *choice) {
-				if m.Machine.Leaving || c.goal.exposure().seats <= present.exposure().seats {
-					best.consider(c.seat, c.goal, c.cost)
+				if b.allows(r, need, c.seat, &c.goal) {
+					best.considerFor(need, c.seat, c.goal, c.cost)
 				}
 			})
 		}
@@ -271,7 +270,7 @@ func (b *Balancer) trimKeepers(r *Range) bool {
 	for i := range r.Members {
 		if r.Members[i].Whole {
 			goal := b.surviving(r).withKeeper(i, false)
-			best.consider(i, goal, b.placementCost(r, &goal)-b.relief(r, i))
+			best.considerFor(forRepair, i, goal, b.placementCost(r, &goal)-b.relief(r, i))
 		}
 	}
 	b.promised = append(b.promised, copies...)

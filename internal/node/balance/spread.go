@@ -45,12 +45,10 @@ func (b *Balancer) spread(r *Range) bool {
 	if moved := b.unload(r); moved || b.now-r.since < reportsIn || probing {
 		return moved
 	}
-	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }
-	present := r.layout()
-	if due(lookEvery/4) && b.mayMend(&present) && b.mendZones(r) {
+	if b.mendZones(r) {
 		return true
 	}
-	period := lookEvery
+	present, period := r.layout(), lookEvery
 	if r.probes > 0 {
 		period = hotLookEvery
 	}
@@ -62,11 +60,16 @@ func (b *Balancer) spread(r *Range) bool {
 		if p.keeper {
 			seatPeriod += 4 * r.copyTime()
 		}
-		if p.keeper && !p.leader && due(period) && b.tryLead(r, i) || due(seatPeriod) && b.trySeat(r, i) {
+		if p.keeper && !p.leader && b.due(period) && b.tryLead(r, i) || b.due(seatPeriod) && b.trySeat(r, i) {
 			return true
 		}
 	}
 	return false
+}
+
+// due is true in about one plan of each period.
+func (b *Balancer) due(period time.Duration) bool {
+	return b.rand.Int64N(int64(period)) < int64(PlanEvery)
 }
 
 // haste returns how many times more often than usual a machine's seats look for another.
@@ -123,7 +126,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 	for _, at := range order {
 		to := targets[at]
 		c := b.handOver(r, i, to, 0)
-		if !c.found || b.risk(r, &c.goal) > b.risk(r, &present) || b.shunned(r, to) || to.Pressure >= busyLoad {
+		if !c.found || !b.allows(r, optional, c.seat, &c.goal) || b.shunned(r, to) || to.Pressure >= busyLoad {
 			continue
 		}
 		price, chance := seatPrice, 1.0

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/replica"
 )
 
@@ -41,21 +42,7 @@ func (l *layout) exposure() exposure {
 
 // A zone that is much smaller than the others cannot have a seat of every range. So for a fourth or
 // fifth zone's sake a machine takes seats only up to zoneTakes times its share, and keeps them up to zoneKeeps.
-const zoneTakes, zoneKeeps = 1.5, 2
-
-// risk ranks a range's layouts: first by their exposure, and then by how many zones they use.
-// With five, a lost zone leaves four seats, and so one to spare.
-func (b *Balancer) risk(r *Range, l *layout) int {
-	e := l.exposure()
-	risk := 2*(e.seats+e.copies) + cluster.Voters
-	used := make([]string, 0, cluster.Voters)
-	for _, p := range l {
-		if zone := p.machine.Node.Zone; zone == "" || !slices.Contains(used, zone) && b.affords(r, p.machine) {
-			used = append(used, zone)
-		}
-	}
-	return risk - len(used)
-}
+const zoneTakes, zoneKeeps = presplit.ZoneTakes, 2
 
 // affords reports whether a machine's zone counts for a range. One that the range already uses counts
 // while any of its machines has room, so a machine with too many seats hands them on within its zone.
@@ -159,10 +146,13 @@ func (b *Balancer) mayMend(present *layout) bool {
 	return false
 }
 
-// mendZones makes the cheapest change that leaves a range less at risk.
+// mendZones looks about once a second for the cheapest change that leaves a healthy range less at risk.
 func (b *Balancer) mendZones(r *Range) bool {
 	var best choice
 	present := r.layout()
+	if !b.due(lookEvery/4) || !b.mayMend(&present) {
+		return false
+	}
 	risk := b.risk(r, &present)
 	for i, p := range present {
 		b.eachSuccessor(r, i, func(c *choice) {
@@ -171,7 +161,7 @@ func (b *Balancer) mendZones(r *Range) bool {
 			if c.goal.exposure() == present.exposure() && (p.keeper || b.rand.IntN(b.oddsFor(to.Node.Zone)) != 0) {
 				return
 			}
-			if b.risk(r, &c.goal) < risk && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {
+			if b.risk(r, &c.goal) < risk && b.allows(r, optional, c.seat, &c.goal) && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {
 				best.consider(c.seat, c.goal, c.cost)
 			}
 		})
