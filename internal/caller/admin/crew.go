@@ -201,10 +201,11 @@ func (p BackupSource) Scan(ctx context.Context, selection keys.Selection, visit 
 		}
 		received = total
 	}
-	if err := rows.Query.Err(); err != nil {
+	gaps, err := rows.Outcome()
+	if err != nil {
 		return nil, err
 	}
-	for _, gap := range rows.Gaps() {
+	for _, gap := range gaps {
 		if !gap.Lost {
 			return nil, remote.Unavailable(fmt.Sprintf("cannot read %s: %s", gap.Span, gap.Reason))
 		}

@@ -39,13 +39,14 @@ func (s *Store) scan(spans []keys.Span, starts []string, take func(first, second
 		d := q.Digested()
 		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d.Feeder, d.Meter, d.Channel, d.Rows))
 	})
-	for _, gap := range query.Gaps() {
+	gaps, err := query.Outcome()
+	for _, gap := range gaps {
 		if isDown(gap) {
 			return fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gap.Span, gap.Reason)
 		}
 		s.Lost = scan.AddGap(s.Lost, gap, true)
 	}
-	return query.Err()
+	return err
 }
 
 func isDown(gap scan.Gap) bool { return !gap.Lost }

@@ -300,10 +300,10 @@ func (w *World) Expect(request read.Request) *Task {
 	return k
 }
 
-// Check fails the test unless the query has given just those rows.
+// Check fails the test unless the query has given just those rows. A partial one may have gaps.
 func (k *Task) Check(want []routetest.Row) {
 	k.T.Helper()
-	if err := k.Op.Err(); err != nil {
+	if _, err := k.Query().Outcome(); err != nil {
 		k.T.Fatal(err)
 	}
 	if !slices.Equal(k.Rows, want) {

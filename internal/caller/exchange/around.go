@@ -182,8 +182,9 @@ func (s *Store) widen(found map[Place]Sides, inner, outer time.Duration) error {
 		}
 		return true
 	})
+	gaps, err := query.Outcome()
 	for register, all := range seekers {
-		unseen := slices.ContainsFunc(query.Gaps(), func(gap scan.Gap) bool { return (!gap.Lost || gap.WrittenOff()) && gap.Span.Overlaps(register.Span()) })
+		unseen := slices.ContainsFunc(gaps, func(gap scan.Gap) bool { return (!gap.Lost || gap.WrittenOff()) && gap.Span.Overlaps(register.Span()) })
 		for _, k := range all {
 			sides := found[k.Place]
 			slices.Reverse(k.earlier)
@@ -191,8 +192,8 @@ func (s *Store) widen(found map[Place]Sides, inner, outer time.Duration) error {
 			found[k.Place] = sides
 		}
 	}
-	s.noteGaps(query)
-	return query.Err()
+	s.noteGaps(gaps)
+	return err
 }
 
 // take is for the register's readings, in time order.

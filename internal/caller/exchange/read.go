@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -149,7 +150,7 @@ func (s *Store) scan(request read.Request, nameOf func(keys.Series) keys.Series,
 	query := s.reader().Read(request, func(q *read.Query) bool {
 		name := nameOf(q.Digested().Series)
 		if n := len(records); n >= recordsAtOnce && records[n-1].Meter != name.Meter {
-			s.noteGaps(q)
+			s.noteGaps(q.Gaps())
 			err, records = take(records), nil
 		}
 		if rows := q.Digested().Rows; len(rows) > 0 && rows[0].Start%grain != 0 {
@@ -163,20 +164,19 @@ func (s *Store) scan(request read.Request, nameOf func(keys.Series) keys.Series,
 		}
 		return err == nil
 	})
-	if s.noteGaps(query); err == nil {
-		err = query.Err()
-	}
-	if err == nil && len(records) > 0 {
+	gaps, failure := query.Outcome()
+	s.noteGaps(gaps)
+	if err = cmp.Or(err, failure); err == nil && len(records) > 0 {
 		err = take(records)
 	}
-	if at := slices.IndexFunc(query.Gaps(), func(gap scan.Gap) bool { return !gap.Lost }); err == nil && at >= 0 {
-		err = Unread(query.Gaps()[at])
+	if at := slices.IndexFunc(gaps, func(gap scan.Gap) bool { return !gap.Lost }); err == nil && at >= 0 {
+		err = Unread(gaps[at])
 	}
 	return err
 }
 
-func (s *Store) noteGaps(q *read.Query) {
-	for _, gap := range q.Gaps() {
+func (s *Store) noteGaps(gaps []scan.Gap) {
+	for _, gap := range gaps {
 		if !slices.ContainsFunc(s.Gaps, func(known scan.Gap) bool { return known.Lost == gap.Lost && known.Span.Covers(gap.Span) }) {
 			s.Gaps = append(s.Gaps, gap)
 		}

@@ -23,11 +23,15 @@ import (
 )
 
 // Set is views of some keys that agree on where each reading is filed. A read that has them goes by their own routes,
-// so splits and moves of seats do not concern it. It finds no point outside their keys, and reads the directory as it is.
+// so splits and moves of seats do not concern it. It reads the directory as it is, and fails for other points than theirs.
 type Set struct {
 	query protocol.PinID
 	// stretches ascend.
 	stretches []stretch
+	// times bounds those of their points.
+	times keys.Selection
+	// whole has the encoded ids of the meters that had no point on any other keys. They ascend.
+	whole []string
 	// ids has what each node calls its pins, and nodes all that may have any.
 	ids   map[string]protocol.PinID
 	nodes []string

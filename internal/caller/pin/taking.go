@@ -184,7 +184,7 @@ func (p *Taking) retry(lacking []keys.Key) {
 }
 
 func (p *Taking) makeSet() *Set {
-	pins := &Set{query: p.request.Query, ids: map[string]protocol.PinID{}, nodes: p.nodes}
+	pins := &Set{query: p.request.Query, ids: map[string]protocol.PinID{}, nodes: p.nodes, times: keys.Selection{From: p.request.From, To: p.request.To}}
 	for _, each := range p.rounds[1].heard {
 		pins.ids[each.addr] = each.Pins
 	}

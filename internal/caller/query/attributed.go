@@ -326,9 +326,10 @@ func (x *attributed) listMeters(r *run, total *read.Request, wanted func(meter s
 			}
 		}
 	}
-	for _, gap := range rows.Gaps() {
+	gaps, failure := rows.Outcome()
+	for _, gap := range gaps {
 		total.Doubted = scan.AddGap(total.Doubted, gap, true)
 	}
 	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
-	return names, cmp.Or(err, rows.Query.Err())
+	return names, cmp.Or(err, failure)
 }

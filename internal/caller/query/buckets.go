@@ -30,7 +30,7 @@ func NewBuckets(q *read.Query, request *read.Request) *Buckets {
 }
 
 // Next moves to the next run of finished rows, if all of its parts have arrived. The last ones may come once the query is done.
-func (b *Buckets) Next() bool { return b.query.Err() == nil && b.next(&b.out) == ready }
+func (b *Buckets) Next() bool { return b.query.Failure == nil && b.next(&b.out) == ready }
 
 // Digested returns the current run, whose rows are valid until Next.
 func (b *Buckets) Digested() *read.Digested { return &b.out }

@@ -264,7 +264,8 @@ func (p *Pull) begin() (err error) {
 		return err
 	}
 	p.filing = nil
-	return p.run.pin(p.within, false, func() keys.Spans { return p.feeders })
+	_, err = p.run.pin(p.within, false, func() footprint { return footprint{spans: p.feeders} })
+	return err
 }
 
 func (p *Pull) finishParts(n int) {

@@ -39,7 +39,7 @@ func (s *source) mayBeSuspect() bool {
 
 // outcome is that of a read that has no more to give.
 func (s *source) outcome() error {
-	err := s.rows.Query.Err()
+	_, err := s.rows.Outcome() // endRead takes the gaps
 	if err == nil && s.run.pins == nil {
 		err = s.check()
 	} else if err == nil && s.run.pins.Forgone() != "" {

@@ -38,4 +38,4 @@ func (s *source) beginFromCopies(feeders []string) {
 }
 
 // lacksCopies reports whether such a read has ended for want of them.
-func (s *source) lacksCopies() bool { return errors.Is(s.rows.Query.Err(), read.ErrNoCopies) }
+func (s *source) lacksCopies() bool { return errors.Is(s.rows.Failure, read.ErrNoCopies) }

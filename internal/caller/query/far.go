@@ -276,8 +276,9 @@ func (s *farSearch) read(meters []string, spans []keys.Span, times stretch, spec
 		take(rows.Digested())
 	}
 	rows.Close()
-	s.total.Far.Gaps = append(s.total.Far.Gaps, rows.Gaps()...)
-	return rows.Query.Err()
+	gaps, err := rows.Outcome()
+	s.total.Far.Gaps = append(s.total.Far.Gaps, gaps...)
+	return err
 }
 
 func inKeyOrder(series []keys.Series) []keys.Series {

@@ -76,7 +76,8 @@ func (f *filing) ask(marks []changes.Mark, hear func(changes.Mark, *changes.Repo
 		Marks: marks, Heard: func(mark changes.Mark, report *changes.Report) error { hear(mark, report); return nil },
 	}})
 	_ = rows.Drain() // its error and its gaps are taken apart
-	return slices.DeleteFunc(rows.Gaps(), func(gap scan.Gap) bool { return gap.Lost }), rows.Query.Err()
+	gaps, err := rows.Outcome()
+	return slices.DeleteFunc(gaps, func(gap scan.Gap) bool { return gap.Lost }), err
 }
 
 // leaveOut is for keys of which the answer has nothing.

@@ -150,11 +150,12 @@ func (s *outageSearch) ruleOutBeyond(d *side, series []keys.Series) error {
 		for rows.Next() {
 			listed[rows.Digested().Series] = true
 		}
-		if err := rows.Query.Err(); err != nil {
+		gaps, err := rows.Outcome()
+		if err != nil {
 			return err
 		}
 		for _, each := range some {
-			for i := 1; i < len(d.stretches) && !listed[each] && gapOver(rows.Gaps(), each) == nil; i++ {
+			for i := 1; i < len(d.stretches) && !listed[each] && gapOver(gaps, each) == nil; i++ {
 				d.found[seriesIn{each, i}] = sighting{}
 			}
 		}

@@ -149,7 +149,7 @@ func (s *outageSearch) scout() error {
 				return err
 			}
 		}
-		if len(batch) == seriesPerLook || len(batch) > 0 && !more && rows.Query.Err() == nil {
+		if len(batch) == seriesPerLook || len(batch) > 0 && !more && rows.Failure == nil {
 			if err := s.lookInto(batch); err != nil {
 				return err
 			}
@@ -367,11 +367,12 @@ func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, e
 // endRead has a partial answer name the keys that were down. Any other fails for them.
 func (s *outageSearch) endRead(rows *Reader) error {
 	err := rows.End()
-	if !s.increase.Partial || rows.Query.Err() != nil {
-		return err
+	if s.increase.Partial {
+		var gaps []scan.Gap
+		gaps, err = rows.Outcome()
+		s.leaveOut(gaps)
 	}
-	s.leaveOut(rows.Gaps())
-	return nil
+	return err
 }
 
 // lackRows is for marked keys that may hide an end of a step. Its buckets then have no rows, and so none that could be marked.

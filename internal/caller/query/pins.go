@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/pin"
@@ -21,6 +22,21 @@ import (
 // narrowPinnings is how often a query tries to pin only the keys that it needs. Then it pins all.
 const narrowPinnings = 2
 
+// maxFollowed bounds the meters whose other feeders are looked up for that.
+const maxFollowed = 1 << 17
+
+// footprint is what a query must pin.
+type footprint struct {
+	// spans are disjoint, and have all the points that can bear on the answer.
+	spans keys.Spans
+	// meters may be read on any feeder that the directory comes to list. The spans have all that it lists now.
+	meters []string
+	// near, if set, are the feeders that a plan's Near leaves to be read.
+	near *keys.Spans
+}
+
+var wholeFootprint = footprint{spans: keys.Spans{allPoints}}
+
 // canPin does not wait for version 6, since a pin stores nothing and changes no log. But it waits for the last node's program:
 // pins that only one keeper of a range could take would not outlast the restarts of the upgrade.
 func (r *run) canPin() bool {
@@ -37,22 +53,24 @@ func (r *run) knowsOfPins() bool {
 	return format.Require(r.host.Router(), format.V6{}.Version()) == nil
 }
 
-// pin has all later reads of some keys, and of no other points, go by pins. footprint may name more keys once they have been taken.
-func (r *run) pin(within keys.Selection, partial bool, footprint func() keys.Spans) error {
-	order := pin.Order{Spans: footprint(), From: within.From, To: within.To}
+// pin has all later reads of some keys, and of no other points, go by pins. find may name more keys once they have been taken. It returns the footprint that they have.
+func (r *run) pin(within keys.Selection, partial bool, find func() footprint) (footprint, error) {
+	order := pin.Order{Spans: find().spans, From: within.From, To: within.To}
 	if partial {
 		order.IsDown = func(span keys.Span) bool { return r.outages.Cover(r.host.Router().Router, r.host.Now(), span) }
 	}
 	for tries := 1; ; tries++ {
-		if err := r.takePins(order); err != nil {
-			return err
+		if err := r.takePins(order); err != nil || slices.Equal(order.Spans, wholeFootprint.spans) {
+			return wholeFootprint, err
 		}
-		_, more := order.Spans.Divide(footprint())
+		found := find()
+		_, more := order.Spans.Divide(found.spans)
 		if len(more) == 0 {
-			return nil
+			r.pins.HoldWhole(found.meters)
+			return found, nil
 		}
 		if order.Spans = append(order.Spans, more...).Disjoint(); tries == narrowPinnings {
-			order.Spans = keys.Spans{allPoints}
+			order.Spans = wholeFootprint.spans
 		}
 		r.unpin()
 	}
@@ -92,9 +110,9 @@ func (r *run) unpin() {
 }
 
 // pin has the source begin anew.
-func (s *source) pin() error {
+func (s *source) pin() (err error) {
 	s.reads, s.enough = 0, 0
-	err := s.run.pin(s.request.Reach(), s.request.Partial, s.footprint)
+	s.pinned, err = s.run.pin(s.request.Reach(), s.request.Partial, s.footprint)
 	if err == nil {
 		s.run.pins.Forgoable = !s.request.Partial // which is better served by one gap
 	}
@@ -134,45 +152,49 @@ func (s *source) checkForgone() error {
 	return err
 }
 
-// footprint returns disjoint spans with all the points that can bear on the answer.
-func (s *source) footprint() keys.Spans {
+// footprint is all points unless the directory and the keepers have told all that a narrower one rests on.
+func (s *source) footprint() footprint {
 	request, r := &s.request, s.run
-	spans, known := keys.Spans(request.Spans).Disjoint(), true
+	if s.pinsAll {
+		return wholeFootprint
+	}
+	f, known := footprint{spans: keys.Spans(request.Spans).Disjoint(), meters: request.Meters}, true
 	if len(request.Meters) > 0 {
-		spans, known = r.feedersOf(request.Meters, keys.Spans{allPoints})
+		f.spans, known = r.feedersOf(request.Meters, keys.Spans{allPoints})
 	} else if len(s.near) > 0 {
-		spans, known = r.feedersOf(s.near, spans)
+		f.spans, known = r.feedersOf(s.near, f.spans)
+		f.near = new(f.spans)
 	}
 	// Even with ids per feeder, an exchange may be judged by the readings on the feeder that it was declared for.
-	if known && len(request.Meters) == 0 && request.Digest != nil && request.Digest.Increase && !slices.Equal(spans, keys.Spans{allPoints}) {
-		spans, known = r.withOtherFeeders(spans, request.Channels)
+	if known && len(request.Meters) == 0 && request.Digest != nil && request.Digest.Increase && !slices.Equal(f.spans, wholeFootprint.spans) {
+		known = r.addOtherFeeders(&f, request.Channels)
 	}
 	if !known {
-		return keys.Spans{allPoints}
+		return wholeFootprint
 	}
-	return spans
+	return f
 }
 
-// withOtherFeeders adds to some spans the feeders that their meters have also been on.
-func (r *run) withOtherFeeders(spans keys.Spans, channels []string) (all keys.Spans, known bool) {
-	if len(spans) == 0 {
-		return nil, true
+// addOtherFeeders adds the meters of a footprint's spans, and the feeders that those have also been on.
+func (r *run) addOtherFeeders(f *footprint, channels []string) (known bool) {
+	if len(f.spans) == 0 {
+		return true
 	}
-	rows := r.read(read.Request{Spans: spans, Channels: channels, From: keys.MinTime, To: keys.MaxTime, Partial: true, Digest: &digest.Spec{Kind: digest.Meters}})
-	defer rows.Close()
-	all, known = slices.Clone(spans), true
-	var meters []string
-	for more := true; more && known; {
-		if more = rows.Next(); more {
-			meters = append(meters, rows.Digested().Meter)
-		}
-		if len(meters) == MetersPerLook || !more && len(meters) > 0 {
-			var feeders keys.Spans
-			feeders, known = r.feedersOf(meters, keys.Spans{allPoints})
-			all, meters = append(all, feeders...).Disjoint(), meters[:0]
-		}
+	rows := r.readWhatIsLeft(read.Request{Spans: f.spans, Channels: channels, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Meters}})
+	for len(f.meters) <= maxFollowed && rows.Next() {
+		f.meters = append(f.meters, strings.Clone(rows.Digested().Meter))
 	}
-	return all, known && rows.Query.Err() == nil
+	if rows.End() != nil || len(f.meters) > maxFollowed {
+		return false
+	}
+	for some := range slices.Chunk(f.meters, MetersPerLook) {
+		feeders, known := r.feedersOf(some, keys.Spans{allPoints})
+		if !known {
+			return false
+		}
+		f.spans = slices.Concat(f.spans, feeders).Disjoint()
+	}
+	return true
 }
 
 // readsInOrder reports whether a request comes to no key again once it has passed it. A meter's other feeders may lie anywhere.

@@ -173,7 +173,10 @@ func (r *Reader) Each(each func(*read.Query) (goOn bool)) *read.Query {
 }
 
 // Err is a *PartialError if the read has gaps, and has not failed.
-func (r *Reader) Err() error { return outcomeOf(r.Query.Err(), r.Gaps()) }
+func (r *Reader) Err() error {
+	gaps, err := r.Outcome()
+	return outcomeOf(err, gaps)
+}
 
 func outcomeOf(err error, gaps []scan.Gap) error {
 	if err == nil && len(gaps) > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
@@ -52,6 +53,9 @@ type source struct {
 	undeclared bool
 	// untrusted says that no later read is to rely on the directory.
 	untrusted bool
+	// pinned is what the run's pins are known to have. pinsAll says that a read has come to keys outside them, so the next are of all.
+	pinned  footprint
+	pinsAll bool
 	// mayYield says that the read may end with read.ErrManyMeters, and manyMeters that one has.
 	mayYield, manyMeters bool
 	// charged is the memory that it has taken beyond DefaultHeldBytes, and listsCharged that for the list that it relies on and the one that confirms it.
@@ -147,7 +151,9 @@ func (s *source) nextRequest() (request read.Request, err error) {
 		return request, errSuspect
 	}
 	// Meters that keep moving cannot upset the last read.
-	if request = s.request; len(s.near) > 0 && s.reads < maxReads-1 {
+	if request = s.request; s.run.pins != nil && s.pinned.near != nil {
+		request.Spans = *s.pinned.near
+	} else if len(s.near) > 0 && s.reads < maxReads-1 {
 		if spans, known := s.run.feedersOf(s.near, request.Spans); known {
 			request.Spans, s.narrowed = spans, &spans
 		}
@@ -237,6 +243,10 @@ func (s *source) mayReadAgain(err error) bool {
 		s.manyMeters = true
 	case errors.Is(err, errHoldsMuch):
 		s.untrusted = true
+	case errors.Is(err, pin.ErrOutside) && !s.streaming && !s.pinsAll:
+		s.pinsAll = true
+		s.run.unpin()
+		return s.mayReadAgain(errSuspect)
 	case !isSuspect(err) || !s.mayStartOver():
 		s.stop(err)
 		return false
@@ -345,7 +355,8 @@ func (s *source) stop(cause error) {
 		}
 	}
 	if s.rows != nil {
-		cause, s.gaps, s.rows = cmp.Or(cause, s.rows.Query.Err()), s.rows.Gaps(), nil
+		gaps, failure := s.rows.Outcome()
+		cause, s.gaps, s.rows = cmp.Or(cause, failure), gaps, nil
 	}
 	if errors.Is(cause, plan.ErrTooLarge) {
 		cause = route.Invalid(cause)

@@ -72,7 +72,7 @@ func (t *totals) next(out *read.Digested) progress {
 			t.group, t.state = group, waiting
 			t.add(&t.part)
 		}
-		if t.query.Err() != nil {
+		if t.query.Failure != nil {
 			return waiting
 		}
 	}

@@ -72,8 +72,9 @@ func TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer(t *testing.T) {
 		}
 		request.Partial = true
 		k = w.StartQuery(request)
-		if w.Run(); k.Op.Err() != nil || len(k.Rows) == 0 || len(k.Op.(*read.Query).Gaps()) != 1 {
-			t.Errorf("a partial answer has %v, %v and %v", k.Rows, k.Op.(*read.Query).Gaps(), k.Op.Err())
+		w.Run()
+		if gaps, err := k.Query().Outcome(); err != nil || len(k.Rows) == 0 || len(gaps) != 1 {
+			t.Errorf("a partial answer has %v, %v and %v", k.Rows, gaps, err)
 		}
 	}
 }

@@ -22,9 +22,9 @@ func TestTheGapsOfALongListAreBoundedAndCoverEveryMeter(t *testing.T) {
 	request.Partial = true
 	k := w.StartQuery(request)
 	w.Run()
-	gaps := k.Query().Gaps()
-	if k.Op.Err() != nil || len(k.Rows) != 40 || len(gaps) > scan.MaxGaps+4 {
-		t.Fatalf("%d points and %d gaps: %v", len(k.Rows), len(gaps), k.Op.Err())
+	gaps, err := k.Query().Outcome()
+	if err != nil || len(k.Rows) != 40 || len(gaps) > scan.MaxGaps+4 {
+		t.Fatalf("%d points and %d gaps: %v", len(k.Rows), len(gaps), err)
 	}
 	for _, meter := range request.Meters[1:] {
 		if !slices.ContainsFunc(gaps, func(gap scan.Gap) bool { return gap.Span.Covers(keys.Meter("2", meter)) }) {

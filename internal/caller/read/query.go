@@ -53,7 +53,7 @@ type Request struct {
 	Short bool
 	// Recent is a hint that few points are later than the window, so that it may be worth following.
 	Recent bool
-	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
+	// Partial goes on past ranges that cannot be read. Query.Outcome lists them, and Query.Err fails for them.
 	Partial bool
 	// Outages, if set, is shared by partial queries that run one after another, so that they wait only once for a range that is down.
 	Outages scan.Outages
@@ -529,8 +529,16 @@ func (q *Query) Begun() bool {
 // Done reports whether the answer has ended, in full or with an error.
 func (q *Query) Done() bool { return q.done }
 
-// Err says why the answer was cut short. Gaps are not an error.
-func (q *Query) Err() error { return q.Failure }
+// Err says why the answer is not whole. A gap is such a reason even in a partial answer, so no caller can take one for keys with no points.
+func (q *Query) Err() error {
+	if q.Failure == nil && len(q.gaps) > 0 {
+		return q.gaps[0].AsError()
+	}
+	return q.Failure
+}
+
+// Outcome is Err for a caller that sees to the gaps. Its error only says why the answer was cut short.
+func (q *Query) Outcome() ([]scan.Gap, error) { return q.gaps, q.Failure }
 
 // Ahead reports whether the keys that have been read so far have a reading from Request.AheadOf on.
 func (q *Query) Ahead() bool { return q.FoundAhead }
@@ -538,7 +546,7 @@ func (q *Query) Ahead() bool { return q.FoundAhead }
 // Disputed covers the keys so far whose readings have two values. They mark any answer but a listing.
 func (q *Query) Disputed() keys.Span { return q.DisputedKeys }
 
-// Gaps lists the keys that a partial answer has passed over so far.
+// Gaps lists the keys that a partial answer has passed over so far. To look at them does not excuse them.
 func (q *Query) Gaps() []scan.Gap { return q.gaps }
 
 // Close ends the query and gives back its frames.

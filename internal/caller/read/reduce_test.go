@@ -167,10 +167,11 @@ func TestPartialDigestDescribesWhatCouldBeRead(t *testing.T) {
 		k := w.startDigest(request, &got)
 		w.Run()
 		readable := slices.DeleteFunc(w.Cluster.Rows(), func(r routetest.Row) bool { return lost.Contains(keys.Key{Series: r.Key(), Time: r.Time}) })
-		if err := errors.Join(k.Op.Err(), routetest.Differ(got, modelDigest(readable, request), kind == digest.Totals)); err != nil {
+		gaps, err := k.Query().Outcome()
+		if err := errors.Join(err, routetest.Differ(got, modelDigest(readable, request), kind == digest.Totals)); err != nil {
 			t.Fatalf("kind %d: %v", kind, err)
 		}
-		if gaps := k.Query().Gaps(); len(gaps) != 1 || gaps[0].Span != lost {
+		if len(gaps) != 1 || gaps[0].Span != lost {
 			t.Fatalf("kind %d: the gaps are %v", kind, gaps)
 		}
 	}

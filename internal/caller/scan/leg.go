@@ -144,10 +144,10 @@ func (l *leg) step() (rest keys.Span, err error) {
 		return rest, nil
 	}
 	span := &l.selection.Span
-	at, unpinned := l.place()
-	if l.fetched() {
-		return rest, nil
+	if err := l.skipUnpinned(); err != nil || l.fetched() {
+		return rest, err
 	}
+	at, unpinned := l.place()
 	if at.Span.End.Less(span.End) {
 		rest = keys.Span{Start: at.Span.End, End: span.End}
 		span.End = at.Span.End
@@ -201,7 +201,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	return rest, err
 }
 
-// place returns where the leg's next key is, or why it has no pin. It passes over the keys that lie outside the pins.
+// place returns where the leg's next key is, or why it has no pin.
 func (l *leg) place() (at route.Place, unpinned string) {
 	span, pins := &l.selection.Span, l.env.Pins
 	if !pins.Governs(span.Start) {
@@ -209,11 +209,6 @@ func (l *leg) place() (at route.Place, unpinned string) {
 		return l.env.Router.Lookup(span.Start), ""
 	}
 	next, unpinned := pins.Next(*span)
-	if next == nil {
-		span.Start = span.End
-		return at, ""
-	}
-	span.Start = span.Intersect(next.Span).Start
 	if pins.Forgone() == "" {
 		l.pinned = true
 		return route.PlaceOf(next), unpinned

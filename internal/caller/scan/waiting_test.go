@@ -22,8 +22,8 @@ func TestAPartialListWaitsOnceForARangeThatIsDown(t *testing.T) {
 	request.Partial = true
 	k := w.StartQuery(request)
 	w.Run()
-	if gaps := k.Query().Gaps(); k.Op.Err() != nil || len(k.Rows) != 40 || len(gaps) != 320 || k.Took > 4*time.Second {
-		t.Errorf("%d points and %d gaps took %v: %v", len(k.Rows), len(gaps), k.Took, k.Op.Err())
+	if gaps, err := k.Query().Outcome(); err != nil || len(k.Rows) != 40 || len(gaps) != 320 || k.Took > 4*time.Second {
+		t.Errorf("%d points and %d gaps took %v: %v", len(k.Rows), len(gaps), k.Took, err)
 	}
 }
 

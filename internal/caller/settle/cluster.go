@@ -122,11 +122,11 @@ func (e gapError) Unwrap() error { return e.error }
 
 // unread returns why a partial query has left keys out, if it has.
 func unread(query *read.Query) error {
-	gaps := query.Gaps()
-	if at := slices.IndexFunc(gaps, func(gap scan.Gap) bool { return !gap.Lost }); at >= 0 && query.Err() == nil {
+	gaps, err := query.Outcome()
+	if at := slices.IndexFunc(gaps, func(gap scan.Gap) bool { return !gap.Lost }); at >= 0 && err == nil {
 		return gapError{fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gaps[at].Span, gaps[at].Reason)}
 	}
-	return query.Err()
+	return err
 }
 
 func allTimes(spans ...keys.Span) read.Request {

@@ -389,7 +389,7 @@ func (c *client) query(request read.Request, then func(error)) {
 		}
 	}
 	c.run(query, math.MaxInt64/2, collect, func() {
-		err := query.Err()
+		_, err := query.Outcome()
 		c.answer = answer
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
 		w.logValue("its points", answer)
