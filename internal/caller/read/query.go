@@ -362,6 +362,9 @@ func (q *Query) Step(now time.Duration) {
 		q.reads[i].step()
 		room -= q.reads[i].share()
 	}
+	if q.Stuck() {
+		q.Doom(route.ErrStuck)
+	}
 	if q.Failure != nil {
 		q.Close(q.Failure)
 	}

@@ -22,9 +22,9 @@ const maxSighted = 1 << 16
 
 // sighting is where one meter's readings lay when each of its feeders was first read.
 type sighting struct {
-	// feeders are those of the reads that have been planned, and series counts their channels.
-	feeders []string
-	series  int
+	// feeders are those of the reads that have been planned, which are so many, and series counts their channels.
+	feeders       []string
+	reads, series int
 	// seen are those of the reads that have ended, and given those that the reads were for.
 	seen, given []string
 	tracks      map[track]extent
@@ -196,7 +196,8 @@ func (s *sightings) join(r *surveyRead, q *Query, sifted *sifting) {
 }
 
 func (s *sightings) add(r *surveyRead, seen *sighting, sifted *sifting) {
-	r.sighting = seen
+	r.sighting, r.earlier = seen, seen.reads
+	seen.reads++
 	for _, feeder := range append([]string{r.meter.Feeder}, r.others...) {
 		if keys.CompareIDs(feeder, r.meter.Feeder) > 0 {
 			seen.heeded = append(seen.heeded, [2]string{strings.Clone(r.meter.Feeder), strings.Clone(feeder)})

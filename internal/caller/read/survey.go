@@ -91,8 +91,9 @@ type surveyRead struct {
 	// billed are those of others whose steps have been given out with no regard to this feeder.
 	billed   []string
 	sighting *sighting
-	// follows says that an earlier read adds this feeder to the sighting.
+	// follows says that an earlier read adds this feeder to the sighting, which has so many before this one.
 	follows bool
+	earlier int
 	// owed is false if this feeder had no step in the window when an earlier one was given its own. It is then not read.
 	owed bool
 	// forgotten is digest.Spec.Forgotten for one meter.
@@ -163,8 +164,10 @@ func (r *surveyRead) share(q *Query) *share {
 		m.settle([]string{r.meter.Feeder})
 		return m
 	}
-	// Any sooner, it might lack readings that the earlier read has.
-	due := func() bool { return !r.follows || slices.Contains(r.sighting.seen, r.meter.Feeder) }
+	// Any sooner, it might lack readings that an earlier read has. One whose own keys are a gap reads no other feeder either.
+	due := func() bool {
+		return !r.follows || slices.Contains(r.sighting.seen, r.meter.Feeder) || len(r.sighting.given) >= r.earlier
+	}
 	return &share{meter: r.meter.Meter, begin: begin, due: due, sighting: r.sighting}
 }
 

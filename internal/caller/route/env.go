@@ -15,6 +15,12 @@ import (
 // of this process and is not held against the cluster.
 const maxSleep = 250 * time.Millisecond
 
+// stuckAfter is many steps, so that no brief wait for another goroutine counts.
+const stuckAfter = 20 * maxSleep
+
+// ErrStuck ends an operation that would otherwise wait for ever. It shows a bug in this program.
+var ErrStuck = fmt.Errorf("%w: internal error: the request was waiting for nothing; ask again, and report this", ErrUnavailable)
+
 // Forever stands for any longer wait, so that no sum of times overflows.
 const Forever = 50 * 365 * 24 * time.Hour
 
@@ -42,6 +48,9 @@ type Env struct {
 	Owed bool
 	// Spent is the patience that a wait for a copy has used up.
 	Spent time.Duration
+	// timed says that some part has asked for a later step since this one began, and timedAt is the reading of Waited when one last had.
+	timed   bool
+	timedAt time.Duration
 }
 
 // Trace says what an operation did.
@@ -90,20 +99,27 @@ func (e *Env) Begin(now time.Duration) {
 	if e.Waiting {
 		e.Waited += min(now-e.Now, 2*maxSleep)
 	}
+	if e.timed || !e.Waiting {
+		e.timedAt = e.Waited
+	}
 	e.Now, e.WakeAt, e.Waiting = now, now+maxSleep, true
-	e.QueuedSearch = false
+	e.QueuedSearch, e.timed = false, false
 }
+
+// Stuck reports whether the caller has long been kept waiting while no part of the operation had a timer.
+// Every wait for a call has one, so nothing would end this one.
+func (e *Env) Stuck() bool { return !e.timed && e.Waited-e.timedAt >= stuckAfter }
 
 // Due reports whether t has come, and if not asks to be stepped then.
 func (e *Env) Due(t time.Duration) bool {
 	if t > e.Now {
-		e.WakeAt = min(e.WakeAt, t)
+		e.WakeAt, e.timed = min(e.WakeAt, t), true
 	}
 	return t <= e.Now
 }
 
 // StepAgain asks for a step at once.
-func (e *Env) StepAgain() { e.WakeAt = e.Now }
+func (e *Env) StepAgain() { e.WakeAt, e.timed = e.Now, true }
 
 // Impatient reports whether the caller has waited too long since waited read since.
 func (e *Env) Impatient(since time.Duration) bool {
