@@ -293,6 +293,7 @@ func TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored(t *testing.T) {
 		"the reading after":            {early, late, false},
 		"one just after its end":       {stay{"1", 33, 40, 0}, early, false},
 		"one just before it":           {stay{"1", 20, 27, 0}, late, false},
+		"a first one in it":            {stay{"1", 31, 40, 0}, early, false},
 		"a first one in its first day": {stay{"1", 29, 40, 0}, early, true},
 		"only earlier ones":            {stay{"1", 20, 40, 0}, early, true},
 		"another feeder's before":      {late, stay{"9", 0, 10, 0}, true},

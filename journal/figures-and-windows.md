@@ -42,7 +42,7 @@ Counting it everywhere would have marked a retired meter for ever, for one misda
 
 **A hidden end.** A restore may hold the reading at one end of a step. At first that marked every figure, but a register with no reading in the window then had no row to mark, and the answer looked whole.
 Giving it rows of zero needs the client's own marks again, so the increase fails, as a total does.
-That first held for any register that lacked some of its rows, which stopped the increases of live readings for as long as history was being restored. One that has a row to mark is now answered.
+For a time, a register that had some row to mark was answered during a restore. [That was undone](bugs/an-increase-lacked-rows-during-a-restore.md).
 
 ## Steep rises
 

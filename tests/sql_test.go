@@ -157,14 +157,20 @@ func TestAFewRowsAreSortedOutOfVeryManyEqualValues(t *testing.T) {
 func TestLiveStatementsAreAnsweredDuringARestore(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()
+	const later = 100 * 24 * 3600
+	// A register that has risen by 1 in 100 days, and then by 7 of its 10 in a minute, is taken to have been replaced.
+	leapt := "select sum, estimated from increases('1 hour', '" + atSecond(later) + "') where meter = '30'"
 	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
 		check(t, c.nodes[0].post(kw("2", "20", 101, 8)+kw("2", "20", 102, 9)).is(http.StatusNoContent))
 		newest := "select value from readings where meter = '20' and time >= '" + atSecond(101) + "' order by time desc limit 1"
 		check(t, c.command("sql", "--format", "csv", newest).is(0, "value\n9\n"))
 
-		const later = 100 * 24 * 3600
 		check(t, c.nodes[0].post(kw("2", "20", later, 100_000)+kw("2", "20", later+60, 100_007)).is(http.StatusNoContent))
 		grown := "select sum(sum) from increases('1 hour', '" + atSecond(later) + "') where meter = '20'"
 		check(t, c.command("sql", "--format", "csv", grown).is(0, "sum\n7\n"))
+
+		check(t, c.nodes[0].post(kw("3", "30", 101, 8)+kw("3", "30", 102, 9)+kw("3", "30", later, 10)+kw("3", "30", later+60, 17)).is(http.StatusNoContent))
+		check(t, c.command("sql", "--format", "csv", leapt).is(0, "sum,estimated\n0,1\n"))
 	}))
+	check(t, c.command("sql", "--format", "csv", leapt).is(0, "sum,estimated\n0,1\n"))
 }

@@ -182,10 +182,6 @@ func (s *outageSearch) requireEnds(own keys.Series, readings []filed, hidden []h
 		// With a reading in the outermost bucket it has all its rows, and those are marked.
 		_, firstEnds := s.increase.Digest.Buckets.Around(s.increase.From)
 		lastBegins, _ := s.increase.Digest.Buckets.Around(s.increase.To - 1)
-		// A restore must not stop the figures of live readings. Those are all marked, so it is enough that it has some rows.
-		if !side.gap.WrittenOff() && !s.increase.Partial {
-			firstEnds, lastBegins = s.increase.To, s.increase.From
-		}
 		closes := func(f filed) bool {
 			return s.merged(own, f.lane.Feeder) && (side.later && f.time > max(lastBegins, s.increase.From) || !side.later && f.time < min(firstEnds, s.increase.To))
 		}
