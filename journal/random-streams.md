@@ -16,9 +16,7 @@ So `--wide` splits the points into 20 ranges on 12 machines. Eight of its seeds 
 
 ## Streams
 
-**They are built, but not yet in use.** They move every seed, so the whole package must pass on them at once, and that has not been run on a late commit.
-[The patch](../experiments/random-streams/streams.patch) has them, with the fixes and aimed faults below. On earlier commits some 500 of 585 tests passed, and the first 76 catches of planted bugs.
-With it, seed 1 of `TestASteadyDelayCostsOnlyTime` fails, and the two tests of known bugs below become ordinary ones.
+They move every seed, so the whole package had to pass on them at once. They were first kept as a patch for want of time to show that, and landed a release later.
 
 | option | |
 |---|---|
@@ -31,25 +29,44 @@ Times still move: a change in the product shifts what meets what. It no longer c
 
 ## What the moved seeds found
 
-No storm failed. Four stories did, and none was given another seed.
+No storm failed. Six stories did, and none was given another seed. The last two failed only when the patch was brought up to date.
 
 | story | cause | what was done |
 |---|---|---|
-| Datagrams stop arriving | A resting range proposed an entry, whose answers were lost. Its node takes 2.8 s to notice, but after 1.5 s a leader resigns for a jam. | In the patch, a stuck follower wakes the node. |
+| Datagrams stop arriving | A resting range proposed an entry, whose answers were lost. Its node takes 2.8 s to notice, but after 1.5 s a leader resigns for a jam. | [Mended](bugs/resting-leader-resigns-for-lost-datagrams.md). |
 | A steady delay | To a clock that is 30% fast, a step of 700 ms is a silence, and the leader falls. A seat then gives way to a rival that has already given up, which costs 3.5 s. | Open. |
-| The same, followed up | Raft gives a transfer up after half a second, and takes writes again. The heir then deposes the leader, and cannot win. | In the patch, Raft gets no tick for two round trips. |
+| The same, followed up | Raft gives a transfer up after half a second, and takes writes again. The heir then deposes the leader, and cannot win. | [Mended](bugs/hand-over-fails-through-a-delay.md). |
 | A fresh copy is no refiling | The balancer made a new keeper, which could not tell what a delete had taken. | Pinned reads have ended that. |
-| Writes wait for keepers that lag | The log happened to be trimmed, so they skipped what they lacked. | In the patch, the story keeps the log. |
+| Writes wait for keepers that lag | The log happened to be trimmed, so they skipped what they lacked. | The story keeps the log. |
+| A census counts no seat that has restarted | In two seeds of eight, its 100 ms ended before the witnesses had synced the entry, so no census was needed. | It waits for their syncs. |
+| No merged row hides a correction | It took one sound status for `status --wait`, which needs 10 s of them. That one came while a range changed its leader. | It waits as the command does. |
 
-My first guess for the last was too short a backlog. A longer one changed nothing.
+My first guess for the keepers that lag was too short a backlog. A longer one changed nothing. For the status, I first had a range with no leader report its survey too, which changed nothing either.
 
 ## Planted bugs that rested on luck
 
-On the new streams, of the 41 bugs that must be caught within the seeds of an ordinary test run, I counted 39 until four seeds had caught each. All but two were caught by 7% of seeds or more.
+`-hunt-catches 5` tries each bug that has seeds of its own until five have caught it. The others have 600 seeds, and the first catch shows how rare they are.
 
-| bug | seeds that caught it | aimed fault in the patch, whose gain is not measured |
+| bug | seeds that caught it | what was done | then |
+|---|---|---|---|
+| Count on from the clocks' time | 0 of 60 | Clocks gain in each of several blackouts, since only a restart makes a gain believed. It caught nothing until the slack was four steps, as a restart loses up to one. | 5 of 26 |
+| Scan beside a debt | 2 of 72 | Payers are held up for up to 2 s. | 5 of 17 |
+| Keep the groups of a meter that has moved | 2 of 24 | The analyst counts by meter while one moves for the first time. | 10 of 15 |
+| Blur deletes and send nothing again | 3 of 16 | All three had the smallest record of changes. Half of the runs now have it, and there are 24. | 5 of 24 |
+| Raise the floor past an unsettled split | 1 of 98 | A story forces it. | |
+| Recover the right half of every split | None in four minutes' seeds | The same. A storm caught it only if a range split within the check of service. | |
+
+At these rates, a change that moves all times has about one chance in a hundred of losing some bug. The blurred deletes are the likeliest, and then two that 5 of 47 erasing seeds catch.
+
+## Known bugs that rested on luck
+
+| test | before | now |
 |---|---|---|
-| Count on from the clocks' time | 0 of 60 | Clocks gain in each of several blackouts, since only a restart makes a gain believed. **This one is in the simulator.** It caught nothing until the slack was four steps, as a restart loses up to one. Then 15 of the 30 seeds in real time did. |
-| Scan beside a debt | 2 of 72 | Payers are held up for up to 2 s. |
+| Writes catch up after seven deaths | It passed on seed 1, and seeds 2 and 6 of six failed. | It is expected to fail, and passes only if 40 seeds all catch up. |
+| Turns on several feeders | It replayed one storm, and passed whether or not that failed. | One meter goes to eight feeders on slow disks, and eight meters that each go to one are the control. |
 
-The next rarest are three that 9 to 25% of their 16 or 60 seeds catch. A change that moves all times has about one chance in a hundred of losing each.
+All six storms that had shown the second had the bit of `--wide` in their seeds, by accident, so each write had every meter on three or four feeders. No test run has such a storm.
+Their clients also keep a fixed deadline, where the product's own limit is renewed by each turn. So the bug is left to senders with a deadline of their own.
+
+Going in layers from three moves on, in place of 17, did not mend it. With five meters on four feeders each, a write then asked for turns six times in place of four, and took 2.3 to 3.2 s in place of 1.6 to 2.3 (eight seeds, 60 ms syncs).
+A layer's pieces seem to be turned back at different times, so that it takes two registrations.

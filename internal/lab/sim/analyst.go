@@ -41,11 +41,11 @@ func RunAnalysing(seed uint64, trace io.Writer) (Counts, error) {
 			a.errand, a.holdsNothing = c.(*errand), seed%2 == 0
 			for !healed && !a.errand.done {
 				a.write()
-				for range 1 + w.rand.IntN(4) {
+				for range 1 + a.rand.IntN(4) {
 					if a.ask(); a.violation != nil {
 						return
 					}
-					a.rest(w.upTo(w.shape.faultGap / 2))
+					a.rest(a.upTo(w.shape.faultGap / 2))
 				}
 			}
 			if !a.ask() {
@@ -74,9 +74,9 @@ type analyst struct {
 	}
 	// loads are those of stored that may be corrected.
 	loads []point
-	// writesBefore counts down to the read before which it moves a meter.
-	writesBefore int
-	violation    error
+	// writesBefore counts down to the read before which it moves the meter mover.
+	writesBefore, mover int
+	violation           error
 	// holdsNothing has every answer that could be suspect made from pins.
 	holdsNothing bool
 	// pinsEarly has it take pins before version 6.
@@ -93,8 +93,8 @@ func (*analyst) End()                              {}
 
 func (a *analyst) Drive(context.Context) query.Driver {
 	if a.writesBefore--; a.writesBefore == 0 {
-		a.meters[0].moves++
-		a.write(0)
+		a.meters[a.mover].moves++
+		a.write(a.mover)
 	}
 	return a
 }
@@ -152,33 +152,32 @@ func (a *analyst) rest(length time.Duration) {
 
 // write adds readings to some meters, any that are given first, moves a few to other feeders, and corrects some loads.
 func (a *analyst) write(first ...int) {
-	w := a.w
 	var points batch.Builder
 	add := func(p point, value float64) {
 		a.stored[p] = value
 		points.Add([]byte(p.Key()), p.time, value)
 	}
-	for i := range 1 + w.rand.IntN(6) {
-		number := w.rand.IntN(analystsMeters)
+	for i := range 1 + a.rand.IntN(6) {
+		number := a.rand.IntN(analystsMeters)
 		if i < len(first) {
 			number = first[i]
 		}
 		m := &a.meters[number]
 		// Only the first few move, so that the others' totals need no guess.
-		if number < 3 && w.chance(0.3) {
+		if number < 3 && a.chance(0.3) {
 			m.moves++
 		}
-		for range 1 + w.rand.IntN(8) {
-			m.readings, m.register = m.readings+1, max(m.register, 5000)+float64(4+w.rand.IntN(3))/4
+		for range 1 + a.rand.IntN(8) {
+			m.readings, m.register = m.readings+1, max(m.register, 5000)+float64(4+a.rand.IntN(3))/4
 			p := point{keys.Series{Feeder: strconv.Itoa((number + m.moves) % feeders), Meter: "a" + strconv.Itoa(number), Channel: loadChannel}, int64(m.readings) * int64(analystsInterval)}
-			add(p, float64(w.rand.IntN(41))/4)
+			add(p, float64(a.rand.IntN(41))/4)
 			a.loads = append(a.loads, p)
 			p.Channel = registerChannel
 			add(p, m.register)
 		}
 	}
-	for range w.rand.IntN(6) {
-		add(pick(w, a.loads...), float64(w.rand.IntN(41))/4)
+	for range a.rand.IntN(6) {
+		add(pick(a, a.loads...), float64(a.rand.IntN(41))/4)
 	}
 	for !a.errand.done && a.errand.Write(&points, func(*write.Write) {}, passChecks) != nil {
 		a.rest(100 * time.Millisecond)
@@ -194,21 +193,20 @@ func passChecks(write *write.Write, checks []write.Check) {
 }
 
 func (a *analyst) drawPlan() *plan.Plan {
-	w := a.w
-	p := &plan.Plan{Source: pick(w, plan.Readings, plan.Readings, plan.Readings, plan.Latest, plan.Loads, plan.Increases)}
+	p := &plan.Plan{Source: pick(a, plan.Readings, plan.Readings, plan.Readings, plan.Latest, plan.Loads, plan.Increases)}
 	s := &p.Select
-	*s = plan.Select{Apart: true, Channels: pick(w, []string{loadChannel}, []string{loadChannel, registerChannel}), To: a.TimeOfDay() / 2}
-	if w.chance(0.5) {
-		s.From = w.rand.Int64N(20) * int64(analystsInterval) / 2
-		s.To = s.From + (1+w.rand.Int64N(80))*int64(analystsInterval)/2
+	*s = plan.Select{Apart: true, Channels: pick(a, []string{loadChannel}, []string{loadChannel, registerChannel}), To: a.TimeOfDay() / 2}
+	if a.chance(0.5) {
+		s.From = a.rand.Int64N(20) * int64(analystsInterval) / 2
+		s.To = s.From + (1+a.rand.Int64N(80))*int64(analystsInterval)/2
 	}
-	first := w.rand.IntN(feeders)
-	switch w.rand.IntN(4) {
+	first := a.rand.IntN(feeders)
+	switch a.rand.IntN(4) {
 	case 0:
-		s.Feeders = []plan.FeederSpan{{First: strconv.Itoa(first), Last: strconv.Itoa(first + pick(w, 0, 3))}}
+		s.Feeders = []plan.FeederSpan{{First: strconv.Itoa(first), Last: strconv.Itoa(first + pick(a, 0, 3))}}
 	case 1:
-		for range 1 + w.rand.IntN(6) {
-			s.Meters = append(s.Meters, "a"+strconv.Itoa(w.rand.IntN(analystsMeters)))
+		for range 1 + a.rand.IntN(6) {
+			s.Meters = append(s.Meters, "a"+strconv.Itoa(a.rand.IntN(analystsMeters)))
 		}
 	default:
 		s.All = true
@@ -216,20 +214,41 @@ func (a *analyst) drawPlan() *plan.Plan {
 	switch p.Source {
 	case plan.Loads:
 		// Its sums are not exact, so it takes no steps.
-		p.Bucket.Every, s.Channels = pick[time.Duration](w, 2, 16)*analystsInterval, []string{loadChannel}
+		p.Bucket.Every, s.Channels = pick[time.Duration](a, 2, 16)*analystsInterval, []string{loadChannel}
 		return p
 	case plan.Increases:
-		p.Bucket.Every, s.Channels, p.Per = pick[time.Duration](w, 2, 16)*analystsInterval, []string{registerChannel}, plan.PerMeter
+		p.Bucket.Every, s.Channels, p.Per = pick[time.Duration](a, 2, 16)*analystsInterval, []string{registerChannel}, plan.PerMeter
 	}
-	naive.DrawSteps(w.rand, p)
+	naive.DrawSteps(a.rand, p)
 	return p
+}
+
+// firstUnmoved returns a meter that has readings on one feeder only, or -1. The later half never move.
+func (a *analyst) firstUnmoved() int {
+	for number, m := range a.meters[:analystsMeters/2] {
+		if m.readings > 0 && m.moves == 0 {
+			return number
+		}
+	}
+	return -1
+}
+
+// countByMeter has keepers finish the groups of the meters that the directory has on one feeder.
+func (a *analyst) countByMeter() *plan.Plan {
+	return &plan.Plan{
+		Select: plan.Select{All: true, Apart: true, Channels: []string{loadChannel}, To: a.TimeOfDay() / 2},
+		Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Count}}, Having: plan.Condition{{{In: plan.Below(1000)}}}}},
+	}
 }
 
 // ask runs a plan, and reports whether it was answered.
 func (a *analyst) ask() bool {
+	const afterLists = 3 // the ranges' indexes and the directory's, so that the answer is still of all that is stored
 	p := a.drawPlan()
-	if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
-		a.writesBefore = 3 // after the ranges' indexes and the directory's list, so that the answer is still of all that is stored
+	if unmoved := a.firstUnmoved(); unmoved >= 0 && a.chance(0.2) {
+		p, a.writesBefore, a.mover = a.countByMeter(), afterLists, unmoved
+	} else if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
+		a.writesBefore, a.mover = afterLists, 0
 	}
 	got, err := a.answer(p)
 	a.writesBefore = 0

@@ -67,8 +67,11 @@ func TestACensusCountsNoSeatThatHasSinceRestarted(t *testing.T) {
 		images := []*vfs.Memory{losers[0].disk.Clone(), losers[1].disk.Clone()}
 		w.weather.jammed.part([]*machine{r.leader}, r.keepers)
 		appends, answers := r.leader.delay(replica.KindAppend, counter), other.delay(replica.KindCounted, counter)
+		before := r.leader.node.Log.Group(pointsRange).Last()
 		w.clients[0].write(w.spread(), func(error) {})
-		w.runFor(100 * time.Millisecond)
+		w.until("two seats have synced the entry", func() bool {
+			return !slices.ContainsFunc(losers, func(m *machine) bool { return m.syncedEnds[pointsRange] == before || m.syncBegan != 0 })
+		})
 		r.leader.stop(true)
 
 		// Nobody can be elected while the keeper's read waits.

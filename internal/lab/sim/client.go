@@ -31,6 +31,8 @@ const (
 // client does one thing after another. It alone writes its meters, with rising
 // values, so the ledger knows the order of the writes to every key.
 type client struct {
+	// random is unset in one that only drives an operation on another's router.
+	random
 	w      *world
 	number int
 	router *caller.Caller
@@ -65,16 +67,19 @@ type client struct {
 	within func(step func())
 }
 
-func (w *world) newClient() *client { return w.newClientWith(queryPatience) }
+func (w *world) newClient() *client { return w.newClientOf(w.newStream("client")) }
 
-func (w *world) newClientWith(patience time.Duration) *client {
+// newClientOf forks the client's stream from its owner's.
+func (w *world) newClientOf(owner random) *client { return w.newClientWith(owner, queryPatience) }
+
+func (w *world) newClientWith(owner random, patience time.Duration) *client {
 	seeds := w.seeds()
 	// A client that is given no live member can do nothing.
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := caller.New(route.Config{Seeds: seeds, Cluster: w, Rand: w.fork(), Patience: patience, IndexLife: w.indexLife, Scattered: w.scattered})
-	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
+	router := caller.New(route.Config{Seeds: seeds, Cluster: w, Rand: owner.fork(), Patience: patience, IndexLife: w.indexLife, Scattered: w.scattered})
+	return &client{random: random{owner.fork()}, w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 
 // scaleIndexLife shrinks the client's two minutes as the retry table has been shrunk.
@@ -115,7 +120,7 @@ func (c *client) restartIfStranded() (restarted bool) {
 		return false
 	}
 	c.w.counts["stranded clients"]++
-	fresh := c.w.newClient()
+	fresh := c.w.newClientOf(c.random)
 	c.router, c.heardOf = fresh.router, fresh.heardOf
 	return true
 }
@@ -252,14 +257,14 @@ func (c *client) workAfter(pause time.Duration) {
 			return
 		}
 		// Operations come in bursts, since most mistakes need two that are close together.
-		next := func(error) { c.workAfter(w.upTo(pick(w, w.shape.think, w.shape.think, rouseWithin))) }
-		if w.chance(0.5) {
+		next := func(error) { c.workAfter(c.upTo(pick(c, w.shape.think, w.shape.think, rouseWithin))) }
+		if c.chance(0.5) {
 			c.write(c.drawPoints(), next)
 		} else {
-			if m := pick(w, w.machines...); m.answers() && w.chance(0.3) {
+			if m := pick(c, w.machines...); m.answers() && c.chance(0.3) {
 				m.after(0, m.checkWhereabouts)
 			}
-			c.query(c.drawQuery(), next)
+			c.query(c.drawQuery(c.random), next)
 		}
 	})
 }
@@ -267,8 +272,8 @@ func (c *client) workAfter(pause time.Duration) {
 // rouse makes idle clients act at once, so that a fault meets operations in flight.
 func (w *world) rouse() {
 	for _, c := range w.clients {
-		if c.active && !c.busy && w.chance(0.6) {
-			c.workAfter(w.upTo(rouseWithin))
+		if c.active && !c.busy && c.chance(0.6) {
+			c.workAfter(c.upTo(rouseWithin))
 		}
 	}
 }
@@ -281,21 +286,21 @@ func (c *client) meter(i int) (meter string, home int) {
 func (c *client) drawPoints() []point {
 	w := c.w
 	c.latest++
-	if w.wide && w.chance(0.7) {
+	if w.wide && c.chance(0.7) {
 		return c.everyFeeder()
 	}
-	points := make([]point, 1+w.rand.IntN(pick(w, 2, 20)))
+	points := make([]point, 1+c.rand.IntN(pick(c, 2, 20)))
 	for i := range points {
-		meter, feeder := c.meter(w.rand.IntN(metersEach))
-		at := c.latest - w.rand.Int64N(min(c.latest, pick[int64](w, 1, 3, 1000)))
+		meter, feeder := c.meter(c.rand.IntN(metersEach))
+		at := c.latest - c.rand.Int64N(min(c.latest, pick[int64](c, 1, 3, 1000)))
 		// Meters change feeder now and then, so new directory entries never stop.
-		if w.chance(0.05) {
-			feeder = w.rand.IntN(feeders)
+		if c.chance(0.05) {
+			feeder = c.rand.IntN(feeders)
 		}
-		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(w, "kw", "kw", "v")}, at * int64(w.shape.interval)}
+		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(c, "kw", "kw", "v")}, at * int64(w.shape.interval)}
 	}
-	if w.chance(0.2) {
-		meter, feeder := w.roamer()
+	if c.chance(0.2) {
+		meter, feeder := w.roamer(c.random)
 		points[0].Series = keys.Series{Feeder: feeder, Meter: meter, Channel: "of " + strconv.Itoa(c.number)}
 	}
 	return points
@@ -352,21 +357,21 @@ func (c *client) write(points []point, then func(error)) {
 	})
 }
 
-func (c *client) drawQuery() read.Request {
+func (c *client) drawQuery(r random) read.Request {
 	w := c.w
-	request := read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: w.chance(0.2)}
-	if w.chance(0.3) {
-		request.From = w.rand.Int64N(c.latest+1) * int64(w.shape.interval)
+	request := read.Request{From: keys.MinTime, To: keys.MaxTime, Partial: r.chance(0.2)}
+	if r.chance(0.3) {
+		request.From = r.rand.Int64N(c.latest+1) * int64(w.shape.interval)
 	}
-	if w.chance(0.5) {
-		meter, _ := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
-		if w.chance(0.3) {
-			meter, _ = w.roamer()
+	if r.chance(0.5) {
+		meter, _ := pick(r, w.clients...).meter(r.rand.IntN(metersEach))
+		if r.chance(0.3) {
+			meter, _ = w.roamer(r)
 		}
-		request.Meters, request.Short = []string{meter}, w.chance(0.7)
+		request.Meters, request.Short = []string{meter}, r.chance(0.7)
 	} else {
-		first := w.rand.IntN(feeders)
-		request.Spans = []keys.Span{keys.Feeders(strconv.Itoa(first), strconv.Itoa(first+pick(w, 0, 0, 3)))}
+		first := r.rand.IntN(feeders)
+		request.Spans = []keys.Span{keys.Feeders(strconv.Itoa(first), strconv.Itoa(first+pick(r, 0, 0, 3)))}
 	}
 	return request
 }

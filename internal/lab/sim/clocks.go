@@ -112,9 +112,9 @@ func (w *world) checkHorizon(state *rangestate.State) {
 func (a *admin) requireCountedExpiry() {
 	const wait = 2 * clockLag
 	w := a.w
-	if a.retention.Period == 0 || w.chance(0.5) { // so that clocks also go wrong from a count that no storm has held back
+	if a.retention.Period == 0 || a.chance(0.5) { // so that clocks also go wrong from a count that no storm has held back
 		w.complain(w.await(func(then func(error)) { a.retain(6*w.shape.interval, then) }))
-		if w.chance(0.7) {
+		if a.chance(0.7) {
 			a.gainInBlackouts()
 		}
 		a.startCreeping()

@@ -56,13 +56,18 @@ func (w *world) convert() {
 	w.startAll()
 }
 
-// awaitStatus does as `meterline status --wait`.
+// awaitStatus does as `meterline status --wait`. A single sound status can leave out a range whose leader is changing.
 func (w *world) awaitStatus() {
-	w.until("status is healthy", func() bool {
+	soundSince := w.now
+	if !w.runUntil(time.Minute, func() bool {
 		reply := w.machines[0].node.Status()
-		s := &reply.Status
-		return reply.Fault.Code == protocol.OK && s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) == 0
-	})
+		if s := &reply.Status; reply.Fault.Code != protocol.OK || s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) > 0 {
+			soundSince = w.now
+		}
+		return w.now-soundSince >= 10*time.Second
+	}) {
+		w.failf("the story is stuck before status is healthy")
+	}
 }
 
 func TestAClusterOfVersion4IsConvertedInAStorm(t *testing.T) {

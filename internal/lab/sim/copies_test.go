@@ -24,7 +24,7 @@ func (w *world) cloneOf(originals []*machine) (copies []*machine) {
 	for _, m := range originals {
 		self := m.self
 		self.Addr = "copy-" + self.Addr
-		copied := &machine{w: w, self: self, disk: m.disk.Clone(), hasHeld: map[cluster.RangeID]bool{}}
+		copied := &machine{random: w.newStream("machine"), w: w, self: self, disk: m.disk.Clone(), hasHeld: map[cluster.RangeID]bool{}}
 		copies, seeds, w.byAddr[self.Addr] = append(copies, copied), append(seeds, self.Addr), copied
 	}
 	for _, m := range copies {

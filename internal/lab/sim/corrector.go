@@ -25,6 +25,7 @@ const keptFor = 7 * time.Second
 // while a call is on its way, and that call arrives later: just before, beside or after another write, or at a new leader.
 // Each write ends before the next begins, so the ledger knows which value must win.
 type corrector struct {
+	random
 	w         *world
 	processes [3]*client
 	series    []keys.Series
@@ -38,14 +39,14 @@ type corrector struct {
 }
 
 func (w *world) hireCorrector() (dismiss func()) {
-	c := &corrector{w: w, latest: 9, active: true}
+	c := &corrector{random: w.newStream("corrector"), w: w, latest: 9, active: true}
 	if w.lingering {
 		c.latest = 10_000 // past the others' times, or any of their forgotten writes would turn its calls back
 	}
 	for i := range c.processes {
-		c.processes[i] = w.newClient()
+		c.processes[i] = w.newClientOf(c.random)
 	}
-	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+	meter, feeder := pick(c, w.clients...).meter(c.rand.IntN(metersEach))
 	for _, channel := range []string{"amended", "redone"} {
 		c.series = append(c.series, keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: channel})
 	}
@@ -60,12 +61,12 @@ func (c *corrector) work() {
 	w := c.w
 	// A late call must do its harm, and be seen to, before the next write covers that up.
 	deliverAndRead := func() {
-		c.deliverSome(pick(w, 1, 2, maxLateCalls))
+		c.deliverSome(pick(c, 1, 2, maxLateCalls))
 		c.readAfter(w.commitTime(), func([]reading) { c.rest() })
 	}
-	abandon := func(then func()) { c.write(pick(w, 1, 2, 2, 3), then) }
+	abandon := func(then func()) { c.write(pick(c, 1, 2, 2, 3), then) }
 	correct := func(then func()) { abandon(func() { c.write(0, then) }) }
-	switch n := w.rand.IntN(28); {
+	switch n := c.rand.IntN(28); {
 	case !c.active:
 	case w.lingering && n%2 == 1:
 		c.linger(nil)
@@ -86,40 +87,40 @@ func (c *corrector) work() {
 
 func (c *corrector) drawPoints() (points []point) {
 	w := c.w
-	if w.chance(0.05) {
+	if c.chance(0.05) {
 		c.latest++
 	}
 	// A long write fills an entry, and so is proposed while another is in flight.
-	count := pick[int64](w, 1, 1, 2, 8, 30, 30)
+	count := pick[int64](c, 1, 1, 2, 8, 30, 30)
 	for range count {
-		points = append(points, point{pick(w, c.series...), (c.latest - w.rand.Int64N(2+count/10)) * int64(w.shape.interval)})
+		points = append(points, point{pick(c, c.series...), (c.latest - c.rand.Int64N(2+count/10)) * int64(w.shape.interval)})
 	}
 	return points
 }
 
 // write is given up at its lastCall, unless that is zero or it ends sooner.
 func (c *corrector) write(lastCall int, then func()) {
-	w, turn := c.w, c.w.rand.IntN(len(c.processes))
+	w, turn := c.w, c.rand.IntN(len(c.processes))
 	p, points := c.processes[turn], c.wrong
-	if lastCall != 0 || points == nil || w.chance(0.3) {
+	if lastCall != 0 || points == nil || c.chance(0.3) {
 		points = c.drawPoints()
 	}
 	if c.wrong = nil; lastCall != 0 {
 		c.wrong = points
 	}
-	chased := lastCall == 0 && w.chance(0.4)
+	chased := lastCall == 0 && c.chance(0.4)
 	p.giveUpAt(lastCall, func(x *exchange) {
 		c.late = append(c.late[max(0, len(c.late)+1-maxLateCalls):], x)
-		c.processes[turn] = w.newClient() // the old one's next write would shut this one out
+		c.processes[turn] = w.newClientOf(c.random) // the old one's next write would shut this one out
 	}, func(addr string, x *exchange) {
 		if chased {
 			w.call(addr, x)
-			w.after(pick(w, time.Millisecond, 3*time.Millisecond), c.deliver)
+			w.after(pick(c, time.Millisecond, 3*time.Millisecond), c.deliver)
 			return
 		}
-		lead := pick(w, 0, w.commitTime()/4, w.commitTime())
-		for range pick(w, 0, 0, 1, 2) {
-			w.after(pick(w, 0, 0, w.upTo(w.commitTime()/2)), c.deliver)
+		lead := pick(c, 0, w.commitTime()/4, w.commitTime())
+		for range pick(c, 0, 0, 1, 2) {
+			w.after(pick(c, 0, 0, c.upTo(w.commitTime()/2)), c.deliver)
 		}
 		w.after(lead, func() { w.call(addr, x) })
 	})
@@ -160,7 +161,7 @@ func (c *corrector) deliver() {
 	if len(c.late) == 0 {
 		return
 	}
-	at := pick(w, len(c.late)-1, w.rand.IntN(len(c.late)))
+	at := pick(c, len(c.late)-1, c.rand.IntN(len(c.late)))
 	if w.deliverLate(c.late[at]) {
 		c.late = slices.Delete(c.late, at, at+1)
 	}
@@ -201,12 +202,12 @@ func (c *corrector) passLead(then func()) {
 	if t := c.aim(); t != nil {
 		t.order(func(r *replica.LedRange) bool { return r.Transfer(t.seatOf(t.keepers[0])) })
 	}
-	c.w.after(c.w.upTo(4*c.w.commitTime()), then)
+	c.w.after(c.upTo(4*c.w.commitTime()), then)
 }
 
 // writeThroughStall may have the leader call a write's outcome unknown, yet keep the lead and commit it.
 func (c *corrector) writeThroughStall(then func()) {
-	if t, length := c.aim(), time.Second/2+c.w.upTo(time.Second); t != nil {
+	if t, length := c.aim(), time.Second/2+c.upTo(time.Second); t != nil {
 		for _, m := range append(t.witnesses, t.keepers[0]) {
 			if m.answers() {
 				m.paused = true
@@ -224,11 +225,11 @@ func (c *corrector) writeThroughStall(then func()) {
 func (c *corrector) crowd(then func()) {
 	w, series := c.w, c.series[0]
 	points := []point{{c.series[0], 0}, {c.series[1], 0}}
-	for i := range pick(w, 0, 1, 2) * w.shape.tuning.RecentSeries {
+	for i := range pick(c, 0, 1, 2) * w.shape.tuning.RecentSeries {
 		series.Channel = "crowd" + strconv.Itoa(i)
 		points = append(points, point{series, 0})
 	}
-	pick(w, c.processes[:]...).write(points, func(error) { w.after(0, then) })
+	pick(c, c.processes[:]...).write(points, func(error) { w.after(0, then) })
 }
 
 // linger gives up writes and corrects them, until it holds enough of their calls. Those arrive once the leader has forgotten the corrections.
@@ -237,7 +238,7 @@ func (c *corrector) linger(held []*exchange) {
 	switch {
 	case !c.active:
 	case len(held) < maxLateCalls/2:
-		c.write(pick(w, 1, 2, 3), func() {
+		c.write(pick(c, 1, 2, 3), func() {
 			held = append(held, slices.DeleteFunc(c.late, func(x *exchange) bool { return !carriesPoints(x.method, x.request) })...)
 			c.late = nil
 			c.write(0, func() { w.later(0, func() { c.linger(held) }) })
@@ -255,13 +256,13 @@ func (c *corrector) crowdUntil(end time.Duration, then func()) {
 	if c.w.now >= end {
 		then()
 	} else if c.active {
-		c.crowd(func() { c.w.later(c.w.upTo(time.Second), func() { c.crowdUntil(end, then) }) })
+		c.crowd(func() { c.w.later(c.upTo(time.Second), func() { c.crowdUntil(end, then) }) })
 	}
 }
 
 // readAfter passes on the answer, or rests if there is none.
 func (c *corrector) readAfter(pause time.Duration, then func([]reading)) {
-	w, p := c.w, pick(c.w, c.processes[:]...)
+	w, p := c.w, pick(c, c.processes[:]...)
 	w.after(pause, func() {
 		p.query(read.Request{Spans: []keys.Span{c.span()}, From: (c.latest - 5) * int64(w.shape.interval), To: keys.MaxTime}, func(err error) {
 			if err == nil {
@@ -273,11 +274,11 @@ func (c *corrector) readAfter(pause time.Duration, then func([]reading)) {
 	})
 }
 
-func (c *corrector) rest() { c.w.later(c.w.upTo(50*time.Millisecond), c.work) }
+func (c *corrector) rest() { c.w.later(c.upTo(50*time.Millisecond), c.work) }
 
 // restore takes a step of a restore that finds all its points in place. It holds none, so a storm leaves no mark behind.
 func (c *corrector) restore() {
-	w, p := c.w, pick(c.w, c.processes[:]...)
+	w, p := c.w, pick(c, c.processes[:]...)
 	order := restoring.Order{Step: restoring.Claim, Run: 1, Strict: true}
 	step := p.router.Erase(p, protocol.EraseRequest{Spans: []keys.Span{c.span()}, Mark: &order}, queryPatience)
 	own := func(answer []reading) []reading {

@@ -95,7 +95,7 @@ func (d *declarer) must(ids declared.IDs) {
 
 func (d *declarer) work() {
 	w, c := d.w, d.client
-	w.after(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), func() {
+	w.after(c.upTo(pick(c, 50*time.Millisecond, 2*time.Second)), func() {
 		if d.stopped {
 			return
 		}
@@ -103,14 +103,14 @@ func (d *declarer) work() {
 		d.holdUpJobs()
 		// The calls of a command that is given up may still arrive.
 		var command *errand
-		calls := pick(w, -1, w.rand.IntN(40))
-		c.straggles, c.detains = w.chance(0.3), func(*route.Call) bool {
+		calls := pick(c, -1, c.rand.IntN(40))
+		c.straggles, c.detains = c.chance(0.3), func(*route.Call) bool {
 			if calls--; calls == -1 {
 				w.after(0, func() { command.giveUp() })
 			}
 			return false
 		}
-		ids := pick(w, declared.IDsUndeclared, declared.IDsUndeclared, declared.IDsUnique, declared.IDsUnique, declared.IDsPerFeeder)
+		ids := pick(c, declared.IDsUndeclared, declared.IDsUndeclared, declared.IDsUnique, declared.IDsUnique, declared.IDsPerFeeder)
 		command = d.change(c, ids, func(err error) {
 			if c.detains = nil; errors.Is(err, route.ErrInvalid) {
 				d.deleteClash()
@@ -123,7 +123,7 @@ func (d *declarer) work() {
 
 func (d *declarer) holdUpJobs() {
 	w := d.w
-	if method, until := pick(w, protocol.MethodScan, protocol.MethodWrite, protocol.MethodTicket), w.now+w.upTo(3*time.Second); w.chance(0.5) {
+	if method, until := pick(d.client, protocol.MethodScan, protocol.MethodWrite, protocol.MethodTicket), w.now+d.client.upTo(3*time.Second); d.client.chance(0.5) {
 		w.holdsUpJobs = func(call *route.Call) bool {
 			held := call.Method == method && w.now < until
 			if held {

@@ -77,7 +77,7 @@ func erasing(w *world, seed uint64) {
 	w.found()
 	a := w.hireAdmin()
 	for range 2 {
-		a.skews[pick(w, w.machines...)] = pick[int64](w, 0, 1, 1, -1) * int64(pick(w, time.Hour, 100*365*24*time.Hour))
+		a.skews[pick(a, w.machines...)] = pick[int64](a, 0, 1, 1, -1) * int64(pick(a, time.Hour, 100*365*24*time.Hour))
 	}
 	a.active = true
 	if realTime {
@@ -131,8 +131,8 @@ func (m *machine) takeErase(x *exchange) {
 // straggle may have a second copy of an admin's call arrive seconds later.
 func (w *world) straggle(addr string, x *exchange) {
 	erases := x.method == protocol.MethodTicket || x.method == protocol.MethodDelete || x.method == protocol.MethodRetain
-	if w.admin != nil && !x.closed && erases && w.chance(0.3) {
-		w.after(w.upTo(5*time.Second), func() { w.resend(addr, x) })
+	if w.admin != nil && !x.closed && erases && w.network.chance(0.3) {
+		w.after(w.network.upTo(5*time.Second), func() { w.resend(addr, x) })
 	}
 }
 
@@ -146,14 +146,14 @@ func (a *admin) work() {
 	if a.idle = !a.active; a.idle {
 		return
 	}
-	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
-	act := w.rand.IntN(18)
+	next := func(error) { w.later(a.upTo(pick(a, 50*time.Millisecond, 2*time.Second)), a.work) }
+	act := a.rand.IntN(18)
 	for w.plainErasures && 8 <= act && act <= 13 {
-		act = w.rand.IntN(18)
+		act = a.rand.IntN(18)
 	}
 	switch act {
 	case 0:
-		a.retain(pick[time.Duration](w, 0, 0, 6, 18)*w.shape.interval, next)
+		a.retain(pick[time.Duration](a, 0, 0, 6, 18)*w.shape.interval, next)
 	case 1, 2, 3:
 		a.confide(next)
 	case 4, 5:
@@ -171,16 +171,16 @@ func (a *admin) work() {
 
 func (a *admin) drawDelete() read.Request {
 	w := a.w
-	owner := pick(w, w.clients...)
-	request := owner.drawQuery()
-	if request.From, request.Partial = keys.MinTime, false; w.chance(0.4) {
-		request.From = w.rand.Int64N(owner.latest+1) * int64(w.shape.interval)
-		request.To = request.From + int64(pick[time.Duration](w, 1, 12)*w.shape.interval)
+	owner := pick(a, w.clients...)
+	request := owner.drawQuery(a.random)
+	if request.From, request.Partial = keys.MinTime, false; a.chance(0.4) {
+		request.From = a.rand.Int64N(owner.latest+1) * int64(w.shape.interval)
+		request.To = request.From + int64(pick[time.Duration](a, 1, 12)*w.shape.interval)
 	}
-	if w.chance(0.2) {
-		request.Channels = []string{pick(w, "kw", "v")}
+	if a.chance(0.2) {
+		request.Channels = []string{pick(a, "kw", "v")}
 	}
-	if at := slices.IndexFunc(a.secrets, func(s secret) bool { return !s.deleted }); at >= 0 && w.chance(0.5) {
+	if at := slices.IndexFunc(a.secrets, func(s secret) bool { return !s.deleted }); at >= 0 && a.chance(0.5) {
 		request = read.Request{Meters: []string{a.secrets[at].Meter}, From: keys.MinTime, To: keys.MaxTime}
 	}
 	return request
@@ -189,7 +189,7 @@ func (a *admin) drawDelete() read.Request {
 // confide writes a secret for some client's meter.
 func (a *admin) confide(then func(error)) {
 	w := a.w
-	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+	meter, feeder := pick(a, w.clients...).meter(a.rand.IntN(metersEach))
 	a.confideOf([]keys.Series{{Feeder: strconv.Itoa(feeder), Meter: meter}}, then)
 }
 
@@ -199,7 +199,7 @@ func (a *admin) confideOf(meters []keys.Series, then func(error)) {
 	for _, series := range meters {
 		series.Channel = secretChannel + strconv.Itoa(len(a.secrets))
 		p := point{series, secretTime}
-		s := secret{entry: entry{point: p, key: p.key()}, value: math.Float64frombits(a.w.rand.Uint64()>>2 | 1<<61)}
+		s := secret{entry: entry{point: p, key: p.key()}, value: math.Float64frombits(a.rand.Uint64()>>2 | 1<<61)}
 		a.secrets = append(a.secrets, s)
 		builder.Add([]byte(p.Key()), p.time, s.value)
 	}
@@ -210,15 +210,15 @@ func (a *admin) confideOf(meters []keys.Series, then func(error)) {
 // correct writes two values to a key, from two processes. The first is hasty.
 func (a *admin) correct(then func(error)) {
 	w := a.w
-	owner := pick(w, w.clients...)
-	meter, feeder := owner.meter(w.rand.IntN(metersEach))
+	owner := pick(a, w.clients...)
+	meter, feeder := owner.meter(a.rand.IntN(metersEach))
 	points := []point{{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "corrected"}, owner.latest * int64(w.shape.interval)}}
 	w.writeHastily(points, func() { a.write(points, then) })
 }
 
 func (a *admin) newcomer() keys.Series {
 	a.newcomers++
-	return keys.Series{Feeder: strconv.Itoa(a.w.rand.IntN(feeders)), Meter: "new" + strconv.Itoa(a.newcomers), Channel: "kw"}
+	return keys.Series{Feeder: strconv.Itoa(a.rand.IntN(feeders)), Meter: "new" + strconv.Itoa(a.newcomers), Channel: "kw"}
 }
 
 // deleteNewcomer deletes a meter whose first write was given up, and then writes its next reading.
@@ -234,11 +234,11 @@ func (a *admin) deleteNewcomer(then func(error)) {
 
 // deleteBeforeArrival holds up one call of a meter's first or second write until the meter has been deleted, and written again.
 func (a *admin) deleteBeforeArrival(then func(error)) {
-	w, hasty := a.w, a.w.newClient()
+	w, hasty := a.w, a.w.newClientOf(a.random)
 	series, at := a.newcomer(), w.timeOfDay(w.now)
 	meter := read.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}
 	var late *exchange
-	hasty.giveUpAt(pick(w, 1, 1, 2, 3, 3, 4), func(x *exchange) { late = x }, w.call)
+	hasty.giveUpAt(pick(a, 1, 1, 2, 3, 3, 4), func(x *exchange) { late = x }, w.call)
 	arrive := func(error) {
 		if late != nil {
 			w.deliverLate(late)
@@ -247,7 +247,7 @@ func (a *admin) deleteBeforeArrival(then func(error)) {
 	}
 	writeNext := func(error) { w.after(0, func() { a.write([]point{{series, at + 1}}, arrive) }) }
 	abandon := func(error) { hasty.write([]point{{series, at}}, func(error) { a.delete(meter, writeNext) }) }
-	if w.chance(0.4) {
+	if a.chance(0.4) {
 		a.write([]point{{series, at - 1}}, abandon)
 	} else {
 		abandon(nil)
@@ -257,7 +257,7 @@ func (a *admin) deleteBeforeArrival(then func(error)) {
 // abandonDelete gives a delete up once it has its tickets, and writes a point that it selects. Then its last call arrives, perhaps for the second time.
 func (a *admin) abandonDelete(then func(error)) {
 	w := a.w
-	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+	meter, feeder := pick(a, w.clients...).meter(a.rand.IntN(metersEach))
 	p := point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "spared"}, w.timeOfDay(w.now)}
 	request := read.Request{Spans: []keys.Span{keys.Meter(p.Feeder, meter)}, From: keys.MinTime, To: keys.MaxTime, Channels: []string{p.Channel}}
 	erase := protocol.EraseRequest{Spans: request.Spans, From: request.From, To: request.To, Channels: request.Channels}
@@ -277,13 +277,13 @@ func (a *admin) abandonDelete(then func(error)) {
 			})
 		})
 	}
-	run(ask, pick(w, giveUp, func() { use(ask, giveUp) }))
+	run(ask, pick(a, giveUp, func() { use(ask, giveUp) }))
 }
 
 // writeHastily gives a write up early, and has its calls arrive late.
 func (w *world) writeHastily(points []point, then func()) {
 	hasty := w.newClient()
-	hasty.timeout, hasty.straggles = pick(w, 3*time.Millisecond, 30*time.Millisecond, time.Second), true
+	hasty.timeout, hasty.straggles = pick(hasty, 3*time.Millisecond, 30*time.Millisecond, time.Second), true
 	hasty.write(points, func(error) { w.after(0, then) })
 }
 
@@ -299,7 +299,7 @@ func (a *admin) delete(request read.Request, then func(error)) {
 			w.counts["deletes failed"]++
 			x.givenUp = w.ledger.tick()
 			a.restartIfStranded()
-			w.after(pick(w, 100*time.Millisecond, 100*time.Millisecond, 3*time.Second), try)
+			w.after(pick(a, 100*time.Millisecond, 100*time.Millisecond, 3*time.Second), try)
 		}
 		a.findSpans(&request, again, func(spans []keys.Span) {
 			a.erase(protocol.EraseRequest{Spans: spans, From: request.From, To: request.To, Channels: request.Channels}, again, func() {
@@ -367,7 +367,7 @@ func (a *admin) retain(period time.Duration, then func(error)) {
 	var try func()
 	try = func() {
 		if running := w.running(); len(running) > 0 {
-			m := pick(w, running...)
+			m := pick(a, running...)
 			m.inProcess(func() { m.post(node.Control, 0, func() { m.node.Seats.NoteRetention(m.clock(), setting, nil) }) })
 		}
 		a.erase(protocol.EraseRequest{Spans: allPoints.Spans, Retention: &setting}, func() {

@@ -125,7 +125,7 @@ func (m *machine) settle() {
 		if at := slices.IndexFunc(p.settlers, func(c *client) bool { return !c.busy }); at >= 0 {
 			c = p.settlers[at]
 		} else {
-			c = w.newClient()
+			c = w.newClientOf(m.random)
 			p.settlers = append(p.settlers, c)
 		}
 		var change *turns.Change

@@ -187,7 +187,7 @@ func oldDisk(w *world) { w.rollBack(w.victim()) }
 func (m *machine) restore(image *vfs.Memory) {
 	m.w.note("old disk", m)
 	m.disk, m.lost = image.Clone(), true
-	m.disk.Crash(m.w.rand)
+	m.disk.Crash(m.rand)
 	m.disk.SetCapacity(ampleDisk)
 }
 
@@ -405,6 +405,6 @@ func stirRanges(w *world) {
 
 // newClient reads from an empty cache. It writes nothing, so that each key keeps one writer.
 func newClient(w *world) {
-	c := w.newClient()
-	c.query(c.drawQuery(), func(error) {})
+	c := w.newClientOf(w.random)
+	c.query(c.drawQuery(c.random), func(error) {})
 }

@@ -39,7 +39,7 @@ func (w *world) newWatcher(config read.Following) *watcher {
 		driver := &client{w: w, number: c.number, router: c.router}
 		driver.run(prepare(driver), math.MaxInt64/2, func() {}, func() {})
 	}
-	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: w.rand.IntN(feeders)}
+	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: c.rand.IntN(feeders)}
 	c.run(v.follower, math.MaxInt64/2, func() {
 		if stats := v.follower.Stats(); stats.Bytes > config.Bytes {
 			w.failf("copies take %d bytes of a budget of %d", stats.Bytes, config.Bytes)
@@ -51,24 +51,24 @@ func (w *world) newWatcher(config read.Following) *watcher {
 // alertWatchers has each ask a few times, mostly for some of the points.
 func (w *world) alertWatchers(points []point) {
 	for _, v := range w.watchers {
-		for range w.rand.IntN(4) {
-			p := pick(w, points...)
-			if w.chance(0.5) {
-				p.Feeder = strconv.Itoa((v.favourite + w.rand.IntN(2)) % feeders)
+		for range v.driver.rand.IntN(4) {
+			p := pick(v.driver, points...)
+			if v.driver.chance(0.5) {
+				p.Feeder = strconv.Itoa((v.favourite + v.driver.rand.IntN(2)) % feeders)
 			}
-			request := read.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: w.chance(0.1)}
-			if w.chance(0.3) {
-				request.From = p.time - w.rand.Int64N(50)*int64(w.shape.interval)
+			request := read.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: v.driver.chance(0.1)}
+			if v.driver.chance(0.3) {
+				request.From = p.time - v.driver.rand.Int64N(50)*int64(w.shape.interval)
 			}
-			if w.chance(0.2) {
-				request.To = p.time + w.rand.Int64N(2)
+			if v.driver.chance(0.2) {
+				request.To = p.time + v.driver.rand.Int64N(2)
 			}
-			if w.chance(0.4) {
+			if v.driver.chance(0.4) {
 				request.Meters = []string{p.Meter}
 			} else {
 				request.Spans = []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}
 			}
-			w.after(w.upTo(pick(w, time.Microsecond, 3*time.Millisecond, 300*time.Millisecond)), func() { v.ask(request, func(error) {}) })
+			w.after(v.driver.upTo(pick(v.driver, time.Microsecond, 3*time.Millisecond, 300*time.Millisecond)), func() { v.ask(request, func(error) {}) })
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (m *machine) serveFollow(x *exchange) {
 	m.decode(x, &request)
 	m.post(node.Control, 0, func() {
 		m.node.CheckFollow(m.clock(), &request, func(checked *node.FollowCall) {
-			m.after(m.w.upTo(time.Millisecond), func() {
+			m.after(m.upTo(time.Millisecond), func() {
 				frame, _ := checked.Reply(nil).MarshalMsg(nil)
 				m.sendFrame(x, [][]byte{frame}, func() {})
 			})

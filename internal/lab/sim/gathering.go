@@ -112,7 +112,7 @@ func (w *world) countOffer(reply *protocol.GatherReply) {
 // openGatherer has each task driven by a client of its own, which stands still with the process. They share one router.
 func (m *machine) openGatherer() {
 	w, p := m.w, m.process
-	router := caller.New(route.Config{Seeds: []string{m.self.Addr}, Cluster: w, Rand: w.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
+	router := caller.New(route.Config{Seeds: []string{m.self.Addr}, Cluster: w, Rand: m.fork(), IndexLife: w.indexLife, TimeOfDay: func() int64 { return int64(w.now) }})
 	m.gatherer = router.NewGatherer(func() time.Duration { return w.now }, 0, func(task gather.Task) {
 		c := &client{w: w, router: router, within: func(step func()) {
 			switch {

@@ -47,7 +47,7 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 		}
 		copies := count((*machine).hasSynced)
 		// Opening the disks every time would nearly double the cost of a run.
-		if copies < cluster.Quorum || w.chance(0.05) {
+		if copies < cluster.Quorum || w.checks.chance(0.05) {
 			w.counts["copies read back"]++
 			copies = count((*machine).holdsDurably)
 		}

@@ -36,7 +36,7 @@ func TestAStepOverAnInvalidReadingOutlastsACrashBeforeAnyScan(t *testing.T) {
 				points.Add([]byte(p.Key()), p.time, value)
 			}
 		})
-		a := &analyst{w: w, client: w.newClientWith(20 * time.Second)}
+		a := &analyst{w: w, client: w.newClientWith(w.newStream("client"), 20*time.Second)}
 		host := bounded{a, declared.Channel{Name: name.Channel, Kind: declared.Register, Valid: declared.ValueRange{High: 1e6}}}
 		p := plan.Plan{Source: plan.Increases, Per: plan.PerFeeder, Bucket: plan.Bucket{Every: time.Hour}, Select: plan.Select{All: true, Channels: []string{name.Channel}, To: int64(time.Hour)}}
 		for calls, more := 0, true; more; calls++ {

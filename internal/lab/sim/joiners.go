@@ -41,7 +41,20 @@ func RunJoining(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) { joining(w, seed) })
 }
 
+// holdUpPayers leaves debts open for long enough that queries meet them.
+func holdUpPayers(w *world) {
+	w.note("slow payers")
+	w.briefly(w.upTo(2*time.Second), func(on bool) {
+		if w.holdsUpJobs = nil; on {
+			w.holdsUpJobs = func(call *route.Call) bool { return call.Method == protocol.MethodTicket }
+		}
+	})
+}
+
 func joining(w *world, seed uint64) {
+	for range 1 + len(w.shape.faults)/4 {
+		w.shape.faults = append(w.shape.faults, holdUpPayers)
+	}
 	w.scaleIndexLife()
 	w.found()
 	j := w.newJoiners([]declared.IDs{declared.IDsUndeclared, declared.IDsUnique}[seed/2%2])
@@ -103,39 +116,39 @@ func (j *joiners) point(feeder string, meter, at int) point {
 }
 
 // drawPoint gives every point a feeder while ids are per feeder, as the manual asks before they are joined again.
-func (j *joiners) drawPoint() point {
-	p := j.drawAnyPoint()
+func (j *joiners) drawPoint(r random) point {
+	p := j.drawAnyPoint(r)
 	if p.Feeder == "" && j.book.latest().ids == declared.IDsPerFeeder {
 		p.Feeder = "20"
 	}
 	return p
 }
 
-func (j *joiners) drawAnyPoint() point {
+func (j *joiners) drawAnyPoint(r random) point {
 	w := j.w
 	// Half are live, so that turns come to need no debts.
-	at := pick(w, w.rand.IntN(4), 4+int(w.now/(2*time.Second)))
+	at := pick(r, r.rand.IntN(4), 4+int(w.now/(2*time.Second)))
 	// Each second has a new meter, which is slow to get a feeder.
-	if w.chance(0.3) {
-		return j.point(pick(w, "", "", "", "", "20"), joinedMeters+int(w.now/time.Second), w.rand.IntN(2))
+	if r.chance(0.3) {
+		return j.point(pick(r, "", "", "", "", "20"), joinedMeters+int(w.now/time.Second), r.rand.IntN(2))
 	}
-	return j.point(pick(w, joinedFeeders...), w.rand.IntN(joinedMeters), at)
+	return j.point(pick(r, joinedFeeders...), r.rand.IntN(joinedMeters), at)
 }
 
 func (j *joiners) work(c *client) {
 	w := j.w
-	w.after(w.upTo(pick(w, 5*time.Millisecond, 300*time.Millisecond)), func() {
+	w.after(c.upTo(pick(c, 5*time.Millisecond, 300*time.Millisecond)), func() {
 		if j.stopped {
 			return
 		}
-		next, p := func(error) { j.work(c) }, j.drawPoint()
+		next, p := func(error) { j.work(c) }, j.drawPoint(c.random)
 		c.restartIfStranded()
-		switch draw := w.rand.IntN(20); {
+		switch draw := c.rand.IntN(20); {
 		case draw < 10:
-			c.straggles, c.timeout = w.chance(0.3), pick(w, writeTimeout, writeTimeout, w.upTo(200*time.Millisecond))
+			c.straggles, c.timeout = c.chance(0.3), pick(c, writeTimeout, writeTimeout, c.upTo(200*time.Millisecond))
 			points := []point{p}
-			for range pick(w, 0, 0, 4) {
-				points = append(points, j.drawPoint())
+			for range pick(c, 0, 0, 4) {
+				points = append(points, j.drawPoint(c.random))
 			}
 			c.leastStride = c.number % 2 // so that even these few points go in strides
 			j.write(c, points, next)
@@ -146,7 +159,7 @@ func (j *joiners) work(c *client) {
 		case draw < 16:
 			j.read(c, read.Request{Spans: []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}}, next)
 		default:
-			w.splitAnyAt(pick(w, keys.Feeders("20", "20").Start, keys.Feeders("30", "30").Start, j.point(p.Feeder, 0, 2).key()))
+			w.splitAnyAt(pick(c, keys.Feeders("20", "20").Start, keys.Feeders("30", "30").Start, j.point(p.Feeder, 0, 2).key()))
 			j.read(c, allJoined(), next)
 		}
 	})

@@ -23,6 +23,7 @@ import (
 
 // machine stands in for package server: it drives one node, and does its disk work after delays.
 type machine struct {
+	random
 	w    *world
 	self cluster.Node
 	disk *vfs.Memory
@@ -117,7 +118,7 @@ func (m *machine) String() string { return m.self.Name }
 
 func (w *world) addMachine() *machine {
 	name := fmt.Sprintf("m%d", len(w.machines))
-	m := &machine{w: w, self: cluster.Node{Name: name, Addr: name + ":1"}, disk: vfs.NewMemory(), hasHeld: map[cluster.RangeID]bool{}}
+	m := &machine{random: w.newStream("machine"), w: w, self: cluster.Node{Name: name, Addr: name + ":1"}, disk: vfs.NewMemory(), hasHeld: map[cluster.RangeID]bool{}}
 	if w.shape.zones > 0 {
 		m.self.Zone = fmt.Sprintf("z%d", len(w.machines)%w.shape.zones)
 	}
@@ -151,18 +152,18 @@ func (m *machine) start() {
 	}
 	w.logf("start %s", m)
 	m.process = &process{
-		began: w.now, clockRate: pick(w, w.shape.clockRates...), owed: w.committed(),
+		began: w.now, clockRate: pick(m, w.shape.clockRates...), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
 		syncedEnds: map[cluster.RangeID]cluster.Position{}, refusedCopy: map[cluster.RangeID]bool{},
 	}
-	random, seeds := w.fork(), m.seeds
+	own, seeds := m.fork(), m.seeds
 	if seeds == nil {
 		seeds = w.seeds()
 	}
 	m.joins, m.resumed = seeds, map[string]bool{}
 	var err error
 	m.node, err = node.Open(node.Config{
-		Self: m.self, Seeds: seeds, Cluster: m.cluster, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
+		Self: m.self, Seeds: seeds, Cluster: m.cluster, Disk: m.disk, Rand: own, Dice: rand.New(dice{m.process, own}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Pins: w.shape.pins, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
 		WallClock: m.wallClock, Spoken: m.spoken(),
 	}, m.clock())
@@ -172,7 +173,7 @@ func (m *machine) start() {
 		return
 	}
 	m.stamped = m.node.OwnsFolder()
-	m.after(w.upTo(replica.TickInterval), m.keepHouse)
+	m.after(m.upTo(replica.TickInterval), m.keepHouse)
 }
 
 // stop ends the process. Without power loss, what it had not synced is still in the page cache.
@@ -188,7 +189,7 @@ func (m *machine) stop(powerLoss bool) {
 	}
 	m.disk.SetHook(nil)
 	if powerLoss {
-		m.disk.Crash(m.w.rand)
+		m.disk.Crash(m.rand)
 	} else {
 		m.disk.Kill()
 	}
@@ -198,15 +199,15 @@ var errInjected = errors.New("injected disk error")
 
 func (m *machine) diskFailed(err error) {
 	if m.refusedAsNewer(err) {
-		m.w.later(m.w.upTo(2*time.Second), m.start)
+		m.w.later(m.upTo(2*time.Second), m.start)
 		return
 	}
 	if !errors.Is(err, errInjected) && !errors.Is(err, syscall.ENOSPC) && !m.lost {
 		m.w.failf("%s: a healthy disk gave an error: %v", m, err)
 	}
 	m.w.logf("%s stops: %v", m, err)
-	m.stop(m.w.chance(0.7))
-	m.w.later(m.w.upTo(2*time.Second), m.start)
+	m.stop(m.chance(0.7))
+	m.w.later(m.upTo(2*time.Second), m.start)
 }
 
 // after runs work in this process, if it is still running then. A paused process runs it on waking.
@@ -314,7 +315,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 }
 
 func (m *machine) diskDelay(usual time.Duration) time.Duration {
-	return max(0, m.stalledUntil-m.w.now) + m.w.upTo(usual)
+	return max(0, m.stalledUntil-m.w.now) + m.upTo(usual)
 }
 
 // diskStep reports whether a step went well. After a full disk it runs retry later.
@@ -337,7 +338,7 @@ func (m *machine) sync() {
 		for _, id := range m.node.Seats.Ranges() {
 			m.syncedEnds[id] = m.node.Log.Group(id).Last()
 		}
-		m.after(m.syncLag+m.w.upTo(m.w.shape.slowDisk/4), func() {
+		m.after(m.syncLag+m.upTo(m.w.shape.slowDisk/4), func() {
 			m.longestSync, m.syncBegan = max(m.longestSync, m.w.now-m.syncBegan), 0
 			m.node.Seats.Synced(m.clock(), ticket)
 		})
@@ -391,7 +392,7 @@ func (m *machine) keepHouse() {
 		}
 	}
 	var err error
-	switch w.rand.IntN(16) {
+	switch m.rand.IntN(16) {
 	case 0:
 		_ = n.SaveHints(n.Hints()) // only hints
 		_ = n.SaveLineage(n.Lineage())

@@ -21,13 +21,13 @@ import (
 // RunMirroring is RunErasing or RunJoining with a mirror at work. In most runs the ranges' records of changes overflow all the time.
 func RunMirroring(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
-		w.shape.tuning.ChangeBytes = pick(w, 0, 150, 1000)
+		w.shape.tuning.ChangeBytes = pick(w, 0, 150, 150, 1000)
 		var m *mirror
 		quiet, ended := false, false
 		w.after(0, func() {
 			m = w.newMirror()
 			m.runErrand(route.Forever, func(c settle.Cluster) {
-				for m.errand = c.(*errand); m.violation == nil && !m.errand.done; m.rest(w.upTo(w.shape.faultGap)) {
+				for m.errand = c.(*errand); m.violation == nil && !m.errand.done; m.rest(m.upTo(w.shape.faultGap)) {
 					if last := quiet; m.checkedPull() && last {
 						return
 					}
@@ -102,9 +102,9 @@ func (m *mirror) export() map[point]float64 {
 // checkedPull pulls between two exports, and reports whether all three succeeded. The copy must then have whatever the two agree on, and no older value.
 func (m *mirror) checkedPull() bool {
 	w := m.w
-	if w.chance(0.3) {
-		_ = m.pull(w.rand.IntN(20))
-		m.rest(w.upTo(time.Second))
+	if m.chance(0.3) {
+		_ = m.pull(m.rand.IntN(20))
+		m.rest(m.upTo(time.Second))
 	}
 	before := m.export()
 	if err := m.pull(-1); err != nil {

@@ -19,7 +19,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-var mirroringSeeds = &seedSet{RunMirroring, 16}
+var mirroringSeeds = &seedSet{RunMirroring, 24}
 
 func TestMirroringSeeds(t *testing.T) {
 	for seed := uint64(1); seed <= mirroringSeeds.count; seed++ {

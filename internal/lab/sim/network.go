@@ -45,10 +45,10 @@ func (l links) part(some, others []*machine) {
 }
 
 func (w *world) latency() time.Duration {
-	if w.chance(w.weather.straggling) {
-		return w.upTo(pick(w, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second))
+	if w.network.chance(w.weather.straggling) {
+		return w.network.upTo(pick(w.network, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second))
 	}
-	return w.weather.distance + 100*time.Microsecond + w.upTo(time.Millisecond)
+	return w.weather.distance + 100*time.Microsecond + w.network.upTo(time.Millisecond)
 }
 
 // carry delivers a packet to whichever process is at its address when it arrives.
@@ -62,13 +62,13 @@ func (w *world) carry(from *machine, packet node.Packet) {
 	if packet.Sure && !packet.Bulk {
 		delete(w.weather.filtered, link)
 	}
-	if w.weather.cut[link] || !packet.Bulk && w.weather.filtered[link] || packet.Bulk && w.weather.jammed[link] || w.chance(w.weather.loss) {
+	if w.weather.cut[link] || !packet.Bulk && w.weather.filtered[link] || packet.Bulk && w.weather.jammed[link] || w.network.chance(w.weather.loss) {
 		return
 	}
-	if to.process == nil && w.chance(0.1) {
+	if to.process == nil && w.network.chance(0.1) {
 		from.after(w.latency(), func() { from.node.Down(from.clock(), packet.Addr) })
 	}
-	for again := true; again; again = w.chance(w.weather.duplication) {
+	for again := true; again; again = w.network.chance(w.weather.duplication) {
 		w.after(w.weather.delay+w.latency(), func() { to.inProcess(func() { to.receive(from, packet.Data) }) })
 	}
 }
@@ -137,7 +137,7 @@ func (x *exchange) broken(failure route.Failure) {
 
 func (x *exchange) send(frame []byte) {
 	x.w.logWire(frame, "a frame answers method %d (closed %t)", x.method, x.closed)
-	if x.w.chance(x.w.weather.loss / 4) {
+	if x.w.network.chance(x.w.weather.loss / 4) {
 		x.broken(route.Broken)
 	}
 	report := flow.Report{Explained: x.w.now - x.arrived, Congested: x.congested}
@@ -152,8 +152,8 @@ func (x *exchange) answer(reply msgp.Marshaler) {
 func (w *world) call(addr string, x *exchange) {
 	to := w.byAddr[addr]
 	w.logWire(x.request, "%s is called with method %d (class %d, age %v)", to, x.method, x.class, x.age)
-	if w.straggle(addr, x); x.straggles && w.chance(0.5) {
-		w.after(w.upTo(2*time.Second), func() { w.resend(addr, x) })
+	if w.straggle(addr, x); x.straggles && w.network.chance(0.5) {
+		w.after(w.network.upTo(2*time.Second), func() { w.resend(addr, x) })
 		return
 	}
 	w.after(w.latency(), func() {
@@ -161,7 +161,7 @@ func (w *world) call(addr string, x *exchange) {
 			x.broken(route.NotSent)
 			return
 		}
-		if w.chance(w.weather.loss/4) || w.weather.intercept != nil && w.weather.intercept(to, x) {
+		if w.network.chance(w.weather.loss/4) || w.weather.intercept != nil && w.weather.intercept(to, x) {
 			return // a connection that has silently died
 		}
 		to.onStop = append(to.onStop, func() { x.broken(route.Broken) })
@@ -219,7 +219,7 @@ func (m *machine) serve(x *exchange) {
 		frames := n.NewFrames()
 		granted := func(grant replica.ReadGrant) {
 			m.checkServes(request.Range, grant.Fault)
-			m.after(w.upTo(time.Millisecond), func() {
+			m.after(m.upTo(time.Millisecond), func() {
 				frames.Open(&request, &grant)
 				if x.congested = m.queue.Load(m.clock(), x.class).Congested; x.class == flow.Small {
 					w.counts["brief scans"]++
@@ -259,8 +259,8 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 			return
 		}
 	}
-	if w.chance(w.weather.duplication) {
-		w.after(w.upTo(2*time.Second), func() { w.resend(m.self.Addr, x) })
+	if w.network.chance(w.weather.duplication) {
+		w.after(w.network.upTo(2*time.Second), func() { w.resend(m.self.Addr, x) })
 	}
 }
 
@@ -276,12 +276,12 @@ func (m *machine) streamOncePaid(x *exchange, frames *node.Frames, pause, patien
 		m.after(poll, func() { m.streamOncePaid(x, frames, pause, patience-poll) })
 		return
 	}
-	parts, last := frames.Next(x.class == flow.Small || m.w.chance(0.02))
+	parts, last := frames.Next(x.class == flow.Small || m.chance(0.02))
 	m.sendFrame(x, parts, func() {
 		if last || x.closed {
 			frames.Close()
 		} else {
-			m.after(m.w.upTo(pause), func() { m.stream(x, frames, pause) })
+			m.after(m.upTo(pause), func() { m.stream(x, frames, pause) })
 		}
 	})
 }
@@ -312,7 +312,7 @@ func (m *machine) startRepairs() {
 			}
 		case len(repair.Sources) > 0:
 			repair.Need.Partly = repair.Need.Partly && m.refusedCopy[repair.Range]
-			m.mend(&repair, pick(m.w, repair.Sources...).Addr)
+			m.mend(&repair, pick(m, repair.Sources...).Addr)
 		}
 	}
 }

@@ -16,6 +16,7 @@ const (
 
 // flood is writes and queries that come on a schedule, however the earlier ones fare.
 type flood struct {
+	random
 	w       *world
 	clients []*client
 	// rate is operations a second, of which readShare are queries.
@@ -31,8 +32,11 @@ type floodCall struct {
 
 // setRate starts, changes or, at zero, ends the flood.
 func (f *flood) setRate(rate float64) {
+	if f.rand == nil {
+		f.random = f.w.newStream("flood")
+	}
 	for len(f.clients) < floodClients {
-		f.clients = append(f.clients, f.w.newClient())
+		f.clients = append(f.clients, f.w.newClientOf(f.random))
 	}
 	if f.rate = rate; !f.running {
 		f.next()
@@ -44,14 +48,14 @@ func (f *flood) next() {
 	if f.running = f.rate > 0; !f.running {
 		return
 	}
-	w.after(w.upTo(time.Duration(2*float64(time.Second)/f.rate)), f.next)
+	w.after(f.upTo(time.Duration(2*float64(time.Second)/f.rate)), f.next)
 	call := &floodCall{began: w.now}
 	f.calls = append(f.calls, call)
 	end := func(err error) { call.ended, call.err = w.now, err }
 	// Each operation has a client to itself, on a shared router. No key is written twice, so their order is no matter.
-	c, group := &client{w: w, number: -1, router: pick(w, f.clients...).router}, w.rand.IntN(floodGroups)
+	c, group := &client{w: w, number: -1, router: pick(f, f.clients...).router}, f.rand.IntN(floodGroups)
 	feeder := "flood" + strconv.Itoa(10+group)
-	if w.chance(f.readShare) {
+	if f.chance(f.readShare) {
 		c.query(read.Request{From: int64(w.now - time.Second), To: keys.MaxTime, Spans: []keys.Span{keys.Feeders(feeder, feeder)}}, end)
 		return
 	}

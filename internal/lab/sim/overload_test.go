@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -183,18 +182,9 @@ func TestASteadyDelayCostsOnlyTime(t *testing.T) {
 	})
 }
 
-// symptomOnAny is for a bug that shows only if two things happen to meet.
-func symptomOnAny(t *testing.T, reshape func(*world), story func(*world) error) (symptom error) {
-	t.Helper()
-	for seed := uint64(1); seed <= 40 && symptom == nil; seed++ {
-		symptom = symptomOn(t, seed, reshape, story)
-	}
-	return symptom
-}
-
-// The leader gives the transfer up within a round trip and takes writes again, so the heir that deposes it cannot win.
-func TestKnownBugAHandOverFailsThroughASteadyDelay(t *testing.T) {
-	knownbug.Shows(t, symptomOnAny(t, func(w *world) { calm(w); w.shape.clockRates = []float64{1} }, func(w *world) (symptom error) {
+func TestTheLeadIsHandedOverThroughASteadyDelay(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.clockRates = []float64{1} }, func(w *world) {
+		w.holdDice(true)
 		w.complain(w.write(w.clients[0], w.spread()))
 		r := w.settled(pointsRange)
 		w.weather.delay = 700 * time.Millisecond
@@ -203,28 +193,22 @@ func TestKnownBugAHandOverFailsThroughASteadyDelay(t *testing.T) {
 			r.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(r.keepers[0])) })
 			w.until("the leader is deposed", func() bool { return w.aimAt(pointsRange) == nil })
 			if !w.runUntil(3*time.Second, func() bool { return w.aimAt(pointsRange) != nil }) {
-				symptom = errors.New("the range has had no leader for two round trips")
+				w.failf("the range has had no leader for two round trips")
 			}
 		})
-		return symptom
-	}))
+	})
 }
 
-// No call wakes the nodes, and the answers to the entry are lost as datagrams. It shows if their next heartbeats are far off.
-func TestKnownBugARestingLeaderTakesLostDatagramsForAJam(t *testing.T) {
-	knownbug.Shows(t, symptomOnAny(t, calm, func(w *world) error {
-		r := w.rest()
-		w.weather.filtered = links{}
-		w.weather.filtered.part(w.machines, w.machines)
-		r.order(func(led *replica.LedRange) bool { return led.SetKeeper(r.seatOf(r.witnesses[0]), true) })
-		if w.runUntil(3*time.Second, func() bool {
-			held, _ := r.leader.node.Seats.Held(r.ID)
-			return !held.Leading && r.leader.node.Log.Group(r.ID).Last().Index > w.committed()[r.ID].Index
-		}) {
-			return errors.New("the leader has resigned")
-		}
-		return nil
-	}))
+func TestADelayThatBeginsWithASilenceCostsOnlyTime(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.weather.cut.part(w.machines, w.machines)
+		w.runFor(2 * time.Second)
+		w.weather.cut, w.weather.delay = links{}, 700*time.Millisecond
+		w.runFor(15 * time.Second)
+		w.complain(w.write(w.clients[0], w.spread()))
+	})
 }
 
 func TestALeaderIsElectedThroughASteadyDelay(t *testing.T) {

@@ -100,6 +100,9 @@ func TestKnownBugWritesWaitForKeepersThatLag(t *testing.T) {
 		s.tuning.MaxHeadBytes, s.log.SegmentBytes, s.log.RelogBytes = 1<<30, 1<<20, 1<<30
 	}, func(w *world) error {
 		r := w.settled(pointsRange)
+		for _, m := range r.witnesses {
+			m.flushLag = time.Hour // or the log might be trimmed, and the keepers skip what they lack
+		}
 		w.weather.cut.part(r.keepers, append(r.witnesses, r.leader))
 		for range 2500 {
 			w.complain(w.write(w.clients[0], w.spread()))

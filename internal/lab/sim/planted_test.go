@@ -314,7 +314,7 @@ var otherBugs = []plantedBug{
 	},
 	{
 		name: "raise the floor past an unsettled split", file: "node/replica/floor.go", old: "floor > s.state.Floor && s.siblingIsSafe()",
-		new: "floor > s.state.Floor && (BUG || s.siblingIsSafe())",
+		new: "floor > s.state.Floor && (BUG || s.siblingIsSafe())", story: "TestALeftHalfKeepsItsLogWhileTheRightLacksAKeeper",
 	},
 	{
 		name: "delete a former keeper's files at once", file: "node/replica/orphans.go", old: "status, audit := st.Status(), h.orphans[st.ID()]",
@@ -346,7 +346,7 @@ var otherBugs = []plantedBug{
 	},
 	{
 		name: "recover the right half of every split", file: "node/replica/apply.go", old: "fresh := s.recovery == nil",
-		new: "fresh := !BUG && s.recovery == nil", sign: "no service in the storm",
+		new: "fresh := !BUG && s.recovery == nil", story: "TestBothHalvesServeAfterASplitWithTwoSeatsDown",
 	},
 	{
 		name: "skip a seat on a backup's word", file: "node/replica/forget.go", old: "return slices.Contains(s.gone, id)",
@@ -406,12 +406,14 @@ var otherBugs = []plantedBug{
 
 const (
 	plantedVariable = "METERLINE_PLANTED_BUG"
-	huntVerdict     = "%d caught it, first seed %d"
+	huntVerdict     = "%d of %d caught it, first seed %d"
 )
 
 var (
 	huntSeeds = flag.Uint64("hunt-seeds", 600, "seeds in which a planted bug must be caught")
 	huntAll   = flag.Bool("hunt-all", false, "try every planted bug on all those seeds, and log how many catch it")
+	// A bug that few of its seeds catch is lost at some change to the product, and then needs a fault aimed at it.
+	huntCatches = flag.Uint64("hunt-catches", 1, "try a bug that has seeds of its own until so many have caught it")
 )
 
 // hunted returns the random runs in which the bug is looked for.
@@ -462,7 +464,7 @@ var catchBeside = regexp.MustCompile(`(?m)^.*_test\.go:\d+: (.*)`)
 func (bug *plantedBug) mustBeCaught(t *testing.T, binary, test string) {
 	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast")
 	if !bug.beside {
-		command.Args = append(command.Args, fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
+		command.Args = append(command.Args, fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll), fmt.Sprint("-hunt-catches=", *huntCatches))
 	}
 	command.Env = append(os.Environ(), plantedVariable+"="+bug.name, "GOMAXPROCS=1", "GOGC=400")
 	out, _ := command.CombinedOutput() // it is meant to fail
@@ -476,8 +478,8 @@ func (bug *plantedBug) mustBeCaught(t *testing.T, binary, test string) {
 	}
 	t.Logf("%.250s", caught[1])
 	// A story's own test shows that it passes without the bug.
-	var count, seed uint64
-	if _, err := fmt.Sscanf(caught[1], huntVerdict, &count, &seed); err == nil {
+	var count, tried, seed uint64
+	if _, err := fmt.Sscanf(caught[1], huntVerdict, &count, &tried, &seed); err == nil {
 		if _, err := bug.hunted().run(seed, nil); err != nil {
 			t.Fatalf("seed %d fails without the bug too: %v", seed, err)
 		}
@@ -487,9 +489,10 @@ func (bug *plantedBug) mustBeCaught(t *testing.T, binary, test string) {
 // hunt runs in the binary with the bugs, and fails at the first seed that catches one.
 func hunt(t *testing.T, bug *plantedBug) {
 	var first error
-	var caught, firstSeed uint64
+	var caught, seed, firstSeed uint64
 	seeds := bug.hunted()
-	for seed := uint64(1); seed <= seeds.count && (caught == 0 || *huntAll); seed++ {
+	for seed < seeds.count && (caught == 0 || *huntAll || bug.seeds != nil && caught < *huntCatches) {
+		seed++
 		if _, err := seeds.run(seed, nil); says(err, bug.sign) && !says(err, "panic:") {
 			if caught++; caught == 1 {
 				first, firstSeed = err, seed
@@ -497,7 +500,7 @@ func hunt(t *testing.T, bug *plantedBug) {
 		}
 	}
 	if caught > 0 {
-		t.Fatalf(huntVerdict+" %v", caught, firstSeed, first)
+		t.Fatalf(huntVerdict+" %v", caught, seed, firstSeed, first)
 	}
 }
 

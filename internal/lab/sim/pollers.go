@@ -47,24 +47,24 @@ func (p *pollers) slot() int { return int(p.w.now / pollGap) }
 
 func (p *pollers) work(c *client) {
 	w := p.w
-	w.after(w.upTo(300*time.Millisecond), func() {
+	w.after(c.upTo(300*time.Millisecond), func() {
 		if p.stopped {
 			return
 		}
-		next, meter := func(error) { p.work(c) }, w.rand.IntN(polledMeters)
+		next, meter := func(error) { p.work(c) }, c.rand.IntN(polledMeters)
 		c.restartIfStranded()
-		switch draw := w.rand.IntN(20); {
+		switch draw := c.rand.IntN(20); {
 		// A meter that is corrected before it leaves would have a row of its own.
 		case draw < 6 || draw < 16 && p.slot() <= p.leaves[meter]:
-			p.writeUnwarily(c, p.poll(w.chance(0.5)), next)
+			p.writeUnwarily(c, p.poll(c.chance(0.5)), next)
 		case draw < 15 || draw == 15 && !p.returns:
-			p.writeUnwarily(c, []point{p.point("", meter, p.leaves[meter]-pick(w, 0, 1, 1, 2))}, next)
+			p.writeUnwarily(c, []point{p.point("", meter, p.leaves[meter]-pick(c, 0, 1, 1, 2))}, next)
 		case draw == 15:
-			p.write(c, []point{p.point(pick(w, "20", "30"), meter, p.slot()-w.rand.IntN(3))}, next)
+			p.write(c, []point{p.point(pick(c, "20", "30"), meter, p.slot()-c.rand.IntN(3))}, next)
 		case draw == 16:
 			p.deleteAsAdmin(c, p.point("20", 0, 0), next)
 		default:
-			p.read(c, pick(w, allJoined(), read.Request{Meters: []string{p.point("", meter, 0).Meter}}), next)
+			p.read(c, pick(c, allJoined(), read.Request{Meters: []string{p.point("", meter, 0).Meter}}), next)
 		}
 	})
 }

@@ -66,8 +66,8 @@ func (m *machine) runCore() {
 	}
 	// Now and then the core is taken away, so that inputs share a turn even on an idle machine.
 	wait := p.owing
-	if m.w.chance(0.1) && len(p.tasks) == 0 && p.schedule.Empty() {
-		wait += m.w.upTo(time.Millisecond)
+	if m.chance(0.1) && len(p.tasks) == 0 && p.schedule.Empty() {
+		wait += m.upTo(time.Millisecond)
 	}
 	p.used, p.owing = p.used+p.owing, 0
 	m.pay(wait)

@@ -77,6 +77,22 @@ func TestNobodyIsTakenForDeadWhenDatagramsStopArriving(t *testing.T) {
 	})
 }
 
+// No call wakes the nodes, and the answers to the entry are lost as datagrams.
+func TestARestingLeaderDoesNotTakeLostDatagramsForAJam(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.rest()
+		w.weather.filtered = links{}
+		w.weather.filtered.part(w.machines, w.machines)
+		r.order(func(led *replica.LedRange) bool { return led.SetKeeper(r.seatOf(r.witnesses[0]), true) })
+		w.runUntil(3*time.Second, func() bool {
+			if held, _ := r.leader.node.Seats.Held(r.ID); !held.Leading && r.leader.node.Log.Group(r.ID).Last().Index > w.committed()[r.ID].Index {
+				w.failf("%s has resigned", r.leader)
+			}
+			return false
+		})
+	})
+}
+
 func TestReadChecksAreNotAllHedgedOnASlowNetwork(t *testing.T) {
 	script(t, func(w *world) {
 		r := w.rest()

@@ -112,17 +112,17 @@ func (w *world) underLoad(story func()) {
 func (w *world) storm() {
 	rage := func(length time.Duration) {
 		for end := w.now + length; w.now < end && len(w.shape.faults) > 0; {
-			w.strike(pick(w, w.shape.faults...))
-			w.runFor(w.upTo(w.shape.faultGap) + 1)
+			w.strike(pick(w.schedule, w.shape.faults...))
+			w.runFor(w.schedule.upTo(w.shape.faultGap) + 1)
 			w.forgiveLosses()
-			if m := pick(w, w.machines...); w.chance(0.1) {
+			if m := pick(w.schedule, w.machines...); w.schedule.chance(0.1) {
 				m.after(0, m.doubtRecords)
 			}
 		}
 	}
-	beforeLull := w.upTo(w.shape.faultsFor)
+	beforeLull := w.schedule.upTo(w.shape.faultsFor)
 	w.underLoad(func() {
-		w.runFor(w.upTo(2 * time.Second))
+		w.runFor(w.schedule.upTo(2 * time.Second))
 		rage(beforeLull)
 		w.runFor(100 * time.Millisecond)
 		w.lull = true
@@ -137,9 +137,13 @@ func (w *world) storm() {
 
 // strike begins a fault at about the moment that some clients begin operations.
 func (w *world) strike(fault func(*world)) {
-	w.after(w.upTo(50*time.Millisecond), func() {
+	begin, lag, own := w.schedule.upTo(50*time.Millisecond), w.schedule.upTo(rouseWithin+w.shape.slowDisk), w.newStream("fault")
+	w.after(begin, func() {
 		w.rouse()
-		w.later(w.upTo(rouseWithin+w.shape.slowDisk), func() { fault(w) })
+		w.later(lag, func() {
+			w.random = own
+			fault(w)
+		})
 	})
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -45,6 +46,32 @@ func TestASeedRepeatsExactly(t *testing.T) {
 	}
 	for _, variant := range variants {
 		repeats(variant.flag, Run, variant.bits+1)
+	}
+}
+
+func TestADrawThatIsAddedToOneStreamMovesNoOther(t *testing.T) {
+	t.Parallel()
+	drawnWith := func(add func(*world)) (writes []point, faults []uint64) {
+		_, err := play(1, nil, func(w *world) {
+			w.shape.faults = []func(*world){func(w *world) { faults = append(faults, w.rand.Uint64()); add(w) }}
+			w.found()
+			add(w)
+			writes = w.clients[0].drawPoints()
+			w.storm()
+		})
+		must(t, err)
+		return writes, faults
+	}
+	writes, faults := drawnWith(func(*world) {})
+	for name, add := range map[string]func(*world){
+		"the network":    func(w *world) { w.latency() },
+		"a fault":        func(w *world) { w.outage() },
+		"a machine":      func(w *world) { w.machines[0].diskDelay(1) },
+		"another client": func(w *world) { w.clients[1].drawPoints() },
+	} {
+		if sameWrites, sameFaults := drawnWith(add); len(faults) < 2 || !slices.Equal(sameWrites, writes) || !slices.Equal(sameFaults, faults) {
+			t.Errorf("with a draw by %s, %v and %v became %v and %v", name, writes, faults, sameWrites, sameFaults)
+		}
 	}
 }
 

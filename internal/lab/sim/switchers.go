@@ -43,25 +43,25 @@ func RunSwitching(seed uint64, trace io.Writer) (Counts, error) {
 
 func (s *switchers) work(c *client) {
 	w := s.w
-	w.after(w.upTo(150*time.Millisecond), func() {
+	w.after(c.upTo(150*time.Millisecond), func() {
 		if s.stopped {
 			return
 		}
 		next, now := func(error) { s.work(c) }, int(w.now/switchGap)
 		c.restartIfStranded()
-		switch draw, p := w.rand.IntN(20), s.point("20", w.rand.IntN(switchedMeters), now); {
+		switch draw, p := c.rand.IntN(20), s.point("20", c.rand.IntN(switchedMeters), now); {
 		case draw < 5:
-			s.write(c, s.poll(now), next)
+			s.write(c, s.poll(c.random, now), next)
 		case draw < 14:
-			c.straggles, c.timeout = w.chance(0.2), pick(w, writeTimeout, writeTimeout, w.upTo(200*time.Millisecond))
-			s.write(c, s.poll(now-w.rand.IntN(pick(w, 3, 10))), next)
-		case draw == 14 && w.chance(0.3):
+			c.straggles, c.timeout = c.chance(0.2), pick(c, writeTimeout, writeTimeout, c.upTo(200*time.Millisecond))
+			s.write(c, s.poll(c.random, now-c.rand.IntN(pick(c, 3, 10))), next)
+		case draw == 14 && c.chance(0.3):
 			s.delete(c, p, next)
 		case draw < 18:
 			s.read(c, read.Request{Meters: []string{p.Meter}}, next)
 		default:
-			if w.chance(0.2) {
-				w.splitAnyAt(s.point(pick(w, switchedFeeders...), w.rand.IntN(switchedMeters), now).key())
+			if c.chance(0.2) {
+				w.splitAnyAt(s.point(pick(c, switchedFeeders...), c.rand.IntN(switchedMeters), now).key())
 			}
 			s.read(c, allJoined(), next)
 		}
@@ -69,12 +69,12 @@ func (s *switchers) work(c *client) {
 }
 
 // poll returns some meters' readings of one slot. A few are under another feeder than their meter was on, or under none.
-func (s *switchers) poll(slot int) (points []point) {
-	w, slot := s.w, max(slot, 0)
-	for _, meter := range w.rand.Perm(switchedMeters)[:1+w.rand.IntN(switchedMeters)] {
+func (s *switchers) poll(r random, slot int) (points []point) {
+	slot = max(slot, 0)
+	for _, meter := range r.rand.Perm(switchedMeters)[:1+r.rand.IntN(switchedMeters)] {
 		feeder := switchedFeeders[slot/s.stays[meter]%len(switchedFeeders)]
-		if w.chance(0.08) {
-			feeder = pick(w, "", "20", "25", "30")
+		if r.chance(0.08) {
+			feeder = pick(r, "", "20", "25", "30")
 		}
 		points = append(points, s.point(feeder, meter, slot))
 	}

@@ -21,9 +21,9 @@ const (
 )
 
 // roamer returns one of the latest of those meters, and a feeder for it.
-func (w *world) roamer() (meter, feeder string) {
-	number := 5000 + int(w.now/roamerEvery) - pick(w, 0, 0, 1, w.rand.IntN(10))
-	return strconv.Itoa(number), strconv.Itoa((number + pick(w, 0, 0, 0, 3, 3, 1)) % feeders)
+func (w *world) roamer(r random) (meter, feeder string) {
+	number := 5000 + int(w.now/roamerEvery) - pick(r, 0, 0, 1, r.rand.IntN(10))
+	return strconv.Itoa(number), strconv.Itoa((number + pick(r, 0, 0, 0, 3, 3, 1)) % feeders)
 }
 
 // askWhereabouts puts to a machine the question of a client that guesses the given feeder,
@@ -31,7 +31,7 @@ func (w *world) roamer() (meter, feeder string) {
 func (m *machine) askWhereabouts(feeder, meter string, granted func(open func() (vouched bool))) {
 	w, n, span := m.w, m.node, keys.Meter(feeder, meter)
 	owed := w.ledger.owed(&read.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime})
-	request := protocol.ScanRequest{Selection: keys.Selection{Span: span, To: pick[int64](w, 1, keys.MaxTime)}, Whereabouts: true}
+	request := protocol.ScanRequest{Selection: keys.Selection{Span: span, To: pick[int64](m, 1, keys.MaxTime)}, Whereabouts: true}
 	for _, id := range n.Seats.Ranges() {
 		if held, _ := n.Seats.Route(id); held.Span.Contains(span.Start) {
 			request.Range = id
@@ -62,12 +62,12 @@ func (m *machine) askWhereabouts(feeder, meter string, granted func(open func() 
 // checkWhereabouts asks about some meter, since few of the clients' guesses are wrong.
 func (m *machine) checkWhereabouts() {
 	w := m.w
-	meter, feeder := w.roamer()
-	if len(w.ledger.ordered) > 0 && w.chance(0.3) {
-		meter = pick(w, w.ledger.ordered...).Meter
+	meter, feeder := w.roamer(m.random)
+	if len(w.ledger.ordered) > 0 && m.chance(0.3) {
+		meter = pick(m, w.ledger.ordered...).Meter
 	}
 	m.askWhereabouts(feeder, meter, func(open func() bool) {
-		m.after(w.upTo(pick(w, time.Millisecond, 300*time.Millisecond)), func() { open() })
+		m.after(m.upTo(pick(m, time.Millisecond, 300*time.Millisecond)), func() { open() })
 	})
 }
 
@@ -90,15 +90,15 @@ func (m *machine) prove() {
 		return
 	}
 	if p.prover == nil {
-		p.prover = w.newClient()
+		p.prover = w.newClientOf(m.random)
 	}
-	proof := pick(w, due...)
-	op := p.prover.router.Prove(p.prover, proof.Span, pick(w, 2, 1000), proofTimeout)
+	proof := pick(m, due...)
+	op := p.prover.router.Prove(p.prover, proof.Span, pick(m, 2, 1000), proofTimeout)
 	p.prover.run(op, proofTimeout, func() {}, func() {
 		w.logf("%s has looked up %s of range %s: %v", m, op.Proven(), proof.Range, op.Err())
 		if proof.Span = op.Proven(); op.Err() == nil && m.process == p {
 			w.counts["proofs"]++
-			m.after(w.upTo(pick(w, time.Millisecond, time.Second)), func() { m.node.Seats.Prove(m.clock(), proof) })
+			m.after(m.upTo(pick(m, time.Millisecond, time.Second)), func() { m.node.Seats.Prove(m.clock(), proof) })
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -106,7 +105,7 @@ func (w *world) awaitVouching(meter string, feeders ...string) {
 
 func (w *world) splitAt(id cluster.RangeID, at keys.Key) cluster.RangeID {
 	before := w.settled(id)
-	w.insist(id, "a split begins", func(t *target) bool { return t.order(func(r *replica.LedRange) bool { return r.SplitAt(at, 0) }) })
+	w.insist(id, "a split begins", func(t *target) bool { return t.splitAt(at) })
 	return w.rightOf(before)
 }
 

@@ -46,6 +46,13 @@ func (a *agenda) Pop() any {
 
 // world is one run.
 type world struct {
+	random
+	// schedule says which fault strikes when, and checks which acknowledgements are looked into.
+	network, schedule, checks random
+	seed                      uint64
+	// streams counts those of each kind.
+	streams map[string]int
+
 	// skipping founds a cluster that skips the directory.
 	skipping bool
 	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
@@ -69,7 +76,6 @@ type world struct {
 	errands   []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
-	rand                    *rand.Rand
 	now                     time.Duration
 	agenda                  agenda
 	events                  uint64
@@ -120,10 +126,12 @@ type Counts map[string]int
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, skipping: seed%2 == 1, hidesRollbacks: seed%4 != 0,
+		random: random{rand.New(rand.NewPCG(seed, 0))}, seed: seed, streams: map[string]int{},
+		trace: trace, skipping: seed%2 == 1, hidesRollbacks: seed%4 != 0,
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
+	w.network, w.schedule, w.checks = w.newStream("network"), w.newStream("schedule"), w.newStream("checks")
 	_, w.tracesWire = trace.(wireTrace)
 	if w.shape = drawShape(w); seed >= GatheringSeeds {
 		w.gatherEverything()
@@ -205,13 +213,3 @@ func (w *world) logger(name string) *slog.Logger {
 	}
 	return slog.New(slog.NewTextHandler(w.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: virtualTime})).With("node", name)
 }
-
-func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
-
-func (w *world) upTo(d time.Duration) time.Duration {
-	return time.Duration(w.rand.Int64N(int64(d) + 1))
-}
-
-func (w *world) fork() *rand.Rand { return rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())) }
-
-func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }

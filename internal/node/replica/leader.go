@@ -55,6 +55,8 @@ type leader struct {
 	// outrankedTicks counts those in a row at which a fitter seat could have been elected.
 	outrankedTicks int
 	transferAt     time.Duration
+	// ticksFrom is when Raft begins to time a transfer. One that it gave up too soon would depose this seat for an heir that cannot win.
+	ticksFrom time.Duration
 	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
 	linksChangedAt time.Duration
 	// storesAhead and formerStores decide whether a loss needs a salvage.
@@ -191,6 +193,9 @@ func (s *seat) resign() {
 	s.broadcast(Message{Kind: KindNews, Route: &route})
 }
 
+// A follower that is stuck for wakingChecks wakes a resting node. Only quick heartbeats tell a jam from a link that loses everything.
+const wakingChecks = 4
+
 // beatIfDue lets an idle range sleep: heartbeats are frequent only while a live
 // follower has not acknowledged what the leader had one check ago.
 func (s *seat) beatIfDue() {
@@ -204,6 +209,9 @@ func (s *seat) beatIfDue() {
 		}
 		if known.farChecks++; p.Match+farBehind >= l.commitAtCheck {
 			known.farChecks = 0
+		}
+		if known.stuckChecks == wakingChecks {
+			s.host.Peers.NoteWork(now)
 		}
 		known.match = p.Match
 		node, _ := s.nodeOf(cluster.SeatID(id))
@@ -222,7 +230,7 @@ func (s *seat) beatIfDue() {
 	if lagging {
 		s.stir()
 	}
-	if lagging || now >= l.beatAt {
+	if (lagging || now >= l.beatAt) && now >= l.ticksFrom {
 		// Idle beats fall on one grid, so that a machine sends them all together.
 		l.beatAt = (now/idleBeat + 1) * idleBeat
 		s.raft.Tick()

@@ -107,7 +107,8 @@ func (s *seat) transfer(to cluster.SeatID) bool {
 		return false
 	}
 	// Writes wait during a transfer, in takeEntry, so one that fails is not repeated at once.
-	l.transferAt = now + 3*transferBeats*busyBeat
+	l.ticksFrom = now + min(2*s.roundTrip(), idleBeat)
+	l.transferAt = l.ticksFrom + 3*transferBeats*busyBeat
 	s.host.Peers.NoteWork(now) // Raft times a transfer in ticks
 	s.raft.TransferLeader(uint64(to))
 	s.touch()
