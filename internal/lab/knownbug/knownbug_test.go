@@ -58,7 +58,7 @@ func TestTheKnownIssuesNameTheMarkedTestsAndNoOthers(t *testing.T) {
 
 func markedTests(t *testing.T, root fs.FS) (names []string) {
 	test := regexp.MustCompile(`(?ms)^func (Test\w+)\(.*?^}`)
-	for _, top := range []string{"client", "cmd", "internal", "tests"} {
+	for _, top := range []string{"client", "cmd", "experiments", "internal", "tests"} {
 		err := fs.WalkDir(root, top, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "internal/lab/knownbug/") {
 				return err
