@@ -83,6 +83,8 @@ type scope struct {
 	with    []commonTable
 	windows []node
 	outer   *link
+	// earlier are the columns of the items of FROM before the one that is being read. PostgreSQL lets a function there use them.
+	earlier []column
 }
 
 // link leads from a subquery to the scope of the expression that it is in.
@@ -114,11 +116,15 @@ func (s *scope) sibling() *scope {
 	return &scope{analyzer: s.analyzer, with: slices.Clip(s.with), outer: s.outer}
 }
 
+func (c column) isNamed(names []string) bool {
+	name := names[len(names)-1]
+	return (name == "" || c.Name == name) && (len(names) == 1 && !c.merged || len(names) > 1 && c.table == names[len(names)-2])
+}
+
 // matches returns the columns that a name or a star stands for.
 func (s *scope) matches(names []string) (found []*expr) {
-	name := names[len(names)-1]
 	for i, c := range s.columns {
-		if (name == "" || c.Name == name) && (len(names) == 1 && !c.merged || len(names) > 1 && c.table == names[len(names)-2]) {
+		if c.isNamed(names) {
 			for s.columns[i].before > 0 {
 				i -= s.columns[i].before
 			}
@@ -136,6 +142,8 @@ func (s *scope) column(names []string) *expr {
 		return found[0]
 	case len(found) > 1:
 		panic(sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, found[0].Name))
+	case slices.ContainsFunc(s.earlier, func(c column) bool { return c.isNamed(names) }):
+		panic(sqlerr.Unsupported(`LATERAL use of column "%s" by a function in FROM`, strings.Join(names, ".")))
 	case s.outer == nil:
 		panic(sqlerr.New(sqlerr.NoColumn, `column "%s" does not exist`, strings.Join(names, ".")))
 	}

@@ -11,7 +11,10 @@ import (
 
 // join adds an item to those of a FROM clause so far. how is the zero node for a comma.
 func (s *scope) join(left *algebra.Query, columns []column, item, how node) (*algebra.Query, []column) {
+	earlier := s.earlier
+	s.earlier = slices.Concat(earlier, columns)
 	right, more := s.fromItem(item)
+	s.earlier = earlier
 	refuse(how, "isNatural", "NATURAL JOIN", "alias", "an alias for a JOIN", "join_using_alias", "an alias for USING")
 	for _, c := range more {
 		if s.env.Budget.Step(len(columns)); c.table != "" && slices.ContainsFunc(columns, func(other column) bool { return other.table == c.table }) {

@@ -77,3 +77,23 @@ func TestOnlyASCIILettersHaveCases(t *testing.T) {
 		t.Error("a letter that is not ASCII was folded")
 	}
 }
+
+// PostgreSQL takes such a function to be LATERAL, and does not look in the outer query.
+func TestAFunctionInFromDoesNotPassOverTheTableBesideIt(t *testing.T) {
+	for from, refused := range map[string]bool{
+		"(values (1), (2)) v(n), generate_series(1, n)":                              true,
+		"(values (1), (2)) v(n) join unnest(array[(select n)]) x on true":            true,
+		"(values (1), (2)) v(n), (values (1)) w(m) cross join generate_series(1, n)": true,
+		"(values (1), (2)) o(n), generate_series(1, o.n)":                            true,
+		"generate_series(1, n), (values (1), (2)) v(n)":                              false,
+		"(values (1), (2)) v(n), (select * from generate_series(1, n)) s":            false,
+		"(values (1), (2)) v(n), generate_series(1, o.n) where n > 0":                false,
+	} {
+		text := "select (select count(*) from " + from + ") from (values (5)) o(n)"
+		env := &value.Env{Budget: budget.New(t.Context()), Zone: time.UTC}
+		failure := sqlerr.Try(func() { analyze.Select(syntax.Parse(t.Context(), env.Budget, text)[0].Node, nil, env) })
+		if (failure != nil) != refused || refused && failure.Code != sqlerr.NotSupported {
+			t.Errorf("%s: %v", text, failure)
+		}
+	}
+}
