@@ -108,8 +108,11 @@ func (a *attributeReader) periodsTo(of *attribute.Selection, take func(attribute
 		}
 	}
 	return func(m attribute.Meter) bool {
-		for _, p := range m.Periods(a.facts.IDs, names) {
-			if p.From >= of.To || p.To <= of.From || !of.Where.Holds(names, p.Values) {
+		periods := m.Periods(a.facts.IDs, names)
+		holds := func(p attribute.Period) bool { return of.Where.Holds(names, p.Values) }
+		whole := of.WholeMeters && slices.ContainsFunc(periods, holds)
+		for _, p := range periods {
+			if p.From >= of.To || p.To <= of.From || !whole && !holds(p) {
 				continue
 			}
 			if p.Values = p.Values[:len(of.Names)]; !take(p) {

@@ -130,6 +130,8 @@ type Selection struct {
 	Meters   []string
 	Where    Where
 	From, To int64
+	// WholeMeters has Where pick meters, of which all periods are given.
+	WholeMeters bool
 }
 
 // Check reports what is wrong with its text.

@@ -33,7 +33,7 @@ type (
 		// By are the attributes that they add up by.
 		By []string
 	}
-	// Meters is periods of attributes. Its columns are those of catalog.MetersColumns, for the Names.
+	// Meters is periods of attributes. Its columns are those of catalog.MetersColumns, for the Names. One that is joined has WholeMeters.
 	Meters attribute.Selection
 	// Remote is the rows of a plan: feeder, meter, channel, time, its figures, and the attributes that it is By.
 	Remote struct{ Plan *plan.Plan }

@@ -10,6 +10,7 @@ import (
 
 // prepareJoin hands each side the conditions that are about it alone, so that they reach the keepers, and finds the keys. It returns the steps that are left.
 func (r *Run) prepareJoin(j algebra.Join, steps []algebra.Step) (algebra.Join, []algebra.Step) {
+	defer r.setInJoin(true)()
 	c := conditions{width: len(j.Left.Columns), kept: [2]bool{j.KeepsLeft, j.KeepsRight}}
 	for _, on := range j.On.Conjuncts() {
 		if side, sole := c.sideOf(on); sole && !c.kept[side] {

@@ -2,12 +2,16 @@ package execute
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"sync"
+	"time"
 
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 	"meterline/internal/sql/algebra"
 	"meterline/internal/sql/catalog"
+	"meterline/internal/sql/sqlerr"
 	"meterline/internal/sql/value"
 )
 
@@ -32,13 +36,17 @@ func (r *Run) catalogTable(t *catalog.Table, used columns) algebra.Table {
 }
 
 // meters ends each batch between two meters, and makes it a stretch.
-func (r *Run) meters(source algebra.Meters) batches {
+func (r *Run) meters(source algebra.Meters, used columns) batches {
 	return func(yield func(*batch) bool) {
+		periods := r.Engine.Attributes.SelectAttributes(r.Context, attribute.Selection(source))
+		if source.WholeMeters && !used.has(algebra.FeederOfPeriod) {
+			periods = oneHistoryEach(periods, source.Names, used)
+		}
 		out := r.maker(typesOfColumns(catalog.MetersColumns(source.Names)), yield)
 		defer out.close()
 		out.keepsOn, out.out.Stretch = true, r.newStretch()
 		var cells row
-		for p, err := range r.Engine.Attributes.SelectAttributes(r.Context, attribute.Selection(source)) {
+		for p, err := range periods {
 			if checkRead(r.Env, err); out.full() && p.Meter != cells[algebra.MeterOfPeriod].Text {
 				if !out.flush() {
 					return
@@ -55,15 +63,42 @@ func (r *Run) meters(source algebra.Meters) batches {
 	}
 }
 
+// oneHistoryEach keeps a join that does not look at feeders from pairing a reading with a row for each of them.
+func oneHistoryEach(periods iter.Seq2[attribute.Period, error], names []string, used columns) iter.Seq2[attribute.Period, error] {
+	return func(yield func(attribute.Period, error) bool) {
+		var meter []attribute.Period
+		flush := func() bool {
+			history, err := attribute.OneHistory(meter, names, func(i int) bool { return used.has(algebra.FirstAttribute + i) })
+			if meter = meter[:0]; err != nil {
+				panic(sqlerr.New(sqlerr.Cardinality, "%v, so the join must compare the column feeder of meters too; if it is one meter, run `meterline declare ids unique`", err))
+			}
+			return !slices.ContainsFunc(history, func(p attribute.Period) bool { return !yield(p, nil) })
+		}
+		for p, err := range periods {
+			if err != nil {
+				yield(p, err)
+				return
+			}
+			if len(meter) > 0 && p.Meter != meter[0].Meter && !flush() {
+				return
+			}
+			meter = append(meter, p)
+		}
+		flush()
+	}
+}
+
 func textOrNull(text string) value.Value { return value.Value{Text: text, Null: text == ""} }
 
-// bound makes an open one infinite, so that comparing a time with it needs no care.
+// Open ends lie beyond the time of any reading, so that comparing with them needs no care. They are finite, since many drivers cannot read infinity.
+var openStart, openEnd = time.Date(1600, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(3000, 1, 1, 0, 0, 0, 0, time.UTC)
+
 func bound(nanos int64) value.Value {
 	switch nanos {
 	case keys.MinTime:
-		return value.OfInt(value.Dawn)
+		return value.OfInt(openStart.UnixMicro())
 	case keys.MaxTime:
-		return value.OfInt(value.Doom)
+		return value.OfInt(openEnd.UnixMicro())
 	}
 	return value.OfInt(value.FloorDiv(nanos, 1000))
 }

@@ -32,6 +32,7 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		source.Args = algebra.Map(source.Args, r.fold)
 		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone, r.eval)
 	case algebra.Meters:
+		source.WholeMeters = r.inJoin
 		ready.Source = pushdown.Meters(source, ready.Steps)
 	case algebra.Catalog:
 		ready.Source = pushdown.Catalog(source, ready.Steps)
@@ -45,6 +46,13 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		ready.Source = algebra.Append(algebra.Map(source, r.prepare))
 	}
 	return &ready
+}
+
+// setInJoin returns a function that undoes it.
+func (r *Run) setInJoin(inJoin bool) func() {
+	before := r.inJoin
+	r.inJoin = inJoin
+	return func() { r.inJoin = before }
 }
 
 // fold makes constants of parameters, of subqueries that stand alone, and of what is computed from constants.
@@ -86,6 +94,7 @@ func (r *Run) fold(e *expr) *expr {
 
 // foldSubquery puts off a mistake until a row needs the value, as PostgreSQL runs a subquery only then.
 func (r *Run) foldSubquery(e *expr) *expr {
+	defer r.setInJoin(false)()
 	failure := sqlerr.Try(func() {
 		if e.Query = r.prepare(e.Query); !e.Correlated() {
 			e = r.constant(e)

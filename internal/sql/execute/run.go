@@ -67,6 +67,8 @@ type Run struct {
 	// described is the catalogue with the attributes of the moment.
 	described func() catalog.Tables
 	key       []byte
+	// inJoin is set while a side of a join is being prepared.
+	inJoin bool
 	// stretches counts those that have begun.
 	made, received, stretches int
 	totalled                  bool

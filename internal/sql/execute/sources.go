@@ -17,7 +17,7 @@ func (r *Run) source(source algebra.Source, d demand) stream {
 	case algebra.Remote:
 		return r.remote(source.Plan, d)
 	case algebra.Meters:
-		return stream{r.meters(source), cutBy(algebra.MeterOfPeriod)}
+		return stream{r.meters(source, d.used), cutBy(algebra.MeterOfPeriod)}
 	case algebra.Join:
 		return r.join(source, d)
 	}

@@ -31,7 +31,7 @@ end $$;
 
 -- The periods of meters.csv.
 create table meters (meter, feeder, valid_from, valid_to, phase, transformer) as values
-  ('7', null, timestamptz '-infinity', timestamptz '2025-11-02 04:00Z', 'A', 'T1'), ('7', null, '2025-11-02 04:00Z', 'infinity', 'A', 'T2'),
-  ('007', null, '-infinity', 'infinity', 'B', 'T1'), ('100', null, '-infinity', 'infinity', null, 'T2'),
-  ('8812', null, '-infinity', 'infinity', 'C', 'T1'), ('a', null, '2025-12-31 22:00Z', 'infinity', 'A', 'T3'),
-  ('moved', null, '-infinity', 'infinity', 'B', 'T2'), ('unread', null, '-infinity', 'infinity', 'B', 'T3');
+  ('7', null, timestamptz '1600-01-01 00:00Z', timestamptz '2025-11-02 04:00Z', 'A', 'T1'), ('7', null, '2025-11-02 04:00Z', '3000-01-01 00:00Z', 'A', 'T2'),
+  ('007', null, '1600-01-01 00:00Z', '3000-01-01 00:00Z', 'B', 'T1'), ('100', null, '1600-01-01 00:00Z', '3000-01-01 00:00Z', null, 'T2'),
+  ('8812', null, '1600-01-01 00:00Z', '3000-01-01 00:00Z', 'C', 'T1'), ('a', null, '2025-12-31 22:00Z', '3000-01-01 00:00Z', 'A', 'T3'),
+  ('moved', null, '1600-01-01 00:00Z', '3000-01-01 00:00Z', 'B', 'T2'), ('unread', null, '1600-01-01 00:00Z', '3000-01-01 00:00Z', 'B', 'T3');
