@@ -161,7 +161,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	served := transport.ServerConfig{
-		Security: security, Calls: guard.Audit(s.handle), Intake: s, Messages: s.receive, Logger: s.Logger,
+		Security: security, Address: config.Advertise, Calls: guard.Audit(s.handle), Intake: s, Messages: s.receive, Logger: s.Logger,
 		Gate: s.gate, MaxConnections: config.Memory.Connections(), MaxCallMemory: config.Memory.Calls(),
 	}
 	if config.HTTP != nil {

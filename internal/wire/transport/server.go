@@ -29,8 +29,10 @@ const (
 // ServerConfig says what a port serves. Whatever is nil is not offered.
 type ServerConfig struct {
 	Security Security
-	Calls    Handler
-	Intake   Intake
+	// Address is the one by which the cluster knows this node.
+	Address string
+	Calls   Handler
+	Intake  Intake
 	// Messages owns each peer message. While it blocks, that connection is not read.
 	Messages func(message []byte)
 	HTTP     http.Handler
@@ -206,7 +208,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, http.StatusMisdirectedRequest, err.Error())
 		return
 	}
-	conn, err := acceptUpgrade(w, self, offered)
+	conn, err := acceptUpgrade(w, self, offered, s.config.Address)
 	if err != nil {
 		return
 	}

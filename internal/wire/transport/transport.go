@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 )
 
@@ -43,6 +44,8 @@ type Security struct {
 	Member *Member
 	// Connect, if set, takes the place of TCP, for tests on virtual time.
 	Connect func(ctx context.Context, network, addr string) (net.Conn, error)
+	// lookUp, if set, takes the place of the name servers.
+	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // Access is what an admitted connection may do. The other side is shown the errors.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/base/format"
@@ -53,7 +54,7 @@ func upgradeHeader(self identity, offered format.Span) http.Header {
 }
 
 // acceptUpgrade takes the connection over from net/http.
-func acceptUpgrade(w http.ResponseWriter, self identity, offered format.Span) (*wire, error) {
+func acceptUpgrade(w http.ResponseWriter, self identity, offered format.Span, address string) (*wire, error) {
 	// A client sends nothing more until it has the answer, so the buffers are empty.
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -62,6 +63,7 @@ func acceptUpgrade(w http.ResponseWriter, self identity, offered format.Span) (*
 	conn = asWebConn(conn).Conn
 	header := upgradeHeader(self, offered)
 	header.Set(clockHeader, strconv.FormatInt(int64(now()), 10))
+	header.Set(addressHeader, address)
 	var fields strings.Builder
 	_ = header.Write(&fields) // a Builder never fails
 	if _, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+fields.String()+"\r\n"); err != nil {
@@ -76,6 +78,8 @@ type welcome struct {
 	clock remoteClock
 	// era is how long the server is known to be kin.
 	era context.Context
+	// address is the one that the server goes by. A node of 0.6.0 gives none.
+	address string
 }
 
 // dial connects to addr and upgrades the connection for the given path.
@@ -104,7 +108,16 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, 
 		_ = w.Close()
 		return nil, welcome{}, explainTLS(err)
 	}
-	w.outdated = func() bool { return server.era.Err() != nil }
+	var moved atomic.Bool
+	w.outdated = func() bool { return server.era.Err() != nil || moved.Load() }
+	if server.address != "" && server.address != addr {
+		s.followName(ctx, w, addr, func() {
+			// Calls that have been sent are left to end. Messages may be lost at any time.
+			if moved.Store(true); path == messagesPath {
+				_ = sock.Close()
+			}
+		})
+	}
 	_ = w.SetDeadline(time.Time{})
 	return w, server, nil
 }
@@ -178,7 +191,7 @@ func (s Security) requestUpgrade(conn net.Conn, addr, path string) (welcome, err
 			return welcome{}, err
 		}
 	}
-	return welcome{newRemoteClock(time.Duration(stamp), now()), era}, nil
+	return welcome{newRemoteClock(time.Duration(stamp), now()), era, response.Header.Get(addressHeader)}, nil
 }
 
 func readRefusal(response *http.Response) error {

@@ -24,6 +24,8 @@ type wire struct {
 	socket *socket
 	// outdated, if set, reports that the two sides must introduce themselves again before another call.
 	outdated func() bool
+	// stopFollowing is set while its host name is being followed.
+	stopFollowing func()
 }
 
 func newWire(conn net.Conn) *wire { return &wire{Conn: conn, socket: socketUnder(conn)} }
@@ -31,7 +33,12 @@ func newWire(conn net.Conn) *wire { return &wire{Conn: conn, socket: socketUnder
 func (w *wire) stale() bool { return w.outdated != nil && w.outdated() }
 
 // Close skips TLS's farewell, which can block. Frames show a cut-off by themselves.
-func (w *wire) Close() error { return w.socket.Close() }
+func (w *wire) Close() error {
+	if w.stopFollowing != nil {
+		w.stopFollowing()
+	}
+	return w.socket.Close()
+}
 
 func totalBytes(parts [][]byte) (n int) {
 	for _, part := range parts {
