@@ -28,7 +28,7 @@ BUGS = [
     ("no-watchdog", "app/server/repair.go", "time.AfterFunc(copyPatience, cancel)", "time.AfterFunc(copyPatience, func() {\nif !BUG {\ncancel()\n}\n})", "RepairOutlivesASourceThatSeemsAlive"),
     ("ignore-forget", "node/balance/repair.go", "case m.Forgotten:", "case m.Forgotten && !BUG:", "ForgetReplaces"),
     ("never-hot", "node/balance/split.go", "func (b *Balancer) relieveHot(r *Range) bool {", "OLD\nif BUG {\nreturn false\n}", "HotRangeIsSplit"),
-    ("ignore-zones", "node/balance/zones.go", "e := l.exposure()", "if BUG {\nreturn 0\n}\nOLD", "LosingAWholeZone"),
+    ("ignore-zones", "node/balance/placement.go", "e := l.exposure()", "if BUG {\nreturn 0\n}\nOLD", "LosingAWholeZone"),
     ("ignore-disk-sizes", "node/balance/cost.go", "\tcase bytesHeld:\n", "OLDif BUG {\nreturn level\n}\n", "LargerDisksKeepMore"),
     ("vote-at-once", "node/replica/recovery.go", "func (s *seat) tickRecovery() {", "OLD\nif BUG && s.state != nil {\ns.run()\nreturn\n}", "OldOrEmptyDisk/old"),
     ("no-scrub", "app/server/disk.go", "_, err := r.node.Stores.Scrub()", "if BUG {\nreturn nil\n}\nOLD", "ScrubFinds"),
