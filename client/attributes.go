@@ -34,6 +34,8 @@ type AttributeQuery struct {
 	Where  []Condition
 	// At, unless it is zero, leaves out the periods of other times.
 	At time.Time
+	// Partial asks for what there is while a loss may have taken some, or a restore has yet to bring them. The error is then a *PartialError.
+	Partial bool
 }
 
 // AttributeNames returns, in order, those of all attributes that have been loaded.
@@ -42,19 +44,18 @@ func (c *Client) AttributeNames(ctx context.Context) ([]string, error) {
 }
 
 // Attributes gives periods by meter, feeder and time, and holds no list. An error comes last.
-// It is a *PartialError if they are all that the cluster has, but an accepted loss may have taken some.
 func (c *Client) Attributes(ctx context.Context, q AttributeQuery) iter.Seq2[AttributePeriod, error] {
 	of := attribute.Selection{Names: q.Names, Meters: q.Meters, Where: q.Where, From: keys.MinTime, To: keys.MaxTime}
 	if !q.At.IsZero() {
 		of.From = min(plan.Nanoseconds(q.At, 0), keys.MaxTime-1)
 		of.To = of.From + 1
 	}
-	return c.SelectAttributes(ctx, of)
+	return query.Attributes(ctx, c.remote, of, q.Partial)
 }
 
 // SelectAttributes is Attributes for this module's SQL, and no part of the public interface.
 func (c *Client) SelectAttributes(ctx context.Context, of attribute.Selection) iter.Seq2[AttributePeriod, error] {
-	return query.Attributes(ctx, c.remote, of)
+	return query.Attributes(ctx, c.remote, of, false)
 }
 
 // AttributeChanges is Changes for attributes. A copy that takes its Periods in their order then has every load and delete that was acknowledged before the call.

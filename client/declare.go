@@ -42,6 +42,7 @@ const (
 const MaxExchanges = query.MaxExchanges
 
 // Exchanges returns those that are declared for a query's series and times, in the order of a listing of channels.
+// It fails if a loss may have taken some, or a restore has yet to bring them. With Partial it returns what there is, and a *PartialError.
 func (c *Client) Exchanges(ctx context.Context, q Query) ([]Exchange, error) {
 	if err := q.validateForExchanges(); err != nil {
 		return nil, err
@@ -58,8 +59,8 @@ func (c *Client) EachExchange(ctx context.Context, q Query, take func(Exchange) 
 }
 
 func (q *Query) validateForExchanges() error {
-	if q.Latest || q.Partial {
-		return fmt.Errorf("%w: a list of exchanges cannot be partial, or of the latest readings", ErrInvalid)
+	if q.Latest {
+		return fmt.Errorf("%w: a list of exchanges cannot be of the latest readings", ErrInvalid)
 	}
 	return cmp.Or(q.refuseWhere("a list of exchanges"), q.Validate())
 }

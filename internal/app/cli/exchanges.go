@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"os"
 	"time"
@@ -102,14 +104,15 @@ func listExchangesCommand() *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
+		query.Partial = true
 		exchanges, err := c.Exchanges(cmd.Context(), query)
-		if err != nil {
+		if _, partial := errors.AsType[*client.PartialError](err); err != nil && !partial {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		if isTerminal(out) {
 			out = safetext.Terminal(out)
 		}
-		return params.WriteExchanges(out, exchanges)
+		return cmp.Or(params.WriteExchanges(out, exchanges), err)
 	})
 }

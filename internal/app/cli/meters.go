@@ -50,6 +50,7 @@ func metersCommand() *cobra.Command {
 		}
 		zone, _ := o.Location() // checked with the query
 		var partial *client.PartialError
+		query.Partial = true
 		if err = o.write(func(out io.Writer) error {
 			if _, err := export.CopyAttributes(out, o.format, zone, query.Names, c.Attributes(ctx, query), false); !errors.As(err, &partial) {
 				return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -28,17 +27,7 @@ func (a *API) attributes(rawQuery string, _ []string) (plan, error) {
 		if q.Names, err = a.config.Client.AttributeNames(ctx); err != nil {
 			return 0, err
 		}
-		// The status cannot say that it is partial, so it fails.
-		return export.CopyAttributes(out, out.format, time.UTC, q.Names, func(yield func(client.AttributePeriod, error) bool) {
-			for p, err := range a.config.Client.Attributes(ctx, q) {
-				if missing, _ := export.Gaps(err); len(missing) > 0 {
-					err = fmt.Errorf("%w: cannot read %s", client.ErrUnavailable, missing[0])
-				}
-				if !yield(p, err) {
-					return
-				}
-			}
-		}, false)
+		return export.CopyAttributes(out, out.format, time.UTC, q.Names, a.config.Client.Attributes(ctx, q), false)
 	}}, cmp.Or(formErr, formatErr, err)
 }
 

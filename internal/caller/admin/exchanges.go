@@ -201,18 +201,19 @@ func (c *Client) feedersWithReadings(ctx context.Context, meters []string) (map[
 // Exchanges returns those that were declared for a checked selection's series and times, in the order of a listing of channels.
 func (c *Client) Exchanges(ctx context.Context, of plan.Select) ([]declared.Exchange, error) {
 	list := []declared.Exchange{}
-	if err := c.EachExchange(ctx, of, func(e declared.Exchange) error {
+	err := c.EachExchange(ctx, of, func(e declared.Exchange) error {
 		if list = append(list, e); len(list) > query.MaxExchanges {
 			return query.ErrManyExchanges
 		}
 		return nil
-	}); err != nil {
+	})
+	if _, partial := errors.AsType[*query.PartialError](err); err != nil && !partial {
 		return nil, err
 	}
 	if len(of.Meters) == 0 {
 		slices.SortStableFunc(list, func(a, b declared.Exchange) int { return keys.CompareIDs(a.Feeder, b.Feeder) })
 	}
-	return list, nil
+	return list, err
 }
 
 // EachExchange is Exchanges, one at a time and by meter.

@@ -48,7 +48,7 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 	if r.owesIDs {
 		holds = append(holds, restoring.Hold{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: keys.MaxTime, Guard: true})
 	}
-	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.expiring)
+	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.expiring)
 }
 
 // written returns the holds of the points that a restore may write.

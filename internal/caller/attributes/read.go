@@ -28,6 +28,8 @@ type Store struct {
 	// Reader is enough for reading.
 	Reader  settle.Reader
 	Cluster settle.Cluster
+	// Whole has a read fail as soon as it comes to marked keys.
+	Whole bool
 	// Lost are the keys that its reads have found marked.
 	Lost []scan.Gap
 }
@@ -35,7 +37,7 @@ type Store struct {
 // scan gives the runs of some spans, or those under some ascending ids. The two ids come in the order of the key.
 func (s *Store) scan(spans []keys.Span, starts []string, take func(first, second, channel string, points []digest.Row) (goOn bool)) error {
 	spec := &digest.Spec{Kind: digest.ExchangePoints, Meters: starts, Listed: len(starts) > 0}
-	query := s.Reader.Read(read.Request{Spans: append(spans, scan.SpansOfFew(starts)...), From: keys.MinTime, To: keys.MaxTime, Digest: spec, Partial: true}, func(q *read.Query) bool {
+	query := s.Reader.Read(read.Request{Spans: append(spans, scan.SpansOfFew(starts)...), From: keys.MinTime, To: keys.MaxTime, Digest: spec, Partial: !s.Whole}, func(q *read.Query) bool {
 		d := q.Digested()
 		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d.Feeder, d.Meter, d.Channel, d.Rows))
 	})

@@ -10,8 +10,11 @@ import (
 )
 
 // HasAttributes reports whether any had been loaded.
-func (m *Manifest) HasAttributes() bool {
-	return slices.ContainsFunc(m.partsOf(attributes.Space), func(p Part) bool { return p.Points > 0 })
+func (m *Manifest) HasAttributes() bool { return m.Has(attributes.Space) }
+
+// Has reports whether there are any records in one of the spaces of keys.MeterRecords.
+func (m *Manifest) Has(records keys.Span) bool {
+	return slices.ContainsFunc(m.partsOf(records), func(p Part) bool { return p.Points > 0 })
 }
 
 // EachAttribute gives a backup's entries. It has no index, which a restore makes anew.

@@ -43,7 +43,7 @@ func Within(points keys.Selection, channels []string) Selection {
 func (s Selection) request() read.Request {
 	spec := &digest.Spec{Kind: digest.ExchangePoints}
 	request := read.Request{
-		Spans: s.within, Channels: keys.ExchangeChannels(s.Channels), From: wholeRecords(s.From), To: wholeRecords(s.To), Digest: spec, Partial: true,
+		Spans: s.within, Channels: keys.ExchangeChannels(s.Channels), From: wholeRecords(s.From), To: wholeRecords(s.To), Digest: spec,
 	}
 	meters := slices.Compact(slices.SortedFunc(slices.Values(s.Meters), keys.CompareIDs))
 	for _, meter := range meters {
@@ -64,6 +64,8 @@ type Store struct {
 	Moved bool
 	// Declared says which values of its channels are no readings.
 	Declared []declared.Channel
+	// Whole has a read of records fail as soon as it comes to marked keys.
+	Whole bool
 	// Gaps are the keys that its reads have found marked, or could not reach.
 	Gaps []scan.Gap
 	// cut has the meters with a record whose points came in two runs.
@@ -77,7 +79,7 @@ func (s *Store) reader() settle.Reader {
 	return s.Cluster
 }
 
-// Each gives the records that are stored under meters, in order, and some whole meters at a time. It passes over marks of loss.
+// Each gives the records that are stored under meters, in order, and some whole meters at a time. It passes over marks of loss, unless the store is Whole.
 func (s *Store) Each(of Selection, take func([]Record) error) error {
 	return s.eachOnce(of, func(some []Record) (err error) {
 		if some, err = s.mendTorn(of, some); err != nil || len(some) == 0 {
@@ -147,6 +149,7 @@ func (s *Store) All(of Selection) (all []Record, err error) {
 
 func (s *Store) scan(request read.Request, nameOf func(keys.Series) keys.Series, take func([]Record) error) (err error) {
 	var records []Record
+	request.Partial = !s.Whole
 	query := s.reader().Read(request, func(q *read.Query) bool {
 		name := nameOf(q.Digested().Series)
 		if n := len(records); n >= recordsAtOnce && records[n-1].Meter != name.Meter {

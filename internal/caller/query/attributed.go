@@ -71,7 +71,7 @@ func runAttributed(ctx context.Context, host Host, p *plan.Plan, request read.Re
 }
 
 func (x *attributed) begin() (err error) {
-	if x.attributeReader, err = x.answer.run.readAttributes(x.names); err != nil {
+	if x.attributeReader, err = x.answer.run.readAttributes(x.names, x.plan.Select.Partial); err != nil {
 		return err
 	}
 	if of := &x.plan.Select; len(of.Meters) > 0 {
@@ -91,11 +91,11 @@ func (x *attributed) begin() (err error) {
 
 // noteLost follows a read of attributes.
 func (x *attributed) noteLost() error {
-	if !x.plan.Select.Partial {
-		return x.requireWhole()
+	err := x.pass(x.Lost...)
+	if err == nil {
+		x.noteGaps(x.gaps)
 	}
-	x.noteGaps(x.Lost)
-	return nil
+	return err
 }
 
 func (x *attributed) noteGaps(gaps []scan.Gap) {

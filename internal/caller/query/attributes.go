@@ -9,48 +9,39 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/scan"
 	"meterline/internal/points/attribute"
-	"meterline/internal/points/declared"
 )
 
 // attributeReader is what one answer knows of all meters' attributes.
 type attributeReader struct {
 	attributes.Store
+	*gate
 	catalog attributes.Catalog
-	facts   declared.Facts
 }
 
 // readAttributes fails for a name that has never been loaded.
-func (r *run) readAttributes(names []string) (a *attributeReader, err error) {
-	a = &attributeReader{Store: attributes.Store{Reader: r}}
-	if a.facts, r.shared = r.host.Declarations(r.ctx); a.facts.Unread {
+func (r *run) readAttributes(names []string, partial bool) (a *attributeReader, err error) {
+	a = &attributeReader{Store: attributes.Store{Reader: r, Whole: !partial}}
+	if a.gate, err = r.openGate(attributes.Space, partial); a.facts.Unread {
 		return nil, fmt.Errorf("%w: the declarations cannot be read, and attributes go by those; see `meterline status`", route.ErrUnavailable)
+	} else if err != nil {
+		return nil, err
 	}
 	if err := format.Require(r.host.Router(), 6); err != nil {
 		return nil, route.Invalid(err)
 	}
-	if a.facts.Unsure {
-		a.Lost = []scan.Gap{{Span: attributes.Space, Lost: true, Reason: "an accepted loss may have taken attributes; load them again, and run `meterline declare confirm`"}}
-	}
-	if a.catalog, err = a.Catalog(); err == nil && len(a.Lost) == 0 {
+	if a.catalog, err = a.Catalog(); err == nil && a.isWhole() {
 		err = a.catalog.Require(names)
 	}
 	return a, err
 }
 
+func (a *attributeReader) isWhole() bool { return len(a.gaps)+len(a.Lost) == 0 }
+
 // narrow does not trust an index that may have lost entries.
 func (a *attributeReader) narrow(where attribute.Where) (meters []string, narrowed bool, err error) {
 	meters, narrowed, err = a.Narrow(where)
-	return meters, narrowed && len(a.Lost) == 0, err
-}
-
-// requireWhole is for an answer that cannot be partial.
-func (a *attributeReader) requireWhole() error {
-	if len(a.Lost) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, a.Lost[0].Span, a.Lost[0].Reason)
+	return meters, narrowed && a.isWhole(), err
 }
 
 // AttributeNames returns, in order, those of all the attributes that have been loaded. Before version 6 there are none.
@@ -60,9 +51,11 @@ func AttributeNames(ctx context.Context, host Host) ([]string, error) {
 }
 
 // Attributes gives the periods of a selection, by meter, feeder and time. Their values may be kept. An error comes last.
-// It is a *PartialError if they are all that the cluster has, but an accepted loss may have taken some.
-func Attributes(ctx context.Context, host Host, of attribute.Selection) iter.Seq2[attribute.Period, error] {
-	return periodsOf(func(take func(attribute.Period) bool) error { return eachPeriod(&run{host: host, ctx: ctx}, &of, take) })
+// If a loss may have taken some, or a restore has yet to bring them, it gives none. With partial it gives what there is, and then a *PartialError.
+func Attributes(ctx context.Context, host Host, of attribute.Selection, partial bool) iter.Seq2[attribute.Period, error] {
+	return periodsOf(func(take func(attribute.Period) bool) error {
+		return eachPeriod(&run{host: host, ctx: ctx}, &of, partial, take)
+	})
 }
 
 func periodsOf(each func(take func(attribute.Period) bool) error) iter.Seq2[attribute.Period, error] {
@@ -77,11 +70,11 @@ func periodsOf(each func(take func(attribute.Period) bool) error) iter.Seq2[attr
 	}
 }
 
-func eachPeriod(r *run, of *attribute.Selection, take func(attribute.Period) bool) error {
+func eachPeriod(r *run, of *attribute.Selection, partial bool, take func(attribute.Period) bool) error {
 	if err := of.Check(); err != nil {
 		return route.Invalid(err)
 	}
-	a, err := r.readAttributes(of.Where.Names(of.Names))
+	a, err := r.readAttributes(of.Where.Names(of.Names), partial)
 	if err != nil {
 		return err
 	}
@@ -96,7 +89,7 @@ func eachPeriod(r *run, of *attribute.Selection, take func(attribute.Period) boo
 	} else {
 		err = a.EachWithin(attributes.Space, give)
 	}
-	return outcomeOf(err, a.Lost)
+	return a.end(err, a.Lost)
 }
 
 // periodsTo cuts periods by all attributes, so that they do not depend on which are asked for.

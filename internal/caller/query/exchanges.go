@@ -27,10 +27,15 @@ var ErrManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fe
 // maxOldReads bounds those of a listing before version 6.
 const maxOldReads = 16
 
-// EachExchange gives those that were declared for a request's series and times, by meter. It ends with a *PartialError if some may be lost.
+// EachExchange gives those that were declared for a request's series and times, by meter.
+// If some may be missing it gives none. For a partial request it gives what there is, and ends with a *PartialError.
 func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, take func(declared.Exchange) error) error {
 	r := &run{host: host, ctx: ctx}
-	store, feeders := exchange.Store{Reader: r, Moved: moved}, keys.Spans(of.Spans).Disjoint()
+	gate, err := r.openGate(exchange.Space, of.Partial)
+	if err != nil {
+		return err
+	}
+	store, feeders := exchange.Store{Reader: r, Moved: moved, Whole: moved && !of.Partial}, keys.Spans(of.Spans).Disjoint()
 	var old []exchange.Record
 	// The earlier program's delete may copy one to a feeder that has been read, and take it from one that has not.
 	for reads := 0; !moved && (reads == 0 || r.deletions.Heard()); reads++ {
@@ -66,7 +71,7 @@ func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, t
 	}); err != nil {
 		return err
 	}
-	return outcomeOf(give(old), bearingGaps(host, store.Gaps))
+	return gate.end(give(old), bearingGaps(host, store.Gaps))
 }
 
 // bearingGaps leaves out the marks of keys that no exchange can have had yet.

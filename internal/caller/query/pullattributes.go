@@ -52,7 +52,7 @@ func AttributeChanges(ctx context.Context, host Host, cursor string) (*Attribute
 		return nil, err
 	}
 	// A name that is loaded after this comes in the next pull, with its meters.
-	if p.reader, err = pull.run.readAttributes(nil); err != nil {
+	if p.reader, err = pull.run.readAttributes(nil, false); err != nil {
 		return nil, err
 	}
 	next := changes.Cursor{Cluster: pull.cursor.Cluster, Selection: attributeSelection, Marks: after}
@@ -70,7 +70,7 @@ func AttributeChanges(ctx context.Context, host Host, cursor string) (*Attribute
 		p.deleted, p.written = nil, keys.Spans{attributes.Space}
 	}
 	p.deleted = slices.Compact(p.deleted)
-	return p, p.reader.requireWhole()
+	return p, nil
 }
 
 // noteRemoved takes a span of one meter, unless the range has forgotten which.
@@ -105,9 +105,6 @@ func (p *AttributePull) Periods() iter.Seq2[attribute.Period, error] {
 				return given || (p.first || p.anew || drop(last)) && give(m)
 			})
 		}
-		if err != nil {
-			return err
-		}
-		return p.reader.requireWhole()
+		return p.reader.end(err, p.reader.Lost)
 	})
 }

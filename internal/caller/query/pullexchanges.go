@@ -143,17 +143,20 @@ type exchangeRows struct {
 // findExchanges turns withdrawals into deletions. If any exchange has been removed, it has all deleted and given again.
 func (p *Pull) findExchanges() error {
 	p.exchanges.asked = true
-	facts, _ := p.run.host.Declarations(p.run.ctx)
-	if err := format.Require(p.run.host.Router(), 6); err != nil && !facts.Unread {
+	gate, err := p.run.openGate(exchange.Space, false)
+	if err != nil {
+		return err
+	}
+	if err := format.Require(p.run.host.Router(), 6); err != nil {
 		return route.Invalid(err)
-	} else if !facts.ExchangesMoved {
+	} else if !gate.facts.ExchangesMoved {
 		return fmt.Errorf("%w: it is not known that exchanges have been moved under their meters; see `meterline status`, and pull again", route.ErrUnavailable)
 	}
 	written, removed, err := p.askForExchanges()
 	if err != nil {
 		return err
 	}
-	rows, store := p.themselves, exchange.Store{Reader: &p.run}
+	rows, store := p.themselves, exchange.Store{Reader: &p.run, Whole: true}
 	if removed {
 		written = []keys.Selection{keys.All(exchange.Space)}
 		for _, span := range rows.feeders {
@@ -178,7 +181,7 @@ func (p *Pull) findExchanges() error {
 		}
 		return gone
 	})
-	return outcomeOf(nil, store.Gaps)
+	return gate.pass()
 }
 
 // next makes the next point, if there is one.

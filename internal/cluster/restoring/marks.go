@@ -37,6 +37,13 @@ var pointSpace = keys.Space(keys.SpacePoints)
 // OfPoints reports whether it keeps others from writing. Anyone may add to the directory.
 func (h Hold) OfPoints() bool { return !h.OnlyDeletes && h.Span.Overlaps(pointSpace) }
 
+// Sign returns keys of the directory that a restore holds if it brings a space of meters' records. No meter has the empty id, so they have no entries.
+// A reader of those records thus learns of the restore from one range.
+func Sign(records keys.Span) keys.Span {
+	space := fmt.Sprintf("records %d", records.Start.Series[0])
+	return keys.Under(keys.Directory("").Start.Series + string(keys.AppendID(nil, space)))
+}
+
 // Name is the same for every run of one restore.
 type Name struct {
 	// Backup is the backup's ID, and Flags what else the command was given, in words.

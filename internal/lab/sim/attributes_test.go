@@ -347,7 +347,7 @@ func (c *clerk) auditAttributes() {
 }
 
 func (c *clerk) list(ctx context.Context, where attribute.Where) (all []attribute.Period, err error) {
-	for p, err := range query.Attributes(ctx, c.remote, attribute.Selection{Names: clerkNames, Where: where, From: keys.MinTime, To: keys.MaxTime}) {
+	for p, err := range query.Attributes(ctx, c.remote, attribute.Selection{Names: clerkNames, Where: where, From: keys.MinTime, To: keys.MaxTime}, false) {
 		if err != nil {
 			return nil, err
 		}
