@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/keys"
@@ -38,17 +39,22 @@ func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
 // by the time that the points are copied. So one that is unfinished before or after this marks the copy here.
 func (c *Client) copyRecords(ctx context.Context, crew *crew, task backup.Task, parts []backup.Part) (moved int64, err error) {
 	restoring := false
-	look := func() (err error) {
-		if len(parts) > 0 && !restoring {
-			restoring, err = settle.Restoring(c.remote.Operations(ctx))
+	look := func() error {
+		if len(parts) == 0 || restoring {
+			return nil
 		}
-		return err
+		ctx, cancel := c.remote.Bounded(ctx)
+		defer cancel()
+		return remote.KeepLooking(ctx, func() (err error) {
+			restoring, err = settle.Restoring(c.remote.Operations(ctx))
+			return err
+		})
 	}
-	if err := persist(ctx, look); err != nil {
+	if err := look(); err != nil {
 		return 0, err
 	}
 	if moved, err = crew.copy(ctx, task, parts); err == nil {
-		err = persist(ctx, look)
+		err = look()
 	}
 	for i := range parts {
 		if restoring {

@@ -45,8 +45,8 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 			holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
 		}
 	}
-	if r.owesIDs {
-		holds = append(holds, restoring.Hold{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: keys.MaxTime, Guard: true})
+	if r.owes.any() {
+		holds = append(holds, allWrites)
 	}
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.expiring)
 }

@@ -135,18 +135,6 @@ func (r *restore) requirePlannedIDs(ctx context.Context) error {
 	return err
 }
 
-// giveIDs comes before the verifying, since live readings go on meanwhile. Until then the claim holds them all back. It returns the marks that are left.
-func (r *restore) giveIDs(ctx context.Context) (restoring.Marks, error) {
-	r.order.Follows = r.order.Run // so that no further claim revives a restore that has been given up
-	if err := r.giveDeclarations(ctx, declared.Facts{IDs: r.ids}); err != nil {
-		return nil, err
-	}
-	extents, _ := r.manifest.Extents()
-	r.owesIDs = false
-	r.order.Holds = r.holds(extents)
-	return r.step(ctx, restoring.Claim)
-}
-
 // copies are those that the restore writes and its survey then drops or disputes, from a time on.
 func (r *restore) copies(ctx context.Context, oldest int64) (backup.Copies, error) {
 	if r.ids == declared.IDsPerFeeder || !r.restores("") {

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -20,7 +19,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
-	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -134,15 +132,15 @@ type restore struct {
 	order          restoring.Order
 	skipsDirectory bool
 	// ids is what is declared, or will be once it has given the backup's declarations.
-	ids declared.IDs
-	// owesIDs says that it has yet to give them.
-	owesIDs bool
+	ids  declared.IDs
+	owes owedRules
 	// marksAll says that ids are unique or that it restores readings with no feeder, which concerns every feeder.
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
 	// exchanges are the backup's that it may bring. Before version 6 it writes those as points, and has none.
-	exchanges []exchange.Record
+	exchanges  []exchange.Record
+	attributes savedAttributes
 	// horizon is the latest time before which a range has said that it keeps nothing.
 	horizon int64
 }
@@ -163,7 +161,7 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.meetCluster(ctx); err != nil {
 		return err
 	}
-	if r.ids, r.owesIDs, err = r.idsAfterwards(ctx, setting.Get); err != nil {
+	if err := r.planRules(ctx, begun); err != nil {
 		return err
 	}
 	extents, _ := r.manifest.Extents()
@@ -293,8 +291,8 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if err == nil {
 		err = r.requirePlannedIDs(ctx)
 	}
-	if err == nil && r.owesIDs {
-		marks, err = r.giveIDs(ctx)
+	if err == nil && r.owes.any() {
+		marks, err = r.giveRules(ctx)
 	}
 	if err == nil {
 		err = r.verifyRecords(ctx)
@@ -336,6 +334,16 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	}
 	if err == nil && !opened {
 		err = r.requireOneValue(ctx)
+	}
+	var feeders map[string][]string
+	if err == nil {
+		feeders, err = r.admitSeries(ctx)
+	}
+	if err == nil {
+		err = r.admitAttributes(ctx, feeders)
+	}
+	if err == nil && !opened {
+		err = r.reserveLoads(ctx)
 	}
 	return report, false, err
 }
@@ -463,7 +471,7 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		return err
 	}
 	if r.takesSettings() {
-		if err := r.giveSettings(ctx); err != nil {
+		if err := r.giveRetention(ctx); err != nil {
 			return err
 		}
 	}
@@ -573,77 +581,4 @@ func (c *Client) requireNoneIn(ctx context.Context, request read.Request, spans 
 		return route.Invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))
 	}
 	return rows.End()
-}
-
-// giveSettings gives the cluster those of the backup that no admin has given it.
-func (r *restore) giveSettings(ctx context.Context) error {
-	if buckets, ok := r.manifest.Settings[bucketsSetting]; ok {
-		if err := r.giveBuckets(ctx, buckets); err != nil {
-			return err
-		}
-	}
-	retention, ok := r.manifest.Settings[retentionSetting]
-	if !ok {
-		return nil
-	}
-	if err := r.giveSetting(ctx, r.client.remote.Setting(retentionSetting), retention); err != nil {
-		return err
-	}
-	_, err := r.client.spreadRetention(ctx, false)
-	return err
-}
-
-// giveBuckets parts the list from its first org again, as they were before the backup, if one setting has no room for both.
-func (r *restore) giveBuckets(ctx context.Context, value string) error {
-	log := r.client.remote.Setting(bucketsSetting)
-	var b Buckets
-	if len(value) <= keys.MaxChannelLength || json.Unmarshal([]byte(value), &b) != nil || len(b.Orgs) != 1 {
-		return r.giveSetting(ctx, log, value)
-	}
-	bounded, cancel := r.client.remote.Bounded(ctx)
-	defer cancel()
-	if own, err := setting.Get(bounded, log); err != nil || own.IsChosen() {
-		return err
-	}
-	org, err := json.Marshal(b.Orgs)
-	if err != nil {
-		return err
-	}
-	if value, err = (Buckets{Names: b.Names, FirstOrg: true}).encode(); err != nil {
-		return err
-	}
-	if err := r.giveSetting(ctx, r.client.remote.Setting(firstOrgSetting), string(org)); err != nil {
-		return err
-	}
-	return r.giveSetting(ctx, log, value)
-}
-
-func (r *restore) giveSetting(ctx context.Context, log setting.Log, value string) error {
-	return r.changeSetting(ctx, log, func(read setting.State) (string, error) {
-		if read.IsChosen() {
-			return "", nil
-		}
-		return value, nil
-	})
-}
-
-// changeSetting adds the value that next gives, unless that is empty. It makes sure of its marks
-// between its claim and its value. Whoever lifts them after that shuts out the claim.
-func (r *restore) changeSetting(ctx context.Context, log setting.Log, next func(setting.State) (string, error)) error {
-	ctx, cancel := r.client.remote.Bounded(ctx)
-	defer cancel()
-	return setting.Change(ctx, log, func(read setting.State) error {
-		value, err := next(read)
-		if err != nil || value == "" {
-			return err
-		}
-		version, err := setting.Claim(ctx, log, read)
-		if err == nil {
-			_, err = r.step(ctx, r.order.Step)
-		}
-		if err != nil {
-			return err
-		}
-		return log.Add(ctx, setting.Entry{Version: version, Value: value})
-	})
 }

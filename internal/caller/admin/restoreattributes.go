@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +13,23 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/attribute"
+	"meterline/internal/points/declared"
 )
+
+// savedAttributes is what a restore learns of its backup's attributes before it writes.
+type savedAttributes struct {
+	// names and loads ascend.
+	names []string
+	loads []int64
+	// ids are the backup's, which say where its entries hold.
+	ids declared.IDs
+	// feeders has the restored ones of each meter, as the backup has it. It is nil if all are restored.
+	feeders map[string][]string
+	// disputed has those of their attributes that the backup gives a value on another feeder.
+	disputed map[meterAttribute]bool
+}
+
+type meterAttribute struct{ meter, name string }
 
 // requireRoomForAttributes refuses a backup with any before version 6.
 func (r *restore) requireRoomForAttributes() error {
@@ -30,71 +47,148 @@ func (r *restore) announceAttributes(ctx context.Context) error {
 	return r.client.attributes(ctx).Stir(1 + rand.Float64())
 }
 
-// bringAttributes comes after the readings, which show the meters of the restored feeders.
-// The backup's loads keep their order. They count as earlier than the cluster's own, or with Overwrite as later.
-func (r *restore) bringAttributes(ctx context.Context) error {
-	if !r.manifest.HasAttributes() {
-		return nil
+// admitAttributes reads the backup's, and refuses them where a load would be. It follows the claim, which keeps loads from adding names.
+func (r *restore) admitAttributes(ctx context.Context, feeders map[string][]string) error {
+	facts, err := r.savedDeclarations()
+	if err != nil || !r.manifest.HasAttributes() {
+		return err
 	}
-	loads, names := map[int64]int64{}, map[string]bool{}
+	saved := savedAttributes{ids: facts.IDs, feeders: feeders, disputed: map[meterAttribute]bool{}}
+	loads, names := map[int64]bool{}, map[string]bool{}
 	if err := r.archive.EachAttribute(ctx, r.manifest, func(e attribute.Entry) error {
-		loads[e.Load] = 0
+		loads[e.Load] = true
 		for cell := range e.Cells {
 			name, _ := cell.Split()
 			names[name] = true
 		}
+		if saved.ids != declared.IDsUnique && feeders[e.Meter] != nil {
+			r.noteDisputed(saved.disputed, e)
+		}
 		return nil
-	}); err != nil || len(loads) == 0 {
+	}); err != nil {
 		return err
 	}
-	store, load := r.client.attributes(ctx), int64(1)
-	catalog, err := store.Catalog()
+	saved.names, saved.loads = slices.Sorted(maps.Keys(names)), slices.Sorted(maps.Keys(loads))
+	catalog, err := r.client.attributes(ctx).Catalog()
 	if err != nil {
 		return err
-	} else if r.options.Overwrite {
-		load = catalog.NextLoad(time.Now().UnixNano())
+	} else if err := catalog.Admit(saved.names); err != nil {
+		return fmt.Errorf("%w; the backup has %d, so restore it into another cluster", err, len(saved.names))
 	}
-	for i, saved := range slices.Sorted(maps.Keys(loads)) {
-		loads[saved] = load + int64(i)
+	r.attributes = saved
+	return nil
+}
+
+func (r *restore) noteDisputed(disputed map[meterAttribute]bool, e attribute.Entry) {
+	if e.Feeder == "" || r.restores(e.Feeder) {
+		return
 	}
-	if err := store.Begin(slices.Sorted(maps.Keys(names)), load+int64(len(loads))); err != nil {
+	for cell := range e.Cells {
+		name, _ := cell.Split()
+		disputed[meterAttribute{e.Meter, name}] = true
+	}
+}
+
+// reserveLoads is for a run that is the first to write.
+func (r *restore) reserveLoads(ctx context.Context) error {
+	if len(r.attributes.loads) == 0 || r.options.Overwrite {
+		return nil
+	}
+	return r.client.attributes(ctx).Reserve(r.order.Name.String(), r.attributes.names, len(r.attributes.loads))
+}
+
+// firstLoad numbers the backup's loads as earlier than all the cluster's, or with Overwrite as later.
+func (r *restore) firstLoad(store *attributes.Store) (int64, error) {
+	if !r.options.Overwrite {
+		return store.Reserved(r.order.Name.String())
+	}
+	catalog, err := store.Catalog()
+	return catalog.NextLoad(time.Now().UnixNano()), err
+}
+
+// bringAttributes stores the entries of the restored meters. The backup's loads keep their order.
+func (r *restore) bringAttributes(ctx context.Context) error {
+	saved, store := &r.attributes, r.client.attributes(ctx)
+	if len(saved.loads) == 0 {
+		return nil
+	}
+	first, err := r.firstLoad(store)
+	if err == nil {
+		err = store.Begin(saved.names, first+int64(len(saved.loads)))
+	}
+	if err != nil {
 		return err
 	}
 	saver := attributeSaver{client: r.client, ctx: ctx, stands: func() error { return r.stands(ctx) }}
-	var some []attribute.Entry
+	// An id's entries of one load follow each other. They stay together, since two may become one, which must have the later line.
+	var some []attribute.Meter
 	pass := func() error {
-		restored, err := r.ofRestoredFeeders(ctx, some)
-		for _, e := range restored {
-			saver.part.Add(e)
-		}
+		err := r.transfer(ctx, some, saver.part.Add)
 		if some = some[:0]; err != nil || saver.part.Len() < attributes.EntriesPerPart {
 			return err
 		}
 		return saver.send(nil)
 	}
-	if err = r.archive.EachAttribute(ctx, r.manifest, func(e attribute.Entry) error {
-		e.Load = loads[e.Load]
-		if some = append(some, e); len(some) < query.MetersPerLook {
-			return nil
+	if err = r.archive.EachAttribute(ctx, r.manifest, func(e attribute.Entry) (err error) {
+		rank, _ := slices.BinarySearch(saved.loads, e.Load)
+		e.Load = first + int64(rank)
+		switch last := len(some) - 1; {
+		case saved.feeders != nil && saved.feeders[e.Meter] == nil:
+		case last >= 0 && some[last][0].Meter == e.Meter:
+			some[last] = append(some[last], e)
+		case len(some) == query.MetersPerLook:
+			err = pass()
+			fallthrough
+		default:
+			some = append(some, attribute.Meter{e})
 		}
-		return pass()
+		return err
 	}); err == nil {
 		err = pass()
 	}
 	return saver.finish(err)
 }
 
-// ofRestoredFeeders keeps the entries that hold on a restored feeder which their meter has been on.
-func (r *restore) ofRestoredFeeders(ctx context.Context, entries []attribute.Entry) ([]attribute.Entry, error) {
-	if len(r.task.Only) == 0 || len(entries) == 0 {
-		return entries, nil
+// transfer gives what to store for some meters.
+func (r *restore) transfer(ctx context.Context, meters []attribute.Meter, add func(attribute.Entry)) error {
+	saved := &r.attributes
+	disputed, namesakes, err := r.disputedInCluster(ctx, meters)
+	if err != nil {
+		return err
 	}
-	meters := make([]string, len(entries))
-	for i, e := range entries {
-		meters[i] = e.Meter
+	for _, entries := range meters {
+		meter := entries[0].Meter
+		t := attribute.Transfer{From: saved.ids, To: r.ids, Feeders: saved.feeders[meter], Disputed: func(name string) bool {
+			return namesakes[meter] || disputed[meterAttribute{meter, name}] || saved.disputed[meterAttribute{meter, name}]
+		}}
+		for _, e := range t.Entries(attribute.MeterOf(entries)) {
+			add(e)
+		}
 	}
-	feeders, err := r.client.remote.LookUp(ctx).FeedersOfMeters(meters)
-	return slices.DeleteFunc(entries, func(e attribute.Entry) bool {
-		return !slices.ContainsFunc(feeders[e.Meter], func(feeder string) bool { return r.restores(feeder) && e.HoldsOn(feeder, r.ids) })
-	}), err
+	return nil
+}
+
+// disputedInCluster returns the attributes that the cluster gives some meters on a feeder which is not restored, and the ids that are another meter there.
+func (r *restore) disputedInCluster(ctx context.Context, meters []attribute.Meter) (disputed map[meterAttribute]bool, namesakes map[string]bool, err error) {
+	if r.attributes.feeders == nil || r.ids == declared.IDsUnique || len(meters) == 0 {
+		return nil, nil, nil
+	}
+	ids := make([]string, len(meters))
+	for i, m := range meters {
+		ids[i] = m[0].Meter
+	}
+	disputed, namesakes = map[meterAttribute]bool{}, map[string]bool{}
+	if err := r.client.attributes(ctx).Each(ids, func(m attribute.Meter) bool {
+		for _, e := range m {
+			r.noteDisputed(disputed, e)
+		}
+		return true
+	}); err != nil || r.ids != declared.IDsPerFeeder {
+		return disputed, nil, err
+	}
+	listed, err := r.client.remote.LookUp(ctx).FeedersOfMeters(ids)
+	for meter, feeders := range listed {
+		namesakes[meter] = slices.ContainsFunc(feeders, func(feeder string) bool { return !r.restores(feeder) })
+	}
+	return disputed, namesakes, err
 }

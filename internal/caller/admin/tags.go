@@ -63,9 +63,18 @@ func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags 
 	defer channels.Close()
 	for channels.Next() {
 		name := channels.Digested()
-		if at := slices.IndexFunc(tags, func(tag string) bool { return strings.Contains(name.Channel, ","+tag+"=") }); at >= 0 {
-			return route.Invalid(fmt.Errorf("meter %q has the channel %q, whose later readings would go to another if %q were ignored; delete such channels first", name.Meter, name.Channel, tags[at]))
+		if tag, has := firstTagIn(name.Channel, tags); has {
+			return route.Invalid(fmt.Errorf("meter %q has the channel %q, whose later readings would go to another if %q were ignored; delete such channels first", name.Meter, name.Channel, tag))
 		}
 	}
 	return channels.Err()
+}
+
+func firstTagIn(channel string, tags []string) (tag string, has bool) {
+	for _, tag := range tags {
+		if strings.Contains(channel, ","+tag+"=") {
+			return tag, true
+		}
+	}
+	return "", false
 }

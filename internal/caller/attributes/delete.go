@@ -55,7 +55,7 @@ func spanOfPoint(series []byte, time int64) keys.Span {
 func (d Delete) Reach() (before int64, err error) {
 	err = d.Each(d.Meters, func(m attribute.Meter) bool {
 		for _, e := range m {
-			before = max(before, e.Load+1)
+			before = max(before, e.Load+1, 1) // a restore's loads may be negative
 		}
 		return true
 	})

@@ -63,6 +63,18 @@ func (e *Entry) From() int64 {
 	return seconds * int64(time.Second)
 }
 
+// only returns it with some of its cells, and reports whether it has any of those.
+func (e *Entry) only(wanted func(name string) bool) (part Entry, some bool) {
+	part = *e
+	part.text, _, _ = strings.Cut(e.text, separator)
+	for cell := range e.Cells {
+		if name, _ := cell.Split(); wanted(name) {
+			part.text, some = part.text+separator+string(cell), true
+		}
+	}
+	return part, some
+}
+
 // Cell is a name, "=" and a value.
 type Cell string
 

@@ -1,0 +1,44 @@
+package attribute
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/points/declared"
+)
+
+// The entries are laid over the cluster's, which are the backup's. So no feeder's attributes may change.
+func TestATransferSaysOnItsFeederWhatTheBackupDidAndChangesNoOther(t *testing.T) {
+	names, allIDs := []string{"phase", "tariff"}, []declared.IDs{declared.IDsUndeclared, declared.IDsUnique, declared.IDsPerFeeder}
+	r := rand.New(rand.NewPCG(1, 2))
+	pick := func(of ...string) string { return of[r.IntN(len(of))] }
+	for range 3000 {
+		var saved Meter
+		disputed := map[string]bool{}
+		for load := range int64(1 + r.IntN(6)) {
+			own := [][]string{names, names[:1], names[1:]}[r.IntN(3)]
+			row := Row{Meter: "7", Feeder: pick("", "", "3", "5"), From: time.Unix(int64(r.IntN(3)), 0), Values: []string{pick("", "a", "b"), pick("", "a", "b")}}
+			saved = slices.AppendSeq(saved, row.Entries(own, load, 1))
+			for _, name := range own {
+				disputed[name] = disputed[name] || row.Feeder == "5"
+			}
+		}
+		saved = MeterOf(saved)
+		from, to := allIDs[r.IntN(3)], allIDs[r.IntN(3)]
+		brought := Transfer{From: from, To: to, Feeders: []string{"3"}, Disputed: func(name string) bool { return disputed[name] }}.Entries(saved)
+		if got, want := MeterOf(brought).On("3", to, names), saved.On("3", from, names); len(brought) > 0 && !reflect.DeepEqual(got, want) {
+			t.Fatalf("from ids %s to %s, %v becomes %v, which gives %v and not %v", from, to, saved, brought, got, want)
+		} else if len(brought) == 0 && (len(want) > 1 || want[0].Values[0]+want[0].Values[1] != "") {
+			t.Fatalf("from ids %s to %s, nothing comes of %v", from, to, saved)
+		}
+		for i := range brought {
+			brought[i].Load += 100
+		}
+		if got, want := MeterOf(slices.Concat(saved, brought)).On("5", to, names), saved.On("5", from, names); from == to && !reflect.DeepEqual(got, want) {
+			t.Fatalf("with ids %s, %v over %v gives another feeder %v and not %v", to, brought, saved, got, want)
+		}
+	}
+}
