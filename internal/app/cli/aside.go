@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meterline/client"
+	"meterline/internal/base/safetext"
 	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/params"
 )
@@ -76,10 +78,11 @@ func asideExportCommand() *cobra.Command {
 		Short: "Write its points as CSV, which 'meterline import' reads",
 		Long: `Write its points as CSV, which 'meterline import' reads. Parts that are damaged are left out.
 The points may since have been corrected or deleted, and importing them would undo that.
-Any declared exchanges are listed on standard error.`,
+Any exchanges, declarations and settings are listed on standard error, and any attributes are named there.`,
 		Args: arguments(1, 1),
 	}
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file`, which appears only once it is whole")
+	attributes := cmd.Flags().Bool("attributes", false, "write its attributes instead, which 'meterline meters load' reads")
 	return connected(cmd, 0, func(c *client.Client, names []string) error {
 		found, err := findAsides(cmd, c, names)
 		if err != nil {
@@ -89,17 +92,50 @@ Any declared exchanges are listed on standard error.`,
 		defer stop()
 		write := func(out io.Writer) error {
 			rows := c.ReadAside(ctx, found[0])
-			if _, err := export.Copy(midRow(out), export.CSV, rows, false); err != nil || len(rows.Exchanges()) == 0 {
+			if *attributes {
+				for rows.Next() {
+				}
+				if rows.Err() != nil {
+					return rows.Err()
+				}
+				return export.CopyAttributeRows(midRow(out), rows.AttributeNames(), c.ReadAsideAttributes(ctx, found[0], rows.AttributeNames()))
+			}
+			if _, err := export.Copy(midRow(out), export.CSV, rows, false); err != nil {
 				return err
 			}
-			cmd.PrintErrln("It also has these exchanges, which 'meterline declare exchange --file' reads:")
-			return params.WriteExchanges(cmd.ErrOrStderr(), rows.Exchanges())
+			return printOthersAside(cmd.ErrOrStderr(), rows)
 		}
 		if *output == "" {
 			return write(cmd.OutOrStdout())
 		}
 		return writeWhole(*output, write)
 	})
+}
+
+// printOthersAside gives all that rows have had beside their points.
+func printOthersAside(w io.Writer, rows *client.AsideRows) error {
+	if names := rows.AttributeNames(); len(names) > 0 {
+		sayf(w, "It also has meters' attributes, which --attributes writes: %s", strings.Join(names, " "))
+	}
+	settings := rows.Settings()
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		sayf(w, "It also has the setting %s: %s", name, safetext.Line(settings[name]))
+	}
+	facts, err := rows.Declarations()
+	if err != nil {
+		return err
+	}
+	if facts.Unsure = false; !facts.IsEmpty() {
+		sayf(w, "It also has these declarations:")
+		if err := show(w, params.DeclarationsText(facts), false, printDeclarations); err != nil {
+			return err
+		}
+	}
+	if len(rows.Exchanges()) == 0 {
+		return nil
+	}
+	sayf(w, "It also has these exchanges, which 'meterline declare exchange --file' reads:")
+	return params.WriteExchanges(w, rows.Exchanges())
 }
 
 func asideDiscardCommand() *cobra.Command {
@@ -123,7 +159,7 @@ func asideDiscardCommand() *cobra.Command {
 		}
 		chosen = slices.DeleteFunc(chosen, func(aside client.Aside) bool { return all && !aside.WrittenOff })
 		if len(chosen) > 0 && !*yes {
-			sayf(cmd.OutOrStdout(), "This deletes these for good. They may hold the last copy of some points.")
+			sayf(cmd.OutOrStdout(), "This deletes these for good. They may hold the last copy of some points, attributes or declarations.")
 			if err := errors.Join(show(cmd.OutOrStdout(), chosen, false, printAsides), confirm(cmd)); err != nil {
 				return err
 			}

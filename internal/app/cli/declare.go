@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/safetext"
 	"meterline/internal/dataio/params"
+	"meterline/internal/points/declared"
 )
 
 const lostDeclarations = "an accepted loss may have taken declarations, so every total and increase is marked as estimated; " +
@@ -132,7 +134,9 @@ func confirmDeclarationsCommand() *cobra.Command {
 // warnOfLostDeclarations is silent if they cannot be read, since a listing of them says it too.
 func warnOfLostDeclarations(ctx context.Context, out io.Writer, c *client.Client) {
 	if all, err := c.Declarations(ctx); err == nil && all.Unsure {
-		sayf(out, "%s", lostDeclarations)
+		if sayf(out, "%s", lostDeclarations); slices.Contains(all.IgnoredTags, declared.LostTags) {
+			sayf(out, "%s", declared.ErrLostTags)
+		}
 	}
 }
 

@@ -104,6 +104,8 @@ func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 			unparsed, heldSince = unparsed[lines:], time.Time{}
 		}
 		switch {
+		case parser.Postponed != nil:
+			return parser.Postponed
 		case final:
 			return l.flush()
 		case next.err != nil:

@@ -154,6 +154,9 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, body *l
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, body.more == nil, sink, partBytes)
+		if parser.Postponed != nil {
+			return parser.Postponed
+		}
 		// The parser keeps the names of a line too, and the batch has room to spare.
 		if needed := batchBytes + 3*(parser.PartBytes-batchBytes); needed > leased {
 			if err := lease.grow(needed - leased); err != nil {

@@ -11,6 +11,7 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -86,7 +87,10 @@ type AsideRows struct {
 	records   chunk.Reader
 	columns   read.Columns
 	exchanges []exchange.Record
-	err       error
+	// attributes has the names of those that it has passed, and settings the entries of each.
+	attributes map[string]bool
+	settings   map[string][]setting.Entry
+	err        error
 }
 
 // ReadAside reads one of [Client.Asides], leaving out any part that is damaged.
@@ -103,18 +107,25 @@ func (c *Client) ReadAside(ctx context.Context, aside Aside) *AsideRows {
 // Next moves to the next batch of points.
 func (r *AsideRows) Next() bool {
 	for r.nextBlock() {
-		c := &r.columns
-		if space := r.records.Series()[0]; space != keys.SpacePoints && space != keys.SpaceExchanges {
-			continue
-		}
-		if !keys.IsExchangeChannel(c.Channel) {
+		// The directory and the index of attributes are made again from the rest.
+		switch c, space := &r.columns, r.records.Series()[0]; {
+		case space == keys.SpacePoints && !keys.IsExchangeChannel(c.Channel):
 			return true
-		}
-		for i, at := range c.Times {
-			r.exchanges = exchange.AppendPoint(r.exchanges, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, at, c.Values[i])
+		case space == keys.SpacePoints || space == keys.SpaceExchanges:
+			for i, at := range c.Times {
+				r.exchanges = exchange.AppendPoint(r.exchanges, r.series(), at, c.Values[i])
+			}
+		case space == keys.SpaceAttributes:
+			r.noteAttributes()
+		case space == keys.SpaceSettings:
+			r.noteSetting()
 		}
 	}
 	return false
+}
+
+func (r *AsideRows) series() keys.Series {
+	return keys.Series{Feeder: r.columns.Feeder, Meter: r.columns.Meter, Channel: r.columns.Channel}
 }
 
 // Exchanges returns those that were declared among the points so far.

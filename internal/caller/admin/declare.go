@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/base/admission"
 	"meterline/internal/base/format"
+	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 )
@@ -42,6 +45,7 @@ func (c *Client) WithdrawChannel(ctx context.Context, channel declared.Channel) 
 }
 
 // ConfirmDeclarations says that none is missing. Until then, an accepted loss of the settings leaves every total and increase estimated.
+// It first makes the index of attributes again from their rows, which takes about as long as loading them.
 func (c *Client) ConfirmDeclarations(ctx context.Context) error {
 	return c.declare(ctx, declared.Change{Unsure: new(false)})
 }
@@ -87,6 +91,11 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	} else if err != nil {
 		return unfinished{route.ErrRefused, "the declarations are unchanged, as every range must first be done with the last one of the ids", err}
 	}
+	if change.Unsure != nil {
+		if err := c.reindexIfUnsure(ctx, read); err != nil {
+			return unfinished{route.ErrRefused, "nothing is confirmed, as the index of attributes must first be made again", write.CauseAlone(err)}
+		}
+	}
 	bounded, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	if err := replace(bounded, c.remote.Setting(remote.DeclarationsSetting), read, value); err != nil || !change.BearsOnIDs() {
@@ -100,6 +109,15 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 		return fmt.Errorf("%w: ids have become %s meanwhile, by another declaration or after a loss", route.ErrUnknown, ids)
 	}
 	return c.awaitSurvey(ctx)
+}
+
+// reindexIfUnsure comes before a confirmation. An admin can see which rows of attributes are missing, but not what their index lacks.
+func (c *Client) reindexIfUnsure(ctx context.Context, read setting.State) error {
+	facts, err := declared.Fold(read.History)
+	for from := attributes.Space.Start; err == nil && facts.Unsure && from != attributes.Space.End; ctx = admission.NextPart(ctx) {
+		from, err = c.attributes(ctx).Reindex(from)
+	}
+	return c.unlessNoRecordsYet(err)
 }
 
 // entryAfter encodes a change, if it goes with those before it.

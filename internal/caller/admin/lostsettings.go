@@ -82,6 +82,9 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 	if err := c.doubtDeclarations(ctx); err != nil {
 		return err
 	}
+	if err := c.doubtTags(ctx); err != nil {
+		return err
+	}
 	retention, err := c.retention(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
 		return setting.Get(ctx, c.remote.MarkedSetting(retentionSetting))
 	})

@@ -2,6 +2,10 @@ package admin
 
 import (
 	"context"
+	"slices"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/points/declared"
 )
 
 // Status is the cluster's health. It lags by a few seconds.
@@ -52,7 +56,25 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	if status.RangesUnavailable == 0 && c.exchangesAreMoving(ctx, status.Version) {
 		status.Warnings = append(status.Warnings, exchangesMoving+"; `meterline upgrade finish` waits for that")
 	}
+	if status.RangesUnavailable == 0 {
+		status.Warnings = append(status.Warnings, c.doubts(ctx)...)
+	}
 	return status, nil
+}
+
+// doubts says what an accepted loss has left for an admin to give again. It is silent if it cannot soon tell.
+func (c *Client) doubts(ctx context.Context) (warnings []string) {
+	ctx, cancel := context.WithTimeout(ctx, flow.Silence)
+	defer cancel()
+	facts, _ := c.markedDeclarations(ctx)
+	if facts.Unsure {
+		warnings = append(warnings, "an accepted loss may have taken declarations, exchanges or attributes, so figures are estimated, and backups and answers with attributes are partial; "+
+			"give those that are missing, and then run `meterline declare confirm`")
+	}
+	if slices.Contains(facts.IgnoredTags, declared.LostTags) {
+		warnings = append(warnings, declared.ErrLostTags.Error())
+	}
+	return warnings
 }
 
 // Node is one machine of the cluster.

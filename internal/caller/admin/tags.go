@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -24,6 +27,7 @@ func (c *Client) DeclareIgnoredTags(ctx context.Context, tags []string) error {
 }
 
 // IgnoredTags is for those who parse lines, and needs the write right. While the settings' range is down, it gives those that a node last read.
+// While they include "(lost)", an accepted loss may have taken some, and no line with further tags should be saved.
 func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
@@ -43,8 +47,25 @@ func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
 
 // IgnoredTagsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
 func (c *Client) IgnoredTagsInForce(ctx context.Context) ([]string, error) {
-	facts, err := c.markedDeclarations(ctx)
+	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
+	if errors.Is(err, remote.ErrSettingsMarked) {
+		facts, err = c.markedDeclarations(ctx)
+		return append(facts.IgnoredTags, declared.LostTags), err
+	}
 	return facts.IgnoredTags, err
+}
+
+// doubtTags records that an accepted loss may have taken the last list. A line that was saved by an earlier one would split its series for good.
+func (c *Client) doubtTags(ctx context.Context) error {
+	log := c.remote.MarkedSetting(remote.DeclarationsSetting)
+	return setting.Change(ctx, log, func(read setting.State) error {
+		facts, err := declared.Fold(read.History)
+		if err != nil {
+			return err
+		}
+		value, _ := json.Marshal(declared.Ignoring(append(facts.IgnoredTags, declared.LostTags))) // cannot fail: it is only text
+		return setting.Replace(ctx, log, read, string(value))
+	})
 }
 
 // requireIgnorable takes the state before the change.
@@ -59,7 +80,7 @@ func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags 
 	} else if slices.Contains(tags, info.FeederTag) || slices.Contains(tags, info.MeterTag) {
 		return route.Invalid(fmt.Errorf("the tags %q and %q hold the ids, and cannot be ignored", info.FeederTag, info.MeterTag))
 	}
-	channels := query.Run(ctx, c.remote, &plan.Plan{Select: plan.Select{All: true, From: keys.MinTime, To: keys.MaxTime}, Source: plan.ChannelNames})
+	channels := query.Run(ctx, c.remote, &plan.Plan{Select: plan.Select{All: true, From: keys.MinTime, To: keys.MaxTime, Partial: true}, Source: plan.ChannelNames})
 	defer channels.Close()
 	for channels.Next() {
 		name := channels.Digested()
@@ -67,7 +88,15 @@ func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags 
 			return route.Invalid(fmt.Errorf("meter %q has the channel %q, whose later readings would go to another if %q were ignored; delete such channels first", name.Meter, name.Channel, tag))
 		}
 	}
-	return channels.Err()
+	// What a loss has taken must be sent again by the new list. But a restore may yet bring such channels.
+	if lossy, err := query.LossOnly(channels.Err()); !lossy {
+		return err
+	}
+	restoring, err := settle.Restoring(c.remote.Operations(ctx))
+	if restoring {
+		return remote.Unavailable("a restore is unfinished, and may bring channels that have those tags; finish it first")
+	}
+	return err
 }
 
 func firstTagIn(channel string, tags []string) (tag string, has bool) {

@@ -99,7 +99,7 @@ func (s *Store) Save(p *Part, stands func() error) error {
 		case err != nil || now.lastDelete == before.lastDelete:
 			return err
 		case tries == mostTries:
-			return fmt.Errorf("%w: meters keep being deleted meanwhile", route.ErrUnavailable)
+			return errDeleted
 		}
 		if before, err = now, s.writeIf(index, stands); err != nil {
 			return err

@@ -28,7 +28,7 @@ func (c *Cluster) Setting(name string) setting.Log { return settingLog{client: c
 func (l settingLog) Read(ctx context.Context) ([]setting.Entry, error) {
 	entries, lossy, err := l.readPastMark(ctx)
 	if lossy {
-		return nil, errSettingsMarked
+		return nil, ErrSettingsMarked
 	}
 	if err == nil {
 		state := setting.StateOf(entries)
@@ -90,7 +90,8 @@ func (l settingLog) Add(ctx context.Context, e setting.Entry) error {
 // SettingReader is setting.Get, or settled.
 type SettingReader func(context.Context, setting.Log) (setting.State, error)
 
-var errSettingsMarked = Unavailable("the settings may have been lost with their range; run `meterline node forget --accept-loss` again, which mends them")
+// ErrSettingsMarked fails the reads of a Setting until an accepted loss has been mended.
+var ErrSettingsMarked = Unavailable("the settings may have been lost with their range; run `meterline node forget --accept-loss` again, which mends them")
 
 // SettingsRead returns each setting as this client last read it.
 func (c *Cluster) SettingsRead() (read []protocol.Setting) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
@@ -48,6 +49,8 @@ type Parser struct {
 	Stamped int
 	// Refused lists the lines that were refused, in whole or in part.
 	Refused Refusals
+	// Postponed, if set, says why a sound line cannot be read yet. The write must fail, so that its sender keeps it.
+	Postponed error
 
 	// feederless counts towards MaxFeederless.
 	feederless int
@@ -281,6 +284,10 @@ func (p *Parser) takeIDs() (feeder, meter []byte, err error) {
 	}
 	if meter == nil {
 		return nil, nil, errors.New("no " + p.MeterTag + " tag, which names the meter")
+	}
+	if len(others) > 0 && slices.Contains(p.IgnoredTags, declared.LostTags) {
+		p.Postponed = declared.ErrLostTags
+		return nil, nil, p.Postponed
 	}
 	p.line.ignored = p.line.ignored[:0]
 	p.line.tags = slices.DeleteFunc(others, func(t tag) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -48,15 +49,8 @@ func (m Meter) Periods(ids declared.IDs, names []string) []Period {
 	}
 	ownFeeder := func(p *Period) string { return p.Feeder }
 	shared := m.steps(names, func(e *Entry) bool { return e.Feeder == "" || ids == declared.IDsUnique })
-	var feeders []string
-	for _, e := range m {
-		if e.Feeder != "" && ids != declared.IDsUnique {
-			feeders = append(feeders, e.Feeder)
-		}
-	}
-	slices.SortFunc(feeders, keys.CompareIDs)
 	var own []Period
-	for _, feeder := range slices.Compact(feeders) {
+	for _, feeder := range m.feeders(ids) {
 		var differing []Period
 		for i, p := range m.steps(names, func(e *Entry) bool { return e.Feeder == "" || e.Feeder == feeder }) {
 			if !slices.Equal(p.Values, shared[i].Values) {
@@ -66,6 +60,36 @@ func (m Meter) Periods(ids declared.IDs, names []string) []Period {
 		own = append(own, joined(differing, func(*Period) string { return feeder })...)
 	}
 	return append(joined(slices.DeleteFunc(shared, isEmpty), ownFeeder), own...)
+}
+
+// feeders returns, in order, those that have a history of their own.
+func (m Meter) feeders(ids declared.IDs) (feeders []string) {
+	for _, e := range m {
+		if e.Feeder != "" && ids != declared.IDsUnique {
+			feeders = append(feeders, e.Feeder)
+		}
+	}
+	slices.SortFunc(feeders, keys.CompareIDs)
+	return slices.Compact(feeders)
+}
+
+// Rows returns those of one load that would give it the same periods.
+func (m Meter) Rows(ids declared.IDs, names []string) (rows []Row) {
+	for _, feeder := range append([]string{""}, m.feeders(ids)...) {
+		begun := false
+		for _, p := range m.steps(names, func(e *Entry) bool { return e.Feeder == "" || e.Feeder == feeder || ids == declared.IDsUnique }) {
+			// A feeder's rows come later, so each must stand against the row for any feeder at its time.
+			if begun = begun || slices.ContainsFunc(m, func(e Entry) bool { return e.From() == p.From && (e.Feeder == feeder || ids == declared.IDsUnique) }); !begun {
+				continue
+			}
+			row := Row{Meter: m[0].Meter, Feeder: feeder, Values: p.Values}
+			if p.From != keys.MinTime {
+				row.From = time.Unix(0, p.From).UTC()
+			}
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }
 
 // steps returns what some of the entries amount to. It begins a period at the time of each of all.

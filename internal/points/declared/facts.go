@@ -113,7 +113,9 @@ func (f *Facts) apply(c Change) {
 	case c.IgnoredTags != nil:
 		f.IgnoredTags = *c.IgnoredTags
 	case c.Unsure != nil:
-		f.Unsure = *c.Unsure
+		if f.Unsure = *c.Unsure; !f.Unsure {
+			f.IgnoredTags = slices.DeleteFunc(f.IgnoredTags, func(tag string) bool { return tag == LostTags })
+		}
 	case c.Channel != nil:
 		at, found := slices.BinarySearchFunc(f.Channels, *c.Channel, compareChannels)
 		if found {

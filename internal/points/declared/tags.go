@@ -1,6 +1,7 @@
 package declared
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,6 +12,13 @@ const maxTagBytes = 480
 
 var tagPattern = regexp.MustCompile(`^[\pL\pN_.:/-]+$`)
 
+// LostTags is in the list of ignored tags while an accepted loss may have taken a later one. A new list ends that, as does a confirmation.
+const LostTags = "(lost)"
+
+// ErrLostTags says what follows from that.
+var ErrLostTags = errors.New("an accepted loss may have taken the list of ignored tags, so no line with tags beside the two ids is saved; " +
+	"run `meterline declare ignored-tags` with the tags, or with --none")
+
 // Ignoring returns the change that makes some tags the only ones that are ignored.
 func Ignoring(tags []string) Change {
 	return Change{IgnoredTags: new(append([]string{}, slices.Compact(slices.Sorted(slices.Values(tags)))...))}
@@ -19,7 +27,9 @@ func Ignoring(tags []string) Change {
 func checkTags(tags []string) error {
 	bytes := 0
 	for _, tag := range tags {
-		if bytes += len(tag) + len(`"",`); bytes > maxTagBytes {
+		if tag == LostTags {
+			continue // a restore passes it on
+		} else if bytes += len(tag) + len(`"",`); bytes > maxTagBytes {
 			return fmt.Errorf("the ignored tags can take %d bytes, with 3 more for each", maxTagBytes)
 		} else if !tagPattern.MatchString(tag) {
 			return fmt.Errorf("a tag that is ignored has only letters, digits and any of _.:/-, unlike %.64q", tag)
