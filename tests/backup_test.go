@@ -387,6 +387,8 @@ func TestAPlaceTakesItsClusterAfterAnAcceptedLoss(t *testing.T) {
 	start(lost...)
 	c.awaitProblem("--accept-loss")
 	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
-	check(t, c.command("loss", "resent", "--all").is(0))
+	for _, step := range []string{"loss resent --all", "retention off", "declare confirm"} {
+		check(t, c.say(step).is(0))
+	}
 	c.backUp(dest)
 }

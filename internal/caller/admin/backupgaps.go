@@ -17,13 +17,14 @@ func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
 	add := func(span keys.Span, reason string) {
 		gaps = append(gaps, scan.Gap{Span: span, Lost: true, Reason: fmt.Sprintf(reason, m.ID.Number())})
 	}
+	settings := keys.Span{Start: settingsSpace.Start, End: keys.Space(keys.SpacePoints).Start}
 	// Declarations that cannot be read fail a restore anyway.
 	saved, _ := (&chosen{manifest: m}).savedDeclarations()
 	if saved.Unsure && (len(only) == 0 || !m.ByMeter.IsZero()) {
-		add(meterRecords.Hull(settingsSpace), "declarations, exchanges, attributes and settings were possibly lost when backup %d was made, as `meterline declare confirm` had yet to run")
+		add(meterRecords.Hull(settings), "declarations, exchanges, attributes and settings were possibly lost when backup %d was made, as `meterline declare confirm` had yet to run")
 	}
 	if m.Settings[retentionSetting] == lostRetention && len(only) == 0 {
-		add(keys.Setting(retentionSetting), "the retention was lost when backup %d was made, and `meterline retention` had yet to set it again")
+		add(settings, "the retention was lost when backup %d was made, and `meterline retention` had yet to set it again")
 	}
 	for _, part := range m.AllParts() {
 		for _, lost := range part.Lost {
