@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"meterline/client"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/dataio/lineproto"
 )
 
@@ -53,9 +54,10 @@ func writeCommand() *cobra.Command {
 		if parser.IgnoredTags, err = c.IgnoredTags(cmd.Context()); err != nil {
 			return fmt.Errorf("nothing was saved, since the ignored tags cannot be read: %w", err)
 		}
+		ignoredTags := setting.NewCacheOf(parser.IgnoredTags, c.IgnoredTags)
 
 		l := newLoader(cmd.Context(), c)
-		err = writeLines(l, &parser, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+		err = writeLines(l, &parser, ignoredTags, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 		err = l.end(err)
 		if parser.Refused.Count > 0 {
 			sayf(cmd.ErrOrStderr(), "%s", parser.Refused.Describe(parser.Refused.Count, "\n"))
@@ -74,7 +76,7 @@ func writeCommand() *cobra.Command {
 }
 
 // writeLines sends large batches while input is plentiful, and whatever it has when input pauses.
-func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
+func writeLines(l *loader, parser *lineproto.Parser, ignoredTags *setting.Cache[[]string], in io.Reader) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	pieces := make(chan piece, readAhead)
@@ -87,6 +89,11 @@ func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 		if err != nil {
 			return err
 		}
+		tags, err := ignoredTags.Get(ctx, setting.MaxAge)
+		if err != nil {
+			return err
+		}
+		parser.Ignore(tags)
 		// A clock that is set back must not date a line before, or on, an earlier one unnoticed.
 		if next.at.UnixNano() > parser.Now.UnixNano() || parser.Now.IsZero() {
 			parser.Now = next.at

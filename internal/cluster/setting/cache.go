@@ -32,6 +32,11 @@ type Cache[T any] struct {
 // NewCache returns a cache that reads nothing until it is asked.
 func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return &Cache[T]{read: read} }
 
+// NewCacheOf returns one that begins with a value which has just been read.
+func NewCacheOf[T any](value T, read func(context.Context) (T, error)) *Cache[T] {
+	return &Cache[T]{read: read, value: value, known: true, tried: time.Now()}
+}
+
 // KeepCurrent reads until ctx ends, so that what an outage leaves the node with is recent, and callers seldom wait.
 func (c *Cache[T]) KeepCurrent(ctx context.Context) {
 	tick := time.NewTicker(readEvery)

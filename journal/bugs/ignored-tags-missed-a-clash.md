@@ -1,0 +1,18 @@
+# Ignored tags: a missed clash, and a command that kept an old list
+
+**Found by** a model testing connectors, and one reading the manual's cautions.
+
+**How it showed.** One body gave a reading the values 1 and 2 under `model=a`, and then 1 under `model=b`. It got 204, though the last line replaced another series' value.
+And a running `meterline write` went on putting a newly ignored tag in channels, which split their series.
+
+**Cause.** A line was compared only with the reading's first. The command read the list once.
+
+**Fix.** A reading also remembers whether later lines varied in their tags or in their value. A line is refused if any accepted one differs from it in both.
+The verdict still goes only by earlier lines, since a part of a body may be parsed again. The command follows the list as nodes do.
+
+**Cost.** None in memory: line numbers and the tags' hash are cut to 32 bits.
+
+**What it leaves.** Across bodies there is no fix. The tag is not stored, so a second series looks like a correction after a change of firmware.
+Within a body the check spans 250,000 points at least. A whole body can have 8 million, which would take 400 MB.
+
+**Tests.** `TestALineIsRefusedIfAnyEarlierOneHasOtherTagsAndAnotherValue` and `TestARunningWriteFollowsTheIgnoredTags`. Both fail without the fix.
