@@ -48,6 +48,14 @@ func (p *Set) Release(r *route.Router, network route.Network) *Keeping {
 	return &Keeping{Env: route.Env{Router: r, Net: network}, pins: p, last: true, late: p.nodes}
 }
 
+// GiveBack implements route.Lease.
+func (k *Keeping) GiveBack(network route.Network) route.Operation {
+	if k.last {
+		return nil
+	}
+	return k.pins.Release(k.Router, network)
+}
+
 // Sequel takes an ended Release, and returns one that waits longer for the nodes that it has not heard from. It is nil if there are none.
 func (k *Keeping) Sequel() func(route.Network) route.Operation {
 	if len(k.late) == 0 {

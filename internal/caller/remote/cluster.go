@@ -41,6 +41,8 @@ type Cluster struct {
 	mu     sync.RWMutex // orders workers.Go before workers.Wait
 	// workers has a goroutine for each question in the background.
 	workers sync.WaitGroup
+	// beside has those of operations that may have something to give back when the client closes.
+	beside sync.WaitGroup
 }
 
 // New takes over a pool, and does not dial. It gives the router its randomness and times.
@@ -70,6 +72,7 @@ func (c *Cluster) Close() {
 	c.mu.Lock()
 	c.close()
 	c.mu.Unlock()
+	c.beside.Wait()
 	c.Pool.Close()
 	c.workers.Wait()
 }
@@ -84,13 +87,15 @@ func IsAddress(addr string) bool {
 func (c *Cluster) Now() time.Duration { return time.Since(c.epoch) }
 
 // Spawn runs work on a goroutine that Close waits for, and reports false if it is too late for that.
-func (c *Cluster) Spawn(work func()) bool {
+func (c *Cluster) Spawn(work func()) bool { return c.spawnIn(&c.workers, work) }
+
+func (c *Cluster) spawnIn(group *sync.WaitGroup, work func()) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.Closed.Err() != nil {
 		return false
 	}
-	c.workers.Go(work)
+	group.Go(work)
 	return true
 }
 

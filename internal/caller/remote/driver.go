@@ -21,6 +21,8 @@ import (
 type Driver struct {
 	client *Cluster
 	ctx    context.Context
+	// closed ends the operation with ErrClosed.
+	closed context.Context
 	// renewed, if set, takes the place of its deadline. Calls that had to wait read it from other goroutines.
 	renewed atomic.Pointer[time.Time]
 	timer   *time.Timer
@@ -54,18 +56,31 @@ func (c *Cluster) Drive(ctx context.Context) query.Driver { return c.NewDriver(c
 func (c *Cluster) Beside(ctx context.Context, begin func(route.Network) route.Operation) {
 	d := c.NewDriver(context.Background()) // the turn at the cores, and the memory, are the reader's
 	op := begin(d)
-	c.Spawn(func() {
+	c.spawnIn(&c.beside, func() {
 		defer d.End()
 		for !op.Done() && ctx.Err() == nil {
 			d.Step(op, ctx.Done())
 		}
 		op.Close(nil)
+		if lease, isLease := op.(route.Lease); isLease && c.Closed.Err() != nil {
+			c.giveBack(lease)
+		}
 	})
+}
+
+// giveBack runs while the client closes, before its connections are dropped.
+func (c *Cluster) giveBack(lease route.Lease) {
+	d := c.NewDriver(context.Background())
+	defer d.End()
+	d.closed = context.Background()
+	for op := lease.GiveBack(d); op != nil && !op.Done(); {
+		d.Advance(op)
+	}
 }
 
 // NewDriver returns a driver for one operation.
 func (c *Cluster) NewDriver(ctx context.Context) *Driver {
-	d := &Driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
+	d := &Driver{client: c, ctx: ctx, closed: c.Closed, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
 	if d.turn != nil {
 		d.account = admission.AccountOf(ctx)
 	}
@@ -137,7 +152,7 @@ func (e event) deliver() {
 
 // Step waits until the operation has something to do or interrupt is closed, and then steps it.
 func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
-	if pause := op.Wake() - d.client.Now(); pause > 0 && len(d.news) == 0 && d.client.Closed.Err() == nil {
+	if pause := op.Wake() - d.client.Now(); pause > 0 && len(d.news) == 0 && d.closed.Err() == nil {
 		if d.timer == nil {
 			d.timer = time.NewTimer(pause)
 		} else {
@@ -148,7 +163,7 @@ func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
 			select {
 			case <-d.news:
 			case <-d.timer.C:
-			case <-d.client.Closed.Done():
+			case <-d.closed.Done():
 			case <-interrupt:
 				interrupted = true
 			}
@@ -158,7 +173,7 @@ func (d *Driver) Step(op route.Operation, interrupt <-chan struct{}) {
 		}
 	}
 	d.turn.Yield()
-	if d.client.Closed.Err() != nil {
+	if d.closed.Err() != nil {
 		op.Close(ErrClosed)
 		return
 	}
@@ -215,7 +230,7 @@ func (d *Driver) Stopped() error {
 	if d.ctx.Err() != nil {
 		return d.ended()
 	}
-	if d.client.Closed.Err() != nil {
+	if d.closed.Err() != nil {
 		return ErrClosed
 	}
 	return nil

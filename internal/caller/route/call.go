@@ -46,6 +46,13 @@ type Operation interface {
 	Err() error
 }
 
+// Lease is an Operation that keeps something on the nodes, which would outlast a client that closes.
+type Lease interface {
+	Operation
+	// GiveBack returns a brief operation that lets go of it, or nil if that has been tried.
+	GiveBack(Network) Operation
+}
+
 // Network carries the calls of one operation.
 type Network interface {
 	// Open prepares a call, and sends nothing. Its outcome arrives through Call.Deliver and
