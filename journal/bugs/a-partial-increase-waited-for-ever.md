@@ -8,7 +8,7 @@
 Nothing then had a call open or a timer.
 
 **Fix.** A read is also due once all earlier reads of its meter have ended, whatever they saw.
-Every wait for a call has a timer, so a query that has had none for 5 s of waiting now fails, and says that this is a bug.
+Every wait for a call has a timer, so a query that has had none for 5 s of waiting now fails, and says that this is a bug. The simulator fails a run for any query or write in that state.
 
 **Test.** `TestAPartialIncreaseEndsWheneverItsMetersOldFeederStops` stops the old feeder at each of its scans in turn. With only the second change it failed at the fourth, with that error.
 

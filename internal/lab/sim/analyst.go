@@ -140,7 +140,7 @@ func (a *analyst) Advance(op route.Operation) {
 		op.Close(errErrandEnded)
 		return
 	}
-	op.Step(a.w.now)
+	a.w.stepOperation(op)
 	a.answerProbes()
 }
 

@@ -236,7 +236,7 @@ func (c *client) stepNow(op route.Operation) {
 	if w.now > c.deadline+time.Second {
 		op.Close(write.ErrTimeout)
 	} else {
-		op.Step(w.now)
+		w.stepOperation(op)
 	}
 	if w.scattered != 0 {
 		c.probe() // a write waits for a gatherer that answers

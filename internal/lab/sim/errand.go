@@ -77,7 +77,7 @@ var errErrandEnded = errors.New("the errand was given up")
 // await calls poll after each step of op, until it has ended or poll returns false.
 func (e *errand) await(op route.Operation, poll func() bool) {
 	for !e.done && !e.givenUp {
-		if op.Step(e.client.w.now); !poll() || op.Done() {
+		if e.client.w.stepOperation(op); !poll() || op.Done() {
 			op.Close(nil)
 			return
 		}
