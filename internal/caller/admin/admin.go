@@ -31,8 +31,8 @@ func settled(ctx context.Context, log setting.Log) (setting.State, error) {
 	return state, err
 }
 
-// listMeters lists those of a selection, at any time.
+// listMeters lists those of a selection, at any time. It must go on while a loss keeps debts from being paid.
 func (c *Client) listMeters(ctx context.Context, of plan.Select) *query.Answer {
 	of.From, of.To = keys.MinTime, keys.MaxTime
-	return query.Run(ctx, c.remote, &plan.Plan{Select: of, Source: plan.MeterNames})
+	return query.Run(ctx, c.remote, &plan.Plan{Select: of, Source: plan.MeterNames, Unsettled: true})
 }

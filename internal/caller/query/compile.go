@@ -70,8 +70,15 @@ func compile(p *plan.Plan) (request read.Request, err error) {
 		err = addBuckets(&request, p.Bucket)
 	case plan.Loads, plan.Increases:
 		err = cmp.Or(addBuckets(&request, p.Bucket), addTotal(&request, p))
+	case plan.FeederNames, plan.MeterNames, plan.ChannelNames:
+		request.SettlesNames = !p.Unsettled && seesMoves(request.Spans)
 	}
 	return request, route.Invalid(err)
+}
+
+// seesMoves reports whether some feeders, or none for all, have both ends of a reading's move from the empty feeder.
+func seesMoves(feeders keys.Spans) bool {
+	return len(feeders) == 0 || feeders.Overlaps(keys.EmptyFeeder) && feeders.Overlaps(keys.NamedFeeders)
 }
 
 func addHints(request *read.Request, now time.Time) {

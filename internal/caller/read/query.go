@@ -63,6 +63,8 @@ type Request struct {
 	Stepped func(entries []byte) error
 	// AsStored waits for no unfinished write, and so may give a reading twice. See protocol.View.
 	AsStored bool
+	// SettlesNames has a listing wait for those, as other reads do.
+	SettlesNames bool
 	// AwaitsSurvey waits for one of the empty feeder even where that has no point.
 	AwaitsSurvey bool
 	// BothValues gives those of a reading that has kept two under unique ids, with no gap.
@@ -163,7 +165,7 @@ type Query struct {
 func (r *Reader) Query(net route.Network, request Request) *Query {
 	q := &Query{
 		Group: scan.Group{
-			Env: route.Env{Router: r.router, Net: net}, View: request.view(), AheadOf: request.AheadOf, PassesSurvey: !request.AwaitsSurvey,
+			Env: route.Env{Router: r.router, Net: net}, View: request.view(), Lists: request.lists(), AheadOf: request.AheadOf, PassesSurvey: !request.AwaitsSurvey,
 			Background: request.Background || request.Vast, Near: request.Near, WithExchanges: request.Exchanges,
 		},
 		reader:     r,
@@ -227,11 +229,13 @@ func (r *Request) view() protocol.View {
 	switch {
 	case r.AsStored:
 		return protocol.AsStored
-	case r.Digest != nil && r.Digest.Kind.Lists():
+	case r.lists() && !r.SettlesNames:
 		return protocol.Listed
 	}
 	return protocol.Settled
 }
+
+func (r *Request) lists() bool { return !r.AsStored && r.Digest != nil && r.Digest.Kind.Lists() }
 
 // Reach returns the times and channels of the readings that can bear on the answer.
 func (r *Request) Reach() keys.Selection {

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
+	"slices"
 )
 
 // A meter's feeders are read side by side. A reading may meanwhile leave the empty one, or be written under one feeder after it was read on another.
@@ -48,6 +49,8 @@ type rereading struct {
 	lasts   lastsApart
 	// names are the parts of a digest that merges nothing. They come by feeder, so none is given until all are known.
 	names []Part
+	// namesBefore are those of the last read that had a name with a feeder and one without.
+	namesBefore []keys.Series
 }
 
 type feederIn struct {
@@ -174,13 +177,18 @@ func (m *meterRead) reread() {
 }
 
 func (m *meterRead) nextOfNames(out *Part) scan.Progress {
+	if m.stale {
+		return scan.Waiting
+	}
 	for len(m.cursors) > 0 {
 		var part Part
 		switch m.cursors[0].nextPart(&part) {
 		case scan.Waiting:
 			return scan.Waiting
 		case scan.Finished:
-			m.cursors = m.cursors[1:]
+			if m.cursors = m.cursors[1:]; len(m.cursors) == 0 && m.mayHaveNameTwice() {
+				return m.spoil()
+			}
 		default:
 			m.names = append(m.names, part)
 		}
@@ -190,6 +198,19 @@ func (m *meterRead) nextOfNames(out *Part) scan.Progress {
 	}
 	*out, m.names = m.names[0], m.names[1:]
 	return scan.Ready
+}
+
+// mayHaveNameTwice reports whether the empty feeder may have been read before a reading left it, and another after. Two reads in a row that agree rule that out.
+func (m *meterRead) mayHaveNameTwice() bool {
+	if q, n := m.query, len(m.names); q.View != protocol.Settled || !q.IDRule.Shares() || n == 0 || m.names[0].Feeder != "" || m.names[n-1].Feeder == "" {
+		return false
+	}
+	before := m.namesBefore
+	m.namesBefore = nil
+	for i := range m.names {
+		m.namesBefore = append(m.namesBefore, m.names[i].Series)
+	}
+	return !slices.Equal(before, m.namesBefore)
 }
 
 // unread returns the keys of a feeder that the answer has yet to get past.

@@ -3,7 +3,6 @@ package read
 import (
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
-	"meterline/internal/wire/protocol"
 )
 
 // A Query is the Sink of its scans.
@@ -40,4 +39,4 @@ func (q *Query) TakeEntries(entries []byte) {
 }
 
 // UnnamedFirst implements Sink. A reading or an exchange leaves the empty feeder only once it is on another.
-func (q *Query) UnnamedFirst() bool { return q.View == protocol.Listed || q.unnamedFirst }
+func (q *Query) UnnamedFirst() bool { return q.Lists || q.unnamedFirst }

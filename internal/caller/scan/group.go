@@ -38,6 +38,8 @@ type Group struct {
 	Inquiry *Inquiry
 	// Pins, if set, are what the scans of points read.
 	Pins *pin.Set
+	// Lists means that they are for names alone, which a reading with two values leaves whole.
+	Lists bool
 	// LooksUp means that they are for a write, and may have only that right.
 	LooksUp bool
 	// ForCopy means that they are for a copy, and so for many queries.

@@ -547,7 +547,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f Frame) error {
 		}
 		f.expiry, _ = head.Expiry.Get()
 		disputed, _ := head.Disputed.Get()
-		if l.env.DisputedKeys = l.env.DisputedKeys.Hull(disputed); l.env.View == protocol.Listed {
+		if l.env.DisputedKeys = l.env.DisputedKeys.Hull(disputed); l.env.Lists {
 			disputed = keys.Span{}
 		}
 		f.noteLoss(head, disputed, call.route)

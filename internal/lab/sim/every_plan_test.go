@@ -166,7 +166,7 @@ func (a *analyst) gist(p plan.Plan) (gist float64, err error) {
 	for answer.Next() {
 		switch rows := answer.Rows(); {
 		case p.Source >= plan.FeederNames:
-			gist = 1 // a name may be on both feeders
+			gist++
 		case p.Source == plan.Latest && rows.Times[0] < (registerReadings-1)*int64(time.Minute):
 			// A feeder's last reading is the one before any that has come with no feeder.
 		case p.Source <= plan.Latest:

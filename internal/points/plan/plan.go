@@ -34,6 +34,8 @@ type Plan struct {
 	Enough int
 	// NamesShared has the answer tell which meters are on several of the selected feeders. It is for Readings and Latest.
 	NamesShared bool
+	// Unsettled has a listing wait for no unfinished write. It may then have a meter that is getting its feeder under the empty one too.
+	Unsettled bool
 	// Strict makes it an error if the steps overflow or underflow, as in SQL.
 	Strict bool
 	// MaxBytes bounds the groups and rows that the caller holds at once. Zero means DefaultMaxBytes.
