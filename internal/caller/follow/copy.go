@@ -7,6 +7,7 @@ package follow
 
 import (
 	"slices"
+	"time"
 
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
@@ -30,9 +31,14 @@ type Part struct {
 	Record *whereabouts.Record
 	// Checked is the latest round whose read check it has had, and Asked the latest that may yet bring one.
 	Checked, Asked Round
-	// Tried has the keepers that have failed it or been slow since the last check, and Open counts its calls.
-	Tried []string
-	Open  int
+	// Tried has the keepers that have failed it or been slow since the last check. Faulted means that not all were only slow.
+	Tried   []string
+	Faulted bool
+	// Open counts its calls, the latest of which left at AskedAt.
+	Open    int
+	AskedAt time.Duration
+	// Stalls counts its calls since the last check that stood out as slow, though their keepers were alive.
+	Stalls int
 }
 
 // Split puts two parts in the place of p, whose span becomes empty. Both are as current as it was.

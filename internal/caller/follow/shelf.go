@@ -50,7 +50,7 @@ type Fill struct {
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Rejoin, Detour, Resumed, Read, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
+// Rejoin, Resumed, Read, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -61,7 +61,7 @@ type Shelf struct {
 	woken     []*Waiter
 	settledAt time.Duration
 
-	answers, detourAt atomic.Int64
+	answers atomic.Int64
 	// unfilled counts the orders that have not ended.
 	unfilled atomic.Int64
 	// widening is held while a table is made wide.

@@ -52,15 +52,3 @@ func TestAMomentsStallShedsNothing(t *testing.T) {
 		t.Errorf("it refused %.2f%%", 100*refused)
 	}
 }
-
-func TestFewQueriesGiveUpOnTheirCopies(t *testing.T) {
-	s, left := NewShelf(1<<20, false, func() {}), 0
-	for now := time.Minute; now < time.Minute+time.Second; now += 100 * time.Microsecond {
-		if s.Detour(now) {
-			left++
-		}
-	}
-	if want := detourBurst + int(time.Second/detourGap); left != want {
-		t.Errorf("%d of 10,000 went the plain way in a second, want %d", left, want)
-	}
-}

@@ -66,17 +66,6 @@ func (w *Waiter) Outcome() (t *Table, decided bool) {
 	return w.table, true
 }
 
-// Up to detourBurst queries may give up on their copies at once, and then one in each detourGap.
-const detourBurst, detourGap = 64, 10 * time.Millisecond
-
-// Detour reports whether a query that has waited long may go the plain way unbidden. Keepers that fail
-// their copies are no reason, as that ends the wait. So if many wait this long, the client is short of CPU
-// or of bandwidth, and the plain way would keep it so.
-func (s *Shelf) Detour(now time.Duration) bool {
-	at := s.detourAt.Load()
-	return time.Duration(at) <= now && s.detourAt.CompareAndSwap(at, int64(max(time.Duration(at), now-detourBurst*detourGap)+detourGap))
-}
-
 // Join reports whether a query that has just begun is to wait for a copy.
 func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 	s.mu.Lock()
@@ -216,6 +205,7 @@ func (s *Shelf) unlock() {
 }
 
 // Rest sends a copy's queries the plain way for a while, since that can search, retry and explain.
+// It is for faults alone. The plain way costs far more, so it would keep up an overload.
 func (s *Shelf) Rest(now time.Duration, c *Copy) {
 	s.mu.Lock()
 	defer s.unlock()

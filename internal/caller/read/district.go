@@ -51,11 +51,7 @@ func (d *district) step(q *Query) {
 		d.confirmed = checked(q, d.second)
 		q.Tally.Followed = d.confirmed
 	}
-	switch r := q.Router; {
-	case q.done || d.confirmed:
-	case q.Due(d.since+2*followPatience(r)) && q.reader.shelf.Detour(q.Now):
-		q.Close(ErrNoCopies)
-	case q.Due(d.since + r.Patience() + r.Grace):
+	if !q.done && !d.confirmed && q.Due(d.since+longestCopyWait(q.Router)) {
 		q.Close(errBehind)
 	}
 }

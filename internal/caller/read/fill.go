@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
@@ -26,7 +25,6 @@ type fill struct {
 	*Query
 	order   *follow.Fill
 	builder *follow.Builder
-	begunAt time.Duration
 	// tell wakes the Follower.
 	tell func()
 
@@ -44,19 +42,12 @@ const fillStep = 1 << 20
 func (f *Follower) stepFills() {
 	f.fills = slices.DeleteFunc(f.fills, f.tendFill)
 	room := f.cores * (usualFills + int(f.lateness/latenessPerFill))
-	for _, fl := range f.fills {
-		// One that waits for a busy keeper uses nothing here, and must not hold up those of other keepers.
-		if fl.bytes.Load() == 0 && f.Due(fl.begunAt+flow.Late) {
-			room++
-		}
-	}
 	for len(f.fills) < min(room, maxFills) {
 		order := f.shelf.NextFill()
 		if order == nil {
 			return
 		}
-		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From), tell: f.Net.Wake, begunAt: f.Now}
-		f.Due(f.Now + flow.Late)
+		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From), tell: f.Net.Wake}
 		f.fills = append(f.fills, next)
 		f.start(func(network route.Network) route.Operation {
 			q := f.reader.Query(network, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})

@@ -10,7 +10,10 @@ import (
 	"meterline/internal/points/keys"
 )
 
-var errBehind = fmt.Errorf("%w: busy: this client is behind with its copies of busy feeders", route.ErrUnavailable)
+var errBehind = fmt.Errorf("%w: busy: this client is behind with its copies of busy feeders, or their keepers are", route.ErrUnavailable)
+
+// longestCopyWait ends with a refusal. Only a fault sends a query the plain way, which costs far more than the wait.
+func longestCopyWait(r *route.Router) time.Duration { return r.Patience() + r.Grace }
 
 // followed is a query's use of a copy.
 type followed struct {
@@ -76,11 +79,11 @@ func (f *followed) step(q *Query) bool {
 	switch r := q.Router; {
 	case f.reader != nil:
 		q.Tally.Followed = true
-	case decided || f.plain || q.Due(f.since+2*followPatience(r)) && q.reader.shelf.Detour(q.Now):
-		if f.plain, q.Spent = true, min(q.Now-f.since, 2*followPatience(r)); f.joined {
+	case decided || f.plain:
+		if f.plain, q.Spent = true, min(q.Now-f.since, r.Patience()/3*2); f.joined {
 			f.waiter.Leave()
 		}
-	case q.Due(f.since + r.Patience() + r.Grace):
+	case q.Due(f.since + longestCopyWait(r)):
 		q.Close(errBehind)
 	}
 	return !f.plain

@@ -55,9 +55,11 @@ type Follower struct {
 	lateness    time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
-	needs    []follow.Need
-	places   []route.Place // of needs
-	done     bool
+	// blocked counts the calls that the latest round would have made, had their keepers had room.
+	blocked int
+	needs   []follow.Need
+	places  []route.Place // of needs
+	done    bool
 }
 
 // Follow makes the client's later queries use copies. Call it at most once, before any query.
@@ -68,7 +70,7 @@ func (r *Reader) Follow(network route.Network, config Following) *Follower {
 	return &Follower{
 		Env: route.Env{Router: r.router, Net: network}, reader: r, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
 		keepers: map[string]*keeper{},
-		slow:    flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
+		slow:    flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: route.DefaultPatience},
 		usual:   flow.Percentile{OneIn: 2, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence},
 	}
 }
@@ -125,6 +127,7 @@ func (f *Follower) ask(wave bool) {
 	var round follow.Round
 	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
 	first := len(f.calls)
+	f.blocked = 0
 	f.findPlaces()
 	for i := 0; i < len(f.needs); i++ {
 		need := f.needs[i]
@@ -137,11 +140,12 @@ func (f *Follower) ask(wave bool) {
 		var putOff bool
 		cut := at.Route != nil && at.Span.End.Less(p.Span.End)
 		if !cut {
-			call, putOff = f.callFor(p, at, crowded)
+			call, putOff = f.callFor(p, at, round, crowded)
 		}
 		switch {
 		case call != nil:
-			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
+			call.round, call.needs = round, append(call.needs, need)
+			p.Asked, p.AskedAt, p.Open = round, f.Now, p.Open+1
 			ask := protocol.FollowAsk{Range: at.Route.ID, Generation: at.Route.Generation(), Span: p.Span, LookUp: c == nil}
 			if c != nil {
 				ask.From, ask.Since, ask.Record = c.From, p.At, need.Record.Version()
@@ -152,11 +156,11 @@ func (f *Follower) ask(wave bool) {
 		case cut && c != nil:
 			left, right := c.Split(p, at.Span.End)
 			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
-		case putOff || p.Open > 0:
+		case putOff || cut && p.Open > 0:
 		case c == nil:
 			f.shelf.LookedUp(need, round, nil)
 		default:
-			p.Tried = nil
+			p.Tried, p.Faulted = nil, false
 			f.shelf.Rest(f.Now, c)
 		}
 	}
@@ -169,12 +173,12 @@ func (f *Follower) ask(wave bool) {
 		call.keeper.Called(f.Now, f.Now)
 		call.env = route.Env{Router: f.Router, Net: f.Net, Now: f.Now, WakeAt: f.WakeAt, Owed: true}
 		call.Call = call.env.Send(&route.Call{Addr: call.keeper.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
-		f.WakeAt = min(call.env.WakeAt, f.Now+f.hedgeDelay(call))
+		f.WakeAt = min(call.env.WakeAt, f.Now+min(f.hedgeDelay(call), flow.Silence/2))
 	}
 	f.shelf.Settle(f.Now)
 	if f.troubled = false; wave {
 		f.waveAt = f.Now
-		f.pace.Spend(f.Now, time.Duration(len(f.calls)-first)*callGap/time.Duration(f.cores), f.longestGap())
+		f.pace.Spend(f.Now, time.Duration(len(f.calls)-first+f.blocked)*callGap/time.Duration(f.cores), f.longestGap())
 	}
 }
 
@@ -193,7 +197,7 @@ func (f *Follower) Done() bool { return f.done }
 // Err is always nil.
 func (f *Follower) Err() error { return nil }
 
-// Close ends its calls. Queries that wait for it go the plain way in the end.
+// Close ends its calls. Queries that wait for it are refused in the end.
 func (f *Follower) Close(error) {
 	for _, call := range f.calls {
 		f.hangUp(call)

@@ -14,8 +14,21 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// A part that has been in two slow calls may be their cause, and shares a call with no other range.
-const aloneAfter = 2
+const (
+	// A part that has been in two calls that stood out may be their cause, and shares a call with no other range.
+	aloneAfter = 2
+	// mostAwaited lets one round travel while the keeper works on another.
+	mostAwaited = 2
+	// When all keepers are slow, they are asked again after this long at least, in case a call was lost. One that has a fault says so sooner.
+	startOverAfter = 2 * flow.Memory
+)
+
+// lane counts the calls to one keeper that are out, and do not stand out as slow.
+type lane struct {
+	awaited int
+	// blocked is the latest round that had to leave out a part, or zero if a place has come free since.
+	blocked follow.Round
+}
 
 // keeper is what a Follower knows of a node.
 type keeper struct {
@@ -25,6 +38,39 @@ type keeper struct {
 	route.Spacing
 	// drafts are its calls of the round that is being made.
 	drafts []*followCall
+	// Calls that go alone may wait for a range that is down, so they have places of their own.
+	shared, alone lane
+}
+
+func (k *keeper) lane(alone bool) *lane {
+	if alone {
+		return &k.alone
+	}
+	return &k.shared
+}
+
+// hasRoom lets a round that has begun go on, since it takes several calls if its asks are too many for one.
+func (k *keeper) hasRoom(alone bool) bool {
+	return k.lane(alone).awaited < mostAwaited || !alone && slices.ContainsFunc(k.drafts, func(c *followCall) bool { return !c.alone })
+}
+
+// release frees a call's place, and has the parts that wait for it asked for.
+func (f *Follower) release(call *followCall) {
+	if call.released {
+		return
+	}
+	call.released = true
+	l := call.keeper.lane(call.alone)
+	if l.awaited--; l.blocked > 0 {
+		l.blocked, f.troubled = 0, f.troubled || call.alone
+		f.putOff(f.Now)
+	}
+}
+
+// putOff asks for a wave, for a part that cannot be asked for sooner.
+func (f *Follower) putOff(until time.Duration) {
+	f.putOffUntil = min(cmp.Or(f.putOffUntil, until), until)
+	f.Due(f.putOffUntil)
 }
 
 func (f *Follower) keeperAt(addr string) *keeper {
@@ -47,25 +93,41 @@ func (k *keeper) wanted(now time.Duration) time.Duration {
 	return k.Pause / maxWaveGap
 }
 
-// callFor returns the call of this round that is to ask for a part. With none, the part is put off, or else no keeper is left to ask.
-func (f *Follower) callFor(p *follow.Part, at route.Place, crowded bool) (shared *followCall, putOff bool) {
+// untried appends the keepers that a part may be asked of. With none, it is put off, or else a fault has left it no hope.
+func (f *Follower) untried(keepers []*keeper, p *follow.Part, at route.Place) (_ []*keeper, putOff bool) {
 	if at.Route == nil {
-		return nil, false
+		return nil, p.Open > 0
 	}
-	var buffer [cluster.Voters + 1]*keeper
-	keepers := buffer[:0]
 	for _, seat := range at.Route.Seats {
 		if seat.Keeper && !slices.Contains(p.Tried, seat.Node.Addr) {
 			keepers = append(keepers, f.keeperAt(seat.Node.Addr))
 		}
 	}
+	switch againAt := p.AskedAt + max(startOverAfter, 4*f.slow.Value); {
+	case len(keepers) > 0 || len(p.Tried) == 0 || p.Open == 0 && p.Faulted:
+		return keepers, false
+	case f.Now < againAt:
+		f.putOff(againAt)
+		return nil, true
+	}
+	p.Tried, p.Faulted = nil, false
+	return f.untried(keepers, p, at)
+}
+
+// callFor returns the call of this round that is to ask for a part. With none, the part is put off, or else no keeper is left to ask.
+func (f *Follower) callFor(p *follow.Part, at route.Place, round follow.Round, crowded bool) (shared *followCall, putOff bool) {
+	var buffer [cluster.Voters + 1]*keeper
+	keepers, putOff := f.untried(buffer[:0], p, at)
+	if len(keepers) == 0 {
+		return nil, putOff
+	}
+	alone := p.Stalls >= aloneAfter
 	if len(keepers) > 1 && at.Shuns(f.Now) {
 		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return k.addr == at.Shunned })
 	}
 	slices.SortFunc(keepers, func(a, b *keeper) int {
 		return cmp.Or(cmp.Compare(a.wanted(f.Now), b.wanted(f.Now)), cmp.Compare(a.rank, b.rank))
 	})
-	alone := len(p.Tried) >= aloneAfter
 	for i, k := range keepers {
 		for _, call := range k.drafts {
 			switch {
@@ -77,15 +139,23 @@ func (f *Follower) callFor(p *follow.Part, at route.Place, crowded bool) (shared
 			}
 		}
 	}
-	if shared != nil || len(keepers) == 0 {
+	if shared != nil {
 		return shared, false
 	}
 	k := f.choose(keepers, crowded)
 	if f.Now < k.OpenAt() {
-		f.putOffUntil = min(cmp.Or(f.putOffUntil, k.OpenAt()), k.OpenAt())
-		f.Due(f.putOffUntil)
+		f.putOff(k.OpenAt())
 		return nil, true
 	}
+	l := k.lane(alone)
+	if !k.hasRoom(alone) {
+		if l.blocked != round {
+			l.blocked = round
+			f.blocked++
+		}
+		return nil, true
+	}
+	l.awaited++
 	shared = &followCall{keeper: k, alone: alone}
 	f.calls, k.drafts = append(f.calls, shared), append(k.drafts, shared)
 	return shared, false

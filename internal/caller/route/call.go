@@ -101,7 +101,7 @@ type Call struct {
 	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
 	Unhurried bool
 
-	// ForMany marks a carried wave's. To refuse it would fail nearly all of the cluster's writes.
+	// ForMany marks a carried wave's, or a copy's. To refuse it would fail nearly all of the cluster's writes, or send many queries the plain way.
 	ForMany bool
 	// ForEntries marks a parcel that waits only for the directory.
 	ForEntries bool

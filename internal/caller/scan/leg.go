@@ -356,7 +356,7 @@ func (l *leg) call(at route.Place) {
 	if l.flanks != nil {
 		_ = request.Flanks.Set(l.env.Router, *l.flanks) // until then, the other blocks are passed over here
 	}
-	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID}, request)
+	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID, ForMany: l.env.ForCopy}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.Route, asked: l.selection.Span})
 	l.env.Due(l.env.Now + l.hedgeDelay())
 }
@@ -420,9 +420,13 @@ func (l *leg) untried(at route.Place, keepers []string) []string {
 	return keepers
 }
 
-// hedgeDelay is when to look at a silent call. One that is suited is then probed, with time for the answer before a race.
+// isDearToRace reports whether a race would spread an overload. It would cost a keeper that is not suited several times the disk,
+// and any keeper many times the CPU if the scan is for a copy.
+func (l *leg) isDearToRace() bool { return l.suited || l.env.ForCopy }
+
+// hedgeDelay is when to look at a silent call. One that is dear to race is then probed, with time for the answer before a race.
 func (l *leg) hedgeDelay() time.Duration {
-	if l.suited {
+	if l.isDearToRace() {
 		return l.env.Router.Stillness(l.env.Now, l.calls[len(l.calls)-1].Call) / 2
 	}
 	return min(l.env.Router.HedgeDelay()<<min(len(l.calls)-1, 8), l.env.Router.Silence())
@@ -436,7 +440,7 @@ func (l *leg) hedgeDue() bool {
 	}
 	call := l.calls[len(l.calls)-1].Call
 	sentAt, heardAt := r.Progress(call)
-	if l.suited { // A race would cost another keeper several times the disk, and spread an overload. So a quiet keeper is probed first.
+	if l.isDearToRace() {
 		quietFrom := max(since, r.AliveAt(call))
 		if l.env.Due(quietFrom + l.hedgeDelay()) {
 			r.Probe(l.env.Now, call)
@@ -456,9 +460,9 @@ func (l *leg) relief(keepers []string) []string {
 	return l.spare(r.WithRoom(keepers, l.class()))
 }
 
-// spare cuts keepers down to those that may take a busy one's work. In a dearer order it takes several times the disk, so they must be idle.
+// spare cuts keepers down to those that may take a busy one's work. If that is dear, they must be idle.
 func (l *leg) spare(keepers []string) []string {
-	if !l.suited {
+	if !l.isDearToRace() {
 		return keepers
 	}
 	return l.env.Router.Uncongested(l.env.Now, keepers, l.class())

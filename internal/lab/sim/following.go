@@ -41,6 +41,7 @@ func (w *world) newWatcher(config read.Following) *watcher {
 	}
 	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: c.rand.IntN(feeders)}
 	c.run(v.follower, math.MaxInt64/2, func() {
+		c.probe() // it waits for keepers that answer
 		if stats := v.follower.Stats(); stats.Bytes > config.Bytes {
 			w.failf("copies take %d bytes of a budget of %d", stats.Bytes, config.Bytes)
 		}
