@@ -102,7 +102,7 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 	disk := r.diskGate.Use(turn)
 	defer disk.End()
 	frames.SetWaiter(disk.Wait)
-	frames.SetYield(yield)
+	frames.SetYield(yield, turn.Aside)
 	// A caller may vanish without a word, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()

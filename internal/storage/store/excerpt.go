@@ -51,13 +51,14 @@ type excerpts struct {
 type excerpt struct {
 	view *view
 	sel  keys.Selection
-	// making is held by the one scan that is bringing the pages up to date.
-	making sync.Mutex
 
 	// Guarded by excerpts.mu.
-	asks  int     // since the last Age
-	pages []*page // replaced, never changed
-	bytes int64
+	// making is set while one scan passes over the pages to bring them up to date, and closed after that. passes counts those that have begun.
+	making chan struct{}
+	passes int
+	asks   int     // since the last Age
+	pages  []*page // replaced, never changed
+	bytes  int64
 	// unfit means that it is not recent, is too large, or could not be read.
 	unfit bool
 }
@@ -82,31 +83,73 @@ func onGrid(sel keys.Selection) keys.Selection {
 	return sel
 }
 
-// recentPages returns up-to-date pages that hold all of sel, or nil if it is to be read in the plain way.
-func (s *Store) recentPages(v *view, sel keys.Selection, atOnce bool) []*page {
+// recentPages returns up-to-date pages that hold all of the scan's selection, or nil if it is to be read in the plain way.
+func (sc *Scan) recentPages() []*page {
+	s, sel := sc.store, sc.reader.sel
 	if sel.From >= sel.To || sel.Span.Empty() || keys.OneMeter(sel.Span) || s.pinned {
 		return nil
 	}
 	shareAfter := s.engine.options.ShareAfter
-	if atOnce {
+	if sc.shared {
 		shareAfter = 1
 	}
-	x := s.excerpts.ask(v, onGrid(sel), shareAfter)
+	x := s.excerpts.ask(sc.view, onGrid(sel), shareAfter)
 	if x == nil {
 		return nil
 	}
-	x.making.Lock()
-	defer x.making.Unlock()
-	// One pass is enough: a page that goes stale behind it has a write that came after this scan began.
+	// A pass that begins after this scan did has all that the scan must see. So this waits for two at most.
+	for enough := s.excerpts.nextPass(x); ; {
+		pages, making, mine := s.excerpts.claim(x, enough)
+		switch {
+		case mine:
+			return s.refresh(x, sc.yield)
+		case making == nil:
+			return pages
+		}
+		sc.standAside(func() { <-making })
+	}
+}
+
+// refresh makes the pass that its caller has claimed. One is enough: a page that goes stale behind it has a write that came later.
+func (s *Store) refresh(x *excerpt, yield func()) []*page {
+	defer s.excerpts.endPass(x)
 	for next := 0; ; {
 		pages, from, to := s.excerpts.takeStale(x, next)
 		if from == to {
 			return pages
 		}
-		fresh := s.makePages(x, keys.Span{Start: pages[from].span.Start, End: pages[to-1].span.End})
+		fresh := s.makePages(x, keys.Span{Start: pages[from].span.Start, End: pages[to-1].span.End}, yield)
 		s.engine.excerptBytes.Add(s.excerpts.replace(x, from, to, fresh))
 		next = from + len(fresh)
 	}
+}
+
+func (xs *excerpts) nextPass(x *excerpt) int {
+	xs.mu.Lock()
+	defer xs.mu.Unlock()
+	return x.passes + 1
+}
+
+// claim returns pages that are as new as a given pass would make them. Otherwise it returns a pass to wait for, or begins the caller's own.
+func (xs *excerpts) claim(x *excerpt, enough int) (pages []*page, making <-chan struct{}, mine bool) {
+	xs.mu.Lock()
+	defer xs.mu.Unlock()
+	switch {
+	case x.making != nil && x.passes <= enough:
+		return nil, x.making, false
+	case x.passes >= enough || !slices.ContainsFunc(x.pages, func(p *page) bool { return p.stale }):
+		return x.pages, nil, false
+	}
+	x.making = make(chan struct{})
+	x.passes++
+	return nil, nil, true
+}
+
+func (xs *excerpts) endPass(x *excerpt) {
+	xs.mu.Lock()
+	defer xs.mu.Unlock()
+	close(x.making)
+	x.making = nil
 }
 
 // ask counts a scan, and returns its excerpt if it is to have one.

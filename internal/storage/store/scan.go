@@ -39,8 +39,9 @@ type Scan struct {
 	// pages is what is left to send, if the scan reads an excerpt.
 	pages  []*page
 	shared bool
-	// yield may be nil.
+	// yield and aside may be nil.
 	yield func()
+	aside Waiter
 	// calling is set while the scan makes a roll call.
 	calling *calling
 	part    *Hole
@@ -115,7 +116,17 @@ func (sc *Scan) Span() keys.Span { return sc.span }
 func (sc *Scan) SetWaiter(w Waiter) { sc.reader.fetcher.waiter = w }
 
 // SetYield has yield called often while a piece is made. One of thousands of short series takes several milliseconds.
-func (sc *Scan) SetYield(yield func()) { sc.yield = yield }
+// A wait for another scan runs through aside.
+func (sc *Scan) SetYield(yield func(), aside Waiter) { sc.yield, sc.aside = yield, aside }
+
+// standAside must not keep a turn at the cores, which the scan that it waits for may need.
+func (sc *Scan) standAside(wait func()) {
+	if sc.aside != nil {
+		sc.aside(wait)
+	} else {
+		sc.reader.fetcher.aside(wait)
+	}
+}
 
 // Share gives a recent window an excerpt, however seldom it has been asked for.
 func (sc *Scan) Share() { sc.shared = true }
@@ -133,7 +144,7 @@ func (sc *Scan) Unpaused() { sc.reader.unpaused = true }
 // data the error is ErrHole, and the store has gained that hole.
 func (sc *Scan) Next() (Piece, error) {
 	if sc.err == nil && sc.pages == nil && sc.view != nil && !sc.reader.started {
-		sc.pages = sc.store.recentPages(sc.view, sc.reader.sel, sc.shared)
+		sc.pages = sc.recentPages()
 	}
 	if sc.err != nil || sc.pages == nil {
 		return sc.nextPiece(nil)

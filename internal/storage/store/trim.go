@@ -15,13 +15,15 @@ const (
 	excerptShare = 4
 	// A block of at least wholePoints goes into a page as it is, unless much of it lies outside the window.
 	wholePoints = 64
+	// runsPerYield take a few hundredths of a millisecond to cut.
+	runsPerYield = 16
 )
 
 var errNoRoom = errors.New("no room for the excerpt")
 
 // makePages reads part of an excerpt. It returns nil if that fails, for whatever
-// reason: the plain scan that follows will meet anything that matters.
-func (s *Store) makePages(x *excerpt, span keys.Span) []*page {
+// reason: the plain scan that follows will meet anything that matters. yield may be nil.
+func (s *Store) makePages(x *excerpt, span keys.Span, yield func()) []*page {
 	sel, limit := x.sel, s.engine.options.ExcerptBytes
 	sel.Span = span
 	sc := s.startScan(x.view, sel, everyLayer)
@@ -32,7 +34,10 @@ func (s *Store) makePages(x *excerpt, span keys.Span) []*page {
 	room := min(limit/excerptShare, limit-s.engine.excerptBytes.Load())
 	t := trimmer{from: sel.From, to: sel.To, pageBytes: s.engine.options.PageBytes, pages: []*page{{span: span}}}
 	err := sc.reader.guard(func() error {
-		for r := sc.reader.runs.Next(); r != nil; r = sc.reader.runs.Next() {
+		for i, r := 1, sc.reader.runs.Next(); r != nil; i, r = i+1, sc.reader.runs.Next() {
+			if i%runsPerYield == 0 && yield != nil {
+				yield()
+			}
 			if err := t.add(r); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ func TestAScanGivesWayWithinAPieceAndHoldsUpNoFlushMeanwhile(t *testing.T) {
 	sc.SetYield(func() {
 		yields++
 		r.flush()
-	})
+	}, nil)
 	piece, err := sc.Next()
 	must(t, err)
 	if yields < 10 || piece.Runs < 1000 || !piece.Last {
