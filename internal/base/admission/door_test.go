@@ -201,3 +201,20 @@ func TestWritesThatWaitBehindEachOtherAreServedAtCapacity(t *testing.T) {
 		}
 	})
 }
+
+// Such writes wait for the nodes' loops, or for beats. To let fewer in makes none of them sooner.
+func TestWritesThatAreSlowHoweverFewNarrowNoDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &shop{Door: NewDoor(flow.Write)}
+		slow := s.offer(flow.Lane{}, 100*time.Millisecond, 30*time.Second, func(p *Pass) {
+			for range 5 {
+				time.Sleep(flow.MaxPause)
+				p.Renew()
+			}
+		})
+		places, _ := s.State()
+		if s.wait(); slow.failed.Load() > 0 {
+			t.Errorf("%d of 300 writes failed, through %d places", slow.failed.Load(), places)
+		}
+	})
+}

@@ -10,7 +10,7 @@ func Entrance(c Class) Window {
 	switch c {
 	case Write:
 		// Writes put up with more, so that where both are late it is the reads that give way. Deeper queues also share more syncs.
-		return Window{Elastic: true, Least: minWidth / 2, First: Few / 4, Late: 3 * Late}
+		return Window{Elastic: true, Least: minWidth / 2, First: Few / 4, Late: 3 * Late, Patient: true}
 	case Bulk:
 		// These are always late, and memory bounds them.
 		return Window{Elastic: true, Least: Few / 2}
@@ -24,7 +24,11 @@ func Entrance(c Class) Window {
 func (w *Window) Ended(now, took, allowed time.Duration) {
 	const span = 2 * Memory
 	w.ended, w.endedAt = w.ended*float64(span)/float64(span+now-w.endedAt)+1, now
-	if took > max(allowed/3*2, Memory) && w.overtakenFrom < now-took/2 {
+	tooLong := allowed / 3 * 2
+	if w.Patient {
+		tooLong = allowed / 8 * 7
+	}
+	if took > max(tooLong, Memory) && w.overtakenFrom < now-took/2 {
 		w.width = min(w.width, max(w.ended*float64(allowed/3)/float64(span), minWidth/2))
 		w.Sound(now, true)
 	}

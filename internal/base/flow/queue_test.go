@@ -1,6 +1,9 @@
 package flow
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAFewWritesAreNotRefusedForAWaitThatReadsShare(t *testing.T) {
 	var q Queue[int]
@@ -16,5 +19,23 @@ func TestAFewWritesAreNotRefusedForAWaitThatReadsShare(t *testing.T) {
 	}
 	if !refused() {
 		t.Error("a crowd of writes is let in")
+	}
+}
+
+func TestWritesGoFirstAndLeaveReadsAShare(t *testing.T) {
+	var q Queue[int]
+	for _, c := range []Class{Write, Small, Scan, Bulk} {
+		q.Push(0, c, 0)
+	}
+	writes := 0
+	for range 1000 {
+		_, c, _ := q.Pop()
+		q.Charge(c, time.Millisecond)
+		if q.Push(0, c, 0); c == Write {
+			writes++
+		}
+	}
+	if writes < 800 || writes > 920 {
+		t.Errorf("writes had %d of 1,000 turns", writes)
 	}
 }

@@ -15,6 +15,9 @@ type Window struct {
 	Fixed bool
 	// Late, if set, takes the place of the constant.
 	Late time.Duration
+	// Patient has Ended narrow it only for requests that ran out of time, or all but did. Those that are slow however
+	// few are let in would otherwise more than halve it in each round, down to two.
+	Patient bool
 	// Elastic adds a place for each ticket that is Stuck while others wait, so that an outage of most ranges leaves the rest their rate.
 	Elastic bool
 	// width is zero until the first use.
