@@ -40,6 +40,7 @@ func (r *runner) gauge(ctx context.Context) error {
 		}
 		measured, idle := gauges, idleness.measure(now, gauges.CPU)
 		r.metrics.idle.Set(idle)
+		r.gatherer.SetRoom(idle)
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)
 		}

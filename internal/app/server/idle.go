@@ -2,6 +2,7 @@ package server
 
 import (
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -12,7 +13,7 @@ import (
 type idleGauge struct {
 	share   float64
 	at, cpu time.Duration
-	// These are the machine's, in seconds. Time that its host withholds is not idle.
+	// These are of those cores, in seconds. Time that its host withholds is not idle.
 	idle, all float64
 }
 
@@ -31,13 +32,32 @@ func (g *idleGauge) measure(now, cpu time.Duration) float64 {
 	return g.share
 }
 
-// readMachine changes nothing on a system that does not tell.
+// readMachine counts only the cores that the process may use. It changes nothing on a system that does not tell.
 func (g *idleGauge) readMachine() {
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if stat, err := proc.Stat(); err == nil {
-			t := stat.CPUTotal
-			g.idle = t.Idle + t.Iowait
-			g.all = g.idle + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return
+	}
+	allowed := allowedCores(proc)
+	g.idle, g.all = 0, 0
+	for core, t := range stat.CPU {
+		if len(allowed) == 0 || slices.Contains(allowed, uint64(core)) {
+			g.idle += t.Idle + t.Iowait
+			g.all += t.Idle + t.Iowait + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
 		}
 	}
+}
+
+// allowedCores returns nil if they are not known.
+func allowedCores(proc procfs.FS) []uint64 {
+	if self, err := proc.Self(); err == nil {
+		if status, err := self.NewStatus(); err == nil {
+			return status.CpusAllowedList
+		}
+	}
+	return nil
 }

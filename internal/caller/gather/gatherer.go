@@ -53,6 +53,8 @@ type Gatherer struct {
 	listings listings
 	// influxUntil is a time of its clock.
 	influxUntil atomic.Int64
+	// full means that the machine has few cores to spare.
+	full atomic.Bool
 
 	mu    sync.Mutex
 	spans map[keys.Span]*gathering
@@ -72,7 +74,11 @@ type Gatherer struct {
 type gathering struct {
 	span keys.Span
 	tempo
-	credit credit
+	// carried means that its latest offer came by a courier. Only then does its credit count.
+	carried bool
+	credit  credit
+	// out counts its waves that have left, and are not yet half answered.
+	out int
 	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
 	warmAt time.Duration
 	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
@@ -267,7 +273,7 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 		return refusal
 	}
 	of.hear(now, request)
-	if of.carriedRanges = 0; item.Carried {
+	if of.carried, of.carriedRanges = item.Carried, 0; item.Carried {
 		of.carriedRanges = len(of.known)
 	}
 	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
@@ -311,7 +317,7 @@ func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.
 	if refusal := g.refuseOffer(bytes); refusal != nil {
 		return refusal
 	}
-	g.spans[at.span], at.askedAt, at.tempo = at, now, tempoOf(request)
+	g.spans[at.span], at.askedAt, at.tempo, at.carried = at, now, tempoOf(request), item.Carried
 	var w *Wave
 	if space == keys.DirectorySpace {
 		w = g.rollFor(now, at, request)
@@ -402,7 +408,7 @@ func (g *Gatherer) depart(w *Wave) bool {
 		return false
 	}
 	at := w.gathering
-	at.leftAt = w.Now
+	at.leftAt, at.out = w.Now, at.out+1
 	at.credit.spend(w.Now, at.period())
 	w.forget()
 	return true
@@ -453,6 +459,7 @@ func (g *Gatherer) halfAnswered(w *Wave) {
 	defer g.mu.Unlock()
 	took := w.Now - w.leftAt
 	w.gathering.took = min(took, (w.gathering.took+took)/2)
+	g.land(w)
 }
 
 func (g *Gatherer) setBehind(w *Wave, behind bool) {
@@ -472,7 +479,9 @@ func (g *Gatherer) end(w *Wave) {
 	g.setBehind(w, false)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w.forget()
+	if w.forget(); w.rounds.Identity != nil && !w.timed {
+		g.land(w)
+	}
 	delete(g.heldSince, w)
 	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
 }

@@ -7,12 +7,15 @@ import (
 )
 
 // A wave costs each of its ranges an entry however few its points, and a trip costs a call. The plan's beat is how often the cluster's cores can afford that.
-// One that has credit leaves at once. Any other waits for the beat, at which those of all nodes leave together, and share envelopes and syncs. See journal/pacing.md.
+// At the beat those of all nodes leave together, and share envelopes and syncs. While the cores are idle, a wave waits only for the one before it.
+// Where there are couriers, no node can tell that, and what has credit leaves at once. See journal/pacing.md.
 
 const (
+	// With leastIdle of its cores to spare, a node spends them on shorter waits.
+	leastIdle = 0.5
 	// Credit builds up for so many beats.
 	creditBeats = 4
-	// A wave with paidPiece points for each range costs no more for its entries than for those, and so needs no credit. One with fullWavePiece
+	// A wave with paidPiece points for each range costs no more for its entries than for those, and so need not wait. One with fullWavePiece
 	// is closed, and leaves even though it then shares no sync. A piece has room for ten times as many.
 	paidPiece, fullWavePiece = 1024, 8192
 	// A carried gatherer may spend a tenth of a core on calling its ranges, which takes rangeBeat of the beat for each.
@@ -60,12 +63,34 @@ func (at *gathering) period() time.Duration {
 	return period
 }
 
+// SetRoom takes the share of the machine's cores that has lately been idle. Until then they are taken to be so.
+func (g *Gatherer) SetRoom(idle float64) { g.full.Store(idle < leastIdle) }
+
+// hasRoom reports whether a span's waves need no beat. How soon its ranges answer is the only word of other machines' cores. It needs mu.
+func (g *Gatherer) hasRoom(at *gathering) bool {
+	return !at.carried && !g.full.Load() && 2*at.took <= at.beat
+}
+
 // departureOf returns when a new wave is to leave. It needs mu.
 func (g *Gatherer) departureOf(now time.Duration, at *gathering) time.Duration {
-	if period := at.period(); !at.credit.allows(now, period) {
-		return now + g.sender.until(period, 0)
+	period := at.period()
+	if at.carried && at.credit.allows(now, period) || g.hasRoom(at) && at.out == 0 {
+		return now
 	}
-	return now
+	return now + g.sender.until(period, 0)
+}
+
+// land notes that a wave is half answered, or has ended before that. It needs mu.
+func (g *Gatherer) land(w *Wave) {
+	at := w.gathering
+	if at.out--; at.out > 0 || !g.hasRoom(at) {
+		return
+	}
+	for _, next := range [...]*Wave{at.open, at.enrolling} {
+		if next != nil {
+			next.leaveBy(w.Now)
+		}
+	}
 }
 
 // hasAllSenders reports whether a wave would wait in vain, since each sender waits for its answer before it writes again.

@@ -132,4 +132,5 @@ func (m *machine) openGatherer() {
 		task.Over(c)
 		w.after(0, func() { c.run(task, task.Life(), func() {}, func() {}) })
 	})
+	m.gatherer.SetRoom(w.idle)
 }

@@ -109,7 +109,7 @@ var gatheringBugs = []plantedBug{
 }
 
 // tellGathered begins a story at a beat of the waves. They are as slow as can be, and have all that they need to save the first client's meters.
-// It is told twice: with credit, so that each offer has a wave of its own, and with none, so that offers meet.
+// It is told twice: on idle cores, so that each offer has a wave of its own, and on full ones, so that offers meet.
 func tellGathered(t *testing.T, story func(*world)) {
 	t.Helper()
 	t.Parallel()
@@ -121,29 +121,41 @@ func tellGathered(t *testing.T, story func(*world)) {
 			story(w)
 		})
 	})
-	t.Run("at the beat", func(t *testing.T) { tellWithNoCredit(t, story) })
+	t.Run("at the beat", func(t *testing.T) { tellAtTheBeat(t, story) })
 }
 
-// tellWithNoCredit begins a story just after a beat for which a wave has had to wait.
-func tellWithNoCredit(t *testing.T, story func(*world)) {
+// tellAtTheBeat begins a story just after a beat for which a wave has had to wait.
+func tellAtTheBeat(t *testing.T, story func(*world)) {
 	t.Helper()
 	script(t, func(w *world) {
 		w.beginGathering()
 		w.weather.intercept = slowWaves
-		w.spendCredit()
+		w.fillCores()
 		story(w)
 	})
 }
 
-func (w *world) spendCredit() {
-	for range 7 {
+// fillCores has waves wait for the beat, and returns just after one.
+func (w *world) fillCores() {
+	w.setIdle(0)
+	for range 3 {
 		w.complain(w.write(w.newClient(), w.spread()))
+	}
+}
+
+func (w *world) setIdle(share float64) {
+	w.idle = share
+	for _, m := range w.machines {
+		if m.gatherer != nil {
+			m.gatherer.SetRoom(share)
+		}
 	}
 }
 
 func (w *world) beginGathering() {
 	w.holdDice(true)
 	w.scattered = 1
+	w.setIdle(1)
 	w.until("a gathered write", func() bool { return w.write(w.newClient(), w.spread()) == nil && w.counts["offers saved"] > 1 })
 }
 
@@ -222,7 +234,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers(t *testing.T) {
 		held := w.abandonOffer(points)
 		w.complain(w.write(corrector, points))
 		w.weather.intercept = slowWaves
-		w.spendCredit()
+		w.fillCores()
 		other.carry = func(addr string, x *exchange) {
 			other.carry = nil
 			w.call(addr, x)
@@ -389,7 +401,7 @@ func TestAStuckMemberOfAWaveHoldsUpNoOther(t *testing.T) {
 }
 
 func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
-	tellWithNoCredit(t, func(w *world) {
+	tellAtTheBeat(t, func(w *world) {
 		const writes = 20
 		pieces, saved := 0, 0
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -468,7 +480,7 @@ func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
 
 // A spare would take its holder's next write past the refusal.
 func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
-	tellWithNoCredit(t, func(w *world) {
+	tellAtTheBeat(t, func(w *world) {
 		leader, c, asked := w.settled(pointsRange).leader, w.newClient(), false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			if asked = asked || x.method == protocol.MethodWave; x.method != protocol.MethodWrite {

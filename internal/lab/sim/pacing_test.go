@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/wire/protocol"
 )
 
-func TestAWaveWaitsOnlyOnceItsCreditIsSpent(t *testing.T) {
+func TestAWaveWaitsForTheBeatOnlyOnFullCores(t *testing.T) {
 	script(t, func(w *world) {
 		const beat = protocol.MaxWavePace
 		w.beginGathering()
@@ -20,22 +21,46 @@ func TestAWaveWaitsOnlyOnceItsCreditIsSpent(t *testing.T) {
 			return w.now - began
 		}
 		for range 2 {
-			w.runFor(5*beat - w.now%beat)
-			if took := timed(3); took > beat*3/4 {
-				w.failf("three writes with credit took %v", took)
+			if w.setIdle(0.6); timed(20) > 5*beat {
+				w.failf("twenty writes on idle cores took over five beats")
 			}
-			if took := timed(10); took < 8*beat || took > 11*beat {
-				w.failf("ten more took %v", took)
+			w.setIdle(0.4)
+			if took := timed(10); took < 9*beat || took > 11*beat {
+				w.failf("ten on full cores took %v", took)
 			}
 		}
 	})
 }
 
+func TestOffersOnIdleCoresWaitForTheWaveBeforeThemAndShareTheNext(t *testing.T) {
+	script(t, func(w *world) {
+		const writes, delay = 20, 50 * time.Millisecond
+		w.beginGathering()
+		pieces := 0
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if deliver := x.deliver; x.method == protocol.MethodWrite {
+				pieces++
+				x.deliver = func(frame []byte, report flow.Report) { w.after(delay, func() { deliver(frame, report) }) }
+			}
+			return slowWaves(to, x)
+		}
+		w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
+		saved := 0
+		for i := range time.Duration(writes) {
+			w.after(i*2*time.Millisecond, func() { w.newClient().write(w.spread(), func(err error) { w.complain(err); saved++ }) })
+		}
+		if w.runFor(protocol.MaxWavePace * 3 / 4); saved < writes || pieces > writes/2 {
+			w.failf("%d of %d writes were saved before the beat, by %d pieces", saved, writes, pieces)
+		}
+	})
+}
+
 // It would otherwise save one batch a beat.
-func TestASenderThatIsAloneNeedsNoCredit(t *testing.T) {
+func TestASenderThatIsAloneWaitsForNoBeat(t *testing.T) {
 	script(t, func(w *world) {
 		w.beginGathering()
 		w.weather.intercept = slowWaves
+		w.setIdle(0)
 		w.runFor(3 * time.Second)
 		c, writes := w.newClient(), 0
 		for end := w.now + 10*protocol.MaxWavePace; w.now < end; writes++ {

@@ -57,6 +57,8 @@ type world struct {
 	skipping bool
 	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
 	hidesRollbacks bool
+	// idle is the share of its cores that each gatherer is told it has to spare.
+	idle float64
 	// copiesNoFolder has every old disk rolled back in place, where its own node cannot notice that.
 	copiesNoFolder bool
 	// lingering has some calls that were given up arrive after their leader has forgotten what came next.
@@ -127,7 +129,7 @@ type Counts map[string]int
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		random: random{rand.New(rand.NewPCG(seed, 0))}, seed: seed, streams: map[string]int{},
-		trace: trace, skipping: seed%2 == 1, hidesRollbacks: seed%4 != 0,
+		trace: trace, skipping: seed%2 == 1, hidesRollbacks: seed%4 != 0, idle: float64(min(seed%3, 1)),
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
