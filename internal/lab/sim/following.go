@@ -37,7 +37,7 @@ func (w *world) newWatcher(config read.Following) *watcher {
 	c := w.newClient()
 	config.Start = func(prepare func(route.Network) route.Operation) {
 		driver := &client{w: w, number: c.number, router: c.router}
-		driver.run(prepare(driver), math.MaxInt64/2, func() {}, func() {})
+		driver.run(prepare(driver), math.MaxInt64/2, driver.probe, func() {})
 	}
 	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: c.rand.IntN(feeders)}
 	c.run(v.follower, math.MaxInt64/2, func() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/keys"
@@ -144,5 +145,25 @@ func TestARangeThatFailsItsChecksHoldsUpOtherCopiesOnlyOnce(t *testing.T) {
 			w.failf("the sound range's queries took up to %v at first, and %v later", slices.Max(first), slices.Max(later))
 		}
 		w.runFor(5 * time.Second)
+	})
+}
+
+func TestAFillIsNotRacedWhileItsKeeperIsAlive(t *testing.T) {
+	tellFollowed(t, func(w *world, _ *watcher) {
+		v, scans := w.newWatcher(read.Following{Bytes: 16 << 20, Eager: true}), 0
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if deliver := x.deliver; x.method == protocol.MethodScan {
+				scans++
+				x.deliver = func(frame []byte, report flow.Report) {
+					w.after(500*time.Millisecond, func() { deliver(frame, report) })
+				}
+			}
+			return false
+		}
+		recent := feederRequest(0) // no scan of old history is raced either
+		recent.From, v.driver.router.TimeOfDay = 0, func() int64 { return 0 }
+		if w.complain(v.read(recent)); scans != 1 || v.follower.Stats().Fills != 1 {
+			w.failf("%d scans made %d copies", scans, v.follower.Stats().Fills)
+		}
 	})
 }
