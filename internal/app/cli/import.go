@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -71,6 +72,9 @@ message names the flag that settles it. It is safe to import a file again.`,
 			return err
 		}
 		defer done()
+		if path, err := filepath.Abs(args[0]); err == nil && args[0] != "-" {
+			o.Folders = csvimport.FoldersOf(path)
+		}
 		o.Note = func(note string) { sayf(cmd.ErrOrStderr(), "note: %s", note) }
 		switch err = checkNotKilled(in); {
 		case err != nil:

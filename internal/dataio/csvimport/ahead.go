@@ -19,7 +19,9 @@ type block struct {
 	err     error
 	errLine int
 	// plain takes the place of rows if they have no quotes. Another goroutine prepares it, and the draft.
-	plain    plainLines
+	plain plainLines
+	// stored takes their place in Parquet.
+	stored   storedRows
 	draft    draft
 	prepared sync.WaitGroup
 }
@@ -95,7 +97,7 @@ func appendEnds(ends []uint32, text []byte, separator byte) []uint32 {
 }
 
 // all splits the lines as csv would. A row is valid until the next.
-func (p *plainLines) all(yield func(*row, error) bool) {
+func (p *plainLines) all(yield func(*row, error) bool) (more bool) {
 	text, next, start := p.text, &row{line: p.line}, uint32(0)
 	var cells []string
 	for _, end := range p.ends {
@@ -108,10 +110,11 @@ func (p *plainLines) all(yield func(*row, error) bool) {
 		}
 		next.line++
 		if next.cells = cells; (len(cells) > 1 || cell != "" && cell != "\r") && !yield(next, nil) {
-			return
+			return false
 		}
 		cells = cells[:0]
 	}
+	return true
 }
 
 func isTrim(cell string) bool {
@@ -119,7 +122,9 @@ func isTrim(cell string) bool {
 }
 
 func (b *block) all(yield func(*row, error) bool) {
-	b.plain.all(yield)
+	if !b.plain.all(yield) || !b.stored.all(yield) {
+		return
+	}
 	for i := range b.rows {
 		if !yield(&b.rows[i], nil) {
 			return
@@ -132,8 +137,12 @@ func (b *block) all(yield func(*row, error) bool) {
 
 func (b *block) isLast() bool { return b.err != nil && !errors.Is(b.err, errQuoting) }
 
-// blocks yields each until the next, while other goroutines read and prepare later ones.
 func (r *rows) blocks(prepare func(*block)) iter.Seq[*block] {
+	return readBlocks(func(b *block) { r.fill(b, prepare) })
+}
+
+// readBlocks yields each until the next, while other goroutines fill and prepare later ones.
+func readBlocks(fill func(*block)) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
 		const ahead = 8
 		empty, full := make(chan *block, ahead), make(chan *block, ahead)
@@ -144,7 +153,7 @@ func (r *rows) blocks(prepare func(*block)) iter.Seq[*block] {
 		go func() {
 			defer close(full)
 			for b := range empty {
-				r.fill(b, prepare)
+				fill(b)
 				if full <- b; b.isLast() {
 					return
 				}

@@ -59,7 +59,7 @@ func TestNothingIsSavedAtATimeThatALaterRowOverturns(t *testing.T) {
 		{"date,period,w\n" + numbered("2026-03-29,%d,1\n", 1, 48), halfHours, "only 46 periods"},
 	} {
 		for _, in := range []io.Reader{strings.NewReader(c.text), bytes.NewBufferString(c.text)} {
-			if got, err := readText(in, c.options); got != "" || err == nil || !strings.Contains(err.Error(), c.want) {
+			if got, err := readText(t, in, c.options); got != "" || err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("%.60q from a %T: saved %.60q, and %v", c.text, in, got, err)
 			}
 		}
@@ -71,7 +71,7 @@ func TestAFileIsReadAgainFromWhereItWasOpened(t *testing.T) {
 	if _, err := in.Seek(int64(len("skip,me\n")), io.SeekStart); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readText(in, Options{}); err != nil {
+	if _, err := readText(t, in, Options{}); err != nil {
 		t.Error(err)
 	}
 }
@@ -154,7 +154,7 @@ func TestAZoneIsKnownHoweverItIsSpelt(t *testing.T) {
 	}...))
 	var notes string
 	hours.Meter, hours.Note = "1", func(note string) { notes += note }
-	if _, err := readText(strings.NewReader("date,period,w\n2026-01-01,1,1\n"), hours); err != nil || strings.Count(notes, "read as UTC") != 1 {
+	if _, err := readText(t, strings.NewReader("date,period,w\n2026-01-01,1,1\n"), hours); err != nil || strings.Count(notes, "read as UTC") != 1 {
 		t.Errorf("numbered periods: %q, %v", notes, err)
 	}
 }
@@ -260,7 +260,7 @@ func TestALastValueThatIsCutShortIsNotSaved(t *testing.T) {
 }
 
 func TestAWordWithNoLineEndIsNoCutValue(t *testing.T) {
-	if _, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,1.2%[1]d\n", 0, 9)+"1767225610,NaN"), Options{Meter: "1"}); err != nil {
+	if _, err := readText(t, strings.NewReader("t,w\n"+numbered("176722560%[1]d,1.2%[1]d\n", 0, 9)+"1767225610,NaN"), Options{Meter: "1"}); err != nil {
 		t.Error(err)
 	}
 }
@@ -268,7 +268,7 @@ func TestAWordWithNoLineEndIsNoCutValue(t *testing.T) {
 func TestALastValueWithFewerDigitsThanAllAboveIsNotSaved(t *testing.T) {
 	for _, text := range []string{numbered("176722560%[1]d,12%[1]d\n", 0, 9) + "1767225610,12", numbered("176722560%[1]d,0.%[1]d5\n", 0, 8) + "1767225609,0.5\n1767225610,1234"} {
 		checkFiles(t, []fileCase{{"t,w\n" + text, Options{}, "!cut short"}})
-		if _, err := readText(strings.NewReader("t,w\n"+text+"\n"), Options{Meter: "1"}); err != nil {
+		if _, err := readText(t, strings.NewReader("t,w\n"+text+"\n"), Options{Meter: "1"}); err != nil {
 			t.Errorf("with a line end: %v", err)
 		}
 	}
@@ -285,7 +285,7 @@ func TestALastValueThatIsCutInItsExponentIsNotSaved(t *testing.T) {
 	for _, above := range []string{"176722560%[1]d,1.23452%[1]de+06\n", "176722560%[1]d,1%[1]de+06\n"} {
 		text := "t,w\n" + numbered(above, 0, 9)
 		checkFiles(t, []fileCase{{strings.TrimSuffix(text, "6\n"), Options{}, "!cut short"}})
-		if _, err := readText(strings.NewReader(strings.TrimSuffix(text, "\n")), Options{Meter: "1"}); err != nil {
+		if _, err := readText(t, strings.NewReader(strings.TrimSuffix(text, "\n")), Options{Meter: "1"}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -293,7 +293,7 @@ func TestALastValueThatIsCutInItsExponentIsNotSaved(t *testing.T) {
 
 func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
 	for _, text := range []string{numbered("176722560%[1]d,1%[1]d.50\n", 0, 9) + "1767225610,9.75", numbered("176722560%[1]d,-%[1]d\n", 1, 9) + "1767225610,1"} {
-		if _, err := readText(strings.NewReader("t,w\n"+text), Options{Meter: "1"}); err != nil {
+		if _, err := readText(t, strings.NewReader("t,w\n"+text), Options{Meter: "1"}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -302,10 +302,10 @@ func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
 // It is also a whole file whose last value is 12, so a flag decides.
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
 	text := "t,w\n" + numbered("176722560%[1]d,12%[1]d\n", 0, 8) + "1767225609,95\n1767225610,12"
-	if got, err := readText(strings.NewReader(text), Options{Meter: "1"}); err == nil || !strings.Contains(err.Error(), "--whole-file") || strings.HasSuffix(got, " 12") {
+	if got, err := readText(t, strings.NewReader(text), Options{Meter: "1"}); err == nil || !strings.Contains(err.Error(), "--whole-file") || strings.HasSuffix(got, " 12") {
 		t.Errorf("got %s, %v", got, err)
 	}
-	if got, err := readText(strings.NewReader(text), Options{Meter: "1", WholeFile: true}); err != nil || !strings.HasSuffix(got, " 12") {
+	if got, err := readText(t, strings.NewReader(text), Options{Meter: "1", WholeFile: true}); err != nil || !strings.HasSuffix(got, " 12") {
 		t.Errorf("with the flag: %s, %v", got, err)
 	}
 }
@@ -325,7 +325,7 @@ func TestALastRowNeedsNoLineEndIfItsCellIsClosedOrFillsItsColumn(t *testing.T) {
 // The manual states this limit: the file is, byte for byte, a whole one of even values.
 func TestAValueThatIsCutToTheLengthOfAllAboveIsSavedWithANote(t *testing.T) {
 	var notes string
-	got, err := readText(strings.NewReader("t,w\n1767225600,99\n1767225601,10"), Options{Meter: "1", Note: func(note string) { notes += note }})
+	got, err := readText(t, strings.NewReader("t,w\n1767225600,99\n1767225601,10"), Options{Meter: "1", Note: func(note string) { notes += note }})
 	if err != nil || !strings.HasSuffix(got, " 10") || !strings.Contains(notes, `no line end; "10"`) {
 		t.Errorf("got %s and %v, with the notes %q", got, err, notes)
 	}
@@ -370,8 +370,8 @@ func TestJoinedDownloadsThatShareADayAreRead(t *testing.T) {
 						}
 						return strings.Join(rows, "")
 					}
-					want, _ := readText(strings.NewReader(days(0, 3)), Options{Meter: "1", Midnight: midnight})
-					shared, _ := readText(strings.NewReader(days(1, 2)), Options{Meter: "1", Midnight: midnight})
+					want, _ := readText(t, strings.NewReader(days(0, 3)), Options{Meter: "1", Midnight: midnight})
+					shared, _ := readText(t, strings.NewReader(days(1, 2)), Options{Meter: "1", Midnight: midnight})
 					joined, want := days(0, 2)+days(1, 3), want+"; "+shared
 					checkFiles(t, []fileCase{{joined, Options{Midnight: midnight}, want}})
 					if midnight == DayEnd {

@@ -155,7 +155,7 @@ func TestAnExportWhoseIDsWereSpoiltIsRefused(t *testing.T) {
 func TestATableGivesItsNamesExactlyOrIsRefused(t *testing.T) {
 	for _, s := range []keys.Series{{Meter: "7", Channel: "kw"}, {Meter: "a b", Channel: "kw"}, {Feeder: "14", Meter: "a\tb", Channel: "kw"}, {Feeder: "14", Meter: "7"}} {
 		text := exported(t, export.Table, 1, finish, keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, s)
-		if got, err := readText(strings.NewReader(text), Options{SkipBadRows: true}); !errors.Is(err, errInexactTable) {
+		if got, err := readText(t, strings.NewReader(text), Options{SkipBadRows: true}); !errors.Is(err, errInexactTable) {
 			t.Errorf("%q: %s, %v", s, got, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"meterline/internal/points/keys"
@@ -26,9 +27,9 @@ type draft struct {
 type drafter struct{ model atomic.Pointer[reader] }
 
 // mayDraft reports whether a row depends on earlier ones only in ways that fits and adopt see to.
-// Local times, periods and side columns are judged by the whole of their series.
+// Local times, periods and some side columns are judged by the whole of their series.
 func (r *reader) mayDraft() bool {
-	return !r.local && !r.slotted && !r.clock.sawLocal && len(r.sides) == 0 && !r.options.PeriodEdge.chosen() &&
+	return !r.local && !r.slotted && !r.clock.sawLocal && !slices.ContainsFunc(r.sides, sideColumn.remembers) && !r.options.PeriodEdge.chosen() &&
 		r.report.Rows > 0 && !r.guard.leadingCopies
 }
 
@@ -42,11 +43,11 @@ func (d *drafter) follow(r *reader) {
 
 func (d *drafter) prepare(b *block) {
 	if model := d.model.Load(); model != nil {
-		b.draft.read(new(*model), &b.plain)
+		b.draft.read(new(*model), b)
 	}
 }
 
-func (d *draft) read(r *reader, lines *plainLines) {
+func (d *draft) read(r *reader, b *block) {
 	noted, room, options := false, maxDraftBytes, *r.options
 	options.Note = func(string) { noted = true }
 	r.options, r.readings, r.moments = &options, nil, make([]timedReadings, 1)
@@ -57,7 +58,7 @@ func (d *draft) read(r *reader, lines *plainLines) {
 	}
 	d.points.reset()
 	d.line, d.numbers, r.report = 0, r.numbers, Report{Rows: 1}
-	for row, err := range lines.all {
+	for row, err := range b.all {
 		switch {
 		case row.blank():
 		case err != nil || len(row.cells) < r.minWidth:
@@ -65,7 +66,7 @@ func (d *draft) read(r *reader, lines *plainLines) {
 		case d.line == 0:
 			r.source = r.sourceOf(row.cells)
 			d.line, d.source = row.line, r.source
-		case r.parse(row) != nil || r.moments[0].at.local || r.deliver(row.line) != nil || noted || room < 0:
+		case r.parse(row) != nil || r.moments[0].at.local || r.deliver(row.line) != nil || r.deliverSequels(row) != nil || noted || room < 0:
 			return
 		}
 	}

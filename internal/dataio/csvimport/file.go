@@ -22,14 +22,14 @@ import (
 // headBytes is how much of a file its layout is worked out from.
 const headBytes = 256 << 10
 
-// file is the input as UTF-8, with its head at hand.
+// file is a source of text, as UTF-8, with its head at hand.
 type file struct {
 	origin
 	// endsItsRows means that a last row with no line end was cut.
 	endsItsRows bool
 	encoding    encoding.Encoding
 	text        *bufio.Reader
-	// head ends at a line end. It is valid until rows is called.
+	// head ends at a line end. It is valid until lastRead is called.
 	head     []byte
 	complete bool
 	// again gives the whole text once more. It is nil for a long pipe, until keep is called.
@@ -172,7 +172,11 @@ func (lineEnds) Transform(dst, src []byte, atEOF bool) (written, read int, err e
 	}
 }
 
-func (f *file) rows(separator rune) *rows { return f.split(f.text, separator) }
+func (f *file) writer() origin { return f.origin }
+
+func (f *file) reread(l *layout) rowStream { return f.split(f.again(), l.separator) }
+
+func (f *file) lastRead(l *layout) rowStream { return f.split(f.text, l.separator) }
 
 func (f *file) split(text io.Reader, separator rune) *rows {
 	r := newRows(text, separator)

@@ -56,12 +56,30 @@ type Options struct {
 	LastWins bool
 	// IDsAsWritten believes ids that look as if a spreadsheet had changed them, or left them out.
 	IDsAsWritten bool
+	// Folders are those above the file.
+	Folders []Folder
 	// Note is told what was assumed or left out. It may be nil.
 	Note func(string)
 	// Flush is called where the points so far must be saved apart from later ones. It may be nil.
 	Flush func() error
 	// IDsPerFeeder reports whether an id with no feeder is known to be a meter of its own. It is asked only if that settles a clash, and may be nil.
 	IDsPerFeeder func() bool
+
+	// countsRows is set for a format that has no lines.
+	countsRows bool
+}
+
+// place is what messages call a row.
+func (o *Options) place() string {
+	if o.countsRows {
+		return "row"
+	}
+	return "line"
+}
+
+// atLine adds where in the file something is.
+func (o *Options) atLine(line int, err error) error {
+	return fmt.Errorf("%s %d: %w", o.place(), line, err)
 }
 
 // check refuses options that could not be honoured in any file.
@@ -123,6 +141,10 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	if file.isEmptyExport() {
 		return Report{}, nil
 	}
+	return read(file, o, sink)
+}
+
+func read(file source, o Options, sink Sink) (Report, error) {
 	layout, err := findLayout(file, &o)
 	if err != nil {
 		return Report{}, err
@@ -140,12 +162,12 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 		}
 		trial := newReader(file, *layout, o, order)
 		trial.options.Flush = nil
-		if report, err := trial.run(file.split(file.again(), layout.separator), func(keys.Series, int64, float64) error { return nil }); err != nil {
+		if report, err := trial.run(file.reread(layout), func(keys.Series, int64, float64) error { return nil }); err != nil {
 			return report, err
 		}
 		o.Note = nil // all has been said
 	}
-	return newReader(file, *layout, o, order).run(file.rows(layout.separator), sink)
+	return newReader(file, *layout, o, order).run(file.lastRead(layout), sink)
 }
 
 // reader turns rows into points, in one pass through a file. What it carries from row to row must be known to draft.go.
@@ -172,18 +194,18 @@ type reader struct {
 	newHeader int
 }
 
-func newReader(f *file, l layout, o Options, order func() (*order, error)) *reader {
+func newReader(f source, l layout, o Options, order func() (*order, error)) *reader {
 	l.sides = slices.Clone(l.sides)
 	for i := range l.sides {
 		l.sides[i].said = map[keys.Series]string{}
 	}
-	return &reader{layout: l, origin: f.origin, options: &o, moments: make([]timedReadings, 1), clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
+	return &reader{layout: l, origin: f.writer(), options: &o, moments: make([]timedReadings, 1), clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
 }
 
-func (r *reader) run(rows *rows, sink Sink) (Report, error) {
+func (r *reader) run(rows rowStream, sink Sink) (Report, error) {
 	r.guard = newClashGuard(sink, defaultClashLimits)
 	defer r.guard.close()
-	r.guard.idsPerFeeder = r.options.IDsPerFeeder
+	r.guard.idsPerFeeder, r.guard.place = r.options.IDsPerFeeder, r.options.place()
 	receive := r.guard.add
 	if r.options.LastWins {
 		receive = func(_ int, series *keys.Series, at int64, value float64) error { return sink(*series, at, value) }
@@ -226,7 +248,7 @@ type ambiguity struct{ error }
 
 func (a ambiguity) Unwrap() error { return a.error }
 
-func (r *reader) readAll(rows *rows) error {
+func (r *reader) readAll(rows rowStream) error {
 	var drafts drafter
 	for b := range rows.blocks(drafts.prepare) {
 		if err := r.readBlock(b); err != nil {
@@ -234,7 +256,7 @@ func (r *reader) readAll(rows *rows) error {
 		}
 		drafts.follow(r)
 	}
-	return cmp.Or(r.midnights.finish(), r.clock.finish(), r.times.finish())
+	return cmp.Or(r.midnights.finish(r.options), r.clock.finish(), r.times.finish())
 }
 
 func (r *reader) readBlock(b *block) error {
@@ -252,6 +274,8 @@ func (r *reader) readBlock(b *block) error {
 			err = r.reject(*row, err)
 		} else if err = r.deliver(row.line); err == nil && b.draft.fits(r, row.line) {
 			return r.adopt(&b.draft)
+		} else if err == nil {
+			err = r.deliverSequels(row)
 		}
 		if err != nil {
 			return err
@@ -262,7 +286,7 @@ func (r *reader) readBlock(b *block) error {
 
 func (r *reader) deliver(line int) error {
 	if r.newHeader != 0 {
-		return fmt.Errorf("line %d: another table seems to begin, with other columns; import each by itself, or delete the line if it is no header", r.newHeader)
+		return fmt.Errorf("%s %d: another table seems to begin, with other columns; import each by itself, or delete the line if it is no header", r.options.place(), r.newHeader)
 	}
 	if r.isExport && r.guard.leadingCopies && r.source.Feeder != "" {
 		if err := r.endLeadingCopies(); err != nil {
@@ -296,31 +320,31 @@ func (r *reader) endLeadingCopies() error {
 // reject decides whether a row that gave no points ends the import.
 func (r *reader) reject(row row, reason error) error {
 	if _, ambiguous := errors.AsType[ambiguity](reason); ambiguous {
-		return fmt.Errorf("line %d: %w", row.line, reason)
+		return r.options.atLine(row.line, reason)
 	}
 	if err := markIn(row.cells); err != nil {
-		return fmt.Errorf("line %d: %w", row.line, err)
+		return r.options.atLine(row.line, err)
 	}
 	switch {
 	case row.repeats(r.header) && r.skipped:
-		return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
+		return fmt.Errorf("%s %d: another table begins, under another title; import each by itself", r.options.place(), row.line)
 	case r.repeatsTop(row), r.isTable && strings.Join(row.cells, " ")+"\n" == emptyTable:
 		// The next export may begin with the empty feeder.
 		r.ids.feedersUnmerged = r.ids.feedersUnmerged || r.isExport
 	case r.isTable:
-		return fmt.Errorf("line %d: %w", row.line, errInexactTable)
+		return r.options.atLine(row.line, errInexactTable)
 	case r.sharesName(row):
-		return fmt.Errorf("line %d: another table begins, with other columns; import each by itself", row.line)
+		return fmt.Errorf("%s %d: another table begins, with other columns; import each by itself", r.options.place(), row.line)
 	case r.isTotals(row.cells):
-		r.options.notef("line %d holds totals, and was left out", row.line)
+		r.options.notef("%s %d holds totals, and was left out", r.options.place(), row.line)
 	case !r.options.SkipBadRows:
-		return fmt.Errorf("line %d: %w (--skip-bad-rows leaves such rows out)", row.line, reason)
+		return fmt.Errorf("%s %d: %w (--skip-bad-rows leaves such rows out)", r.options.place(), row.line, reason)
 	default:
 		if r.skipped = true; mayBeHeader(row) || r.resemblesTop(row) {
 			r.newHeader = row.line
 		}
 		if r.report.BadRows++; r.report.BadRows <= maxBadRowNotes {
-			r.options.notef("skipped line %d: %v", row.line, reason)
+			r.options.notef("skipped %s %d: %v", r.options.place(), row.line, reason)
 		}
 	}
 	return nil
@@ -377,7 +401,7 @@ func (r *reader) parse(record *row) error {
 	r.readings = r.readings[:0]
 	for i := range r.values {
 		column, before := &r.values[i], len(r.readings)
-		err := r.parseValue(cells[column.index], column.channel)
+		err := r.parseValue(record, column)
 		if err == nil && r.slotted {
 			err = r.placeSlot(cells, column.slot, r.readings[before:])
 		}
@@ -407,7 +431,7 @@ func (r *reader) checkWallClock(line int, at moment, cells []string) error {
 			return r.disagreement(other)
 		}
 	}
-	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isNumber(cells[r.timeColumn]) && !isInstant(cells[r.timeColumn])) {
+	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isBareNumber(cells[r.timeColumn])) {
 		return nil
 	}
 	if !at.local {
@@ -417,8 +441,15 @@ func (r *reader) checkWallClock(line int, at moment, cells []string) error {
 	return r.midnights.add(line, at.wall, r.source)
 }
 
-func (r *reader) parseValue(cell, channel string) error {
-	value, present, err := r.numbers.parse(cell)
+func (r *reader) parseValue(record *row, column *valueColumn) (err error) {
+	var value float64
+	var present bool
+	if record.numbers != nil && record.numbers[column.index].exact {
+		value = record.numbers[column.index].value
+		present, err = r.numbers.admit(value)
+	} else {
+		value, present, err = r.numbers.parse(record.cells[column.index])
+	}
 	if err != nil {
 		return err
 	}
@@ -426,7 +457,8 @@ func (r *reader) parseValue(cell, channel string) error {
 		r.report.EmptyCells++
 		return nil
 	}
-	if channel = joinChannel(channel, r.source.Channel); len(channel) > keys.MaxChannelLength {
+	channel := joinChannel(column.channel, r.source.Channel)
+	if len(channel) > keys.MaxChannelLength {
 		return checkName("channel", channel, keys.MaxChannelLength)
 	}
 	r.readings = append(r.readings, reading{channel, value})

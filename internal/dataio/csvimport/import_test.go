@@ -17,9 +17,19 @@ import (
 	"meterline/internal/points/keys"
 )
 
-func readText(in io.Reader, o Options) (string, error) {
+// readText also holds the same table to its result as Parquet, if it is given as a string.
+func readText(t testing.TB, in io.Reader, o Options) (string, error) {
+	t.Helper()
+	if text, ok := in.(*strings.Reader); ok {
+		rest, _ := io.ReadAll(new(*text))
+		checkAsParquet(t, string(rest), o)
+	}
+	return listPoints(func(sink Sink) (Report, error) { return Read(in, o, sink) })
+}
+
+func listPoints(read func(Sink) (Report, error)) (string, error) {
 	var points []string
-	_, err := Read(in, o, func(s keys.Series, at int64, value float64) error {
+	_, err := read(func(s keys.Series, at int64, value float64) error {
 		points = append(points, fmt.Sprintf("%s/%s/%s %s %v", s.Feeder, s.Meter, s.Channel, time.Unix(0, at).UTC().Format("2006-01-02T15:04:05.999999999"), value))
 		return nil
 	})
@@ -42,9 +52,10 @@ func TestOneTableSavedManyWays(t *testing.T) {
 		"when|kw\n202401311300|+1.5\n202402010000|-1234\n",
 		"\xff\xfe" + strings.Join(strings.Split("t,kw\n1706706000,1.5\n1706745600,-1234\n", ""), "\x00") + "\x00",
 	} {
-		if got, err := readText(iotest.OneByteReader(strings.NewReader(text)), Options{Meter: "1"}); got != want || err != nil {
+		if got, err := readText(t, iotest.OneByteReader(strings.NewReader(text)), Options{Meter: "1"}); got != want || err != nil {
 			t.Errorf("%q:\ngot %s, %v", text, got, err)
 		}
+		checkAsParquet(t, text, Options{Meter: "1"})
 	}
 }
 
@@ -104,7 +115,7 @@ func TestFiles(t *testing.T) {
 		{"t,w\n", one, "no row holds"},
 		{"", one, "empty"},
 	} {
-		got, err := readText(strings.NewReader(c.text), c.options)
+		got, err := readText(t, strings.NewReader(c.text), c.options)
 		if err == nil && got != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q:\n got %s, %v\nwant %s", c.text, got, err, c.want)
 		}
@@ -113,10 +124,10 @@ func TestFiles(t *testing.T) {
 
 func TestDateOrderIsSettledBeyondTheHead(t *testing.T) {
 	text := "t,w\n" + strings.Repeat("01/02/2024 00:00,1\n", headBytes/10) + "13/02/2024 00:00,2\n"
-	if got, err := readText(strings.NewReader(text), Options{Meter: "1"}); err != nil || !strings.HasPrefix(got, "/1/w 2024-02-01") {
+	if got, err := readText(t, strings.NewReader(text), Options{Meter: "1"}); err != nil || !strings.HasPrefix(got, "/1/w 2024-02-01") {
 		t.Errorf("a file: %.40s, %v", got, err)
 	}
-	if got, err := readText(bytes.NewBufferString(text), Options{Meter: "1"}); err == nil || got != "" {
+	if got, err := readText(t, bytes.NewBufferString(text), Options{Meter: "1"}); err == nil || got != "" {
 		t.Errorf("a pipe: %.40s, %v", got, err)
 	}
 }
@@ -124,7 +135,7 @@ func TestDateOrderIsSettledBeyondTheHead(t *testing.T) {
 func TestReformattedIDsGetOneNote(t *testing.T) {
 	for id, want := range map[string]int{"8812.0": 1, "8,812": 1, "8\u00a0812": 1, "1.23457E+11": 1, "8812": 0, "10.0.0.1": 0, "A 812": 0, "1E5": 0} {
 		notes := 0
-		_, err := readText(strings.NewReader("meter;time;w\n"+id+";1706706000;1\n7;1706706000;1\n"+id+";1706706010;1\n"), Options{IDsAsWritten: true, Note: func(string) { notes++ }})
+		_, err := readText(t, strings.NewReader("meter;time;w\n"+id+";1706706000;1\n7;1706706000;1\n"+id+";1706706010;1\n"), Options{IDsAsWritten: true, Note: func(string) { notes++ }})
 		if err != nil || notes != want {
 			t.Errorf("%q: %d notes, %v", id, notes, err)
 		}
@@ -165,7 +176,7 @@ func FuzzBlocks(f *testing.F) {
 
 func TestReadErrorEndsTheImport(t *testing.T) {
 	text := "t,w\n" + strings.Repeat("1706706000,1\n", headBytes/5)
-	if _, err := readText(io.MultiReader(strings.NewReader(text), iotest.TimeoutReader(strings.NewReader(text))), Options{Meter: "1"}); !errors.Is(err, iotest.ErrTimeout) {
+	if _, err := readText(t, io.MultiReader(strings.NewReader(text), iotest.TimeoutReader(strings.NewReader(text))), Options{Meter: "1"}); !errors.Is(err, iotest.ErrTimeout) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -42,6 +42,8 @@ type layout struct {
 	// channelColumns name a row's channel, in full if namedByRow, and else after a value column's name.
 	channelColumns []int
 	namedByRow     bool
+	// channelEnd is what folders add to that.
+	channelEnd string
 	// clockColumn holds the time of day or the period's number if timeColumn holds only the date.
 	// suffixColumn holds AM or PM, or the offset.
 	timeColumn, clockColumn, suffixColumn int
@@ -60,18 +62,23 @@ type layout struct {
 	widths func() widths
 }
 
-func findLayout(f *file, o *Options) (*layout, error) {
+func findLayout(f source, o *Options) (*layout, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}
-	t, err := findTable(f, o)
+	t, err := f.findTable(o)
 	if err != nil {
 		return nil, err
 	}
-	l := &layout{table: t, feeder: o.Feeder, meter: o.Meter}
+	l := &layout{table: t}
 	if err := l.nameColumns(o); err != nil {
 		return nil, err
 	}
+	folders, err := l.takeFolders(o)
+	if err != nil {
+		return nil, err
+	}
+	l.feeder, l.meter = o.Feeder, o.Meter
 	if err := l.takeGiven(o); err != nil {
 		return nil, err
 	}
@@ -89,6 +96,11 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	if err := l.findValues(o); err != nil {
 		return nil, err
 	}
+	for _, folder := range folders {
+		if err := l.leaveOutFolder(folder, o); err != nil {
+			return nil, err
+		}
+	}
 	l.findDecimalMark(f, o)
 	// Between spaces a blank cell is no cell, and the one to its right would take its place.
 	if l.separator == ' ' {
@@ -97,7 +109,7 @@ func findLayout(f *file, o *Options) (*layout, error) {
 			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
 	}
-	l.roles, l.widths = l.findRoles(), sync.OnceValue(func() widths { return l.surveyWidths(f) })
+	l.roles, l.widths = l.findRoles(), sync.OnceValue(func() widths { return l.findWidths(l) })
 	return l, nil
 }
 
@@ -275,7 +287,7 @@ func (l *layout) takeGiven(o *Options) (err error) {
 		}
 		return columns
 	}
-	takeAll("--ignore-column", o.IgnoreColumns...)
+	ignored := takeAll("--ignore-column", o.IgnoreColumns...)
 	l.feederColumn = append(takeAll("--feeder-column", o.FeederColumn), none)[0]
 	l.meterColumn = append(takeAll("--meter-column", o.MeterColumn), none)[0]
 	l.channelColumns = takeAll("--channel-column", o.ChannelColumns...)
@@ -284,7 +296,10 @@ func (l *layout) takeGiven(o *Options) (err error) {
 	for _, column := range takeAll("--value-column", o.ValueColumns...) {
 		l.values = append(l.values, valueColumn{index: column})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.setAside(o, ignored)
 }
 
 // sourceOf returns the names that a row gives, or that flags give in their place.
@@ -297,16 +312,21 @@ func (l *layout) namesOf(cells []string) (feeder, meter, channel string) {
 	return nameIn(cells, l.feederColumn, l.feeder), nameIn(cells, l.meterColumn, l.meter), l.channelText(cells)
 }
 
+var (
+	feederNames = []string{"feeder", "feederid", "feederno", "feedernumber"}
+	meterNames  = []string{"meter", "meterid", "meterno", "meternumber"}
+)
+
 func (l *layout) findIDs(o *Options) error {
 	if l.feederColumn == none {
-		l.feederColumn = l.takeNamed("feeder", "feederid", "feederno", "feedernumber")
+		l.feederColumn = l.takeNamed(feederNames...)
 	}
 	if l.meterColumn == none {
-		l.meterColumn = l.takeNamed("meter", "meterid", "meterno", "meternumber")
+		l.meterColumn = l.takeNamed(meterNames...)
 	}
 	channelColumn := l.takeNamed("channel")
-	if l.namedByRow = channelColumn != none; l.namedByRow {
-		l.channelColumns = slices.Insert(l.channelColumns, 0, channelColumn)
+	if channelColumn != none {
+		l.namedByRow, l.channelColumns = true, slices.Insert(l.channelColumns, 0, channelColumn)
 	}
 	for _, id := range []struct {
 		flag, given string

@@ -93,7 +93,7 @@ type heldPoint struct {
 func (c *localClock) deliver(line int, at *moment, source *keys.Series, readings []reading) error {
 	if c.options.Zone == nil && (at.local || c.sawLocal) {
 		if err := c.checkUTC(*at, *source); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
+			return c.options.atLine(line, err)
 		}
 	}
 	c.sawLocal, c.sawZoned = c.sawLocal || at.local, c.sawZoned || !at.local
@@ -167,9 +167,9 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 	case p.unordered != nil:
 	case doubled && c.options.DoubledRows == Copies:
 	case p.turned && position != p.first && position == p.last:
-		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or if it is a copy --doubled-rows copies", line)
+		return fmt.Errorf("%s %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or if it is a copy --doubled-rows copies", c.options.place(), line)
 	case p.turned && position <= p.last:
-		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
+		return fmt.Errorf("%s %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", c.options.place(), line)
 	case doubled && position == p.first && c.options.DoubledRows == "" && c.options.RepeatedHour != PairedPasses:
 		return c.cannotTell(line, errors.New("this row may be its second pass or repeat the first; pass --doubled-rows passes or --doubled-rows copies"))
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
@@ -192,13 +192,13 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 		p.held = append(p.held, heldPoint{line, now, named, detached(r.of(source)), r.value})
 	}
 	if c.held += len(readings); c.held > maxHeld || len(c.passes) > maxHeld {
-		return fmt.Errorf("line %d: over %d points or series lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
+		return fmt.Errorf("%s %d: over %d points or series lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", c.options.place(), line, maxHeld)
 	}
 	return nil
 }
 
 func (c *localClock) cannotTell(line int, why error) error {
-	return fmt.Errorf("line %d: this hour came twice in %s, and %w", line, c.options.Zone, why)
+	return fmt.Errorf("%s %d: this hour came twice in %s, and %w", c.options.place(), line, c.options.Zone, why)
 }
 
 // detached copies names that are to be kept, since a cell keeps its whole block of text in memory.
@@ -223,8 +223,8 @@ func (c *localClock) finish() error {
 
 func (c *localClock) putInNamedPass(p *pass) error {
 	if !c.options.RepeatedHour.namesAPass() {
-		return fmt.Errorf("line %d: %s came twice in %s, and the file has it once; pass --repeated-hour first or --repeated-hour second",
-			p.line, time.Unix(0, p.held[0].at).In(c.options.Zone).Format(time.DateTime), c.options.Zone)
+		return fmt.Errorf("%s %d: %s came twice in %s, and the file has it once; pass --repeated-hour first or --repeated-hour second",
+			c.options.place(), p.line, time.Unix(0, p.held[0].at).In(c.options.Zone).Format(time.DateTime), c.options.Zone)
 	}
 	if p.unordered != nil {
 		seen := map[heldPoint]bool{}

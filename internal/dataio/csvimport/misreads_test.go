@@ -59,7 +59,7 @@ func TestOnePairOfRowsDoesNotPutTheDayFirst(t *testing.T) {
 		return string(text)
 	}
 	checkFiles(t, []fileCase{{year("06.01.02"), Options{}, "!which part is the year"}, {year("02.01.06"), Options{}, "!which part is the year"}})
-	if got, err := readText(strings.NewReader(year("02.01.06")), Options{TimeFormat: dayFirst}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
+	if got, err := readText(t, strings.NewReader(year("02.01.06")), Options{TimeFormat: dayFirst}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
 		t.Errorf("day first: %.100s, %v", got, err)
 	}
 }
@@ -75,7 +75,7 @@ func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
 			"/1/w 2026-10-24T23:45:00 1; /1/w 2026-10-25T00:00:00 9; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T01:15:00 3; /1/w 2026-10-25T02:00:00 4"},
 		{days, Options{Zone: berlin, Channel: "w"}, "!the file has it once"},
 	})
-	got, err := readText(strings.NewReader(days), Options{Meter: "1", Channel: "w", Zone: berlin, RepeatedHour: FirstPass, LastWins: true})
+	got, err := readText(t, strings.NewReader(days), Options{Meter: "1", Channel: "w", Zone: berlin, RepeatedHour: FirstPass, LastWins: true})
 	if err != nil || !strings.HasSuffix(got, "2026-10-25T00:00:00 7") || strings.Contains(got, "2026-10-25T01:00:00") {
 		t.Errorf("a corrected day: %s, %v", got, err)
 	}
@@ -110,7 +110,7 @@ func TestHourlyRowsThatAreDoubledAreNoSecondPass(t *testing.T) {
 			cases = append(cases, fileCase{hourly(hours), options, "!--doubled-rows"})
 		}
 		options.DoubledRows = BothPasses
-		if got, err := readText(strings.NewReader(hourly("1223455")), options); err != nil || !strings.Contains(got, "T00:00:00 2; /1/w 2026-10-25T01:00:00 2") {
+		if got, err := readText(t, strings.NewReader(hourly("1223455")), options); err != nil || !strings.Contains(got, "T00:00:00 2; /1/w 2026-10-25T01:00:00 2") {
 			t.Errorf("a doubled row at another time: %s, %v", got, err)
 		}
 	}
@@ -184,7 +184,7 @@ func TestOneMetersLongDayVouchesForNoOther(t *testing.T) {
 var paddedLongDay = "meter,date" + numbered(",%d", 1, 25) + "\n1,2026-10-25" + strings.Repeat(",1", 25) + "\n2,2026-10-25" + strings.Repeat(",1", 23) + ",24,NA\n"
 
 func TestAMeterThatMissesTheLastHourOfALongDayStopsNoFleet(t *testing.T) {
-	got, err := readText(strings.NewReader(paddedLongDay), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart, PeriodsElapsed: true})
+	got, err := readText(t, strings.NewReader(paddedLongDay), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart, PeriodsElapsed: true})
 	if err != nil || !strings.HasSuffix(got, "/2/value 2026-10-25T22:00:00 24") {
 		t.Errorf("got %s, %v", got, err)
 	}
@@ -196,7 +196,7 @@ func TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced(t *testing.T) {
 		"meter,date,period,w\n" + numbered("1,2026-10-25,%d,1\n", 1, 12),
 		"meter,date,period,w\n1,2026-03-29,1,1\n" + numbered("1,2026-03-29,%d,1\n", 3, 12),
 	} {
-		got, err := readText(strings.NewReader(text), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart})
+		got, err := readText(t, strings.NewReader(text), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart})
 		if got != "" || err == nil || !strings.Contains(err.Error(), "--periods-elapsed") {
 			t.Errorf("%q: saved %s, and %v", text, got, err)
 		}
@@ -240,7 +240,7 @@ func TestEmptyPeriodsVouchForNoLongDay(t *testing.T) {
 		{"date,period,w\n" + numbered("2026-10-25,%d,1\n", 1, 24) + "2026-10-25,25,\n", hours, "!is a long day"},
 	})
 	hours.Meter = "1"
-	if _, err := readText(strings.NewReader(wide(25, ",,1")), hours); err != nil {
+	if _, err := readText(t, strings.NewReader(wide(25, ",,1")), hours); err != nil {
 		t.Error(err)
 	}
 }

@@ -100,6 +100,16 @@ func (p *numberParser) parse(cell string) (value float64, present bool, err erro
 	return value, err == nil, err
 }
 
+// admit is parse for a number that was stored as one.
+func (p *numberParser) admit(value float64) (present bool, err error) {
+	if !p.keepsNaN && math.IsInf(value, 0) {
+		return false, fmt.Errorf("%q is not a number", fmt.Sprint(value))
+	}
+	return p.keeps(value), nil
+}
+
+func (p *numberParser) keeps(value float64) bool { return p.keepsNaN || !math.IsNaN(value) }
+
 func (p *numberParser) learnMark(cell string) (byte, error) {
 	if strings.IndexByte(cell, '.') < 0 && strings.IndexByte(cell, ',') < 0 {
 		return '.', nil

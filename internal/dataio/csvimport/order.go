@@ -90,9 +90,9 @@ type crossing struct {
 }
 
 // surveyOrder reads the whole file, since the head of a fleet's has only one row of each meter.
-func (l *layout) surveyOrder(f *file) (o *order, err error) {
+func (l *layout) surveyOrder(f source) (o *order, err error) {
 	o = &order{hours: map[passKey]*crossing{}}
-	f.split(f.again(), l.separator).visit(func(r row) bool {
+	f.reread(l).visit(func(r row) bool {
 		if r.line >= l.firstLine && len(r.cells) >= l.minWidth {
 			if at := (moment{}); l.readTime(&at, r.cells, "") == nil {
 				err = o.add(l.sourceOf(r.cells), at, l.times.zone.zone)

@@ -1,19 +1,17 @@
 package csvimport
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
-	"sync"
-	"time"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
-
-	"meterline/internal/points/keys"
 )
+
+// A Parquet file is only another source of rows. Its cells are spelt as CSV would have them, and so meet the same layout and the same checks.
 
 const parquetMagic = "PAR1"
 
@@ -22,68 +20,76 @@ func IsParquet(start []byte) bool {
 	return len(start) > len(parquetMagic) && string(start[:len(parquetMagic)]) == parquetMagic && start[len(parquetMagic)] < ' '
 }
 
-const (
-	// maxDecoders row groups are decoded at once, and each at most loadsAhead crates ahead of its turn, which take 32 MB.
-	maxDecoders, loadsAhead = 8, 256
-)
-
-// ReadParquet is Read for a Parquet file. It decodes row groups side by side, and gives their points in order.
-func ReadParquet(in io.ReaderAt, size int64, o Options, sink Sink) (report Report, err error) {
-	var file *parquet.File
-	if err := guarded(func() (err error) {
-		file, err = parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10))
-		return err
-	}); err != nil {
-		return report, fmt.Errorf("it begins as a Parquet file, but is cut short or damaged: %w", err)
+// ReadParquet is Read for a Parquet file.
+func ReadParquet(in io.ReaderAt, size int64, o Options, sink Sink) (Report, error) {
+	if err := o.checkForParquet(); err != nil {
+		return Report{}, err
 	}
-	t, err := findParquetLayout(file, &o)
-	if err != nil {
-		return report, err
+	f, err := openParquet(in, size)
+	if err != nil || f.isExport && f.NumRows() == 0 {
+		return Report{}, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var decoders sync.WaitGroup
-	defer decoders.Wait()
-	defer cancel()
-	groups := make(chan chan *parquetLoad, min(runtime.GOMAXPROCS(0), maxDecoders)-1)
-	decoders.Go(func() {
-		defer close(groups)
-		first := 1
-		for _, group := range file.RowGroups() {
-			loads, decoder := make(chan *parquetLoad, loadsAhead), newGroupDecoder(t, &o, first)
-			if first += int(group.NumRows()); !offer(ctx, groups, loads) {
-				return
-			}
-			decoders.Go(func() {
-				defer close(loads)
-				if err := guarded(func() error { return decoder.run(ctx, group, loads) }); err != nil {
-					offer(ctx, loads, &parquetLoad{crate: crate{err: err}})
-				}
-			})
-		}
-	})
-	r := parquetReceiver{options: &o, sink: sink, guard: newClashGuard(sink, defaultClashLimits)}
-	defer r.guard.close()
-	r.guard.idsPerFeeder, r.guard.leadingCopies, r.guard.place = o.IDsPerFeeder, t.isExport, "row"
-	for loads := range groups {
-		for load := range loads {
-			if err := r.receive(load); err != nil {
-				return r.report, err
-			}
-		}
-	}
-	if err = r.guard.release(); err == nil && r.report.Points == 0 && (!t.isExport || file.NumRows() > 0) {
-		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
-	}
-	return r.report, err
+	o.WholeFile, o.countsRows = true, true // a cut file has no footer
+	return read(f, o, sink)
 }
 
-func offer[T any](ctx context.Context, to chan<- T, item T) (taken bool) {
-	select {
-	case to <- item:
-		return true
-	case <-ctx.Done():
-		return false
+// checkForParquet refuses the flags that are about lines of text.
+func (o *Options) checkForParquet() error {
+	for _, flag := range []struct {
+		name  string
+		given bool
+	}{
+		{"--header-line", o.HeaderLine != 0}, {"--separator", o.Separator != 0}, {"--encoding", o.Encoding != ""},
+		{"--no-blank-cells", o.NoBlankCells}, {"--whole-file", o.WholeFile},
+	} {
+		if flag.given {
+			return fmt.Errorf("%s is not for Parquet files", flag.name)
+		}
 	}
+	return nil
+}
+
+// parquetFile is a source.
+type parquetFile struct {
+	*parquet.File
+	origin
+	in      io.ReaderAt
+	names   []string
+	columns []parquetColumn
+	// markColumn says what a partial export lacks.
+	markColumn int
+	// exactNames means that it is an export which no other program has written again.
+	exactNames bool
+}
+
+func openParquet(in io.ReaderAt, size int64) (*parquetFile, error) {
+	f := &parquetFile{in: in, markColumn: none}
+	if err := guarded(func() (err error) {
+		f.File, err = parquet.OpenFile(in, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10))
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("it begins as a Parquet file, but is cut short or damaged: %w", err)
+	}
+	if _, partial := f.Lookup("meterline.partial"); partial {
+		return nil, errPartialExport
+	}
+	_, bySpark := f.Lookup("org.apache.spark.sql.parquet.row.metadata")
+	for _, column := range f.Root().Columns() {
+		f.names, f.columns = append(f.names, strings.TrimSpace(column.Name())), append(f.columns, parquetColumnOf(column, bySpark))
+	}
+	long := strings.Split(exportHeader, ",")
+	if len(f.names) < len(long) || !slices.Equal(f.names[:len(long)], long) {
+		return f, nil
+	}
+	if slices.Contains(f.names, "end_time") {
+		return nil, errors.New("it is from `meterline changes`, whose deletions an import would leave out")
+	}
+	f.markColumn = slices.Index(f.names, "missing")
+	f.hasExportHeader = !slices.ContainsFunc(f.names[len(long):], func(name string) bool { return name != "missing" && name != "time_ns" })
+	times := &f.columns[exportNames]
+	f.isExport = f.hasExportHeader && times.kind == timeCells && !times.local
+	f.exactNames = f.isExport && strings.Contains(f.Metadata().CreatedBy, "parquet-go")
+	return f, nil
 }
 
 // guarded turns a panic into an error, as the library trusts some of a file's bytes.
@@ -96,206 +102,63 @@ func guarded(read func() error) (err error) {
 	return read()
 }
 
-// parquetLoad is the points of some rows. Its error, if any, is of the row after them.
-type parquetLoad struct {
-	crate
-	report Report
-	// skipped has the reasons of its first bad rows.
-	skipped []error
-}
+// sampleCells is about what the head of a text file has.
+const sampleCells = 32 << 10
 
-var parquetLoads = sync.Pool{New: func() any { return new(parquetLoad) }}
+var frameIndexName = regexp.MustCompile(`^__index_level_\d+__$`)
 
-// parquetReceiver takes the loads in the file's order.
-type parquetReceiver struct {
-	options *Options
-	sink    Sink
-	guard   *clashGuard
-	report  Report
-}
-
-func (r *parquetReceiver) receive(load *parquetLoad) error {
-	for i, reason := range load.skipped {
-		if r.report.BadRows+i < maxBadRowNotes {
-			r.options.notef("skipped %v", reason)
+func (f *parquetFile) findTable(o *Options) (table, error) {
+	t := table{header: f.names, firstLine: 1, stored: make([]storedColumn, len(f.columns))}
+	if o.ColumnNames != nil && len(o.ColumnNames) != len(f.names) {
+		return t, fmt.Errorf("--columns has %d names, and the file has %d columns", len(o.ColumnNames), len(f.names))
+	}
+	for i := range f.columns {
+		switch c, stored := &f.columns[i], &t.stored[i]; {
+		case c.kind == otherCells:
+			stored.use = unreadable
+		case frameIndexName.MatchString(f.names[i]) && c.kind == integerCells:
+			stored.use = frameIndex
+		case i == f.markColumn || f.timesOf(i) != none:
+			stored.use = appendix
+		default:
+			stored.numeric = c.isNumeric()
 		}
 	}
-	for i := range load.points {
-		p := &load.points[i]
-		series := &load.series[p.series]
-		var err error
-		if r.guard.leadingCopies && series.Feeder != "" {
-			err = r.endLeadingCopies(r.report.Points+i > 0)
-		}
-		if err == nil && r.options.LastWins {
-			err = r.sink(*series, p.time, p.value)
-		} else if err == nil {
-			err = r.guard.add(p.line, series, p.time, p.value)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	all, own := &r.report, &load.report
-	all.Rows, all.Points, all.EmptyCells, all.BadRows = all.Rows+own.Rows, all.Points+len(load.points), all.EmptyCells+own.EmptyCells, all.BadRows+own.BadRows
-	err := load.err
-	load.reset()
-	load.err, load.report, load.skipped = nil, Report{}, nil
-	parquetLoads.Put(load)
-	return err
-}
-
-// endLeadingCopies is that of a reader.
-func (r *parquetReceiver) endLeadingCopies(hadAny bool) error {
-	r.guard.leadingCopies = false
-	if err := r.guard.release(); err != nil || !hadAny || r.options.Flush == nil {
-		return err
-	}
-	return r.options.Flush()
-}
-
-// groupDecoder turns the rows of one group into points.
-type groupDecoder struct {
-	*parquetLayout
-	options *Options
-	// row is the number of the next in the file.
-	row int
-	// cells has some rows of each column that is read.
-	cells [][]parquet.Value
-	names []nameDecoder
-	times timeParser
-	zone  zoneTable
-	// source is the last row's names, which have been checked if checked is set. channels are those of its values.
-	source   keys.Series
-	checked  bool
-	channels []string
-}
-
-func newGroupDecoder(t *parquetLayout, o *Options, firstRow int) *groupDecoder {
-	n := len(t.columns)
-	return &groupDecoder{parquetLayout: t, options: o, row: firstRow, cells: make([][]parquet.Value, n), names: make([]nameDecoder, n), times: t.times.parser, zone: zoneTable{zone: o.Zone}}
-}
-
-func (d *groupDecoder) run(ctx context.Context, group parquet.RowGroup, loads chan<- *parquetLoad) error {
-	chunks, readers := group.ColumnChunks(), map[int]*chunkReader{}
-	for _, column := range d.read() {
-		readers[column] = &chunkReader{pages: chunks[d.columns[column].leaf].Pages()}
-		defer readers[column].close()
-	}
-	for left := group.NumRows(); left > 0; {
-		rows := int(min(left, int64(max(cratePoints/len(d.values), 16))))
-		for column, reader := range readers {
-			var err error
-			if d.cells[column], err = reader.next(rows); err != nil {
-				return fmt.Errorf("%s is damaged at or after row %d: %w", d.describe(column), d.row, err)
+	rows := f.newRows(nil)
+	for b := range rows.blocks(func(*block) {}) {
+		for r, err := range b.all {
+			if err != nil {
+				return t, err
+			} else if !r.blank() {
+				t.sample = append(t.sample, row{line: r.line, cells: slices.Clone(r.cells), idsQuoted: r.idsQuoted})
 			}
 		}
-		load := parquetLoads.Get().(*parquetLoad)
-		for i := 0; i < rows && load.err == nil; i, d.row = i+1, d.row+1 {
-			before, empty := len(load.points), load.report.EmptyCells
-			if err := d.decodeRow(i, load); err != nil {
-				load.points, load.report.EmptyCells = load.points[:before], empty
-				d.reject(err, load)
-			} else {
-				load.report.Rows++
-			}
+		if len(t.sample) >= max(sampleCells/max(len(f.columns), 1), leastBlockRows) {
+			break
 		}
-		if failed := load.err != nil; !offer(ctx, loads, load) || failed {
-			return nil
-		}
-		left -= int64(rows)
 	}
-	return nil
+	if len(t.sample) == 0 {
+		return t, errors.New("the file has no rows")
+	}
+	t.dropStrayRows()
+	return t, nil
 }
 
-func (d *groupDecoder) reject(reason error, load *parquetLoad) {
-	reason = fmt.Errorf("row %d: %w", d.row, reason)
-	if _, ambiguous := errors.AsType[ambiguity](reason); ambiguous {
-		load.err = reason
-	} else if !d.options.SkipBadRows {
-		load.err = fmt.Errorf("%w (--skip-bad-rows leaves such rows out)", reason)
-	} else if load.report.BadRows++; len(load.skipped) < maxBadRowNotes {
-		load.skipped = append(load.skipped, reason)
+// timesOf returns the column of timestamps whose nanoseconds another has, as time_ns has those of an export's time.
+func (f *parquetFile) timesOf(column int) int {
+	name, suffixed := strings.CutSuffix(f.names[column], "_ns")
+	if at := slices.Index(f.names, name); suffixed && at >= 0 && f.columns[at].kind == timeCells && f.columns[column].stored == parquet.Int64 && f.columns[column].kind == integerCells {
+		return at
 	}
+	return none
 }
 
-func (d *groupDecoder) decodeRow(i int, load *parquetLoad) error {
-	if d.markColumn != none && !d.cells[d.markColumn][i].IsNull() {
-		return ambiguity{errPartialExport}
-	}
-	at, err := d.timeIn(i)
-	if err != nil {
-		return fmt.Errorf("%s: %w", d.describe(d.timeColumn), err)
-	}
-	if err := d.readNames(i); err != nil {
-		return err
-	}
-	for n, v := range d.values {
-		value, present, err := d.columns[v.index].number(&d.cells[v.index][i])
-		if err != nil {
-			return fmt.Errorf("%s: %w", d.describe(v.index), err)
-		}
-		// As in CSV, NaN is a value only in the long form. A data frame has it for an empty cell.
-		if !present || value != value && !d.namedByRow {
-			load.report.EmptyCells++
-			continue
-		}
-		load.add(d.row, &keys.Series{Feeder: d.source.Feeder, Meter: d.source.Meter, Channel: d.channels[n]}, at, value)
-	}
-	return nil
-}
+func (f *parquetFile) writer() origin { return f.origin }
 
-func (d *groupDecoder) readNames(i int) error {
-	name := func(column int, otherwise string) string {
-		if column == none {
-			return otherwise
-		}
-		return d.names[column].text(&d.columns[column], &d.cells[column][i])
-	}
-	s := keys.Series{Feeder: name(d.feederColumn, d.options.Feeder), Meter: name(d.meterColumn, d.options.Meter)}
-	for _, column := range d.channelColumns {
-		s.Channel = joinChannel(s.Channel, name(column, ""))
-	}
-	if d.checked && s == d.source {
-		return nil
-	}
-	d.checked = false
-	if s.Meter == "" {
-		return errors.New("the meter is empty")
-	} else if s.Channel == "" && len(d.channelColumns) > 0 && d.values[0].channel == "" && !d.isExport {
-		return errors.New("the channel is empty")
-	}
-	err := cmp.Or(keys.CheckName("feeder", s.Feeder, keys.MaxIDLength), keys.CheckName("meter", s.Meter, keys.MaxIDLength))
-	d.channels = d.channels[:0]
-	for _, v := range d.values {
-		channel := joinChannel(v.channel, s.Channel)
-		d.channels, err = append(d.channels, channel), cmp.Or(err, keys.CheckName("channel", channel, keys.MaxChannelLength))
-	}
-	d.source, d.checked = s, err == nil
-	return err
-}
+func (f *parquetFile) keep() error { return nil }
 
-func (d *groupDecoder) timeIn(i int) (int64, error) {
-	s, err := d.columns[d.timeColumn].stamp(&d.cells[d.timeColumn][i], &d.times)
-	if err != nil {
-		return 0, err
-	}
-	if d.nanosColumn != none {
-		exact := &d.cells[d.nanosColumn][i]
-		if past := uint64(exact.Int64() - s.nanos); exact.IsNull() || past >= 1000 {
-			return 0, ambiguity{fmt.Errorf("it disagrees with %s; pass --ignore-column for the one that is wrong", d.describe(d.nanosColumn))}
-		}
-		s.nanos = exact.Int64()
-	}
-	if !s.local || d.zone.zone == nil {
-		return s.nanos, nil
-	}
-	at, err := d.zone.place(s)
-	switch {
-	case err != nil || at.early == at.late || d.options.RepeatedHour == FirstPass:
-		return at.early, err
-	case d.options.RepeatedHour == SecondPass:
-		return at.late, nil
-	}
-	return 0, ambiguity{fmt.Errorf("%s comes twice in %s; pass --repeated-hour first or second, or write the times with their zone", time.Unix(0, s.nanos).UTC().Format(time.DateTime), d.zone.zone)}
-}
+func (f *parquetFile) lookAhead(_ rune, visit func(row) (more bool)) { f.newRows(nil).visit(visit) }
+
+func (f *parquetFile) reread(l *layout) rowStream { return f.newRows(l) }
+
+func (f *parquetFile) lastRead(l *layout) rowStream { return f.newRows(l) }

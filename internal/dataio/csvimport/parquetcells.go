@@ -1,17 +1,18 @@
 package csvimport
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
 	"math"
 	"math/big"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"meterline/internal/base/safetext"
 )
 
 type cellKind uint8
@@ -19,48 +20,64 @@ type cellKind uint8
 const (
 	otherCells cellKind = iota
 	textCells
+	uuidCells
 	integerCells
 	floatCells
 	decimalCells
 	truthCells
 	timeCells
+	dateCells
+	clockCells
 )
 
 // parquetColumn says how to read a column's cells.
 type parquetColumn struct {
-	leaf     int
-	kind     cellKind
-	stored   parquet.Kind
-	unsigned bool
-	// scale is a decimal's digits after the point. unit is a time's, and local says that it has no zone.
+	leaf               int
+	kind               cellKind
+	stored             parquet.Kind
+	optional, unsigned bool
+	// scale is a decimal's digits after the point. unit is a time's, in nanoseconds, and local says that it has no zone.
 	scale int
 	unit  int64
 	local bool
 }
 
-func parquetColumnOf(column *parquet.Column) parquetColumn {
+// maxScale is that of the widest decimal that programs write.
+const maxScale = 76
+
+// parquetColumnOf is told whether Spark wrote the file. INT96 has no place for a zone, but Spark's is always UTC.
+func parquetColumnOf(column *parquet.Column, bySpark bool) parquetColumn {
 	if !column.Leaf() || column.Repeated() {
 		return parquetColumn{}
 	}
-	c := parquetColumn{leaf: column.Index(), stored: column.Type().Kind()}
+	c := parquetColumn{leaf: column.Index(), stored: column.Type().Kind(), optional: column.Optional()}
 	var logical format.LogicalTypeValue
 	if meaning := column.Type().LogicalType(); meaning != nil {
 		logical = meaning.Value
 	}
 	switch meaning := logical.(type) {
 	case nil:
-		c.kind = map[parquet.Kind]cellKind{
+		c.kind, c.local = map[parquet.Kind]cellKind{
 			parquet.Boolean: truthCells, parquet.Int32: integerCells, parquet.Int64: integerCells, parquet.Int96: timeCells,
 			parquet.Float: floatCells, parquet.Double: floatCells, parquet.ByteArray: textCells,
-		}[c.stored]
+		}[c.stored], !bySpark
 	case *format.StringType, *format.EnumType, *format.NullType:
 		c.kind = textCells
+	case *format.UUIDType:
+		c.kind = uuidCells
 	case *format.IntType:
 		c.kind, c.unsigned = integerCells, !meaning.IsSigned
 	case *format.DecimalType:
-		c.kind, c.scale = decimalCells, int(meaning.Scale)
+		if meaning.Scale >= 0 && meaning.Scale <= maxScale {
+			c.kind, c.scale = decimalCells, int(meaning.Scale)
+		}
 	case *format.DateType:
-		c.kind, c.unit, c.local = timeCells, day, true
+		c.kind = dateCells
+	case *format.TimeType:
+		// Writers set its flag for UTC by habit, so that is not believed.
+		if meaning.Unit.Value != nil {
+			c.kind, c.unit = clockCells, int64(meaning.Unit.Value.Duration())
+		}
 	case *format.TimestampType:
 		if meaning.Unit.Value != nil {
 			c.kind, c.unit, c.local = timeCells, int64(meaning.Unit.Value.Duration()), !meaning.IsAdjustedToUTC
@@ -82,149 +99,168 @@ func (c *parquetColumn) integer(cell *parquet.Value) int64 {
 	return int64(cell.Int32())
 }
 
-func (c *parquetColumn) appendInteger(dst []byte, cell *parquet.Value) []byte {
-	if c.unsigned {
-		return strconv.AppendUint(dst, uint64(c.integer(cell)), 10)
-	}
-	return strconv.AppendInt(dst, c.integer(cell), 10)
-}
-
-func (c *parquetColumn) number(cell *parquet.Value) (value float64, present bool, err error) {
+// appendDecimal is for integers too.
+func (c *parquetColumn) appendDecimal(dst []byte, cell *parquet.Value) []byte {
+	start := len(dst)
 	switch {
-	case cell.IsNull():
-		return 0, false, nil
-	case c.stored == parquet.Double:
-		return cell.Double(), true, nil
-	case c.stored == parquet.Float:
-		return float64(cell.Float()), true, nil
-	case c.kind == truthCells && cell.Boolean():
-		return 1, true, nil
-	case c.kind == truthCells:
-		return 0, true, nil
-	}
-	const exactDigits, exactPowers = 1 << 53, 22
-	digits := new(big.Int)
-	if c.stored == parquet.Int32 || c.stored == parquet.Int64 {
-		n := c.integer(cell)
-		if -exactDigits <= n && n <= exactDigits && (n >= 0 || !c.unsigned) && 0 <= c.scale && c.scale <= exactPowers {
-			return float64(n) / math.Pow10(c.scale), true, nil
+	case c.stored != parquet.Int32 && c.stored != parquet.Int64:
+		stored := cell.ByteArray()
+		digits := new(big.Int).SetBytes(stored)
+		if len(stored) > 0 && stored[0] >= 0x80 {
+			digits.Sub(digits, new(big.Int).Lsh(big.NewInt(1), uint(8*len(stored))))
 		}
-		digits.SetString(string(c.appendInteger(nil, cell)), 10)
-	} else if bytes := cell.ByteArray(); len(digits.SetBytes(bytes).Bits()) > 0 && bytes[0] >= 0x80 {
-		digits.Sub(digits, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
-	}
-	if c.scale != 0 {
-		value, err = strconv.ParseFloat(digits.String()+"e"+strconv.Itoa(-c.scale), 64)
-		return value, true, err
-	}
-	value, accuracy := digits.Float64()
-	if accuracy != big.Exact {
-		return 0, false, fmt.Errorf("%s is an integer that a float64 does not hold", digits)
-	}
-	return value, true, nil
-}
-
-// stamp takes a parser for times that are plain numbers or text.
-func (c *parquetColumn) stamp(cell *parquet.Value, parser *timeParser) (stamp, error) {
-	const julianEpoch = 2440588
-	var count, rest int64
-	unit := c.unit
-	switch {
-	case cell.IsNull():
-		return stamp{}, errors.New("the time is empty")
-	case c.kind == textCells:
-		return parser.parse(string(cell.ByteArray()))
-	case c.kind == integerCells:
-		var room [20]byte
-		return parser.parse(string(c.appendInteger(room[:0], cell)))
-	case c.stored == parquet.Int96:
-		parts := cell.Int96()
-		count, unit, rest = int64(parts[2])-julianEpoch, day, int64(parts[1])<<32|int64(parts[0])
+		dst = digits.Append(dst, 10)
+	case c.unsigned:
+		dst = strconv.AppendUint(dst, uint64(c.integer(cell)), 10)
 	default:
-		count = c.integer(cell)
+		dst = strconv.AppendInt(dst, c.integer(cell), 10)
 	}
-	if limit := math.MaxInt64 / unit; count >= limit || count < -limit || rest < 0 || rest >= day {
-		return stamp{}, fmt.Errorf("the time is outside the years %d to %d", time.Unix(0, math.MinInt64).Year()+1, time.Unix(0, math.MaxInt64).Year()-1)
+	if c.scale == 0 {
+		return dst
 	}
-	return stamp{count*unit + rest, c.local}, nil
+	if dst[start] == '-' {
+		start++
+	}
+	digits := strings.Repeat("0", max(c.scale+1-(len(dst)-start), 0)) + string(dst[start:])
+	point := len(digits) - c.scale
+	return append(append(append(dst[:start], digits[:point]...), '.'), digits[point:]...)
 }
 
-// nameDecoder makes one string for each name, while there are few.
-type nameDecoder struct {
-	last  string
-	known map[string]string
-	room  []byte
+// number reports false for a whole number that a float64 may not hold. A fraction is rounded, as its text would be.
+func (c *parquetColumn) number(cell *parquet.Value) (value float64, ok bool) {
+	const exactDigits, exactPowers = 1 << 53, 22
+	switch c.stored {
+	case parquet.Double:
+		return cell.Double(), true
+	case parquet.Float:
+		return float64(cell.Float()), true
+	case parquet.Boolean:
+		return float64(cell.Byte() & 1), true
+	case parquet.Int32, parquet.Int64:
+		if n := c.integer(cell); -exactDigits <= n && n <= exactDigits && (n >= 0 || !c.unsigned) && c.scale <= exactPowers {
+			return float64(n) / math.Pow10(c.scale), true
+		}
+	}
+	value, err := strconv.ParseFloat(string(c.appendDecimal(nil, cell)), 64)
+	return value, err == nil && (c.scale > 0 || math.Abs(value) < exactDigits)
 }
 
-const maxKnownNames = 1 << 16
+const daySeconds = day / 1e9
 
-func (d *nameDecoder) text(c *parquetColumn, cell *parquet.Value) string {
+// instant returns a timestamp in Unix time, or a time of day since midnight.
+func (c *parquetColumn) instant(cell *parquet.Value) (seconds, nanos int64) {
+	const julianEpoch = 2440588
+	const perSecond = 1e9
+	if c.stored == parquet.Int96 {
+		if cell.IsNull() {
+			return 0, 0
+		}
+		parts := cell.Int96()
+		seconds, nanos = floorDivide(int64(parts[1])<<32|int64(parts[0]), perSecond)
+		return seconds + (int64(int32(parts[2]))-julianEpoch)*daySeconds, nanos
+	}
+	seconds, nanos = floorDivide(c.integer(cell), perSecond/c.unit)
+	return seconds, nanos * c.unit
+}
+
+func floorDivide(n, by int64) (quotient, rest int64) {
+	if quotient, rest = n/by, n%by; rest < 0 {
+		return quotient - 1, rest + by
+	}
+	return quotient, rest
+}
+
+// speller writes a column's cells as text.
+type speller struct {
+	*parquetColumn
+	keepsSpaces bool
+	// date is the text of the last day that was written.
+	day  int64
+	date []byte
+}
+
+// same may be false for equal cells.
+func (c *parquetColumn) same(a, b *parquet.Value) bool {
+	switch {
+	case a.IsNull() || b.IsNull():
+		return a.IsNull() && b.IsNull()
+	case c.stored != parquet.ByteArray && c.stored != parquet.FixedLenByteArray:
+		return c.stored != parquet.Int96 && a.Uint64() == b.Uint64()
+	}
+	return bytes.Equal(a.ByteArray(), b.ByteArray())
+}
+
+func (s *speller) append(dst []byte, cell *parquet.Value) []byte {
 	if cell.IsNull() {
-		return ""
+		return dst
 	}
-	var name []byte
-	if c.kind == integerCells {
-		d.room = c.appendInteger(d.room[:0], cell)
-		name = d.room
-	} else {
-		name = cell.ByteArray()
-	}
-	if string(name) == d.last {
-		return d.last
-	}
-	var found bool
-	if d.last, found = d.known[string(name)]; !found {
-		if d.last = string(name); d.known == nil {
-			d.known = map[string]string{}
+	switch s.kind {
+	case textCells:
+		text := cell.ByteArray()
+		if !s.keepsSpaces {
+			text = bytes.TrimSpace(text)
 		}
-		if len(d.known) < maxKnownNames {
-			d.known[d.last] = d.last
+		if len(text) > 0 && text[0] == '\'' { // it is the name's own, and no guard against spreadsheets
+			return append(dst, safetext.Cell(string(text))...)
 		}
+		return append(dst, text...)
+	case uuidCells:
+		if id := cell.ByteArray(); len(id) == 16 {
+			return fmt.Appendf(dst, "%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+		}
+	case integerCells, decimalCells:
+		return s.appendDecimal(dst, cell)
+	case truthCells:
+		return append(dst, '0'+cell.Byte()&1)
+	case floatCells:
+		value, _ := s.number(cell)
+		return appendFloat(dst, value)
+	case dateCells:
+		return s.appendDate(dst, s.integer(cell))
+	case clockCells:
+		seconds, nanos := s.instant(cell)
+		if seconds >= 0 && seconds <= daySeconds {
+			return appendClock(dst, seconds, nanos)
+		}
+	case timeCells:
+		seconds, nanos := s.instant(cell)
+		days, seconds := floorDivide(seconds, daySeconds)
+		if dst = appendClock(append(s.appendDate(dst, days), 'T'), seconds, nanos); !s.local {
+			dst = append(dst, 'Z')
+		}
+		return dst
+	case otherCells:
 	}
-	return d.last
+	return append(dst, "unreadable"...)
 }
 
-// chunkReader reads one column of a row group.
-type chunkReader struct {
-	pages  parquet.Pages
-	values parquet.ValueReader
-	// held are the pages that cells point into. The last is being read.
-	held  []parquet.Page
-	cells []parquet.Value
-}
-
-// next returns so many cells, which are valid until the next call.
-func (r *chunkReader) next(rows int) ([]parquet.Value, error) {
-	r.release(max(len(r.held)-1, 0))
-	r.cells = slices.Grow(r.cells[:0], rows)[:rows]
-	for filled := 0; filled < rows; {
-		if r.values == nil {
-			page, err := r.pages.ReadPage()
-			if errors.Is(err, io.EOF) {
-				return nil, errors.New("it has too few rows")
-			} else if err != nil {
-				return nil, err
-			}
-			r.held, r.values = append(r.held, page), page.Values()
-		}
-		n, err := r.values.ReadValues(r.cells[filled:])
-		if filled += n; errors.Is(err, io.EOF) || n == 0 && err == nil {
-			r.values = nil
-		} else if err != nil {
-			return nil, err
-		}
+// appendFloat ends a whole number in .0, as data frames do. So an id that has been a float, and may have lost digits, is asked about.
+func appendFloat(dst []byte, value float64) []byte {
+	switch size := math.Abs(value); {
+	case size != 0 && !(size >= 1e-4 && size < 1e16):
+		return strconv.AppendFloat(dst, value, 'e', -1, 64)
+	case value == math.Trunc(value):
+		return strconv.AppendFloat(dst, value, 'f', 1, 64)
 	}
-	return r.cells, nil
+	return strconv.AppendFloat(dst, value, 'f', -1, 64)
 }
 
-func (r *chunkReader) release(pages int) {
-	for _, page := range r.held[:pages] {
-		parquet.Release(page)
+// appendDate writes one whose year has not four digits as the nearest that has. Those are refused like any that cannot be stored.
+func (s *speller) appendDate(dst []byte, days int64) []byte {
+	const year1000, year9999 = -354285, 2932896
+	if s.date == nil || days != s.day {
+		s.day, s.date = days, time.Unix(min(max(days, year1000), year9999)*daySeconds, 0).UTC().AppendFormat(s.date[:0], time.DateOnly)
 	}
-	r.held = slices.Delete(r.held, 0, pages)
+	return append(dst, s.date...)
 }
 
-func (r *chunkReader) close() {
-	r.release(len(r.held))
-	_ = r.pages.Close() // Nothing was written.
+func appendClock(dst []byte, seconds, nanos int64) []byte {
+	h, m, s := byte(seconds/3600), byte(seconds/60%60), byte(seconds%60)
+	if dst = append(dst, '0'+h/10, '0'+h%10, ':', '0'+m/10, '0'+m%10, ':', '0'+s/10, '0'+s%10); nanos == 0 {
+		return dst
+	}
+	point := len(dst)
+	dst = strconv.AppendInt(dst, 1e9+nanos, 10)
+	dst[point] = '.'
+	return bytes.TrimRight(dst, "0")
 }

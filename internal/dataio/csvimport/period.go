@@ -135,6 +135,10 @@ func (t *timeReader) read(at *moment, text string) (err error) {
 			stamp.nanos += day
 		}
 	}
+	return t.place(at, stamp)
+}
+
+func (t *timeReader) place(at *moment, stamp stamp) (err error) {
 	if offset, known := t.zone.steadyOffset(stamp); known {
 		at.set(stamp, offset)
 		return nil

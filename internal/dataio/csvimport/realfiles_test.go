@@ -22,7 +22,8 @@ func checkFiles(t *testing.T, cases []fileCase) {
 		if c.options.MeterColumn == "" && !strings.Contains(c.text, "meter") {
 			c.options.Meter = "1"
 		}
-		got, err := readText(iotest.HalfReader(strings.NewReader(c.text)), c.options)
+		checkAsParquet(t, c.text, c.options)
+		got, err := readText(t, iotest.HalfReader(strings.NewReader(c.text)), c.options)
 		if part, refused := strings.CutPrefix(c.want, "!"); refused && (err == nil || !strings.Contains(err.Error(), part)) || !refused && (err != nil || !slices.Equal(sorted(got), sorted(c.want))) {
 			t.Errorf("%.200q:\n got %.300s, %v\nwant %s", c.text, got, err, c.want)
 		}

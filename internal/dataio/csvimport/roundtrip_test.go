@@ -50,7 +50,7 @@ func TestAFailedExportIsNamed(t *testing.T) {
 		}
 	}
 	w.Fail(errors.New("lost"))
-	if _, err := readText(&out, Options{SkipBadRows: true}); !errors.Is(err, errFailedExport) {
+	if _, err := readText(t, &out, Options{SkipBadRows: true}); !errors.Is(err, errFailedExport) {
 		t.Errorf("got %v", err)
 	}
 }

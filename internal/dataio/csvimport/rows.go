@@ -24,6 +24,10 @@ var errQuoting = errors.New("a quotation mark is misplaced or never closed")
 type row struct {
 	line  int
 	cells []string
+	// numbers is set if the file stores numbers as such. A cell whose number is exact only stands in for it.
+	numbers []storedNumber
+	// block is set if sequels may follow it there.
+	block *storedRows
 	// idsQuoted means that it is under an export's header, and has its first two cells in quotes.
 	idsQuoted bool
 	// unended means that it is the last, and neither a line end nor a quotation mark closes it.

@@ -70,6 +70,9 @@ type sideColumn struct {
 	previous                   string
 }
 
+// remembers reports whether a cell is judged by those above it.
+func (s sideColumn) remembers() bool { return s.role == qualifier || s.role == rowNumber }
+
 // maxQualified bounds the channels or series whose qualifiers are remembered.
 const maxQualified = 1 << 18
 
@@ -188,8 +191,8 @@ func (l *layout) leaveOut(side sideColumn, o *Options) error {
 		earlier, ok := seen[k]
 		var at moment
 		if err := l.times.read(&at, k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
-			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %s, --meter-column %[4]s or --ignore-column %[4]s",
-				l.describe(column), earlier.line, r.line, l.flagFor(column))
+			return fmt.Errorf("%s is all that tells %ss %d and %d apart; pass --channel-column %s, --meter-column %[5]s or --ignore-column %[5]s",
+				l.describe(column), o.place(), earlier.line, r.line, l.flagFor(column))
 		}
 		seen[k] = r
 	}

@@ -30,7 +30,7 @@ func TestReadingsUnderAQualifiersNameAreNotDropped(t *testing.T) {
 }
 
 func TestALateFactorOfOneIsNoReading(t *testing.T) {
-	if _, err := readText(strings.NewReader("time,kw,factor\n"+pastTheHead("1.5,")+"1806706000,,1\n"), Options{Meter: "1"}); err != nil {
+	if _, err := readText(t, strings.NewReader("time,kw,factor\n"+pastTheHead("1.5,")+"1806706000,,1\n"), Options{Meter: "1"}); err != nil {
 		t.Error(err)
 	}
 }

@@ -48,7 +48,7 @@ func TestANoteOfTwoWordsHidesNoBlankCell(t *testing.T) {
 		} {
 			// A sound row may have the same spacing, and be asked about first.
 			for minute, text := range map[string]string{"03": spaced(format, c[0], c[1], c[1], c[2]), "01": spaced(format, c[0], c[2], c[2], c[1])} {
-				if got, err := readText(strings.NewReader(text), ignored); !asksAboutBlanks(err) || strings.Contains(got, "T00:"+minute) {
+				if got, err := readText(t, strings.NewReader(text), ignored); !asksAboutBlanks(err) || strings.Contains(got, "T00:"+minute) {
 					t.Errorf("got %s and %v from\n%s", got, err, text)
 				}
 			}
@@ -74,12 +74,12 @@ func checkSound(t *testing.T, text string, o Options) (asked bool) {
 		commas.WriteString(strings.Join(strings.Fields(line), ",") + "\n")
 	}
 	o.Meter, o.Decimal = "1", '.'
-	want, err := readText(strings.NewReader(commas.String()), o)
+	want, err := readText(t, strings.NewReader(commas.String()), o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, o.NoBlankCells = range []bool{false, true} {
-		got, err := readText(strings.NewReader(text), o)
+		got, err := readText(t, strings.NewReader(text), o)
 		if asksAboutBlanks(err) && !o.NoBlankCells {
 			asked = true
 		} else if err != nil || got != want {
@@ -117,7 +117,7 @@ func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
 		"last":  spaced("%s %s %s %s", "note,hz,volts", "ok,50.0,230.1", "- 4,50.0,"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			got, err := readText(strings.NewReader(text), Options{Meter: "1"})
+			got, err := readText(t, strings.NewReader(text), Options{Meter: "1"})
 			if !asksAboutBlanks(err) || strings.Contains(got, "T00:02") {
 				t.Errorf("got %s, %v", got, err)
 			}
@@ -225,7 +225,7 @@ func TestWidePaddedRowsAreReadInTimeInProportion(t *testing.T) {
 		best, file := time.Hour, strings.NewReplacer(",ok", separator+" ok", ",", separator).Replace(text.String())
 		for range 5 {
 			began := processorTime(t)
-			if _, err := readText(strings.NewReader(file), Options{Meter: "1", PeriodEdge: "none"}); err != nil {
+			if _, err := readText(t, strings.NewReader(file), Options{Meter: "1", PeriodEdge: "none"}); err != nil {
 				t.Fatal(err)
 			}
 			best = min(best, processorTime(t)-began)

@@ -19,11 +19,15 @@ type table struct {
 	titles [][]string
 	// sample is the data rows in the file's head.
 	sample []row
+	// stored has an entry for each column of Parquet.
+	stored []storedColumn
+	// findWidths is for text, whose rows can differ in that.
+	findWidths func(*layout) widths
 }
 
 var endsInSignedNumber = regexp.MustCompile(`:\d\d +[-+]1?\d$`)
 
-func findTable(f *file, o *Options) (table, error) {
+func (f *file) findTable(o *Options) (table, error) {
 	if o.HeaderLine == 0 && o.Separator == 0 { // whatever the names look like
 		if f.hasExportHeader {
 			o.HeaderLine, o.Separator = 1, ','
@@ -66,10 +70,16 @@ func findTable(f *file, o *Options) (table, error) {
 	if at := slices.IndexFunc(t.sample[0].cells, endsInSignedNumber.MatchString); at >= 0 && t.separator == ',' && o.Separator == 0 && len(t.header) < 2 {
 		return t, fmt.Errorf("line %d: %.40q could end in an offset, or in a value with a decimal comma; pass --separator , or --separator space", t.sample[0].line, t.sample[0].cells[at])
 	}
+	t.findWidths = func(l *layout) widths { return l.surveyWidths(f) }
+	t.dropStrayRows()
+	return t, nil
+}
+
+// dropStrayRows takes repeated headers and totals out of the sample.
+func (t *table) dropStrayRows() {
 	t.keepInSample(func(r row) bool {
 		return !t.repeatsTop(r) && (!slices.ContainsFunc(r.cells, isTotal) || slices.ContainsFunc(r.cells, looksLikeTime))
 	})
-	return t, nil
 }
 
 // keepInSample drops rows that will give no readings, so that they have no say in what a column holds. Some row always stays.

@@ -74,7 +74,7 @@ func hasOddMinutes(offset string) bool {
 	return ok && !slices.Contains([]string{"00", "30", "45"}, minutes)
 }
 
-func (l *layout) findTimes(f *file, o *Options) (err error) {
+func (l *layout) findTimes(f source, o *Options) (err error) {
 	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, oddDays: map[oddDay]bool{}}
 	var others []int
 	if l.timeColumn == none {

@@ -7,7 +7,7 @@ import (
 )
 
 // findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
-func (l *layout) findTimeFormat(f *file, o *Options) error {
+func (l *layout) findTimeFormat(f source, o *Options) error {
 	p := &l.times.parser
 	*p = timeParser{format: o.TimeFormat, given: o.TimeFormat != ""}
 	cells := l.cellsOf(l.timeColumn)

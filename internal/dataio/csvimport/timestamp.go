@@ -113,10 +113,9 @@ func plainClock(text string) (seconds int64, ok bool) {
 	return (int64(h1*10+h2)*60+int64(m1*10+m2))*60 + int64(s1*10+s2), ok
 }
 
-func isLikely(nanos int64) bool {
-	const year1990, year2100 = 631152000e9, 4102444800e9
-	return nanos >= year1990 && nanos < year2100
-}
+const year1990, year2100 int64 = 631152000e9, 4102444800e9
+
+func isLikely(nanos int64) bool { return nanos >= year1990 && nanos < year2100 }
 
 // parseUnix keeps a fraction exact, which a float64 would not.
 func parseUnix(text string, unit time.Duration) (int64, bool) {
@@ -171,6 +170,11 @@ func isCompactDate(cell string) bool {
 	}
 	at, err := (&timeParser{format: yearFirst}).parse(cell)
 	return err == nil && isLikely(at.nanos)
+}
+
+// isBareNumber is false for one that spells a date. Most times are told by their colon.
+func isBareNumber(cell string) bool {
+	return strings.IndexByte(cell, ':') < 0 && isNumber(cell) && !isInstant(cell)
 }
 
 func looksLikeTime(cell string) bool { return isWrittenTime(cell) || numericFormat(cell) != "" }

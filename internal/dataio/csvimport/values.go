@@ -80,10 +80,10 @@ func (l *layout) nameChannels(o *Options) error {
 	for i := range l.values {
 		v := &l.values[i]
 		name := safetext.FromCell(l.names[v.index])
-		if l.slotted || blankName.MatchString(name) || l.namedByRow || !several && l.channelColumns != nil && plainName(name) == "value" {
+		if l.slotted || blankName.MatchString(name) || l.namedByRow || !several && l.qualifiesChannels() && plainName(name) == "value" {
 			name = ""
 		}
-		if v.channel = cmp.Or(o.Channel, name); v.channel == "" && (several || l.channelColumns == nil) {
+		if v.channel = cmp.Or(o.Channel, name); v.channel == "" && (several || !l.qualifiesChannels()) {
 			if l.header != nil && several {
 				return fmt.Errorf("%s holds numbers but has no name; pass --ignore-column %s, or name every column with --columns", l.describe(v.index), l.flagFor(v.index))
 			}
@@ -104,12 +104,15 @@ func (l *layout) nameChannels(o *Options) error {
 	return nil
 }
 
+// qualifiesChannels reports whether anything but the values' own names goes into the channels.
+func (l *layout) qualifiesChannels() bool { return l.channelColumns != nil || l.channelEnd != "" }
+
 // channelText is what a row says of its channel.
 func (l *layout) channelText(cells []string) (channel string) {
 	for _, column := range l.channelColumns {
 		channel = joinChannel(channel, nameIn(cells, column, ""))
 	}
-	return channel
+	return joinChannel(channel, l.channelEnd)
 }
 
 func joinChannel(a, b string) string {
@@ -124,12 +127,16 @@ func joinChannel(a, b string) string {
 
 // findDecimalMark looks for a number that can be read in only one way, unless
 // the head has no number that could be read in two.
-func (l *layout) findDecimalMark(f *file, o *Options) {
-	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsMark: l.separator == ',' || f.isTable, keepsNaN: l.namedByRow && !l.slotted}
+func (l *layout) findDecimalMark(f source, o *Options) {
+	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsMark: l.separator == ',' || f.writer().isTable, keepsNaN: l.namedByRow && !l.slotted}
+	written := slices.DeleteFunc(slices.Clone(l.values), func(v valueColumn) bool { return l.isStoredNumber(v.index) })
+	if len(written) == 0 {
+		return
+	}
 	inDoubt := false
 	lastSampled := l.sample[len(l.sample)-1].line
 	f.lookAhead(l.separator, func(r row) bool {
-		for _, v := range l.values {
+		for _, v := range written {
 			if l.numbers.mark == 0 && r.line >= l.firstLine && v.index < len(r.cells) && isNumber(r.cells[v.index]) {
 				cell := r.cells[v.index]
 				l.numbers.mark = provenMark(cell)

@@ -97,7 +97,7 @@ func (s *midnights) dayEnd() int {
 	return ends
 }
 
-func (m *midnightWatch) finish() error {
+func (m *midnightWatch) finish(o *Options) error {
 	first := 0
 	for _, s := range m.series.all {
 		s.placeLast(false)
@@ -108,7 +108,7 @@ func (m *midnightWatch) finish() error {
 	if first == 0 {
 		return nil
 	}
-	return fmt.Errorf("line %d: 00:00 is next to the latest time of the same date; pass --midnight end if it ends that day, or else --midnight start", first)
+	return fmt.Errorf("%s %d: 00:00 is next to the latest time of the same date; pass --midnight end if it ends that day, or else --midnight start", o.place(), first)
 }
 
 // autumnWatch catches local times given without --tz, where the second pass through an hour would be mixed with the first.
