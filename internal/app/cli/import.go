@@ -104,10 +104,11 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 		return known && declared == client.IDsPerFeeder
 	}
 	// With unique ids, a point may correct another feeder's.
-	l.keysDecideAll = func() bool {
+	o.IDsUnique = func() bool {
 		declared, known := ids()
-		return known && declared != client.IDsUnique
+		return !known || declared == client.IDsUnique
 	}
+	l.keysDecideAll = func() bool { return !o.IDsUnique() }
 	report, err := readInto(ctx, l, meter, in, o)
 	if err == nil {
 		err = l.flush()

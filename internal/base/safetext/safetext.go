@@ -35,8 +35,8 @@ func startsFormula(text string) bool {
 	return text != "" && strings.IndexByte("=+-@\t\r\n", text[0]) >= 0
 }
 
-// reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.
-var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
+// reformattedID matches 8812.0, 8.812E+03, Java's 1.2345678E7, and 8,812 with any mark between the thousands.
+var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d[.,]\d+[eE]\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
 
 // LooksReformatted reports whether an id is what a spreadsheet or a data frame makes of a whole number.
 func LooksReformatted(id string) bool {

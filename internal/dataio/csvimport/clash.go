@@ -30,6 +30,7 @@ var defaultClashLimits = clashLimits{series: 1 << 20, keys: 1 << 17, firstCheck:
 // a log of all points. Comparisons grow rarer as the log grows, so their cost stays in proportion.
 //
 // Unless ids are per feeder, a point with no feeder corrects its meter's reading on any feeder, so it clashes with those too.
+// With unique ids, so does any point.
 //
 // Series are known by a hash. If two shared one, a sound file could be refused, but no clash be missed.
 type clashGuard struct {
@@ -45,8 +46,8 @@ type clashGuard struct {
 	points, nextCheck      int
 	feederless, withFeeder bool
 	// While leadingCopies is set, the empty feeder counts as a feeder like any other.
-	leadingCopies bool
-	idsPerFeeder  func() bool
+	leadingCopies           bool
+	idsPerFeeder, idsUnique func() bool
 	// place is what the numbers of lines count.
 	place string
 }
@@ -84,7 +85,7 @@ func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
 		if series.Feeder == "" && !g.leadingCopies {
 			known.feeder, g.feederless = 0, true
 		} else if series.Feeder != known.Feeder || series.Feeder == "" {
-			known.feeder, g.withFeeder = uint32(maphash.String(g.seed, series.Feeder))|1, true
+			known.feeder, g.withFeeder = g.hashFeeder(series.Feeder), true
 		}
 		known.Series, known.hash = *series, maphash.Comparable(g.seed, [2]string{series.Meter, series.Channel})
 		if known.span = g.spans[known.hash]; known.span == nil && len(g.spans) < g.limits.series {
@@ -93,6 +94,10 @@ func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
 		}
 	}
 	return known
+}
+
+func (g *clashGuard) hashFeeder(feeder string) uint32 {
+	return uint32(maphash.String(g.seed, feeder)) | 1
 }
 
 func (g *clashGuard) add(line int, series *keys.Series, at int64, value float64) error {
@@ -169,6 +174,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	clear(seen)
 	// One reading on very many feeders cannot be dealt out.
 	first, divisible := pointKey{}, false
+	unique, ofCopies := g.idsUnique != nil && g.idsUnique(), g.hashFeeder("")
 	// meet compares an entry with the one under a feeder, and files it under another.
 	meet := func(e entry, compared, filed uint32) error {
 		if earlier, ok := seen[pointKey{e.series, e.time, compared}]; ok && earlier.bits != e.bits && g.areOneMeter(earlier, e) {
@@ -185,6 +191,9 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 			first = key
 		} else if divisible = divisible || key != first; divisible && len(seen) >= g.limits.keys {
 			return errTooManyKeys
+		}
+		if unique && e.feeder != ofCopies {
+			return meet(e, someFeeder, someFeeder)
 		}
 		err := meet(e, e.feeder, e.feeder)
 		switch {
@@ -214,7 +223,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	return err
 }
 
-// areOneMeter takes entries of one id, of which one has no feeder unless they have the same.
+// areOneMeter takes entries of one id, of which one has no feeder unless they have the same or ids are unique.
 func (g *clashGuard) areOneMeter(a, b entry) bool {
 	return a.feeder == b.feeder || g.idsPerFeeder == nil || !g.idsPerFeeder()
 }
@@ -236,8 +245,12 @@ func (c *clash) Error() string {
 	if c.earlier.line == c.later.line {
 		lines = fmt.Sprintf("%s %d gives", c.place, c.later.line)
 	}
-	if c.earlier.feeder != c.later.feeder {
+	switch {
+	case c.earlier.feeder == c.later.feeder:
+	case c.earlier.feeder == 0 || c.later.feeder == 0:
 		lines += ", with and without a feeder,"
+	default:
+		lines += ", under two feeders while ids are unique,"
 	}
 	return fmt.Sprintf("%s meter %q, channel %q two values at %s: %v and %v; if a column tells them apart, pass it as --channel-column or --meter-column; "+
 		"if the clocks went back, check --tz; if later rows correct earlier ones, pass --last-wins",

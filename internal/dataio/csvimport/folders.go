@@ -110,7 +110,7 @@ func (l *layout) leaveOutFolder(f Folder, o *Options) error {
 	nameless := len(l.values) == 1 && l.channelColumns == nil && !l.namedByRow && !slices.ContainsFunc(wordsOf(l.names[l.values[0].index]), unitText.MatchString) ||
 		l.slotted && l.channelColumns == nil && o.Channel == ""
 	switch isID := name == "name" || idName.MatchString(name) || ownerName.MatchString(name); {
-	case partName.MatchString(name) && !calendarName.MatchString(name) && l.clockColumn == none && !l.slotted && l.times.parser.format.unit() == 0 && l.nearlyAll(l.timeColumn, isBareDate):
+	case partName.MatchString(name) && !calendarName.MatchString(name) && l.clockColumn == none && !l.slotted && l.nearlyAll(l.timeColumn, isBareDate):
 		return fmt.Errorf("%s seems to hold the time of day, which is not read from a folder; write it into the files, or pass --ignore-column %s", f, f.Name)
 	case calendarName.MatchString(name), partName.MatchString(name), mentionsTime(f.Name), isWrittenTime(f.Value):
 		return nil

@@ -64,6 +64,8 @@ type Options struct {
 	Flush func() error
 	// IDsPerFeeder reports whether an id with no feeder is known to be a meter of its own. It is asked only if that settles a clash, and may be nil.
 	IDsPerFeeder func() bool
+	// IDsUnique reports whether an id may be one meter on all feeders. It may be nil too.
+	IDsUnique func() bool
 
 	// countsRows is set for a format that has no lines.
 	countsRows bool
@@ -205,7 +207,7 @@ func newReader(f source, l layout, o Options, order func() (*order, error)) *rea
 func (r *reader) run(rows rowStream, sink Sink) (Report, error) {
 	r.guard = newClashGuard(sink, defaultClashLimits)
 	defer r.guard.close()
-	r.guard.idsPerFeeder, r.guard.place = r.options.IDsPerFeeder, r.options.place()
+	r.guard.idsPerFeeder, r.guard.idsUnique, r.guard.place = r.options.IDsPerFeeder, r.options.IDsUnique, r.options.place()
 	receive := r.guard.add
 	if r.options.LastWins {
 		receive = func(_ int, series *keys.Series, at int64, value float64) error { return sink(*series, at, value) }

@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -317,12 +318,23 @@ var (
 	meterNames  = []string{"meter", "meterid", "meterno", "meternumber"}
 )
 
-func (l *layout) findIDs(o *Options) error {
-	if l.feederColumn == none {
-		l.feederColumn = l.takeNamed(feederNames...)
+// findID sets a column that no flag has, and asks if another of such a name gives other ids.
+func (l *layout) findID(column *int, what string, names []string) error {
+	if *column != none {
+		return nil
 	}
-	if l.meterColumn == none {
-		l.meterColumn = l.takeNamed(meterNames...)
+	*column = l.takeNamed(names...)
+	for _, other := range l.free() {
+		if slices.Contains(names, plainName(l.names[other])) && len(l.cellsOf(other)) > 0 && !slices.Equal(l.cellsOf(other), l.cellsOf(*column)) {
+			return fmt.Errorf("both %s and %s could give the %s; choose with --%[3]s-column, and pass --ignore-column for the other", l.describe(*column), l.describe(other), what)
+		}
+	}
+	return nil
+}
+
+func (l *layout) findIDs(o *Options) error {
+	if err := cmp.Or(l.findID(&l.feederColumn, "feeder", feederNames), l.findID(&l.meterColumn, "meter", meterNames)); err != nil {
+		return err
 	}
 	channelColumn := l.takeNamed("channel")
 	if channelColumn != none {

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meterline/internal/base/safetext"
@@ -33,6 +34,9 @@ func (r *reader) parseNames(row *row) error {
 		}
 		if !r.hasExportHeader && !r.isTable && (r.feederColumn != none && isNoID(series.Feeder) || r.meterColumn != none && isNoID(series.Meter)) {
 			return fmt.Errorf("feeder %q, meter %q: one of these is no id", series.Feeder, series.Meter)
+		}
+		if !r.hasExportHeader && !r.isTable && !r.options.IDsAsWritten && (r.feederColumn != none && saysSum(series.Feeder) || r.meterColumn != none && saysSum(series.Meter)) {
+			return fmt.Errorf("feeder %q, meter %q: this seems to be a row of totals; if those are ids, pass --ids-as-written", series.Feeder, series.Meter)
 		}
 		if err := r.doubtNames(series, r.isTable || r.isExport && row.idsQuoted); err != nil {
 			return err
@@ -76,6 +80,13 @@ func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 
 func isNoID(cell string) bool {
 	return safetext.LooksMissing(cell) || strings.EqualFold(cell, "total") || strings.EqualFold(cell, "grand total")
+}
+
+var sumWords = []string{"totals", "subtotal", "sub total", "sum", "gesamt", "summe", "gesamtsumme", "zwischensumme", "gesamtergebnis"}
+
+// saysSum matches words that could also name a main meter.
+func saysSum(id string) bool {
+	return slices.ContainsFunc(sumWords, func(word string) bool { return len(id) == len(word) && strings.EqualFold(id, word) })
 }
 
 func nameIn(cells []string, column int, otherwise string) string {

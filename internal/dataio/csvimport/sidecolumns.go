@@ -212,10 +212,29 @@ func (l *layout) mayHoldTimeOfDay(column int) bool {
 	name := l.names[column]
 	return l.clockColumn == none && l.mostly(column, hasDigit) &&
 		(partName.MatchString(plainName(name)) || isTimeName(name) || l.mostly(column, isClock)) &&
-		l.nearlyAll(l.timeColumn, func(cell string) bool {
+		l.hasOnlyDates(column)
+}
+
+// hasOnlyDates reports whether the times are all midnights. A Unix time may be that of a local one, which shows if it stays the same while a column of clocks does not.
+func (l *layout) hasOnlyDates(clocks int) bool {
+	parser := l.times.parser
+	if parser.format.unit() == 0 && parser.format != excelDays {
+		return l.nearlyAll(l.timeColumn, func(cell string) bool {
 			w, ok := scanWritten(cell)
 			return ok && w.clock == 0
 		})
+	}
+	clockOf := func(cell string) int64 {
+		if at, err := parser.parse(cell); err == nil {
+			return at.nanos - dateOf(at.nanos)
+		}
+		return none
+	}
+	allAt := func(clock int64) bool {
+		return clock != none && l.nearlyAll(l.timeColumn, func(cell string) bool { return clockOf(cell) == clock })
+	}
+	times := l.cellsOf(l.timeColumn)
+	return allAt(0) || len(times) > 0 && allAt(clockOf(times[0])) && len(slices.Compact(l.cellsOf(clocks))) > 1
 }
 
 // countsRows reports whether the first column has no name and counts up from 0 or 1, as data frames write it.

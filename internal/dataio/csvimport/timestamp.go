@@ -185,9 +185,10 @@ func isWrittenTime(cell string) bool {
 	return ok && !isNumber(cell) || endsInZoneName(cell)
 }
 
+// isBareDate is false for Unix seconds that only have the shape of YYYYMMDD00.
 func isBareDate(cell string) bool {
 	w, ok := scanWritten(cell)
-	return ok && w.clock == 0 && !w.zoned
+	return ok && w.clock == 0 && !w.zoned && (len(cell) != len("YYYYMMDDHH") || !isDigits(cell) || isCompactDate(cell))
 }
 
 func isMidnight(cell string) bool {
