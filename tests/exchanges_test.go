@@ -82,10 +82,13 @@ func TestAnExchangeThatMayBeANamesakesKeepsItsMark(t *testing.T) {
 	check(t, expect(err == nil && day.Estimated == 1, "the increase is %+v: %v", day, err))
 }
 
+// A reading on feeder 7 needs it, however old, since the next there would make a step across it.
 func TestADeleteTakesTheExchangeOfItsOwnReadings(t *testing.T) {
 	c := startRefiled(t, "unique", "14")
-	check(t, c.nodes[0].post("e,feeder=7,meter=2 kwh=4000 1760000000\n").is(http.StatusNoContent))
+	check(t, c.nodes[0].post("e,feeder=7,meter=2 kwh=4000 1760000000\np,feeder=8,meter=2 kw=1 1760000000\n").is(http.StatusNoContent))
 	check(t, c.say("delete --feeder 14 --yes").is(0))
+	c.wantExchanges(exchangeFor("14"))
+	check(t, c.say("delete --feeder 7,14 --yes").is(0))
 	c.wantExchanges("")
 }
 

@@ -109,7 +109,7 @@ func (s *Store) rivalsOf(records, stored []Record, ids declared.IDs) (map[Place]
 	}
 	fits, err := s.Fits(meters, ids, func(m *Meter, feeder string) bool { return named[keys.Series{Feeder: feeder, Meter: m.ID}] })
 	for _, f := range fits {
-		if at := (Place{f.Event, f.On}); f.Verdict != Unplaced {
+		if at := (Place{f.Event, f.On}); !f.LacksStep() {
 			rivals[at] = append(rivals[at], f)
 		}
 	}

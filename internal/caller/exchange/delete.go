@@ -1,15 +1,14 @@
 package exchange
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/estimator"
 	"meterline/internal/points/keys"
-	"meterline/internal/points/run"
 	"meterline/internal/wire/protocol"
 )
 
@@ -31,7 +30,7 @@ func (d Delete) takes(feeder string) bool {
 // Reach gives the records that it may remove, some at a time.
 func (d Delete) Reach(take func([]Record)) error {
 	return d.Each(d.Selection, func(some []Record) error {
-		meters, _, err := d.concerned(some)
+		meters, err := d.concerned(some)
 		for _, m := range meters {
 			take(m.Records)
 		}
@@ -99,20 +98,22 @@ func (d Delete) remove(records []Record) error {
 			return err
 		}
 	}
-	return d.announce(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || !r.Live() || !d.takes(r.Feeder) }))
+	return d.announce(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || !d.takes(r.Feeder) || !d.selects(r) }))
 }
 
-// announce writes again, as they are, the records that outlast their own feeder's readings. That can end the mark of another feeder's step, which its pulls must tell.
+// announce writes again the records that outlast their own feeder's readings. That can end the mark of another feeder's step, which its pulls must tell.
+// Those with no prints get unknownPrints, so that they go with the last of their meter's readings.
 func (d Delete) announce(kept []Record) error {
-	if d.IDs == declared.IDsUnique {
-		return nil
-	}
+	kept = slices.DeleteFunc(kept, func(r Record) bool { return r.Prints != 0 && (d.IDs == declared.IDsUnique || !r.Live()) })
 	for _, some := range Chunks(kept, recordsPerWrite) {
-		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) ([]Record, error) {
-			return slices.DeleteFunc(slices.Clone(stored), func(r Record) bool {
-				_, wanted := slices.BinarySearchFunc(some, r, Record.Compare)
-				return !wanted
-			}), nil
+		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) (again []Record, _ error) {
+			for _, r := range stored {
+				if _, wanted := slices.BinarySearchFunc(some, r, Record.Compare); wanted {
+					r.Prints = cmp.Or(r.Prints, unknownPrints)
+					again = append(again, r)
+				}
+			}
+			return again, nil
 		}); err != nil {
 			return err
 		}
@@ -136,10 +137,10 @@ func (d Delete) isBeyond(r Record) bool {
 	return !d.takes(r.Feeder) && r.Scope == Confined && !r.MayTravel(d.IDs)
 }
 
-// concerned returns the meters that have been on a deleted feeder, or have a record there, and the directory's feeders of those.
-func (d Delete) concerned(records []Record) (meters []*Meter, listed map[string][]string, err error) {
+// concerned returns the meters that have been on a deleted feeder, or have a record there.
+func (d Delete) concerned(records []Record) ([]*Meter, error) {
 	if len(d.Feeders) == 0 {
-		return ByMeter(records), nil, nil
+		return ByMeter(records), nil
 	}
 	// One that keeps to another feeder matters only in that it shuts out the others of its exchange.
 	reached := map[Event]bool{}
@@ -147,26 +148,23 @@ func (d Delete) concerned(records []Record) (meters []*Meter, listed map[string]
 		reached[r.Event] = reached[r.Event] || !d.isBeyond(r)
 	}
 	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !reached[r.Event] })
-	meters, listed, err = d.meters(records)
-	return slices.DeleteFunc(meters, func(m *Meter) bool { return !slices.ContainsFunc(m.Feeders, d.takes) }), listed, err
+	meters, _, err := d.meters(records)
+	return slices.DeleteFunc(meters, func(m *Meter) bool { return !slices.ContainsFunc(m.Feeders, d.takes) }), err
 }
 
+// selects reports whether a record goes unless some readings need it. Another feeder's can only if it has had readings, which it may since have lost.
+// One with no prints may have been declared ahead of them.
+func (d Delete) selects(r Record) bool {
+	return r.Scope != Replaced && (d.takes(r.Feeder) || r.Prints != 0) && !d.isBeyond(r) && (d.Only == nil || d.Only(r))
+}
+
+// doomed fails with ErrOvertaken if readings may have been refiled while it looked for them.
 func (d Delete) doomed(records []Record) (map[Place]bool, error) {
-	meters, listed, err := d.concerned(records)
+	meters, err := d.concerned(records)
 	if err != nil {
 		return nil, err
 	}
-	heirs, err := d.heirs(meters)
-	if err != nil {
-		return nil, err
-	}
-	var places []Place
-	for at, feeders := range heirs {
-		for _, feeder := range feeders {
-			places = append(places, Place{at.Event, feeder})
-		}
-	}
-	around, err := d.Around(places)
+	needed, err := d.needed(meters)
 	if err != nil {
 		return nil, err
 	}
@@ -175,14 +173,8 @@ func (d Delete) doomed(records []Record) (map[Place]bool, error) {
 		for _, event := range m.byEvent(func(Record) bool { return true }) {
 			stays := false
 			for _, r := range event {
-				var sides []Sides
-				for _, feeder := range heirs[r.place()] {
-					sides = append(sides, around[Place{r.Event, feeder}])
-				}
-				// One that was declared for a feeder which is left goes only once that has lost all its readings.
-				goes := d.takes(r.Feeder) && !needed(r.Time, sides) || slices.Contains(listed[m.ID], r.Feeder) && !slices.ContainsFunc(sides, Sides.any)
 				if r.Scope != Replaced {
-					doomed[r.place()] = goes && !d.isBeyond(r) && (d.Only == nil || d.Only(r))
+					doomed[r.place()] = d.selects(r) && !needed[r.place()]
 					stays = stays || !doomed[r.place()]
 				}
 			}
@@ -194,40 +186,4 @@ func (d Delete) doomed(records []Record) (map[Place]bool, error) {
 		}
 	}
 	return doomed, d.requireReached()
-}
-
-// heirs returns, for each record, the feeders that are left on which it holds, or may.
-func (d Delete) heirs(meters []*Meter) (map[Place][]string, error) {
-	heirs := map[Place][]string{}
-	for _, m := range meters {
-		for _, r := range m.Records {
-			for _, feeder := range m.Feeders {
-				if !d.takes(feeder) && r.bearsOn(feeder, d.IDs) {
-					heirs[r.place()] = append(heirs[r.place()], feeder)
-				}
-			}
-		}
-	}
-	fits, err := d.Fits(meters, d.IDs, func(_ *Meter, feeder string) bool { return !d.takes(feeder) })
-	for _, f := range fits {
-		if f.Verdict != Unplaced {
-			heirs[f.place()] = append(heirs[f.place()], f.On)
-		}
-	}
-	return heirs, err
-}
-
-// needed reports whether some feeders' readings have a step at a time, or come so near that they may yet.
-func needed(at int64, feeders []Sides) bool {
-	var before, after bool
-	for _, s := range feeders {
-		near := func(side []run.Reading) bool {
-			return len(side) > 0 && float64(max(side[0].Time-at, at-side[0].Time)) <= max(float64(estimator.Margin), s.usualStep(0))
-		}
-		if s.Unseen || near(s.Before) || near(s.After) {
-			return true
-		}
-		before, after = before || len(s.Before) > 0, after || len(s.After) > 0
-	}
-	return before && after
 }

@@ -14,8 +14,10 @@ type Verdict uint8
 const (
 	// Unfit: the readings there are another meter's.
 	Unfit Verdict = iota
-	// Unplaced: no step there has it yet, and nothing shows that one will.
+	// Unplaced: there are no readings there, or only some on one side, from which a leg would run backwards.
 	Unplaced
+	// Pending: the readings there lie on one side, and may be its register's. Their next step may need it, or one that joins them to another feeder's.
+	Pending
 	// Contested: it may be this feeder's or another's, or readings could not be seen.
 	Contested
 	// Twin is Contested with the very same readings on both feeders.
@@ -30,6 +32,9 @@ const (
 // isReplaced reports whether a declaration for that feeder takes the record's place.
 func (v Verdict) isReplaced() bool { return v == Explained || v == Inherited }
 
+// LacksStep reports whether the feeder's readings do not reach to both sides.
+func (v Verdict) LacksStep() bool { return v == Unplaced || v == Pending }
+
 // Fit is the verdict on a record for one feeder.
 type Fit struct {
 	Record
@@ -43,6 +48,8 @@ type closeness uint8
 const (
 	// apart: the register cannot have passed through its readings.
 	apart closeness = iota
+	// distant: it has readings on one side only, too far away to tell.
+	distant
 	// possible: it can have. So can a namesake's.
 	possible
 	// explaining: the step is also far more like its neighbours with the exchange than without.
@@ -96,7 +103,7 @@ func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) error {
 	places = places[:0]
 	near := make([]closeness, len(fits))
 	for i, f := range fits {
-		if near[i] = meters[i].closeness(f, there[Place{f.Event, f.On}], ids, s.mayFall(f.Channel)); near[i] != apart {
+		if near[i] = meters[i].closeness(f, there[Place{f.Event, f.On}], ids, s.mayFall(f.Channel)); near[i] > distant {
 			places = append(places, Place{f.Event, f.Feeder})
 		}
 	}
@@ -118,14 +125,19 @@ func (s *Store) mayFall(channel string) bool {
 func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) closeness {
 	from, to := around.Step()
 	first, last := f.Record, f.Record
+	matches, crowded := f.Prints.match(around), false
 	for _, r := range m.Records {
 		switch {
 		case !r.Live() || r.Channel != f.Channel || r.Time <= from || to <= r.Time:
+		case r.bearsOn(f.On, ids) && around.both() && matches:
+			return possible // either the step has two, or this one was declared again with another time
 		case r.bearsOn(f.On, ids) && around.both():
 			return apart // the step has an exchange of its own
-		case r.Feeder == f.Feeder && r.Time < first.Time:
+		case r.Feeder != f.Feeder:
+			crowded = true
+		case r.Time < first.Time:
 			first = r
-		case r.Feeder == f.Feeder && r.Time > last.Time:
+		case r.Time > last.Time:
 			last = r
 		}
 	}
@@ -140,7 +152,7 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 	fastest, usual := around.pace()
 	moved := math.Abs(old) + math.Abs(fitted)
 	near := took > 0 && moved <= slack*fastest*took
-	if around.both() && f.Prints.match(around) {
+	if matches {
 		return printed
 	}
 	if around.both() {
@@ -151,8 +163,11 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 		}
 	}
 	// Use has no upper bound, so only a leg that runs backwards rules a step out.
-	if near || around.both() && (min(old, fitted) >= 0 || mayFall || around.falls()) {
+	switch forwards := min(old, fitted) >= 0 || mayFall || around.falls(); {
+	case near || around.both() && forwards:
 		return possible
+	case !around.both() && around.any() && (forwards || crowded):
+		return distant
 	}
 	return apart
 }
@@ -166,8 +181,10 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 	switch {
 	case there.Unseen:
 		return Contested
-	case !there.both() && (c == apart || home.any()):
+	case !there.both() && c == apart:
 		return Unplaced
+	case !there.both() && (c == distant || home.any()):
+		return Pending
 	case !there.both():
 		return Inherited
 	case c == apart:

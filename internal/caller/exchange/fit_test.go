@@ -42,7 +42,7 @@ func TestWhichReadingsAnExchangeFits(t *testing.T) {
 		"corrected past it":             {501.5, 0.5, sides(2, 500, 501.75, 0.25, 2), Explained, Explained},
 		"a meter that was idle":         {501.5, 600, sides(2, 501, 501, 600, 600), Explained, Explained},
 		"a net register":                {498.5, 0, sides(2, 500, 499, -0.5, -1.5), Explained, Explained},
-		"only those before":             {501.5, 0.5, sides(2, 500, 501), Inherited, Unplaced},
+		"only those before":             {501.5, 0.5, sides(2, 500, 501), Inherited, Pending},
 		"a burst of use, or a namesake": {501.5, 0.5, sides(2, 200, 201, 202, 203), Contested, Contested},
 		"a namesake beside the old":     {501.5, 0.5, sides(2, 500, 501, 502, 503), Contested, Contested},
 		"a namesake above the old":      {501.5, 0.5, sides(2, 600, 601, 602, 603), Unfit, Unfit},
@@ -50,7 +50,8 @@ func TestWhichReadingsAnExchangeFits(t *testing.T) {
 		"a net register's burst":        {480, 520, sides(2, 500, 499, 498, 497), Contested, Contested},
 		"an idle namesake":              {501.5, 504.5, sides(2, 501, 501, 501, 501), Unfit, Unfit},
 		"a young namesake":              {82, 0, sides(2, 40, 50, 60, 70), Contested, Unfit},
-		"a namesake with no step yet":   {501.5, 0.5, sides(2, 200, 201), Unplaced, Unplaced},
+		"lower ones, with no step yet":  {501.5, 0.5, sides(2, 200, 201), Pending, Pending},
+		"a namesake with no step yet":   {501.5, 0.5, sides(2, 600, 601), Unplaced, Unplaced},
 		"no readings":                   {501.5, 0.5, Sides{}, Unplaced, Unplaced},
 		"readings that cannot be seen":  {501.5, 0.5, Sides{Unseen: true}, Contested, Contested},
 	} {
@@ -114,6 +115,25 @@ func TestOnlyItsPrintsLetAStepInheritAnExchange(t *testing.T) {
 		r.Prints = sides(2, 499.5, last).prints()
 		if got := verdictOn(there, Sides{}, r); got != want {
 			t.Errorf("declared after a reading of %v, the verdict is %d, and not %d", last, got, want)
+		}
+	}
+}
+
+func TestPrintsMatchOnOneSideToo(t *testing.T) {
+	idle, r := sides(3, 501, 501, 501), exchangeOn7(1000, 503, 0.5)
+	r.Prints = idle.prints()
+	if got := verdictOn(idle, Sides{}, r); got != Inherited {
+		t.Errorf("the verdict is %d", got)
+	}
+}
+
+func TestAStepWithAnExchangeOfItsOwnIsContestedByOneWithItsPrints(t *testing.T) {
+	there, r, own := sides(2, 500, 501, 1, 2), exchangeOn7(999, 501.5, 9000), exchangeOn7(1001, 9000, 0.5)
+	own.Feeder = "14"
+	for prints, want := range map[Prints]Verdict{there.prints(): Contested, 0: Unfit, unknownPrints: Unfit} {
+		r.Prints = prints
+		if got := verdictOn(there, Sides{}, r, own); got != want {
+			t.Errorf("with the prints %d, the verdict is %d, and not %d", prints, got, want)
 		}
 	}
 }

@@ -16,6 +16,9 @@ type Prints uint64
 
 const printBits = 25
 
+// unknownPrints match no reading. A delete gives them to a record with none, which it leaves for another feeder's sake.
+const unknownPrints Prints = 1 << (2 * printBits)
+
 // printOf is zero for a reading of zero, which many meters share.
 func printOf(r run.Reading) Prints {
 	if r.Value == 0 {

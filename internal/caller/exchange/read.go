@@ -236,15 +236,19 @@ func (m *Meter) AddFeeder(feeder string) bool {
 // meters is ByMeter with the directory's feeders, which it also returns by themselves.
 func (s *Store) meters(records []Record) (meters []*Meter, listed map[string][]string, err error) {
 	meters = ByMeter(records)
-	ids := make([]string, len(meters))
-	for i, m := range meters {
-		ids[i] = m.ID
-	}
-	listed, err = (&settle.LookUp{Reader: s.reader()}).FeedersOfMeters(ids)
+	listed, err = s.feedersOf(meters)
 	for _, m := range meters {
 		for _, feeder := range listed[m.ID] {
 			m.AddFeeder(feeder)
 		}
 	}
 	return meters, listed, err
+}
+
+func (s *Store) feedersOf(meters []*Meter) (map[string][]string, error) {
+	ids := make([]string, len(meters))
+	for i, m := range meters {
+		ids[i] = m.ID
+	}
+	return (&settle.LookUp{Reader: s.reader()}).FeedersOfMeters(ids)
 }

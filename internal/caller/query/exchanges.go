@@ -343,7 +343,7 @@ func (s *exchangeSearch) appendFits(all []digest.Exchange, fits []exchange.Fit) 
 		// Where feeders are merged, the same readings on two count once. Readings may yet come to a feeder that has no step there.
 		together := merges(s.increase) && s.isAsked(f.Feeder)
 		switch {
-		case f.Verdict == exchange.Unplaced && s.mergesSeveral():
+		case f.LacksStep() && s.mergesSeveral():
 			continue
 		case f.Verdict != exchange.Inherited && (f.Verdict != exchange.Twin || !together):
 			f.Record = f.Marked()

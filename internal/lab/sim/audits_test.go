@@ -355,8 +355,8 @@ const booksTest = "TestExchangesBackupsAndRestoresFollowTheBooks"
 
 var bookBugs = []plantedBug{
 	{
-		name: "delete an exchange that another feeder needs", file: "caller/exchange/delete.go", old: "d.takes(r.Feeder) && !needed(r.Time, sides)",
-		new: "d.takes(r.Feeder) && (BUG || !needed(r.Time, sides))", story: booksTest,
+		name: "delete an exchange that another feeder needs", file: "caller/exchange/delete.go", old: "d.selects(r) && !needed[r.place()]",
+		new: "d.selects(r) && (BUG || !needed[r.place()])", story: booksTest,
 	},
 	{
 		name: "delete exchanges before their readings", file: "caller/admin/delete.go", old: "if err = c.tellRanges(ctx, request).Err(); err == nil &&",

@@ -245,7 +245,8 @@ func TestWithUndeclaredIDsAnExchangeFollowsRefiledReadingsAndSparesANamesake(t *
 			kept  int
 			sum   float64
 		}{
-			{[]float64{100, 101, 102, 103}, 1, 3.25}, {[]float64{100, 101.25, 102.25, 103}, 1, 3.25}, {[]float64{100, 101}, 1, 1}, {[]float64{70, 71, 72, 73}, 0, 3}, {[]float64{100}, 0, 0},
+			{[]float64{100, 101, 102, 103}, 1, 3.25}, {[]float64{100, 101.25, 102.25, 103}, 1, 3.25}, {[]float64{100, 101}, 1, 1}, {[]float64{70, 71, 72, 73}, 0, 3},
+			{[]float64{100}, 1, 0}, {[]float64{200}, 0, 0},
 		} {
 			name := j.point("", meter, 0).Series
 			j.mustWriteRegister("20", meter)

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	exchanges "meterline/internal/caller/exchange"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+var joinableIDs = map[string]refiling{"undeclared": {ids: declared.IDsUndeclared}, "unique": {ids: declared.IDsUnique}}
+
+// swapped is a meter whose exchange is at minute zero of day 100.
+type swapped struct {
+	*joiners
+	admin *client
+	name  keys.Series
+}
+
+const swapTime = int64(100 * 24 * time.Hour)
+
+// daily readings go by their day, counted from the exchange's.
+type daily map[int]float64
+
+func (s swapped) send(feeder string, readings daily) {
+	s.sendOn(feeder, exchangeOf(s.name).Channel, readings)
+}
+
+func (s swapped) sendOn(feeder, channel string, readings daily) {
+	s.mustWriteBatch(func(points *batch.Builder) {
+		for _, day := range slices.Sorted(maps.Keys(readings)) {
+			points.Add([]byte(keys.Series{Feeder: feeder, Meter: s.name.Meter, Channel: channel}.Key()), swapTime+int64(day)*int64(24*time.Hour), readings[day])
+		}
+	})
+}
+
+func (s swapped) declareFor(feeder string) {
+	e := exchangeOf(s.name)
+	e.Feeder, e.Time = feeder, time.Unix(0, swapTime)
+	s.mustDeclare(e)
+}
+
+func (s swapped) deleteOf(feeder string, from, to int64) {
+	s.beginErase(s.admin, math.MaxInt, exchanges.Selection{Meters: []string{s.name.Meter}, From: from, To: to}, feeder).finish()
+}
+
+func (s swapped) delete(feeder string) { s.deleteOf(feeder, keys.MinTime, keys.MaxTime) }
+
+func (s swapped) refile(readings daily) {
+	s.send("20", readings)
+	s.declareFor("20")
+	s.send("30", readings)
+	s.delete("20")
+}
+
+// Each story leaves readings that need the exchange, or will. Its final reading is 101.5, and its initial one 101.25.
+func TestADeleteLeavesAnExchangeUntilItsMeterIsErased(t *testing.T) {
+	old, fitted := daily{-2: 100, -1: 101}, daily{1: 102, 2: 103}
+	stories := map[string]func(swapped){
+		"dark before it": func(s swapped) { s.refile(daily{-12: 100, -11: 101}) },
+		"dark after it":  func(s swapped) { s.refile(daily{11: 900, 12: 901}) },
+		"idle before it": func(s swapped) { s.refile(daily{-3: 101, -2: 101, -1: 101}) },
+		"dark, and refiled with corrections": func(s swapped) {
+			s.send("20", daily{-12: 100, -11: 101})
+			s.declareFor("20")
+			s.send("30", daily{-12: 10, -11: 10.125})
+			s.delete("20")
+		},
+		"refiled from it on": func(s swapped) {
+			s.send("20", old)
+			s.send("20", fitted)
+			s.declareFor("20")
+			s.send("30", fitted)
+			s.deleteOf("20", swapTime, keys.MaxTime)
+		},
+		"refiled from it on, with a wrong initial reading": func(s swapped) {
+			s.send("20", old)
+			s.declareFor("20")
+			s.send("30", daily{1: 10, 2: 10.125})
+			s.deleteOf("20", swapTime, keys.MaxTime)
+		},
+		"refiled up to it": func(s swapped) {
+			s.send("20", old)
+			s.send("20", fitted)
+			s.declareFor("20")
+			s.send("30", old)
+			s.deleteOf("20", keys.MinTime, swapTime+1)
+		},
+		"refiled with values that are not valid": func(s swapped) {
+			s.send("20", old)
+			s.declareFor("20")
+			s.send("30", daily{-2: math.NaN(), -1: math.NaN()})
+			s.delete("20")
+		},
+		"refiled before its register comes": func(s swapped) {
+			s.sendOn("20", "kw", old)
+			s.declareFor("20")
+			s.sendOn("30", "kw", old)
+			s.delete("20")
+		},
+		"declared for another feeder, ahead of its register": func(s swapped) {
+			s.sendOn("20", "kw", old)
+			s.sendOn("30", "kw", fitted)
+			s.declareFor("30")
+			s.delete("20")
+		},
+		"declared for another feeder, which is to be sent again": func(s swapped) {
+			s.sendOn("20", "kw", old)
+			s.send("30", fitted)
+			s.delete("30")
+			s.declareFor("30")
+			s.delete("20")
+		},
+	}
+	tellRefiling(t, joinableIDs, func(j *joiners, r refiling) {
+		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
+		for meter, story := range slices.Sorted(maps.Keys(stories)) {
+			s := swapped{j, admin, j.point("", meter, 0).Series}
+			stories[story](s)
+			if err := a.checkExchange(s.name); err != nil {
+				t.Errorf("%s, %s: %v", r.ids, story, err)
+			}
+			s.delete("20")
+			s.delete("30")
+			if left := a.listExchanges(s.name.Meter); len(left) > 0 {
+				t.Errorf("%s, %s: the erased meter has %v", r.ids, story, left)
+			}
+		}
+	})
+}
+
+// The readings have gone from feeder 20 to 30. They move on at each moment of the first delete: to a new feeder, to one that they were on before, and back.
+func TestAnExchangeOutlastsARefilingDuringADelete(t *testing.T) {
+	tellRefiling(t, joinableIDs, func(j *joiners, _ refiling) {
+		a, first, second, meter := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient(), j.w.newClient(), 0
+		for _, next := range []string{"35", "25", "20"} {
+			for calls, more := 0, true; more; calls++ {
+				meter++
+				name := j.point("", meter, 0).Series
+				for _, feeder := range []string{"25", "20", "30"} {
+					j.mustWriteRegister(feeder, meter)
+				}
+				j.mustErase(keys.Meter("25", name.Meter), keys.MaxTime)
+				j.mustDeclareOn(meter, "20")
+				more = j.beginDelete(first, meter, calls, "20").around(func() {
+					j.mustWriteRegister(next, meter)
+					j.beginDelete(second, meter, math.MaxInt, "30").finish()
+				})
+				// Readings that come back before the first delete takes effect go with it.
+				if sum, _ := a.increaseOn(name, next); sum != 0 || next != "20" {
+					j.w.complain(errors.Join(a.checkExchange(name), a.checkMeasured(name, next, 4.25)))
+				}
+			}
+		}
+	})
+}
