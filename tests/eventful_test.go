@@ -121,6 +121,7 @@ func TestWriteTheFoldersOfThisReleaseAfterEvents(t *testing.T) {
 	// The folders remember these addresses, and will dial them wherever they are opened.
 	c := newCluster(t, setup{nodes: 6, prepare: func(n *node) { aged(n); port++; n.addr = fmt.Sprintf("127.84.21.1:%d", 2000+port) }})
 	c.awaitHealthy()
+	c.finishUpgrade()
 	keepers := c.keepersByOrder()
 	check(t, c.nodes[0].post(eventfulLines).is(http.StatusNoContent))
 	check(t, c.command("delete", "--meter", "21", "--yes").is(0))

@@ -179,6 +179,7 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 // A cluster keeps the rule that it was founded with: any name, the first name, or the first where none counts as one.
 var refusedSources = map[string][]string{
 	"5a2adf5.zip": {"another"}, "abbebab.zip": {"one", "one&org=any", "another"}, "a8378ce3.zip": {"one", "one&org=any", "another"}, "e91e0900.zip": {"one", "one&org=any", "another"},
+	"4dd2912e.zip": {"one", "one&org=any", "another"},
 }
 
 func (c *cluster) finishUpgrade() {
