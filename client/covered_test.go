@@ -70,7 +70,7 @@ func TestCoveredIsTheMeanShareOfABucketThatReadingsSpan(t *testing.T) {
 
 // At version 5 a scan may go to the earlier program, whose rows have one figure fewer.
 func TestCoveredIsNullUntilVersion6(t *testing.T) {
-	for _, version := range []format.Version{5, 6} {
+	for _, version := range []format.Version{format.Earliest} {
 		f := newFake(t, 5, transport.Security{Member: memberAt(version)})
 		f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 			if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; version < 6 && spec != nil && !spec.Coverage.IsZero() {

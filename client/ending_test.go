@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -12,24 +11,15 @@ import (
 	"meterline/client"
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
-// The earlier version has no pins, unless all nodes are upgraded.
-var withPins, withoutPins = format.V6{}.Version(), format.V5{}.Version()
-
-func startAt(t *testing.T, version format.Version) (*fake, *client.Client) {
-	f := newFake(t, 5, transport.Security{Member: memberAt(version)})
-	return f, f.client(t, client.Config{})
-}
-
 // beginLongAnswer returns one that has given its first rows, and so cannot be read again. Meter "m" is on feeder 9, and "bare" has none.
-func beginLongAnswer(t *testing.T, version format.Version, p plan.Plan) (*fake, *client.Answer) {
-	f, db := startAt(t, version)
+func beginLongAnswer(t *testing.T, p plan.Plan) (*fake, *client.Answer) {
+	f, db := start(t, 5)
 	return f, f.beginLongAnswer(t, db, p)
 }
 
@@ -51,54 +41,38 @@ func (f *fake) unfile(feeder, meter string) {
 	f.Remove(func(row routetest.Row) bool { return row.Feeder == feeder && row.Meter == meter })
 }
 
-func TestALongAnswerFailsForAMoveOrADeleteOnlyIfItHasNoPins(t *testing.T) {
+func TestALongAnswerFailsForNoMoveOrDelete(t *testing.T) {
 	getsFeeder := func(minute int) func(*fake) {
 		return func(f *fake) { f.put("", "bare", "kwh", minute, 1); f.put("9", "bare", "kwh", minute, 1) }
 	}
-	for name, c := range map[string]struct {
-		meanwhile func(*fake)
-		suspect   bool
-	}{
-		"a refiling":                {func(f *fake) { f.register("1", "m"); f.unfile("9", "m") }, true},
-		"a plain delete":            {func(f *fake) { f.unfile("9", "m") }, true},
-		"a reading gets its feeder": {getsFeeder(1), true},
-		"a later one does":          {getsFeeder(2000), false},
-		"a plain write":             {func(f *fake) { f.put("1", "m", "kwh", 99, 1) }, false},
+	for name, meanwhile := range map[string]func(*fake){
+		"a refiling":                func(f *fake) { f.register("1", "m"); f.unfile("9", "m") },
+		"a plain delete":            func(f *fake) { f.unfile("9", "m") },
+		"a reading gets its feeder": getsFeeder(1),
+		"a later one does":          getsFeeder(2000),
+		"a plain write":             func(f *fake) { f.put("1", "m", "kwh", 99, 1) },
 	} {
-		for _, version := range []format.Version{withPins, withoutPins} {
-			for _, early := range []bool{false, true} {
-				f, answer := beginLongAnswer(t, version, plan.Plan{Filter: plan.Below(1e6)})
-				if c.meanwhile(f); early {
-					answer.End()
-				}
-				fails := c.suspect && version == withoutPins
-				if err := answer.Drain(); (err != nil) != fails || fails && !errors.Is(err, client.ErrUnavailable) {
-					t.Errorf("%s at version %d, ended early %v: %v", name, version, early, err)
-				}
+		for _, early := range []bool{false, true} {
+			f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
+			if meanwhile(f); early {
+				answer.End()
+			}
+			if err := answer.Drain(); err != nil {
+				t.Errorf("%s, ended early %v: %v", name, early, err)
 			}
 		}
 	}
 }
 
-func longAnswerAmidUpgrade(t *testing.T, upgraded int32) error {
-	f, db := startAt(t, format.V5{}.Version())
-	f.upgraded.Store(upgraded)
-	answer := f.beginLongAnswer(t, db, plan.Plan{})
+func TestBeforeAnUpgradeIsFinishedALongAnswerOutlastsAReadingThatGetsItsFeeder(t *testing.T) {
+	f := newFake(t, 5, transport.Security{Member: memberAt(format.Earliest)})
+	answer := f.beginLongAnswer(t, f.client(t, client.Config{}), plan.Plan{})
 	f.put("9", "bare", "kwh", 1, 1)
-	return answer.Drain()
-}
-
-func TestAtVersion5ALongAnswerOutlastsAReadingThatGetsItsFeeder(t *testing.T) {
-	must(t, longAnswerAmidUpgrade(t, 5))
-}
-
-// Release 0.5.0 spared an answer of points.
-func TestKnownBugBesideAnEarlierNodeALongAnswerFailsIfAReadingGetsItsFeeder(t *testing.T) {
-	knownbug.Shows(t, longAnswerAmidUpgrade(t, 4))
+	must(t, answer.Drain())
 }
 
 func TestALongAnswerHasOnceAReadingThatIsRefiledTwiceAndLeavesNoPin(t *testing.T) {
-	f, answer := beginLongAnswer(t, withPins, plan.Plan{})
+	f, answer := beginLongAnswer(t, plan.Plan{})
 	for _, move := range [][2]string{{"9", "1"}, {"1", "7"}} {
 		f.register(move[1], "m")
 		f.unfile(move[0], "m")
@@ -132,18 +106,9 @@ func TestAShortAnswerTakesNoPin(t *testing.T) {
 	}
 }
 
-func TestALongPartialAnswerWithNoPinsIsMarkedIfAReadingWasRefiled(t *testing.T) {
-	f, answer := beginLongAnswer(t, withoutPins, plan.Plan{Select: plan.Select{Partial: true}})
-	f.register("1", "m")
-	f.unfile("9", "m")
-	if _, marked := errors.AsType[*client.PartialError](answer.Drain()); !marked {
-		t.Errorf("it ends with %v", answer.Err())
-	}
-}
-
 func TestALongFilteredAnswerHasOnceAReadingThatGetsItsFeeder(t *testing.T) {
 	for _, early := range []bool{false, true} {
-		f, answer := beginLongAnswer(t, withPins, plan.Plan{Filter: plan.Below(1e6)})
+		f, answer := beginLongAnswer(t, plan.Plan{Filter: plan.Below(1e6)})
 		f.register("9", "bare")
 		given := map[string]int{}
 		for more := true; more && (!early || given["m"] == 0); more = answer.Next() {
@@ -235,9 +200,9 @@ func TestARangeThatIsBackByTheTimeItIsReadFailsNoAnswer(t *testing.T) {
 	}
 }
 
-func TestAnEarlyEndChecksARangeThatWasDownAtFirst(t *testing.T) {
+func TestAnEarlyEndLacksNoReadingOfARangeThatWasDownAtFirst(t *testing.T) {
 	t.Parallel()
-	f, c := startAt(t, withoutPins)
+	f, c := start(t, 5)
 	f.register("9", "m")
 	f.register("9", "n")
 	f.loadEvery(keys.Series{Feeder: "5", Meter: "1", Channel: "kw"}, 0, 1, 20_000, func(int) float64 { return 1 })
@@ -245,12 +210,13 @@ func TestAnEarlyEndChecksARangeThatWasDownAtFirst(t *testing.T) {
 	answer := c.Run(t.Context(), &plan.Plan{Select: plan.Select{Feeders: []plan.FeederSpan{{First: "1", Last: "9"}}, To: keys.MaxTime}})
 	answer.Next()
 	f.register("1", "m")
+	given := map[string]int{}
 	for f.unfile("9", "m"); answer.Rows().Meter != "n"; {
-		if !answer.Next() {
+		if given[answer.Rows().Meter] += len(answer.Rows().Times); !answer.Next() {
 			t.Fatal(answer.Err())
 		}
 	}
-	if answer.End(); !errors.Is(answer.Err(), client.ErrUnavailable) {
-		t.Errorf("it ends with %v", answer.Err())
+	if answer.End(); answer.Err() != nil || given["m"] != 11 {
+		t.Errorf("it has %d readings of 11, and ends with %v", given["m"], answer.Err())
 	}
 }

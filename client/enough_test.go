@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -45,19 +44,20 @@ func TestAFewRowsComeFromALaterFeederIfTheFirstGoMeanwhile(t *testing.T) {
 	}
 }
 
-func TestALongListingIsCheckedAtItsLimit(t *testing.T) {
-	f, c := startAt(t, withoutPins)
-	f.register("9", "m")
-	for meter := range 6000 {
-		f.put("5", fmt.Sprint(meter), "kw", 0, 1)
+func TestALongListingWithALimitLacksNoMeterThatIsRefiled(t *testing.T) {
+	f, c := start(t, 5)
+	f.register("6", "m")
+	for meter := range 12_000 {
+		f.put(fmt.Sprint(5+meter%2*2), fmt.Sprint(meter), "kw", 0, 1)
 	}
-	names := c.List(t.Context(), client.ListQuery{Level: client.Meters, Limit: 5900})
+	names := c.List(t.Context(), client.ListQuery{Level: client.Meters, Limit: 6100})
 	names.Next()
 	f.register("1", "m")
-	for f.unfile("9", "m"); names.Next(); {
-		continue
+	given := map[string]int{}
+	for f.unfile("6", "m"); names.Next(); {
+		given[names.Name().Meter]++
 	}
-	if !errors.Is(names.Err(), client.ErrUnavailable) {
-		t.Errorf("it ends with %v", names.Err())
+	if names.Err() != nil || given["m"] != 1 {
+		t.Errorf("it has the meter %d times, and ends with %v", given["m"], names.Err())
 	}
 }

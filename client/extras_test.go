@@ -12,7 +12,6 @@ import (
 	"meterline/internal/wire/transport"
 )
 
-// A client knows no version before its first call.
 func TestKeepersTellOfASilenceAndAnOverflowAtTheEarliestVersion(t *testing.T) {
 	f := newFake(t, 5, transport.Security{Member: memberAt(format.Earliest)})
 	f.BlockPoints, f.FrameBytes = 100, 1<<16

@@ -27,8 +27,6 @@ type fake struct {
 	addrs   []string
 	servers []*transport.Server
 	handler atomic.Pointer[handler]
-	// upgraded is how many nodes speak a later version than the cluster's.
-	upgraded atomic.Int32
 }
 
 // call is a request as a node sees it.
@@ -66,9 +64,7 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	if security.Member == nil {
 		security.Member = memberAt(format.Latest)
 	}
-	if security.Member.Version() == format.Latest { // as its founding would
-		f.LoadKey(keys.Setting("exchanges").Start.Series+"by meter", []int64{1}, []float64{0})
-	}
+	f.LoadKey(keys.Setting("exchanges").Start.Series+"by meter", []int64{1}, []float64{0}) // as its founding would
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{
 			Security: security,
@@ -107,7 +103,7 @@ func (f *fake) handle(h handler) { f.handler.Store(&h) }
 func (f *fake) honest(c call) ([][]byte, error) {
 	if c.method == protocol.MethodStatus {
 		reply := new(protocol.StatusReply)
-		reply.Status.Nodes, reply.Status.NodesUpgraded = len(f.addrs), int(f.upgraded.Load())
+		reply.Status.Nodes = len(f.addrs)
 		return answer(reply)
 	}
 	frames := f.Handle(f.addrs[c.node], c.method, c.request)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -344,50 +343,35 @@ func TestTotalsAndGroupsAreServedWhileReadingsKeepGettingTheirFeeders(t *testing
 	}
 }
 
-func TestATotalThatIsOvertakenEveryTimeIsWholeOnlyWithPins(t *testing.T) {
-	for _, version := range []format.Version{withPins, withoutPins} {
-		for _, partial := range []bool{false, true} {
-			f, c := startAt(t, version)
-			for channel := range 200 {
-				f.put("", "1", fmt.Sprint(channel), 0, 1)
-			}
-			f.put("9", "1", "kw", 0, 1)
-			q := client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true}
-			calm, replaced := sums(t, c, q), 0
-			f.beforeTotalsOf(keys.Meter("9", "1"), func() {
-				f.put("9", "1", fmt.Sprint(replaced), 0, 1)
-				replaced++
-			})
-			each, err := sumsOrError(t, c, q)
-			switch _, marked := errors.AsType[*client.PartialError](err); {
-			case version == withPins:
-				if must(t, err); math.Abs(each[""]+each["9"]-calm[""]-calm["9"]) > 1e-9 {
-					t.Errorf("partial %v: got %v for %v", partial, each, calm)
-				}
-			case marked != partial || (len(each) > 0) != partial || !partial && !errors.Is(err, client.ErrUnavailable):
-				t.Errorf("partial %v: got %v and %v", partial, each, err)
-			default:
-				wantMention(t, err.Error(), "upgrade finish")
-			}
+func TestATotalThatIsOvertakenEveryTimeIsWhole(t *testing.T) {
+	for _, partial := range []bool{false, true} {
+		f, c := start(t, 5)
+		for channel := range 200 {
+			f.put("", "1", fmt.Sprint(channel), 0, 1)
+		}
+		f.put("9", "1", "kw", 0, 1)
+		q := client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true}
+		calm, replaced := sums(t, c, q), 0
+		f.beforeTotalsOf(keys.Meter("9", "1"), func() {
+			f.put("9", "1", fmt.Sprint(replaced), 0, 1)
+			replaced++
+		})
+		if each := sums(t, c, q); math.Abs(each[""]+each["9"]-calm[""]-calm["9"]) > 1e-9 {
+			t.Errorf("partial %v: got %v for %v", partial, each, calm)
 		}
 	}
 }
 
 func TestAnIncreaseThatIsTooLongToHoldHasAMovingMetersGrowthOnce(t *testing.T) {
 	const meters = 5000
-	for _, version := range []format.Version{withPins, withoutPins} {
-		f, c := startAt(t, version)
-		for meter := range meters {
-			f.register("", fmt.Sprint(meter))
-		}
-		moves := 0
-		f.beforeTotalsOf(nine, func() { f.register("9", fmt.Sprint(moves)); moves++ })
-		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true})
-		if version == withoutPins {
-			wantError(t, err, client.ErrUnavailable)
-		} else if must(t, err); each[""]+each["9"] != 10*meters || moves == 0 {
-			t.Errorf("got %v after %d moves", each, moves)
-		}
+	f, c := start(t, 5)
+	for meter := range meters {
+		f.register("", fmt.Sprint(meter))
+	}
+	moves := 0
+	f.beforeTotalsOf(nine, func() { f.register("9", fmt.Sprint(moves)); moves++ })
+	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10*meters || moves == 0 {
+		t.Errorf("got %v after %d moves", each, moves)
 	}
 }
 

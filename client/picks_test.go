@@ -8,13 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/client"
-	"meterline/internal/base/format"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
-	"meterline/internal/wire/transport"
 )
 
 func TestPicksSquaresAndBandsGiveWhatTheirTwinsDo(t *testing.T) {
@@ -56,26 +53,21 @@ func TestPicksSquaresAndBandsGiveWhatTheirTwinsDo(t *testing.T) {
 	}
 }
 
-func TestKeepersAreSentPicksAndBandsOnlyFromVersion6(t *testing.T) {
-	for _, version := range []format.Version{format.Earliest, format.Latest} {
-		f := newFake(t, 5, transport.Security{Member: memberAt(version)})
-		f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay, time.Hour, 4, func(i int) float64 { return float64(i) })
-		var sent atomic.Bool
-		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if steps := new(plan.Steps); digest.KindOf(scan.Digest) == digest.Stepped {
-				_, err := steps.UnmarshalMsg(scan.Digest.Steps.Plan)
-				sent.Store(sent.Load() || err != nil || steps.AreOfVersion6())
-			}
-		})
-		for _, g := range []plan.Group{
-			{Measures: []plan.Measure{{Op: plan.Last}}},
-			{Bucket: plan.Bucket{Every: time.Hour}, Bands: plan.Bands{{From: planDay, Time: planDay}}, Measures: []plan.Measure{{Op: plan.Max}}},
-		} {
-			sent.Store(false)
-			rows, _, err := runPlan(t, f.client(t, client.Config{}), &plan.Plan{Select: everything(), Groups: []plan.Group{g}}) // a client that has made no call
-			if must(t, err); rows[len(rows)-1].Figures[0] != 3 || sent.Load() != (version == format.Latest) {
-				t.Errorf("at version %d the rows are %v; keepers were sent the step: %v", version, rows, sent.Load())
-			}
+func TestKeepersAreSentPicksAndBands(t *testing.T) {
+	f, c := start(t, 5)
+	f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay, time.Hour, 4, func(i int) float64 { return float64(i) })
+	var sent atomic.Bool
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		sent.CompareAndSwap(false, digest.KindOf(scan.Digest) == digest.Stepped)
+	})
+	for _, g := range []plan.Group{
+		{Measures: []plan.Measure{{Op: plan.Last}}},
+		{Bucket: plan.Bucket{Every: time.Hour}, Bands: plan.Bands{{From: planDay, Time: planDay}}, Measures: []plan.Measure{{Op: plan.Max}}},
+	} {
+		sent.Store(false)
+		rows, _, err := runPlan(t, c, &plan.Plan{Select: everything(), Groups: []plan.Group{g}})
+		if must(t, err); len(rows) != 1 || rows[0].Figures[0] != 3 || !sent.Load() {
+			t.Errorf("the rows are %v; keepers were sent the step: %v", rows, sent.Load())
 		}
 	}
 }

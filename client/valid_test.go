@@ -9,7 +9,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/points/keys"
-	"meterline/internal/wire/transport"
 )
 
 // loadPlaceholders stores hourly registers that move, and that send a placeholder for an hour, a night or a week.
@@ -90,15 +89,11 @@ func TestValidValuesBindOnlyTheTotalsOfTheirOwnMeters(t *testing.T) {
 	}
 }
 
-func TestValidValuesAreRefusedIfUnsoundOrBeforeVersion6(t *testing.T) {
+func TestValidValuesAreRefusedIfUnsound(t *testing.T) {
 	_, c := start(t, 5)
 	for _, valid := range []client.ValueRange{{Low: 5, High: 5}, {Low: 5, High: 1}, {High: math.Inf(1)}, {Low: math.NaN(), High: 1}} {
 		wantError(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindRegister, Valid: valid}), client.ErrInvalid)
 	}
-	c = newFake(t, 5, transport.Security{Member: memberAt(5)}).client(t, client.Config{})
-	err := c.DeclareChannel(t.Context(), client.Channel{Name: "kw", Kind: client.KindLoad, Valid: client.ValueRange{High: 100}})
-	wantError(t, err, client.ErrInvalid)
-	wantMention(t, err.Error(), "upgrade finish")
 	if all, err := c.Declarations(t.Context()); err != nil || len(all.Channels) > 0 {
 		t.Errorf("got %+v, %v", all, err)
 	}

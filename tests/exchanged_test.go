@@ -30,7 +30,10 @@ import (
 //	7      7 and 14       declared for each, and withdrawn for 14
 //
 // Unless ids are per feeder, the folders also owe for a write that came after the backup: see movingPoints.
+// From version 6 on they have archivedAttributes, an ignored tag and valid values, and those with ids per feeder were left by `shutdown`.
 var exchangedIDs = []string{"undeclared", "unique", "per-feeder"}
+
+const archivedAttributes = "meter,feeder,valid_from,phase,transformer\n1,14,,A,T1\n1,14,2026-01-01T18:00:00Z,A,T2\n3,14,,B,T1\n"
 
 func exchangedArchive(release, ids string) string {
 	return filepath.Join("testdata", "exchanged", release+"-"+ids+".zip")
@@ -79,12 +82,31 @@ func (c *cluster) verifyMoved(former string) {
 	}
 }
 
+// archivedExchanges are those that are listed, under any rule of ids.
+const archivedExchanges = `feeder,meter,channel,time,final,initial
+,2,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+7,4,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+7,5,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.75
+7,6,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+7,7,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+14,1,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+14,5,e.kwh,2026-01-01T12:30:00Z,5012.5,5020.5
+`
+
+func (c *cluster) verifyArchivedAttributes() {
+	c.t.Helper()
+	c.wantText("meters --format csv", attributesHeader+"1,14,,2026-01-01T18:00:00Z,A,T1\n1,14,2026-01-01T18:00:00Z,,A,T2\n3,14,,,B,T1\n")
+	check(c.t, c.say("query --where transformer=T2 --latest --format csv").is(0, "\n14,1,e.kwh,"))
+	check(c.t, c.say("declare").is(0, "ignored tags: rack", "0..100"))
+}
+
 func TestFoldersWithExchangesAndDebtsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, ids := range exchangedIDs {
-		t.Run(ids, func(t *testing.T) {
+	for i := range 2 * len(exchangedIDs) {
+		release, ids := []string{"e91e0900", "4dd2912e"}[i%2], exchangedIDs[i/2]
+		t.Run(release+"-"+ids, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, setup{prepare: unzip(exchangedArchive("e91e0900", ids))})
+			c := newCluster(t, setup{prepare: unzip(exchangedArchive(release, ids))})
 			c.awaitHealthy()
 			if former, joined := formerFeeder[ids]; joined {
 				c.verifyMoved(former)
@@ -94,15 +116,18 @@ func TestFoldersWithExchangesAndDebtsOpenWhole(t *testing.T) {
 				check(t, c.say("query --feeder 14 --meter 4 --every 1d --to 2026-01-02 --increase --format json").is(0, `"estimated":1`))
 			}
 			before := c.say("declare exchanges").text
-			check(t, c.say("declare exchange --meter 1 --channel e.kwh --time 2026-01-01T12:30:00Z --withdraw").is(1, "upgrade finish"))
-			if ids != "per-feeder" {
-				check(t, c.say("delete --feeder 7 --yes").is(1, "upgrade finish"))
-				check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--overwrite", "--feeder", "14").is(1, "upgrade finish"))
-			}
+			eventually(t, "a node to move the exchanges", func() error { return c.nodes[0].get("/v1/changes?all=true&exchanges=true").is(http.StatusOK) })
 			c.finishUpgrade()
 			c.verifyExchanged()
-			after := c.say("declare exchanges").text
-			check(t, expect(after == before, "the upgrade has changed\n%sto\n%s", before, after))
+			c.wantText("declare exchanges", before)
+			if release == "4dd2912e" {
+				c.wantText("declare exchanges", archivedExchanges)
+				c.verifyArchivedAttributes()
+				restored := newCluster(t, setup{}).found()
+				check(t, restored.command("restore", filepath.Join(c.dir, "backups")).is(0))
+				restored.wantText("declare exchanges", archivedExchanges)
+				restored.verifyArchivedAttributes()
+			}
 
 			check(t, c.say("delete --meter 1,3,6 --yes").is(0))
 			check(t, c.command("restore", filepath.Join(c.dir, "backups"), "--overwrite").is(0))
@@ -194,16 +219,18 @@ func TestWriteTheFoldersOfThisReleaseWithExchanges(t *testing.T) {
 			for _, meter := range []string{"2", "4", "6"} {
 				send(meter, on14)
 			}
-			for _, line := range []string{"delete --feeder 7 --meter 6 --yes", "declare channel p.kw load --interval 10s", "declare channel e.kwh net --meter 1", "declare ids " + ids} {
+			for _, line := range []string{"delete --feeder 7 --meter 6 --yes", "declare channel p.kw load --interval 10s --valid 0..100",
+				"declare channel e.kwh net --meter 1", "declare ignored-tags rack", "declare ids " + ids} {
 				check(t, c.say(line).is(0))
 			}
+			check(t, c.loadMeters(archivedAttributes).is(0))
 			t.Log(c.say("declare exchanges").text)
 			folder := t.TempDir()
 			check(t, c.command("backup", filepath.Join(folder, "backups")).is(0))
 			if former, joined := formerFeeder[ids]; joined {
 				c.killInDebt(former)
 			} else {
-				kill(c.nodes...)
+				c.shutDown()
 			}
 			c.archive(folder, exchangedArchive(*release, ids))
 		})

@@ -26,7 +26,7 @@ import (
 
 const (
 	upgradeAdvice = "from a newer version of Meterline; upgrade"
-	newerIdentity = `{"format": 7, "name": {"first": "n0"}}`
+	newerIdentity = `{"format": 8, "name": {"first": "n0"}}`
 )
 
 // folder is a node's folder that no node has open.
@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the folder": "7", "a seat's record": "3", "the manifest": "5", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
+	next := cmp.Or(map[string]string{"the folder": "8", "a seat's record": "3", "the manifest": "5", "the segment file": "3", "a range's snapshot": "5", "a log entry": "5"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }
@@ -195,8 +195,8 @@ func TestRunningNodeStopsAtANewerFormat(t *testing.T) {
 // newerNode listens as a node that speaks only the next version of the wire protocol would.
 func newerNode(t *testing.T) (addr string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Upgrade", "meterline/7")
-		transport.Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks meterline/7, not %q", r.Header.Get("Upgrade")))
+		w.Header().Set("Upgrade", "meterline/8")
+		transport.Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks meterline/8, not %q", r.Header.Get("Upgrade")))
 	}))
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
@@ -209,7 +209,7 @@ func TestCommandsSayThatANodeIsNewer(t *testing.T) {
 	check(t, os.WriteFile(lines, []byte("power,feeder=1,meter=1 kw=1\n"), 0o600))
 	for _, command := range []string{"status", "status --ranges", "init", "query --meter=1", "list feeders", "write " + lines, "node leave n0"} {
 		answer := meterline(t, append(strings.Fields(command), "--addr", addr, "--timeout=1s")...)
-		if err := answer.is(1, "speaks meterline/7"); err != nil {
+		if err := answer.is(1, "speaks meterline/8"); err != nil {
 			t.Errorf("%s: %v", command, err)
 		}
 	}
@@ -221,13 +221,13 @@ func TestNodeRefusesNewerMessagesAndServesOn(t *testing.T) {
 	awaitLog := func(n *node, phrases ...string) {
 		eventually(t, "a line in the log", func() error { return outcome{0, n.logged()}.is(0, phrases...) })
 	}
-	check(t, n.get("/wire/calls", "Connection", "Upgrade", "Upgrade", "meterline/7").is(http.StatusUpgradeRequired, "speaks meterline/6"))
+	check(t, n.get("/wire/calls", "Connection", "Upgrade", "Upgrade", "meterline/8").is(http.StatusUpgradeRequired, "speaks meterline/7"))
 	check(t, n.get("/wire/calls", "Connection", "Upgrade", "Upgrade", "meterline/1").is(http.StatusUpgradeRequired, "use the same release"))
 
 	mesh := transport.NewMesh(transport.Security{}, func(string) {})
 	defer mesh.Close()
-	mesh.Send(n.addr, transport.LaneControl, []byte{7, 0})
-	awaitLog(n, "a peer's message has format 7", upgradeAdvice)
+	mesh.Send(n.addr, transport.LaneControl, []byte{8, 0})
+	awaitLog(n, "a peer's message has format 8", upgradeAdvice)
 
 	request, err := (&protocol.WriteRequest{Pieces: []protocol.WritePiece{{Range: 1, Batch: []byte{2}}}}).MarshalMsg(nil)
 	check(t, err)
@@ -239,7 +239,7 @@ func TestNodeRefusesNewerMessagesAndServesOn(t *testing.T) {
 	joiner := c.newNode()
 	joiner.join = []string{newerNode(t)}
 	joiner.start()
-	awaitLog(joiner, "speaks meterline/7")
+	awaitLog(joiner, "speaks meterline/8")
 }
 
 // call makes one call of the wire protocol. It gives code 0 and the reply's bytes, or code 1 and an error.

@@ -41,7 +41,7 @@ func (n *node) awaitLogged(phrases ...string) {
 
 func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.1.0", "5a2adf5", "a8378ce3"} {
+	for _, release := range []string{"0.1.0", "5a2adf5", "a8378ce3", "e91e0900"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			c := &cluster{setup: setup{prepare: unzip(filepath.Join("testdata", "releases", release+".zip"))}, t: t, dir: t.TempDir()}

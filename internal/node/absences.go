@@ -17,7 +17,7 @@ func (n *Node) listAbsences() (field format.Field[format.V6, Absences]) {
 		list = append(list, absence)
 	}
 	if len(list) > 0 {
-		_ = field.Set(n, list) // before version 6 each process counts alone
+		format.Put(&field, list)
 	}
 	return field
 }

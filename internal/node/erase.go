@@ -26,7 +26,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	case len(request.Spans) == 0 || len(request.Spans) > request.Room(request.Spans):
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
 	case request.Method() != method || request.OfTurns() && (request.Retention != nil || request.Mark != nil) ||
-		request.Yield != nil && (request.Rule != nil || request.Resurvey) || !request.Watch.IsZero() && method != protocol.MethodTicket:
+		request.Yield != nil && (request.Rule != nil || request.Resurvey):
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")

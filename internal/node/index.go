@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/node/replica"
@@ -72,9 +73,9 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	reply := n.index.Locate(request.Key)
 	reply.Between = n.index.Between(request.Key, request.Until)
 	if request.Plan {
-		reply.Plan = n.index.GatherPlan(n)
+		reply.Plan = n.index.GatherPlan()
 		if youth := n.index.Youth(); youth != (protocol.Youth{}) && !n.balancer.Paused() {
-			_ = reply.Plan.Youth.Set(n, youth) // before version 6, ranges split as they fill
+			format.Put(&reply.Plan.Youth, youth)
 		}
 	}
 	return reply

@@ -59,8 +59,8 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 		}
 		format.Put(&reply.Disk.Logs, n.Seats.RecoveringLogs())
 	}
-	if !request.Load.IsZero() { // so the caller knows of version 6, whether or not this node does
-		_ = reply.Load.Set(format.V6{}, protocol.Load{Share: n.machine.Load, Cores: n.machine.Cores, Leads: n.machine.Leads, Busiest: n.Seats.Busiest()})
+	if !request.Load.IsZero() {
+		format.Put(&reply.Load, protocol.Load{Share: n.machine.Load, Cores: n.machine.Cores, Leads: n.machine.Leads, Busiest: n.Seats.Busiest()})
 	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil

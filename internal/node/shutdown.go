@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/wire/protocol"
 )
 
@@ -13,9 +12,6 @@ const holdLasts = 10 * time.Second
 // Shutdown takes a step of the whole cluster's. The driver ends the process.
 func (n *Node) Shutdown(now time.Duration, request *protocol.ShutdownRequest) protocol.ShutdownReply {
 	n.now = now
-	if err := format.Require(n, 6); err != nil {
-		return protocol.ShutdownReply{Fault: n.fault(protocol.Unavailable, err.Error())}
-	}
 	switch {
 	case request.Start != n.start():
 		return protocol.ShutdownReply{Fault: n.fault(protocol.Unavailable, "has restarted since the shutdown began")}

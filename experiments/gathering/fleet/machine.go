@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
@@ -60,7 +59,7 @@ func (m *machine) steal() {
 func newMachine(addr string) *machine {
 	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
 	m.router = caller.New(route.Config{
-		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, Cluster: format.V6{}, TimeOfDay: func() int64 { return int64(now) },
+		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, TimeOfDay: func() int64 { return int64(now) },
 	})
 	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task gather.Task) {
 		d := &driver{machine: m, op: task, ended: func() {}}

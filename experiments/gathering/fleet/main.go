@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/tree"
 	"meterline/internal/points/batch"
@@ -182,7 +181,7 @@ func rangeAt(key keys.Key) int {
 
 func drawPlan() (gatherers, carriers []*machine) {
 	plan = *tree.PlanOf(drawTop(), *servers, len(ranges))
-	tree.SetBeat(&plan, *servers, format.V6{})
+	tree.SetBeat(&plan, *servers)
 	largest, end := 0, len(ranges)
 	for _, span := range slices.Backward(plan.Spans) {
 		first := rangeAt(span.Start)

@@ -4,16 +4,15 @@ import (
 	"context"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/wire/protocol"
 )
 
-// tendExchanges is the work of the first range's leader from version 6 on. It moves exchanges under their meters, and then removes those that expire.
+// tendExchanges is the work of the first range's leader. It moves an older folder's exchanges under their meters, and then removes those that expire.
 func (r *runner) tendExchanges(ctx context.Context) error {
 	var dueAt time.Duration
 	var held protocol.Retention
 	return r.every(ctx, stepsEvery, func() error {
-		if !r.ready.Load() || format.Require(r.node, 6) != nil {
+		if !r.ready.Load() {
 			return nil
 		}
 		if leads, _ := ask(ctx, r, r.node.Seats.LeadsRoot); !leads {

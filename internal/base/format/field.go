@@ -31,8 +31,14 @@ func (f *Field[V, T]) Set(s Speaker, value T) error {
 	return err
 }
 
+// always are the versions up to Earliest.
+type always interface {
+	V5 | V6
+	Speaker
+}
+
 // Put sets a field that every version which this program speaks has.
-func Put[T any](f *Field[V5, T], value T) { f.value, f.isSet = value, true }
+func Put[V always, T any](f *Field[V, T], value T) { f.value, f.isSet = value, true }
 
 // Get returns the value, if the sender set one.
 func (f Field[V, T]) Get() (value T, isSet bool) { return f.value, f.isSet }

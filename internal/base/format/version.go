@@ -10,9 +10,9 @@ const (
 	// First is the earliest version that could run beside another.
 	First Version = 4
 	// Earliest is the first that this program can run at. A range of an earlier one logs this before it serves.
-	Earliest Version = 5
+	Earliest Version = 6
 	// Latest is the last.
-	Latest Version = 6
+	Latest Version = 7
 )
 
 // Span is the versions from Earliest through Latest.
@@ -61,3 +61,9 @@ type V6 struct{}
 
 // Version implements Speaker.
 func (V6) Version() Version { return 6 }
+
+// V7 stands for version 7.
+type V7 struct{}
+
+// Version implements Speaker.
+func (V7) Version() Version { return 7 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"meterline/internal/base/admission"
-	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
@@ -117,7 +116,7 @@ func (c *Client) reindexIfUnsure(ctx context.Context, read setting.State) error 
 	for from := attributes.Space.Start; err == nil && facts.Unsure && from != attributes.Space.End; ctx = admission.NextPart(ctx) {
 		from, err = c.attributes(ctx).Reindex(from)
 	}
-	return c.unlessNoRecordsYet(err)
+	return err
 }
 
 // entryAfter encodes a change, if it goes with those before it.
@@ -128,14 +127,6 @@ func (c *Client) entryAfter(read setting.State, change declared.Change) (string,
 	}
 	if err := facts.Admit(change); err != nil {
 		return "", route.Invalid(err)
-	}
-	if change.Channel != nil && change.Channel.Valid != (declared.ValueRange{}) {
-		if err := format.Require(c.remote.Router(), 6); err != nil {
-			return "", route.Invalid(fmt.Errorf("cannot declare the valid values of %s: %w", change.Channel.Subject(), err))
-		}
-	}
-	if err := format.Require(c.remote.Router(), 6); err != nil && change.IgnoredTags != nil {
-		return "", route.Invalid(fmt.Errorf("cannot ignore tags: %w", err))
 	}
 	value, err := json.Marshal(change)
 	return string(value), err

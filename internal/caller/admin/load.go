@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/caller/remote"
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
@@ -37,18 +37,12 @@ type BusyRange struct {
 	Load   RangeLoad `json:"load"`
 }
 
-// Load makes a call to each node. Until the cluster has version 6, it has no more than Nodes returns.
+// Load makes a call to each node.
 func (c *Client) Load(ctx context.Context) (Load, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	request := protocol.RosterRequest{Silent: true}
-	if request.Load.Set(c.remote.Router(), true) != nil {
-		// A new client has yet to hear of the version.
-		if _, _, err := remote.AskAny(ctx, c.remote, c.remote.Hello); err != nil {
-			return Load{}, err
-		}
-		_ = request.Load.Set(c.remote.Router(), true)
-	}
+	format.Put(&request.Load, true)
 	replies, err := c.roster(ctx, request)
 	if err != nil {
 		return Load{}, err

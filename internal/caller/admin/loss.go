@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
@@ -172,10 +171,7 @@ func persist(ctx context.Context, attempt func() error) error {
 func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings bool) error {
 	return persist(ctx, func() error {
 		nodes, err := c.roster(ctx, protocol.RosterRequest{})
-		requests, declarations := map[string]*protocol.ResentRequest{}, settingsSpace
-		if format.Require(c.remote.Router(), 6) == nil {
-			declarations = declarations.Hull(meterRecords)
-		}
+		requests, declarations := map[string]*protocol.ResentRequest{}, settingsSpace.Hull(meterRecords)
 		for addr, reply := range nodes {
 			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
 				return onlySettings && !held.Span.Overlaps(declarations) || !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {

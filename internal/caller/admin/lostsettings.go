@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -35,7 +34,7 @@ func (c *Client) doubtMeterRecords(ctx context.Context, marks []protocol.Loss) e
 	marks = slices.DeleteFunc(slices.Clone(marks), func(loss protocol.Loss) bool {
 		return !loss.Span.Overlaps(meterRecords) || loss.Span.Overlaps(settingsSpace)
 	})
-	if len(marks) == 0 || format.Require(c.remote.Router(), 6) != nil {
+	if len(marks) == 0 {
 		return nil
 	}
 	if err := c.doubtDeclarations(ctx); err != nil {

@@ -17,62 +17,22 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// planExchanges decides whether the restore stores exchanges under their meters. Before version 6 it refuses one that would need to.
-// The marks of a restore that was begun before that version keep the cluster's own from being moved, and then none is replaced by them.
+// planExchanges has the restore store exchanges under their meters.
+// The marks of a restore that was begun before version 6 keep the cluster's own from being moved, and then none is replaced by them.
 func (r *restore) planExchanges(ctx context.Context, marked bool) error {
-	moved, err := r.client.moveExchangesIfDue(ctx)
+	format.Put(&r.task.OnlyReadings, true)
+	err := r.client.MoveExchanges(ctx)
 	if refusal, ok := errors.AsType[*write.RestoreError](err); marked && ok && !refusal.Fenced {
-		moved, err = true, nil
-	}
-	if err != nil {
-		return err
-	} else if moved {
-		return r.task.OnlyReadings.Set(format.V6{}, true)
-	}
-	saved, err := r.savedDeclarations()
-	if err != nil || r.order.Follows != 0 { // a claim would not last for this, and its run has looked
-		return err
-	}
-	var parted []exchange.Record
-	switch {
-	case !r.manifest.ByMeter.IsZero():
-		parted, err = r.archive.Exchanges(ctx, r.manifest)
-	case saved.IDs != declared.IDsPerFeeder && (len(r.task.Only) > 0 || r.ids.JoinsLess(saved.IDs)):
-		parted, err = r.oldExchanges(ctx, r.scope(), saved.IDs)
-		parted = slices.DeleteFunc(parted, func(e exchange.Record) bool { return r.restores(e.Feeder) && !r.ids.JoinsLess(saved.IDs) })
-		if parted = slices.DeleteFunc(parted, func(e exchange.Record) bool { return !e.Live() }); err == nil && len(parted) > 0 {
-			parted, err = r.ofRestoredMeters(ctx, parted)
-		}
-	}
-	if at := slices.IndexFunc(parted, exchange.Record.Live); err == nil && at >= 0 {
-		return errOldExchange("this restore", &parted[at])
+		return nil
 	}
 	return err
-}
-
-// ofRestoredMeters returns those of some records whose meters have restored readings on another feeder.
-func (r *restore) ofRestoredMeters(ctx context.Context, records []exchange.Record) (met []exchange.Record, err error) {
-	scope, byMeter := r.scope().Disjoint(), map[string][]exchange.Record{}
-	for _, e := range records {
-		byMeter[e.Meter] = append(byMeter[e.Meter], e)
-	}
-	wanted := func(span keys.Span, _, _ int64) bool { return len(met) == 0 && len(scope.Near(span)) > 0 }
-	err = r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, _ []int64, _ []float64) error {
-		for _, e := range byMeter[name.Meter] {
-			if e.Feeder != name.Feeder && e.Channel == name.Channel && r.restores(name.Feeder) {
-				met = append(met, e)
-			}
-		}
-		return nil
-	})
-	return met, err
 }
 
 // readExchanges follows the check of the backup.
 func (r *restore) readExchanges(ctx context.Context) error {
 	saved, err := r.savedDeclarations()
 	switch {
-	case err != nil || r.task.OnlyReadings.IsZero():
+	case err != nil:
 	case r.manifest.ByMeter.IsZero():
 		r.exchanges, err = r.oldExchanges(ctx, r.inScope(r.exchanged...), saved.IDs)
 	default:

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
@@ -37,9 +36,6 @@ func (c *Client) Shutdown(ctx context.Context) (Shutdown, error) {
 	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool { return len(nodes.passedOver()) > 0 })
 	if err != nil {
 		return Shutdown{}, err
-	}
-	if reached, _ := nodes.versions(); reached < 6 {
-		return Shutdown{}, route.Invalid(format.NotYetError(6))
 	}
 	if _, err := c.takeStep(ctx, nodes, protocol.ShutdownHold); err != nil {
 		return Shutdown{}, fmt.Errorf("nothing has stopped: %w", err)

@@ -53,7 +53,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	status.SilentNodes = append([]string{}, status.SilentNodes...)
 	status.Problems = append([]string{}, status.Problems...)
 	status.Warnings = append([]string{}, status.Warnings...)
-	if status.RangesUnavailable == 0 && c.exchangesAreMoving(ctx, status.Version) {
+	if status.RangesUnavailable == 0 && c.exchangesAreMoving(ctx) {
 		status.Warnings = append(status.Warnings, exchangesMoving+"; `meterline upgrade finish` waits for that")
 	}
 	if status.RangesUnavailable == 0 {

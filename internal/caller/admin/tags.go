@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
@@ -31,7 +30,7 @@ func (c *Client) DeclareIgnoredTags(ctx context.Context, tags []string) error {
 func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	if _, err := c.remote.HelloOfMember(ctx); err != nil || format.Require(c.remote.Router(), 6) != nil {
+	if _, err := c.remote.HelloOfMember(ctx); err != nil {
 		return nil, err
 	}
 	tags, _, err := remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) ([]string, error) {

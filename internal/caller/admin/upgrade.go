@@ -37,7 +37,7 @@ type FinishOptions struct {
 // Upgrade asks every node.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	_, u, err := c.surveyUpgrade(ctx)
-	if err == nil && c.exchangesAreMoving(ctx, u.Version) {
+	if err == nil && c.exchangesAreMoving(ctx) {
 		u.Waiting = append(u.Waiting, exchangesMoving)
 	}
 	return u, err

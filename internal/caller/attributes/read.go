@@ -23,7 +23,7 @@ var (
 	entries = keys.Span{Start: catalog.End, End: Space.End}
 )
 
-// Store reads and changes the attributes of a cluster that has reached version 6.
+// Store reads and changes the attributes of a cluster.
 type Store struct {
 	// Reader is enough for reading.
 	Reader  settle.Reader

@@ -229,7 +229,7 @@ func (a *Archive) inherit(ctx context.Context, base ID, m *Manifest) error {
 		}
 	}
 	if before, _ := last.Sample.Get(); sampled {
-		return m.Sample.Set(format.V6{}, Sample{Base: base, OneIn: sample.OneIn, Turn: before.Turn + 1})
+		format.Put(&m.Sample, Sample{Base: base, OneIn: sample.OneIn, Turn: before.Turn + 1})
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -83,7 +82,6 @@ func (w *World) RestartClient(config route.Config) {
 	if config.Seeds == nil {
 		config.Seeds = w.Addrs[:2]
 	}
-	config.Cluster = format.V6{}
 	w.Caller = caller.New(config)
 }
 

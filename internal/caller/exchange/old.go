@@ -11,8 +11,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// Versions before 6 keep an exchange beside its readings, on each feeder that it was declared for or copied to. A range that has
-// reached version 6 takes no more of those. Move stores each under its meter before it deletes it, so read the old ones first.
+// Versions before 6 keep an exchange beside its readings, on each feeder that it was declared for or copied to.
+// No range takes more of those. Move stores each under its meter before it deletes it, so read the old ones first.
 
 // EachOld gives those among a request's series and times, in its order, and some at a time.
 func (s *Store) EachOld(of read.Request, ids declared.IDs, take func([]Record) error) error {
@@ -37,7 +37,7 @@ func Merged(old, records []Record) []Record {
 
 var allPoints = read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime}
 
-// Move takes every old exchange under its meter, once all ranges have reached version 6. It may be given up anywhere, and any number may run at once.
+// Move takes every old exchange under its meter. It may be given up anywhere, and any number may run at once.
 func (s *Store) Move(ids declared.IDs) error {
 	return s.EachOld(allPoints, ids, func(some []Record) error {
 		// A span that it erases must have none that it has passed over.

@@ -122,8 +122,7 @@ func (s *Store) mendTorn(of Selection, records []Record) ([]Record, error) {
 
 func (s *Store) eachOnce(of Selection, take func([]Record) error) error {
 	request := of.request()
-	// Only nodes of version 6 can pick meters here.
-	if each := keys.Spans(request.Spans); s.Moved && len(of.Meters) >= manyMeters {
+	if each := keys.Spans(request.Spans); len(of.Meters) >= manyMeters {
 		request.Spans, request.Digest.Listed = nil, true
 		for some := range slices.Chunk(each, metersPerScan) {
 			request.Spans = append(request.Spans, some.Hull())

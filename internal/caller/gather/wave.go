@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
@@ -219,7 +220,7 @@ func (w *Wave) Limit(p *write.Piece, next protocol.WritePiece) protocol.WritePie
 		p.Registered = vouched[at].registered
 		next.Registered = p.Registered
 	} else if listed := w.gatherer.listings.among(w.Now, next.Batch, span, w.oldest.date); len(listed.Positions) > 0 {
-		_ = next.Vouched.Set(w.Router, listed) // before version 6 they are registered again
+		format.Put(&next.Vouched, listed)
 	}
 	return next
 }

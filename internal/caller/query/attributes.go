@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/attribute"
@@ -27,9 +26,6 @@ func (r *run) readAttributes(names []string, partial bool) (a *attributeReader, 
 	} else if err != nil {
 		return nil, err
 	}
-	if err := format.Require(r.host.Router(), 6); err != nil {
-		return nil, route.Invalid(err)
-	}
 	if a.catalog, err = a.Catalog(); err == nil && a.isWhole() {
 		err = a.catalog.Require(names)
 	}
@@ -44,7 +40,7 @@ func (a *attributeReader) narrow(where attribute.Where) (meters []string, narrow
 	return meters, narrowed && a.isWhole(), err
 }
 
-// AttributeNames returns, in order, those of all the attributes that have been loaded. Before version 6 there are none.
+// AttributeNames returns, in order, those of all the attributes that have been loaded.
 func AttributeNames(ctx context.Context, host Host) ([]string, error) {
 	catalog, err := (&attributes.Store{Reader: &run{host: host, ctx: ctx}}).Catalog()
 	return catalog.Names, err

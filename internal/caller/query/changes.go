@@ -41,9 +41,8 @@ type Pull struct {
 	// scanned has the marks to ask about again: those of the keys that are read. They have no Index where the reader has no older points.
 	scanned []changes.Mark
 
-	// feeders are its keys if they are of several, until it has begun. It then has pins, or else a filing.
+	// feeders are its keys if they are of several, until it has begun. It then has pins.
 	feeders keys.Spans
-	filing  *filing
 	// exchanges is set if it reports them, and themselves if it gives those in place of readings.
 	exchanges  *pulledExchanges
 	themselves *exchangeRows
@@ -231,9 +230,7 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 // passRun comes before the read's current points are given.
 func (p *Pull) passRun() {
 	p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
-	if p.parts[0].during.Saw = p.parts[0].after.Saw; !p.rows.SharesIDs() {
-		p.filing = nil
-	}
+	p.parts[0].during.Saw = p.parts[0].after.Saw
 }
 
 // goOn takes the next step once all that was asked for has been given.
@@ -244,28 +241,13 @@ func (p *Pull) goOn() {
 	case !p.exchanges.asked:
 		p.err = p.findBesideExchanges()
 	case p.feeders != nil:
-		p.err, p.feeders = p.begin(), nil
+		_, p.err = p.run.pin(p.within, false, func() footprint { return footprint{spans: p.feeders} })
+		p.feeders = nil
 	case len(p.ahead) > 0:
 		p.inquire()
-	case p.filing != nil:
-		_, p.err = p.filing.confirm(false)
-		p.filing = nil
 	default:
 		p.closed, p.ended = true, true
 	}
-}
-
-// begin is for several feeders. A new client learns only from its first call whether the cluster can pin.
-func (p *Pull) begin() (err error) {
-	if !p.run.knowsOfPins() {
-		p.filing, err = p.run.noteFiling(&read.Request{From: p.within.From, To: p.within.To, Channels: p.within.Channels}, p.feeders)
-	}
-	if err != nil || !p.run.canPin() {
-		return err
-	}
-	p.filing = nil
-	_, err = p.run.pin(p.within, false, func() footprint { return footprint{spans: p.feeders} })
-	return err
 }
 
 func (p *Pull) finishParts(n int) {

@@ -14,9 +14,8 @@ import (
 // A read with no pins meets each range at another moment. It stands only if nothing that it relied on has changed by its end, also if its reader stops early.
 // The check does not ask whether a change has done harm. Any suspect has the answer made again, from pins.
 
-// errSuspect ends a read that may have missed a refiled reading, or had it twice. Only a cluster that cannot pin lets a user see it.
-var errSuspect = fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, so it cannot be sure of giving each once; "+
-	"ask again. Such failures end once every node is upgraded, even before `meterline upgrade finish`", route.ErrUnavailable)
+// errSuspect ends a read that may have missed a refiled reading, or had it twice.
+var errSuspect = fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, so it cannot be sure of giving each once; ask again", route.ErrUnavailable)
 
 // premises are what a read takes to stay as it was.
 type premises struct {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -24,9 +23,6 @@ const MaxExchanges = 1_000_000
 // ErrManyExchanges refuses a listing of more.
 var ErrManyExchanges = fmt.Errorf("%w: over %d exchanges are selected; choose fewer meters or a shorter window", route.ErrInvalid, MaxExchanges)
 
-// maxOldReads bounds those of a listing before version 6.
-const maxOldReads = 16
-
 // EachExchange gives those that were declared for a request's series and times, by meter.
 // If some may be missing it gives none. For a partial request it gives what there is, and ends with a *PartialError.
 func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, take func(declared.Exchange) error) error {
@@ -37,12 +33,7 @@ func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, t
 	}
 	store, feeders := exchange.Store{Reader: r, Moved: moved, Whole: moved && !of.Partial}, keys.Spans(of.Spans).Disjoint()
 	var old []exchange.Record
-	// The earlier program's delete may copy one to a feeder that has been read, and take it from one that has not.
-	for reads := 0; !moved && (reads == 0 || r.deletions.Heard()); reads++ {
-		if reads == maxOldReads {
-			return fmt.Errorf("%w: deletes keep coming, and may move exchanges; ask again", route.ErrUnavailable)
-		}
-		old, r.deletions = nil, host.Router().WatchDeletions()
+	if !moved {
 		if err := store.EachOld(of, declared.IDsUndeclared, func(some []exchange.Record) error {
 			old = append(old, some...)
 			return nil
@@ -71,15 +62,7 @@ func EachExchange(ctx context.Context, host Host, of read.Request, moved bool, t
 	}); err != nil {
 		return err
 	}
-	return gate.end(give(old), bearingGaps(host, store.Gaps))
-}
-
-// bearingGaps leaves out the marks of keys that no exchange can have had yet.
-func bearingGaps(host Host, gaps []scan.Gap) []scan.Gap {
-	if format.Require(host.Router(), 6) == nil {
-		return gaps
-	}
-	return slices.DeleteFunc(slices.Clone(gaps), func(gap scan.Gap) bool { return exchange.Space.Covers(gap.Span) })
+	return gate.end(give(old), store.Gaps)
 }
 
 // exchangeSearch finds the exchanges of an increase, and the feeders on which each holds.
@@ -157,7 +140,7 @@ func (s *exchangeSearch) seek(meters []string) error {
 		}
 		return nil
 	})
-	spec.Unsure = spec.Unsure || len(bearingGaps(s.run.host, store.Gaps)) > 0
+	spec.Unsure = spec.Unsure || len(store.Gaps) > 0
 	if _, unread := errors.AsType[exchange.Unread](err); unread || errors.Is(err, ErrManyExchanges) {
 		return nil
 	}
@@ -192,25 +175,6 @@ func (s *exchangeSearch) seekOld(meters []keys.Series) error {
 		gaps, err = s.readOld(others)
 		s.increase.Digest.Unsure = s.increase.Digest.Unsure || len(gaps) > 0
 	}
-	return err
-}
-
-// seekOldAgain finds those that the earlier program's delete has copied to a feeder which had been read.
-func (s *exchangeSearch) seekOldAgain() error {
-	store, of := exchange.Store{Reader: s.run}, read.Request{Meters: s.increase.Meters, Spans: s.increase.Spans, Channels: s.increase.Channels}
-	of.From, of.To = s.increase.Digest.Margins()
-	var again []exchange.Record
-	err := store.EachOld(of, s.increase.Digest.IDs, func(some []exchange.Record) error {
-		if again = append(again, some...); len(again) > MaxExchanges {
-			return ErrManyExchanges
-		}
-		return nil
-	})
-	// The sum names the keys that are down.
-	if _, unread := errors.AsType[exchange.Unread](err); unread || errors.Is(err, ErrManyExchanges) {
-		err = nil
-	}
-	s.old = exchange.Merged(s.old, again)
 	return err
 }
 
@@ -262,9 +226,6 @@ func (s *exchangeSearch) mergesSeveral() bool {
 func (s *exchangeSearch) finish() error {
 	spec := s.increase.Digest
 	err := s.seekMet()
-	if err == nil && !s.run.facts.ExchangesMoved && s.run.deletions.Heard() {
-		err = s.seekOldAgain()
-	}
 	if err == nil && !s.seeksAsItMeets() {
 		err = s.seek(s.increase.Meters)
 	}

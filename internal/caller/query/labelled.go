@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -243,7 +244,8 @@ func (l *labelling) sweepFeeders(s sweep, meters []string, only bool, label func
 			labels.Meters, labels.Numbers = append(labels.Meters, each.key), append(labels.Numbers, each.label)
 		}
 		l.held = held // the next sweep can have that memory
-		return cmp.Or(err, total.Digest.Labels.Set(r.host.Router(), labels))
+		format.Put(&total.Digest.Labels, labels)
+		return err
 	}, func(d *read.Digested) (uint32, string) { return digest.CutLabel(d.Channel) })
 }
 

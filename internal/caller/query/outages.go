@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
@@ -62,7 +63,7 @@ func (r *run) findOutages(increase *read.Request) error {
 	all := stretch{keys.MinTime, keys.MaxTime}
 	// A reading that is dated ahead is not taken to end an outage, unless the present is not known.
 	if _, now, err := r.host.Present(r.ctx); err == nil {
-		if _ = increase.Digest.Present.Set(r.host.Router(), digest.Time(now)); to < all.to { // until then, it does within the margins
+		if format.Put(&increase.Digest.Present, digest.Time(now)); to < all.to {
 			all.to, s.aheadOf = now, max(now, to)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -37,21 +36,7 @@ type footprint struct {
 
 var wholeFootprint = footprint{spans: keys.Spans{allPoints}}
 
-// canPin does not wait for version 6, since a pin stores nothing and changes no log. But it waits for the last node's program:
-// pins that only one keeper of a range could take would not outlast the restarts of the upgrade.
-func (r *run) canPin() bool {
-	if r.pins != nil || r.knowsOfPins() {
-		return r.pins == nil
-	}
-	if r.upgraded == nil {
-		r.upgraded = new(r.host.NodesAreUpgraded(r.ctx))
-	}
-	return *r.upgraded
-}
-
-func (r *run) knowsOfPins() bool {
-	return format.Require(r.host.Router(), format.V6{}.Version()) == nil
-}
+func (r *run) canPin() bool { return r.pins == nil }
 
 // pin has all later reads of some keys, and of no other points, go by pins. find may name more keys once they have been taken. It returns the footprint that they have.
 func (r *run) pin(within keys.Selection, partial bool, find func() footprint) (footprint, error) {
@@ -122,7 +107,7 @@ func (s *source) pin() (err error) {
 // looksLong reports whether a total of each meter has too many rows to be held back. It then begins with pins, or its search would be made twice.
 func (s *source) looksLong() bool {
 	request, spec := &s.request, s.request.Digest
-	if s.search == nil || spec.Group != digest.EachMeter || s.steps != nil || s.enough > 0 || !s.run.canPin() || request.From == keys.MinTime || request.To == keys.MaxTime {
+	if s.search == nil || spec.Group != digest.EachMeter || s.steps != nil || s.enough > 0 || s.run.pins != nil || request.From == keys.MinTime || request.To == keys.MaxTime {
 		return false
 	}
 	room := s.run.host.HeldBytes() / (pieceBytes + rowBytes*int(spec.Buckets.Count(request.From, request.To)))

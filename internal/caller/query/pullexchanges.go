@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -76,11 +75,7 @@ func (p *Pull) askForRecords(marks []changes.Mark) (after []changes.Mark, writte
 func (p *Pull) findBesideExchanges() error {
 	x := p.exchanges
 	x.asked = true
-	// A client hears of the version when it first calls. An earlier program may yet be given the cursor, and would refuse such marks.
 	facts, _ := p.run.host.Declarations(p.run.ctx)
-	if len(x.marks) == 0 && !facts.ExchangesMoved && format.Require(p.run.host.Router(), 6) != nil {
-		return nil
-	}
 	written, _, err := p.askForExchanges()
 	first := !slices.ContainsFunc(p.ahead, func(m changes.Mark) bool { return !m.Unread })
 	if err != nil || first {
@@ -147,9 +142,7 @@ func (p *Pull) findExchanges() error {
 	if err != nil {
 		return err
 	}
-	if err := format.Require(p.run.host.Router(), 6); err != nil {
-		return route.Invalid(err)
-	} else if !gate.facts.ExchangesMoved {
+	if !gate.facts.ExchangesMoved {
 		return fmt.Errorf("%w: it is not known that exchanges have been moved under their meters; see `meterline status`, and pull again", route.ErrUnavailable)
 	}
 	written, removed, err := p.askForExchanges()

@@ -27,8 +27,6 @@ type Host interface {
 	Present(context.Context) (now, latest int64, err error)
 	// Dissent is how many nanoseconds later it is by two nodes that were outvoted.
 	Dissent() int64
-	// NodesAreUpgraded is for a cluster that has yet to reach version 6. It reports whether all its live nodes speak that.
-	NodesAreUpgraded(context.Context) bool
 	// HeldBytes is how much of an answer may be held back, so that it can still be read again. Only tests give other than DefaultHeldBytes.
 	HeldBytes() int
 	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.

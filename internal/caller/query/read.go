@@ -24,8 +24,6 @@ type run struct {
 	passes    *passes
 	// pins, if set, are what its reads of points go by.
 	pins *pin.Set
-	// upgraded is what the host has said of the nodes, once it has been asked.
-	upgraded *bool
 	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
 	soughtCharged int
 	// total, if set, is the answer's digest. All its reads go by the bounds of that.

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -24,15 +23,8 @@ type steps struct {
 // begin readies the steps for a read, and has its request carry them.
 func (s *steps) begin(request *read.Request) {
 	s.listed = nil
-	if s.steps.AreOfVersion6() && !s.source.run.isOfVersion6() {
-		s.steps = s.steps.WithoutBands()
-	}
-	shared, pushed, inOrder := digest.SeriesSet{All: true}, false, len(request.Meters) == 0
-	if !s.steps.AreOfVersion6() || s.source.run.isOfVersion6() {
-		shared, pushed = s.share(request)
-		inOrder = pushed
-	}
-	s.merger = plan.NewMerger(s.plan, *s.steps, shared, inOrder && s.plan.Source == plan.Readings)
+	shared, pushed := s.share(request)
+	s.merger = plan.NewMerger(s.plan, *s.steps, shared, pushed && s.plan.Source == plan.Readings)
 	if !pushed {
 		return
 	}
@@ -47,14 +39,6 @@ func (s *steps) begin(request *read.Request) {
 		s.merger.ExpectLoadsOf(&spec)
 	}
 	spec.Steps, request.Digest, request.Stepped = s.merger.ForKeepers(), &spec, s.merger.AddEntries
-}
-
-// isOfVersion6 makes a call if need be, since a client hears of the cluster's version only from a reply.
-func (r *run) isOfVersion6() bool {
-	if format.Require(r.host.Router(), format.V6{}.Version()) != nil {
-		r.host.Declarations(r.ctx)
-	}
-	return format.Require(r.host.Router(), format.V6{}.Version()) == nil
 }
 
 // share reports whether keepers can take steps, and returns the meters that may then be on several of the feeders that are read.

@@ -39,8 +39,7 @@ func (*engineHost) End()                                  {}
 
 func (*engineHost) Dissent() int64 { return 0 }
 
-func (*engineHost) NodesAreUpgraded(context.Context) bool { return false }
-func (*engineHost) HeldBytes() int                        { return engine.DefaultHeldBytes }
+func (*engineHost) HeldBytes() int { return engine.DefaultHeldBytes }
 
 func (h *engineHost) Beside(_ context.Context, begin func(route.Network) route.Operation) {
 	beside := &callertest.Task{World: h.World}

@@ -3,7 +3,6 @@ package read
 import (
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -79,11 +78,7 @@ type share struct {
 }
 
 func newSharing(q *Query, looksUp bool) *sharing {
-	s := &sharing{query: q, looksUp: looksUp, room: scan.MetersPerLookUp, toHorizon: q.far.All}
-	if format.Require(q.Router, format.V6{}.Version()) != nil {
-		s.room = 0
-	}
-	return s
+	return &sharing{query: q, looksUp: looksUp, room: scan.MetersPerLookUp, toHorizon: q.far.All}
 }
 
 // sharesScans reports whether the query's list of meters does.

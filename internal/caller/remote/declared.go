@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meterline/internal/base/admission"
-	"meterline/internal/base/format"
 	"meterline/internal/caller/query"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
@@ -106,7 +105,7 @@ func (c *Cluster) readFacts() *factsRead {
 		read.facts = last.facts
 	}
 	facts, err := c.renewed(c.Closed, settingLog{c, DeclarationsSetting, &read.spent}, read.facts)
-	if err == nil && format.Require(c.router, 6) == nil {
+	if err == nil {
 		facts.ExchangesMoved, _ = c.exchangesMoved(c.Closed, &read.spent) // without it, a reader looks in both places
 	}
 	if read.failed, read.ended = err != nil, c.Now(); !read.failed {

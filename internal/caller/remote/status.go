@@ -16,12 +16,3 @@ func (c *Cluster) Status(ctx context.Context) (protocol.StatusReply, error) {
 	})
 	return reply, err
 }
-
-// NodesAreUpgraded implements query.Host. If no node says so promptly, they are taken not to be.
-func (c *Cluster) NodesAreUpgraded(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, QuickAnswer)
-	defer cancel()
-	reply, err := c.Status(ctx)
-	status := &reply.Status
-	return err == nil && (status.Version >= 6 || status.Nodes > 0 && status.NodesUpgraded == status.Nodes)
-}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
@@ -25,7 +24,7 @@ type backlog struct {
 
 // findGaps takes the ends of the meters' joined feeders, and returns the gaps of some pairs. Corrections fill none.
 func (p *payer) findGaps(ends map[string]int64) (map[string]turns.Times, error) {
-	if !p.job.Amends || p.overlaps || format.Require(p.job, 6) != nil {
+	if !p.job.Amends || p.overlaps {
 		return nil, nil
 	}
 	gaps, backlogs := map[string]turns.Times{}, p.backlogs(ends)

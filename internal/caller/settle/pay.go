@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
@@ -67,7 +68,7 @@ func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
 		rivalled := name.Feeder != "" && slices.ContainsFunc(p.joined[name.Meter], func(feeder string) bool { return feeder != "" })
 		outcome := turns.Outcome{Pair: pair, From: ends[name.Meter], Rivalled: rivalled}
 		if gap, found := gaps[pair]; found {
-			_ = outcome.Gap.Set(job, gap) // it only saves work
+			format.Put(&outcome.Gap, gap)
 		}
 		payment.Outcomes = append(payment.Outcomes, outcome)
 	}

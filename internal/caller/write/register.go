@@ -113,10 +113,10 @@ func NewRepeatable(env *Job, kind whereabouts.Kind, points *batch.Builder) *Roun
 	return r
 }
 
-// NewSampling begins to show a sample to its ranges. It is for a cluster that has asked for one, and so has version 6.
+// NewSampling begins to show a sample to its ranges. It is for a cluster that has asked for one.
 func NewSampling(env *Job, sample presplit.Sample) *Rounds {
 	r := NewRepeatable(env, whereabouts.Sample, sample.Keys)
-	_ = r.sampleWeight.Set(format.V6{}, protocol.Weight(sample.Weight))
+	format.Put(&r.sampleWeight, protocol.Weight(sample.Weight))
 	return r
 }
 

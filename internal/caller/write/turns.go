@@ -28,7 +28,7 @@ type onsets map[string]int64
 // onsetBytes is what one takes in a call.
 const onsetBytes = 9
 
-// of returns those of some pairs. There are none before version 6.
+// of returns those of some pairs.
 func (o onsets) of(pairs []string) (field format.Field[format.V6, turns.Onsets]) {
 	if len(o) > 0 && len(pairs) > 0 {
 		all := make(turns.Onsets, len(pairs))
@@ -39,7 +39,7 @@ func (o onsets) of(pairs []string) (field format.Field[format.V6, turns.Onsets])
 				all[i] = keys.MinTime
 			}
 		}
-		_ = field.Set(format.V6{}, all)
+		format.Put(&field, all)
 	}
 	return field
 }
@@ -110,7 +110,7 @@ func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Spa
 		}
 		return nil, nil
 	}
-	if g.IDs == declared.IDsUnique && format.Require(g.job.Router, 6) == nil {
+	if g.IDs == declared.IDsUnique {
 		from = onsets{}
 	}
 	var joins []join

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
@@ -155,12 +154,7 @@ type Job struct {
 	// Upgraded and Disputed are the record's.
 	Upgraded bool
 	Disputed keys.Spans
-	// Logged is the range's version.
-	Logged format.Version
 }
-
-// Version implements format.Speaker.
-func (j *Job) Version() format.Version { return j.Logged }
 
 // Owed returns the part of some debts that lies in a span.
 func (r *Record) Owed(debts []uint64, span keys.Span) (owed []Owed) {

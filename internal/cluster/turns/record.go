@@ -47,7 +47,7 @@ type Record struct {
 	Disputes format.Field[format.V5, Disputes]
 	// UnsurveyedTimes is read through TimesToSurvey.
 	UnsurveyedTimes format.Field[format.V5, Times]
-	// Comparing means that the last survey to be ordered is that of version 5's entry. Only release 0.5.0 reads it.
+	// Comparing means that the last survey to be ordered is that of version 5's entry. Nothing reads it now, but old entries must replay to the same bytes.
 	Comparing format.Field[format.V5, Flag]
 	// ChangedBy is the last rule that changed the ids, unless that was before version 5.
 	ChangedBy format.Field[format.V5, Rule]

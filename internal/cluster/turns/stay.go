@@ -49,10 +49,10 @@ func stayOf[T keys.Text](row *Row, series T) Stay {
 	return row.stay()
 }
 
-// setStay stores none that Yielded implies. Any other stems from a field of version 6, so the range has logged that.
+// setStay stores none that Yielded implies.
 func (row *Row) setStay(stay Stay) {
 	if row.Stay = (format.Field[format.V6, Stay]{}); stay != row.stay() {
-		_ = row.Stay.Set(format.V6{}, stay)
+		format.Put(&row.Stay, stay)
 	}
 }
 

@@ -40,10 +40,8 @@ func TestPicksSquaresAndBandsFollowTheirTwinsThroughFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			// Before the upgrade, the caller does what the keepers cannot.
-			b := &biller{operator: &operator{stormy: true, old: seed == 0}}
+			b := &biller{operator: &operator{stormy: true}}
 			b.run(t, seed+1, func() {
-				b.hearOfVersion()
 				for meter := range billedMeters {
 					b.report(meter)
 				}
@@ -60,9 +58,6 @@ func TestPicksSquaresAndBandsFollowTheirTwinsThroughFaults(t *testing.T) {
 		})
 	}
 }
-
-// hearOfVersion stands in for the greeting of a real node, which the simulator's ports do not give in full.
-func (o *operator) hearOfVersion() { o.remote.Pool.RaiseVersion(o.Version()) }
 
 func (b *biller) report(meter int) {
 	var points batch.Builder
@@ -131,11 +126,7 @@ func (b *biller) drawBill() *plan.Plan {
 }
 
 func (b *biller) ask(p *plan.Plan, source []naive.Row) {
-	twin := plan.Plan{Groups: slices.Clone(p.Groups)}
-	if b.old {
-		twin.Groups[0].Bands = nil // whose buckets then stay apart
-	}
-	want := naive.Run(&twin, source)
+	want := naive.Run(&plan.Plan{Groups: p.Groups}, source)
 	b.do("ask", func(ctx context.Context) error {
 		var got []naive.Row
 		answer := query.Run(ctx, b.remote, p)
@@ -184,7 +175,6 @@ func TestIgnoredTagsFollowTheirDeclarationsThroughFaults(t *testing.T) {
 				o.splitAtKey(keys.First(series.Key()))
 			}
 			o.run(t, seed+1, func() {
-				o.hearOfVersion()
 				for _, act := range slices.Repeat([]func(){writeOrDelete, declare}, 12) {
 					act()
 					o.do("read", func(ctx context.Context) error {

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
@@ -79,8 +78,6 @@ type analyst struct {
 	violation           error
 	// holdsNothing has every answer that could be suspect made from pins.
 	holdsNothing bool
-	// pinsEarly has it take pins before version 6.
-	pinsEarly bool
 }
 
 func (a *analyst) Router() *caller.Caller          { return a.router }
@@ -120,7 +117,7 @@ func (a *analyst) Declarations(context.Context) (facts declared.Facts, _ query.E
 	if a.w.unique {
 		facts.IDs = declared.IDsUnique
 	}
-	facts.ExchangesMoved = !a.w.oldExchanges && format.Require(a.w, 6) == nil
+	facts.ExchangesMoved = !a.w.oldExchanges
 	return facts, query.Explanation{}
 }
 
@@ -353,5 +350,3 @@ func (a *analyst) checkIncreases(p *plan.Plan, rows []naive.Row) error {
 
 // Dissent implements query.Host.
 func (*analyst) Dissent() int64 { return 0 }
-
-func (a *analyst) NodesAreUpgraded(context.Context) bool { return a.pinsEarly }

@@ -463,28 +463,6 @@ func TestALoadThatADeleteOvertakesIsStillInTheIndex(t *testing.T) {
 	})
 }
 
-func TestAttributesWaitForVersion6(t *testing.T) {
-	t.Parallel()
-	c := &clerk{operator: &operator{old: true}}
-	c.run(t, 1, func() {
-		c.report(0, "10")
-		for what, act := range []func(context.Context) error{
-			func(ctx context.Context) error { return c.loadRows(ctx, clerkNames) },
-			func(ctx context.Context) error { return c.checkListing(ctx, nil) },
-			func(ctx context.Context) error { return c.pullMirror(ctx) },
-			func(ctx context.Context) error { _, err := c.total(ctx, c.drawTotal()); return err },
-		} {
-			if _, refusal := c.try(fmt.Sprint("act ", what), act); !says(refusal, "upgrade finish") {
-				c.failf("act %d gives %v", what, refusal)
-			}
-		}
-		c.deleteMeter()
-		c.upgrade()
-		c.loadNames(clerkNames)
-		c.auditAttributes()
-	})
-}
-
 // The meter has no readings, so no mark of the restore covers it. The second cluster has no attributes yet.
 func TestNoChangeOfAttributesIsAcknowledgedThatARestoreWouldUndo(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,13 @@ func (o *operator) ask(question func(context.Context) error) {
 // audit holds the cluster to the books.
 func (o *operator) audit() {
 	if o.old {
+		o.ask(func(ctx context.Context) error {
+			moved, err := o.remote.ExchangesMoved(ctx)
+			o.old = !moved
+			return err
+		})
+	}
+	if o.old {
 		o.forgetIDs()
 	}
 	readings := o.export()

@@ -278,7 +278,7 @@ func (b *books) declareIDs(ids declared.IDs) {
 	}
 }
 
-// forgetIDs is for before version 6, when an exchange does not remember the ids that it was declared under.
+// forgetIDs is for exchanges beside their readings, which do not remember the ids that they were declared under.
 func (b *books) forgetIDs() {
 	for _, s := range allSwaps() {
 		b.change(s, func(state statements) []statements {

@@ -82,16 +82,12 @@ func (r refiling) carryOut(j *joiners, meter int) {
 
 // tellRefiling gives each feeder a range. A story tries every moment by itself, so each refiling has just one seed.
 func tellRefiling(t *testing.T, refilings map[string]refiling, story func(*joiners, refiling)) {
-	tellRefilingIn(t, func(w *world) { w.stage(calm) }, refilings, story)
-}
-
-func tellRefilingIn(t *testing.T, stage func(*world), refilings map[string]refiling, story func(*joiners, refiling)) {
 	t.Parallel()
 	for i, name := range slices.Sorted(maps.Keys(refilings)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			playSeed(t, uint64(1+i), func(w *world) {
-				stage(w)
+				w.stage(calm)
 				w.holdDice(true)
 				w.splitAt(w.splitAt(pointsRange, keys.EmptyFeeder.End), keys.Feeders("30", "30").Start)
 				r := refilings[name]

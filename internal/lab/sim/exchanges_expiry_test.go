@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -31,10 +30,12 @@ func playExpiring(t *testing.T, shape func(*world), story func(expiring) error) 
 		j := w.newJoiners(declared.IDsUndeclared)
 		e := expiring{&analyst{w: w, client: w.newClient()}, j, j.point("", 1, 0).Series}
 		j.mustWriteRegister("20", 1)
-		if format.Require(w, 6) == nil {
+		if w.foundedAt == 0 {
 			j.mustDeclareOn(1, "")
 		} else {
 			j.mustStoreOld(exchangeOf(e.name))
+			w.convert()
+			w.requireHealth()
 		}
 		w.hireAdmin().settingIsDown = true // so that no range steps by itself
 		e.retain(keys.EmptyFeeder, time.Duration(w.timeOfDay(w.now))-100*time.Second)
@@ -64,7 +65,7 @@ func (e expiring) checkIncreases(right ...float64) (wrong error) {
 }
 
 func TestAnIncreaseUsesNoReadingWhoseOldExchangeMayHaveExpired(t *testing.T) {
-	must(t, playExpiring(t, calmBeforeUpgrade, func(e expiring) error { return e.checkIncreases(2) }))
+	must(t, playExpiring(t, calmAtVersion5, func(e expiring) error { return e.checkIncreases(2) }))
 }
 
 func TestAnExchangeOutlastsAnyOneRangesStep(t *testing.T) {

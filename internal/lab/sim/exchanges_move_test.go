@@ -7,6 +7,7 @@ import (
 	"math"
 	"testing"
 
+	"meterline/internal/base/format"
 	exchanges "meterline/internal/caller/exchange"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -16,6 +17,12 @@ import (
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
+
+// calmAtVersion5 has programs that take exchanges beside their readings, and so leave such folders.
+func calmAtVersion5(w *world) {
+	calm(w)
+	w.foundedAt = format.V5{}.Version()
+}
 
 // mustStoreOld writes an exchange as versions before 6 do.
 func (j *joiners) mustStoreOld(e declared.Exchange) {
@@ -29,10 +36,10 @@ func addOld(points *batch.Builder, e declared.Exchange) {
 	points.Add(series, e.Time.UnixNano()+1, e.Initial)
 }
 
-// upgradeWithOld gives some meters readings on feeder 30 and an old exchange on feeder 20, and then reaches version 6.
+// upgradeWithOld gives some meters readings on feeder 30 and an old exchange on feeder 20, and then upgrades with a full stop.
 func upgradeWithOld(t *testing.T, seed uint64, meters int, story func(*joiners)) {
 	_, err := play(seed, nil, func(w *world) {
-		w.stage(calmBeforeUpgrade)
+		w.stage(calmAtVersion5)
 		w.holdDice(true)
 		w.splitAt(pointsRange, keys.Feeders("30", "30").Start)
 		j := w.newJoiners(declared.IDsUnique)
@@ -44,8 +51,8 @@ func upgradeWithOld(t *testing.T, seed uint64, meters int, story func(*joiners))
 			j.mustWriteRegister("30", meter)
 			j.mustStoreOld(e)
 		}
-		w.rollForward(w.machines)
-		w.finishUpgrade()
+		w.convert()
+		w.requireHealth()
 		story(j)
 	})
 	must(t, err)
@@ -99,7 +106,7 @@ func TestAnIncreaseHasItsExchangeThoughThatIsMovedMeanwhile(t *testing.T) {
 	}
 }
 
-func TestAtVersion6NoExchangeIsLeftOrWrittenBesideItsReadings(t *testing.T) {
+func TestAfterTheMoveNoExchangeIsLeftOrWrittenBesideItsReadings(t *testing.T) {
 	t.Parallel()
 	upgradeWithOld(t, 2, 3, func(j *joiners) {
 		j.beginMove(j.w.newClient(), math.MaxInt).finish()

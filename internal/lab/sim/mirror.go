@@ -45,6 +45,8 @@ func RunMirroring(seed uint64, trace io.Writer) (Counts, error) {
 // mirror keeps a copy of all points, and feeds it only with changes. It borrows the analyst's way to run the query engine.
 type mirror struct {
 	*analyst
+	// of is what it copies. A pull of one feeder takes no pins.
+	of     plan.Select
 	points map[point]float64
 	cursor string
 	// given are the points that the last pull gave.
@@ -52,12 +54,12 @@ type mirror struct {
 }
 
 func (w *world) newMirror() *mirror {
-	return &mirror{analyst: &analyst{w: w, client: w.newClient()}, points: map[point]float64{}}
+	return &mirror{analyst: &analyst{w: w, client: w.newClient()}, of: plan.Select{All: true, From: keys.MinTime, To: keys.MaxTime}, points: map[point]float64{}}
 }
 
 // pull stops short after a number of steps, unless that is negative. It keeps the cursor however it ends.
 func (m *mirror) pull(steps int) error {
-	pull := query.Changes(context.Background(), m, plan.Select{All: true, From: keys.MinTime, To: keys.MaxTime}, m.cursor)
+	pull := query.Changes(context.Background(), m, m.of, m.cursor)
 	defer pull.Close()
 	for m.given = map[point]bool{}; steps != 0 && pull.Next(); steps-- {
 		if deletion := pull.Deletion(); deletion != nil {
@@ -89,7 +91,7 @@ func eachPoint(c *read.Columns, take func(point, float64)) {
 // export returns nil if it fails.
 func (m *mirror) export() map[point]float64 {
 	all := map[point]float64{}
-	rows := query.Read(context.Background(), m, read.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+	rows := query.Read(context.Background(), m, read.Request{Spans: query.Request(&m.of).Spans, From: keys.MinTime, To: keys.MaxTime})
 	for rows.Next() {
 		eachPoint(rows.Columns(), func(p point, value float64) { all[p] = value })
 	}

@@ -15,6 +15,7 @@ import (
 	"meterline/internal/caller/write"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
 )
@@ -130,10 +131,17 @@ func (m *mirror) pullSomeAround(steps int, read keys.Span, meanwhile func()) err
 	return err
 }
 
+// newUnpinnedMirror copies only feeder 0, which has the first of a spread's points.
+func (w *world) newUnpinnedMirror() *mirror {
+	m := w.newMirror()
+	m.of.All, m.of.Feeders = false, []plan.FeederSpan{{First: "0", Last: "0"}}
+	return m
+}
+
 func TestAPullGivesNoBlurredDeleteAfterItsPoints(t *testing.T) {
 	script(t, func(w *world) {
-		m, points := w.caughtUpMirror(), w.spread()
-		m.forgoPins()
+		m, points := w.newUnpinnedMirror(), w.spread()
+		w.complain(m.catchUp())
 		w.hireAdmin()
 		w.complain(w.write(w.clients[0], points))
 		absent := read.Request{From: keys.MinTime, To: keys.MaxTime}
@@ -150,12 +158,11 @@ func TestAPullGivesNoBlurredDeleteAfterItsPoints(t *testing.T) {
 
 func TestAPullLeavesNoOldValueOfACorrectionThatIsDeletedMeanwhile(t *testing.T) {
 	script(t, func(w *world) {
-		m, points := w.newMirror(), w.spread()
+		m, points := w.newUnpinnedMirror(), w.spread()
 		w.hireAdmin()
 		w.complain(w.write(w.clients[0], points))
 		w.complain(m.catchUp())
 		w.complain(w.write(w.clients[0], points))
-		m.forgoPins()
 		if w.complain(m.pullAround(w.deleteAll)); isIn(m.points, points[0]) {
 			w.failf("the mirror has neither the correction nor the delete")
 		}
@@ -257,7 +264,6 @@ func (m *mirror) rollBackIntoPull(steps, writes int) {
 	var images []*vfs.Memory
 	points := w.spread()
 	w.complain(w.write(w.clients[0], points))
-	m.forgoPins()
 	w.complain(m.pullSomeAround(steps, keys.NamedFeeders, func() {
 		images = w.imageAllDisks()
 		for range writes {
@@ -268,10 +274,13 @@ func (m *mirror) rollBackIntoPull(steps, writes int) {
 }
 
 func TestACursorIsRefusedAfterARollbackIntoItsPull(t *testing.T) {
-	for name, begin := range map[string]func(*world) *mirror{"a first pull": (*world).newMirror, "a later one": (*world).caughtUpMirror} {
+	for name, pulls := range map[string]int{"a first pull": 0, "a later one": 1} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(w *world) {
-				m := begin(w)
+				m := w.newUnpinnedMirror()
+				for range pulls {
+					w.complain(m.catchUp())
+				}
 				m.rollBackIntoPull(-1, 2)
 				m.requireRefused("taken back to an earlier time")
 			})
@@ -281,7 +290,7 @@ func TestACursorIsRefusedAfterARollbackIntoItsPull(t *testing.T) {
 
 func TestACopyKeepsNoPointOfOneEntryThatARollbackLoses(t *testing.T) {
 	script(t, func(w *world) {
-		m := w.newMirror()
+		m := w.newUnpinnedMirror()
 		m.rollBackIntoPull(-1, 1)
 		if err := m.catchUp(); !errors.Is(err, query.ErrStaleCursor) {
 			w.complain(err)
@@ -291,9 +300,8 @@ func TestACopyKeepsNoPointOfOneEntryThatARollbackLoses(t *testing.T) {
 
 func TestAPullThatIsResumedAfterARollbackKeepsNoLostPoint(t *testing.T) {
 	script(t, func(w *world) {
-		m, lost := w.newMirror(), point{keys.Series{Feeder: "0", Meter: "0", Channel: loadChannel}, 1}
+		m, lost := w.newUnpinnedMirror(), point{keys.Series{Feeder: "0", Meter: "0", Channel: loadChannel}, 1}
 		var images []*vfs.Memory
-		m.forgoPins()
 		w.complain(m.pullSomeAround(1, keys.NamedFeeders, func() {
 			images = w.imageAllDisks()
 			w.newMirror().mustWrite(lost)

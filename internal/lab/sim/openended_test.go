@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -141,8 +140,8 @@ func TestAFreshCopyThatIsDeletedIsNoRefiling(t *testing.T) {
 	}))
 }
 
-// Only pins can serve such a query, so a client that has none must fail.
-func TestAQueryBesideRefilingsWithNoEndNeedsPins(t *testing.T) {
+// Only pins can serve such a query.
+func TestAQueryIsServedBesideRefilingsWithNoEnd(t *testing.T) {
 	var times []int64
 	for at := range int64(200) {
 		times = append(times, at+1)
@@ -151,22 +150,14 @@ func TestAQueryBesideRefilingsWithNoEndNeedsPins(t *testing.T) {
 		"it is still there":    func(m *mover) { m.write("20", times...) },
 		"it has left a feeder": func(m *mover) { m.write("25", times...); m.deleteBefore(keys.MaxTime, keys.Meter("25", "moved")) },
 	} {
-		for _, want := range []error{nil, route.ErrUnavailable} {
-			t.Run(fmt.Sprint(name, ", ", want), func(t *testing.T) {
-				var at int64
-				if err := readBeside(t, func(m *mover) {
-					if first(m); want != nil {
-						m.forgoPins()
-					}
-				}, func(m *mover) {
-					at++
-					m.write("20", at)
-					m.write("30", at)
-					m.deleteBefore(at+1, keys.Meter("20", "moved"))
-				}); !errors.Is(err, want) {
-					t.Errorf("it ends with %v", err)
-				}
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			var at int64
+			must(t, readBeside(t, first, func(m *mover) {
+				at++
+				m.write("20", at)
+				m.write("30", at)
+				m.deleteBefore(at+1, keys.Meter("20", "moved"))
+			}))
+		})
 	}
 }

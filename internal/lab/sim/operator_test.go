@@ -39,7 +39,7 @@ var firstReading = time.Date(2090, 1, 1, 0, 0, 0, 0, time.UTC)
 // warmBackups has package backup make its shared compressors. Made in a bubble, their channels would be fatal to every other test.
 var warmBackups sync.Once
 
-// A third of the seeds begin before the upgrade, and half meet faults.
+// A third of the seeds begin with folders of version 5, and half meet faults.
 func TestExchangesBackupsAndRestoresFollowTheBooks(t *testing.T) {
 	t.Parallel()
 	all := t
@@ -67,7 +67,7 @@ type operator struct {
 	// folder has a place for each cluster's backups.
 	folder, place string
 	backups       []savedBooks
-	// old says that the cluster has yet to reach version 6, and stormy that it meets faults.
+	// old says that its exchanges have yet to be moved under their meters, and stormy that it meets faults.
 	old, stormy bool
 	// reshape, if set, comes before the founding.
 	reshape func(*world)
@@ -124,13 +124,19 @@ func (o *operator) actAtRandom() {
 	for meter := range bookMeters {
 		o.send(meter, o.choose(len(bookFeeders)), allHours)
 	}
-	acts, upgradeAt := o.drawActs(), firstDeclarations+o.choose(actsPerRun/2)
+	acts, upgradeAt := o.drawActs(), firstDeclarations+1+o.choose(actsPerRun/2)
 	for n := range actsPerRun {
 		switch {
+		case n < firstDeclarations && o.old:
+			o.storeOldExchange()
 		case n < firstDeclarations:
 			o.declareExchange()
-		case o.old && n == upgradeAt:
-			o.upgrade()
+		case n == firstDeclarations && o.old:
+			o.heal()
+			o.convert()
+			o.requireHealth()
+		case n == upgradeAt && o.foundedAt != 0:
+			o.finishTheUpgrade()
 		default:
 			oneOf(o, acts...)()
 		}
@@ -151,7 +157,7 @@ func (o *operator) found(w *world) {
 	w.stage(func(w *world) {
 		calm(w)
 		if w.shape.clients, w.shape.store.PieceBytes = 0, pick(w, 100, 4096); o.old {
-			w.foundedAt = earlierVersion
+			w.foundedAt = format.V5{}.Version()
 		}
 		if o.reshape != nil {
 			o.reshape(w)
@@ -238,10 +244,6 @@ func (o *operator) do(what string, act func(context.Context) error) {
 	}
 }
 
-func (o *operator) waitsForUpgrade(refusal error) bool {
-	return o.old && errors.Is(refusal, format.NotYetError(6))
-}
-
 func meterName(meter int) string { return fmt.Sprint("m", meter) }
 
 func hourTime(hour int) int64 { return firstReading.Add(time.Duration(hour) * time.Hour).UnixNano() }
@@ -305,15 +307,15 @@ func (o *operator) declareExchange() {
 	}
 }
 
-func (o *operator) declareFor(s swap, feeder int) {
+func (o *operator) drawStatement(s swap) statement {
 	o.versions++
 	final, initial := registerAt(s.meter, s.hour)+5, registerAt(s.meter, s.hour+1)-5
-	said := statement{standing: inForce, final: final + oneOf(o, 0, float64(o.versions%16)/8), initial: initial}
+	return statement{standing: inForce, final: final + oneOf(o, 0, float64(o.versions%16)/8), initial: initial}
+}
+
+func (o *operator) declareFor(s swap, feeder int) {
+	said := o.drawStatement(s)
 	e := s.declared(feeder, said)
-	if o.old {
-		o.storeOldExchange(s, feeder, said)
-		return
-	}
 	if slices.Equal(o.feedersOf(s.meter), []int{feeder}) && o.choose(2) == 0 {
 		e.Feeder = ""
 	}
@@ -327,9 +329,11 @@ func (o *operator) declareFor(s swap, feeder int) {
 	o.owed = []swap{s}
 }
 
-// storeOldExchange stands in for the earlier program, since this one declares none before version 6.
-func (o *operator) storeOldExchange(s swap, feeder int, said statement) {
-	if !slices.Equal(o.exchanges[s], []statements{{}}) || o.around(s, feeder) == never {
+// storeOldExchange stands in for the program of version 5.
+func (o *operator) storeOldExchange() {
+	s, feeder, ok := o.drawPlace()
+	said := o.drawStatement(s)
+	if !ok || !slices.Equal(o.exchanges[s], []statements{{}}) || o.around(s, feeder) == never {
 		return
 	}
 	var points batch.Builder
@@ -345,7 +349,7 @@ func (o *operator) withdrawExchange() {
 		holders, byFit := o.holders(state, feeder)
 		return len(holders) == 0 || byFit && o.around(s, feeder) != surely
 	}
-	if !ok || o.old || slices.ContainsFunc(o.exchanges[s], lacks) {
+	if !ok || slices.ContainsFunc(o.exchanges[s], lacks) {
 		return
 	}
 	o.declare(s, feeder, statement{standing: withdrawn})
@@ -398,11 +402,10 @@ func (o *operator) deleteOf(meter, feeder int, within hours) {
 	switch _, refusal := o.try(what, act); {
 	case refusal == nil && (of.Channels == nil || slices.Contains(of.Channels, registerChannel)):
 		o.delete(meter, feeder, within)
-		if within == allHours && o.ids != declared.IDsUnique && !o.old {
+		if within == allHours && o.ids != declared.IDsUnique {
 			o.owed = allSwaps()
 		}
-	case refusal == nil:
-	case feeder == anyOne || !o.waitsForUpgrade(refusal):
+	case refusal != nil:
 		o.failf("%s is refused: %v", what, refusal)
 	}
 }
@@ -415,13 +418,9 @@ func (o *operator) changeIDs() {
 }
 
 func (o *operator) changeIDsTo(ids declared.IDs) {
-	_, refusal := o.try(fmt.Sprint("ids ", ids), func(ctx context.Context) error { return o.client.DeclareIDs(ctx, ids) })
-	if refusal != nil && !o.waitsForUpgrade(refusal) {
-		o.failf("the ids cannot be declared %v: %v", ids, refusal)
-	} else if refusal == nil {
-		o.declareIDs(ids)
-		o.figures = nil // no exchange has changed them
-	}
+	o.do(fmt.Sprint("ids ", ids), func(ctx context.Context) error { return o.client.DeclareIDs(ctx, ids) })
+	o.declareIDs(ids)
+	o.figures = nil // no exchange has changed them
 }
 
 // retain leaves a quarter of an hour before anything more expires, which is longer than a run.
@@ -442,7 +441,10 @@ func (o *operator) retain() {
 func (o *operator) tendRetention() {
 	var r operating.Retention
 	o.ask(func(ctx context.Context) (err error) {
-		if r, err = o.client.RetentionInForce(ctx); err != nil || o.old {
+		if err = o.client.MoveExchanges(ctx); err == nil {
+			r, err = o.client.RetentionInForce(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		return o.client.ExpireExchanges(ctx, r)
@@ -453,7 +455,7 @@ func (o *operator) tendRetention() {
 func (o *operator) split() {
 	meter := meterName(o.choose(bookMeters))
 	at := keys.Meter(oneOf(o, bookFeeders[:]...), meter).Start
-	if !o.old && o.choose(2) == 0 {
+	if o.choose(2) == 0 {
 		at = keys.Exchanges(meter).Start
 	}
 	o.diary = append(o.diary, fmt.Sprint("split at ", at))
@@ -464,14 +466,12 @@ func (o *operator) split() {
 	}
 }
 
-func (o *operator) upgrade() {
+func (o *operator) finishTheUpgrade() {
 	o.heal()
-	o.rollForward(o.machines)
 	o.do("upgrade", func(ctx context.Context) error {
 		_, err := o.client.FinishUpgrade(ctx, operating.FinishOptions{})
 		return err
 	})
-	o.old = false
 }
 
 func (o *operator) backUp() { o.backUpWith(operating.BackupOptions{}) }
@@ -480,7 +480,7 @@ func (o *operator) backUpWith(options operating.BackupOptions) {
 	saved := savedBooks{books: o.clone(), Storage: operating.Storage{Path: o.place}}
 	o.do(fmt.Sprint("backup ", len(o.backups)), func(ctx context.Context) error {
 		report, err := o.client.Backup(ctx, saved.Storage, options)
-		if saved.number = report.Number; err == nil && report.Points != int64(len(saved.readings)) && !o.old {
+		if saved.number = report.Number; err == nil && report.Points != int64(len(saved.readings)) {
 			return route.Invalid(fmt.Errorf("it counts %d points for %d", report.Points, len(saved.readings)))
 		}
 		return err
@@ -570,7 +570,7 @@ func (o *operator) restoreOf(which, feeder int, overwrite bool) {
 	case unsure && !occupied:
 		o.restore(saved.books, feeder, overwrite)
 		o.takeEither(before)
-	case !occupied && !delicate && !saved.isEmpty(feeder) && !o.waitsForUpgrade(refusal):
+	case !occupied && !delicate && !saved.isEmpty(feeder):
 		o.failf("%s is refused: %v", what, refusal)
 	}
 	o.followers = followers{} // their cursors are refused

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/base/format"
-	"meterline/internal/caller"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
@@ -28,11 +26,6 @@ import (
 )
 
 var pinnedStride = flag.Int("pinned-stride", 7, "one in how many moments of each pinned plan has a move")
-
-// forgoPins makes it a client that has yet to hear of version 6.
-func (c *client) forgoPins() {
-	c.router = caller.New(route.Config{Seeds: c.heardOf, Cluster: format.V5{}, Rand: c.w.fork(), Patience: queryPatience})
-}
 
 func pinStep(call *route.Call) protocol.PinStep {
 	if call.Method != protocol.MethodPin {
@@ -58,21 +51,6 @@ func TestEveryPinnedPlanHasItsReadingsOnceWithAMoveBeforeAnyCall(t *testing.T) {
 	tellRefiling(t, refilings, func(j *joiners, r refiling) {
 		r.interruptEveryPlan(j, &analyst{w: j.w, client: j.w.newClient(), holdsNothing: true}, *pinnedStride)
 		j.w.requireNoPins()
-	})
-}
-
-func TestPinsNeedNoFinishedUpgrade(t *testing.T) {
-	upgraded := func(w *world) {
-		w.stage(calmBeforeUpgrade)
-		w.upgradeAll()
-		w.heal()
-	}
-	some := map[string]refiling{"they get a feeder": refilings["they get a feeder"], "a unique id's go back": refilings["a unique id's go back"]}
-	tellRefilingIn(t, upgraded, some, func(j *joiners, r refiling) {
-		r.interruptEveryPlan(j, &analyst{w: j.w, client: j.w.newClient(), holdsNothing: true, pinsEarly: true}, 3**pinnedStride)
-		if j.w.requireNoPins(); j.w.Version() != earlierVersion {
-			j.w.failf("the cluster is at version %d", j.w.Version())
-		}
 	})
 }
 

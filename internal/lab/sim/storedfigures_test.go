@@ -39,7 +39,6 @@ func TestStoredFiguresFollowTheReadingsThroughFaults(t *testing.T) {
 				w.shape.store.BlockPoints, w.shape.store.PieceBytes, w.shape.store.Tiers = 2000, 1<<16, []store.Tier{{Width: 16 * dayLong}}
 			}}}
 			h.run(t, seed+1, func() {
-				h.hearOfVersion()
 				for meter := range historyMeters {
 					for step := 1; step <= historySteps; step++ {
 						h.registers[meter][step] = h.registers[meter][step-1] + float64(4+h.choose(3))/4

@@ -364,10 +364,9 @@ func TestALostReplacementUncoversNoCopy(t *testing.T) {
 	})
 }
 
-// raceAll runs a query of all the joiners' feeders, by a client that cannot pin, and reports whether its first read was found suspect.
+// raceAll runs a query of all the joiners' feeders, and reports whether its first read was found suspect.
 func (j *joiners) raceAll(meanwhile func()) (suspect bool) {
 	a, reads := &analyst{w: j.w, client: j.w.newClient()}, 0
-	a.forgoPins()
 	a.interrupt(len(j.w.newestRoutes())-1, meanwhile, func() error {
 		return query.Run(context.Background(), interrupted{a, func() { reads++ }}, allJoinedPlan()).Drain()
 	})

@@ -55,7 +55,7 @@ func (s *seat) startJobs() {
 	j, record, now := &s.leader.turning.jobs, s.state.Turns, s.host.now
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
-		job.Times, job.Upgraded, job.Disputed, job.Logged = record.TimesToSurvey(), record.Upgraded, s.state.Spared(), s.state.Version()
+		job.Times, job.Upgraded, job.Disputed = record.TimesToSurvey(), record.Upgraded, s.state.Spared()
 		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends() && !slices.ContainsFunc(debts, s.isOldDebt)
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
@@ -21,7 +22,7 @@ func (s *seat) takeSample(w *Write) protocol.WriteResult {
 // BeginPresplit logs a plan. Each half of a split then has its part of that, until EndPresplit.
 func (r *LedRange) BeginPresplit(plan presplit.Plan) bool {
 	change := rangestate.Change{Action: rangestate.Presplit}
-	if change.Plan.Set(r.seat.state, plan) != nil || !r.seat.proposeChange(&change) {
+	if format.Put(&change.Plan, plan); !r.seat.proposeChange(&change) {
 		return false
 	}
 	r.seat.leader.samples = presplit.Pool{}

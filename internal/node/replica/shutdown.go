@@ -81,7 +81,8 @@ func (s *seat) storeFarewells() {
 	}
 	var stored storedFarewells
 	for _, name := range slices.Sorted(maps.Keys(s.farewells.kept)) {
-		if f := *s.farewells.kept[name]; f.Heir == 0 && s.logBearsOut(&f, 0) && f.Farewell.Stored.Set(h, s.log.Last()) == nil {
+		if f := *s.farewells.kept[name]; f.Heir == 0 && s.logBearsOut(&f, 0) {
+			format.Put(&f.Farewell.Stored, s.log.Last())
 			stored = append(stored, f)
 		}
 	}
@@ -91,7 +92,7 @@ func (s *seat) storeFarewells() {
 
 func (s *seat) saveFarewells(stored storedFarewells) {
 	if s.meta.Farewells = (format.Field[format.V6, storedFarewells]{}); len(stored) > 0 {
-		_ = s.meta.Farewells.Set(format.V6{}, stored) // none is stored before that
+		format.Put(&s.meta.Farewells, stored)
 	}
 	s.saveMeta()
 	s.raiseBarrier()

@@ -64,7 +64,7 @@ func (s *seat) outOfTurn(w *Write) protocol.WriteResult {
 	}
 	result := s.unregistered(append(positions, w.Unregistered...))
 	if s.state.Turns.ReachesBack(w.Batch) {
-		_ = result.ReachesBack.Set(s.state, true) // it only saves work
+		format.Put(&result.ReachesBack, true)
 	}
 	return result
 }
@@ -100,10 +100,7 @@ func (s *seat) advanceTurns() {
 		}
 		change := &turns.Change{Rule: request.Rule, Resurvey: request.Resurvey}
 		if request.Yield != nil {
-			change.Yield = request.Spans
-			if onsets, isSet := request.Onsets.Get(); isSet {
-				_ = change.Onsets.Set(s.state, onsets) // or else it yields all times
-			}
+			change.Yield, change.Onsets = request.Spans, request.Onsets
 		} else if !request.Dispute.IsZero() {
 			format.Put(&change.Dispute, turns.Disputes{Spans: request.Spans})
 		}

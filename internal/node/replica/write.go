@@ -164,8 +164,6 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case w.Kind == whereabouts.Sample && !w.Asks:
 		return s.takeSample(w), true
 	case owes:
-	case (w.Exchanges && !w.Readings || !w.Onsets.IsZero()) && format.Require(s.state, 6) != nil:
-		return refuse(protocol.Unavailable, "it has yet to log version 6")
 	case s.refusesOldExchanges(w):
 		return refuse(protocol.Invalid, "exchanges are now stored under their meters; run the command again")
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
@@ -197,9 +195,9 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	return protocol.WriteResult{}, false
 }
 
-// refusesOldExchanges ends those that lie beside their readings at version 6, so that their move races with none.
+// refusesOldExchanges ends those that lie beside their readings, so that their move races with none. Only the simulator, to make an older folder, serves before version 6.
 func (s *seat) refusesOldExchanges(w *Write) bool {
-	return w.Exchanges && w.Readings && format.Require(s.host, 6) == nil
+	return w.Exchanges && w.Readings && format.Require(s.state, 6) == nil
 }
 
 // willSoonKnowMeters reports whether a new leader's store had yet to be fed its log, or a new witness has yet to hear of a keeper

@@ -37,21 +37,21 @@ const courierNodes, courierRanges = 100, 500
 // GatherPlan cuts the keys at ranges of the top, and at their landmarks. Machines with the same copy of those give the same plan.
 //
 // Each span costs every scattered write two calls, and each range costs its gatherer one a wave. The square root keeps both small.
-func (t *Tree) GatherPlan(version format.Speaker) *protocol.GatherPlan {
+func (t *Tree) GatherPlan() *protocol.GatherPlan {
 	totals := t.totals()
 	plan := PlanOf(t.top.entries, totals.Nodes, totals.Ranges)
-	SetBeat(plan, totals.Nodes*t.machine.Cores, version)
+	SetBeat(plan, totals.Nodes*t.machine.Cores)
 	return plan
 }
 
 // SetBeat gives a plan the shortest that so many cores in all can afford.
 // Couriers and their gatherers each call dozens of nodes at every beat, and can afford only the longest.
-func SetBeat(plan *protocol.GatherPlan, cores int, version format.Speaker) {
+func SetBeat(plan *protocol.GatherPlan, cores int) {
 	beat := entryCost * waveShare * time.Duration(plan.Ranges) / time.Duration(max(cores, 1))
 	if beat = max(beat.Round(protocol.MinWavePace), protocol.MinWavePace); plan.Pace < protocol.MaxWavePace {
 		plan.Pace = min(beat, protocol.MaxWavePace/2)
 	} else if beat < plan.Pace && len(plan.Crews) == 0 {
-		_ = plan.Beat.Set(version, protocol.Beat(beat)) // before version 6 it is the pace
+		format.Put(&plan.Beat, protocol.Beat(beat))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // No write waits for the last range in stragglers.
 const stragglers = 20
 
-// youth is the tree's part in presplitting. Nothing in it is set before version 6, which alone has samples.
+// youth is the tree's part in presplitting.
 type youth struct {
 	own Presplitting
 	// roll is the whole cluster's, if this machine or one below it has called for that.
@@ -58,7 +58,7 @@ func (t *Tree) rollBelow() (below format.Field[format.V6, Roll]) {
 		theirs, _ := d.roll.Get()
 		roll = append(roll, theirs...)
 	}
-	_ = below.Set(format.V6{}, roll)
+	format.Put(&below, roll)
 	return below
 }
 
@@ -69,6 +69,6 @@ func (a *Totals) presplitting() Presplitting {
 
 func (a *Totals) addPresplitting(more Presplitting) {
 	if sum := a.presplitting(); more != (Presplitting{}) {
-		_ = a.Presplitting.Set(format.V6{}, Presplitting{Ranges: sum.Ranges + more.Ranges, Callers: sum.Callers + more.Callers})
+		format.Put(&a.Presplitting, Presplitting{Ranges: sum.Ranges + more.Ranges, Callers: sum.Callers + more.Callers})
 	}
 }

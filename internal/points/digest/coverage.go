@@ -2,7 +2,7 @@ package digest
 
 import "math"
 
-// coverage adds up how much of a bucket each meter's readings span. The zero value says that it was not measured, as keepers before version 6 cannot.
+// coverage adds up how much of a bucket each meter's readings span. The zero value says that it was not measured.
 type coverage struct {
 	// parts is the sum of those parts, over the meters that have any.
 	parts    float64

@@ -30,7 +30,7 @@ func (s *Spec) declareBounds(all []declared.Channel, channels []string) {
 	}
 	if s.Valid = (format.Field[format.V6, Bounds]{}); len(bounds) > 0 {
 		// That they are declared shows the cluster to have reached that version, though a client may not have heard yet.
-		_ = s.Valid.Set(format.V6{}, bounds)
+		format.Put(&s.Valid, bounds)
 	}
 }
 

@@ -2,10 +2,7 @@ package plan
 
 import (
 	"errors"
-	"slices"
 	"sort"
-
-	"meterline/internal/base/format"
 )
 
 // MaxBands bounds those of a group.
@@ -37,20 +34,4 @@ func (s *Steps) checkBands() error {
 		}
 	}
 	return nil
-}
-
-// AreOfVersion6 reports whether a keeper of an earlier version could not take them.
-func (s *Steps) AreOfVersion6() bool {
-	return slices.ContainsFunc(s.Groups, func(g Grouping) bool {
-		return !g.Bands.IsZero() || slices.ContainsFunc(g.Measures, func(m Measure) bool { return m.Op >= First })
-	})
-}
-
-// WithoutBands returns steps that leave their buckets apart.
-func (s Steps) WithoutBands() *Steps {
-	s.Groups = slices.Clone(s.Groups)
-	for i := range s.Groups {
-		s.Groups[i].Bands = format.Field[format.V6, Bands]{}
-	}
-	return &s
 }

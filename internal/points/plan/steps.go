@@ -52,7 +52,7 @@ func (p *Plan) Steps() (*Steps, error) {
 		}
 		s.Groups, from = append(s.Groups, Grouping{By: g.By, Buckets: buckets, Measures: g.Measures, Having: g.Having}), startOfRows(&buckets, from)
 		if len(g.Bands) > 0 {
-			_ = s.Groups[len(s.Groups)-1].Bands.Set(format.V6{}, g.Bands) // whoever sends them asks AreOfVersion6
+			format.Put(&s.Groups[len(s.Groups)-1].Bands, g.Bands)
 		}
 		if buckets.Endless {
 			from, to = 0, 1

@@ -63,9 +63,8 @@ type EraseRequest struct {
 	Blind format.Field[format.V5, Flag]
 	// Fresh says that the sender has no earlier ticket to compare with, and so can wait for one that will stand for half of Hold.
 	Fresh format.Field[format.V5, Flag]
-	// Watch asks for a ticket that deletes nothing, and that only writes of exchanges void.
-	Watch format.Field[format.V5, Flag]
-	// Watched is such a ticket. Unless that stands, the delete gets none of its own, and is Overtaken.
+	// Watch and Watched were sent at version 5, and only keep the positions of the later fields.
+	Watch   format.Field[format.V5, Flag]
 	Watched format.Field[format.V5, Ticket]
 	// Onsets may go with Yield, and has a time for each span. Their pairs keep the turn for earlier ones.
 	Onsets format.Field[format.V6, turns.Onsets]

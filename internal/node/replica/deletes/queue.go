@@ -4,8 +4,6 @@
 // The first gets a ticket for a selection. Any write to that selection voids it, as does the end of the
 // lead, and the second call is proposed only while it stands. Such writes wait briefly, or a meter that reports could never be deleted.
 // A ticket is handed over only once the earlier writes to its selection are applied, so a read that follows sees all that it will remove.
-//
-// A client of version 5 first looks at a feeder's exchanges, which can take longer than readings may wait. A watch is its ticket for that time.
 package deletes
 
 import (
@@ -145,7 +143,6 @@ func (q *Queue) Take(now time.Duration, request *protocol.EraseRequest, done fun
 	default:
 		t := q.tickets[at]
 		t.state, t.waiting = max(t.state, returned), append(t.waiting, done)
-		q.drop(func(w *ticket) bool { return w.watches(request) && w.hull().End == t.hull().End })
 	}
 }
 
@@ -227,10 +224,6 @@ func (q *Queue) awaitsWrites(t *ticket) bool {
 // draw draws the same ticket for as long as it stands, which shows that nothing has been written meanwhile.
 func (q *Queue) draw(now time.Duration, c call) (drawn bool) {
 	request := c.request
-	if !request.Watched.IsZero() && !slices.ContainsFunc(q.tickets, func(t *ticket) bool { return t.watches(request) }) {
-		c.done(q.ticketIsVoid())
-		return true
-	}
 	at := slices.IndexFunc(q.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
 	if at >= 0 && !request.Fresh.IsZero() && q.followsWrite(now, c) {
 		return false

@@ -37,14 +37,7 @@ func (t *ticket) holdsWrites(now time.Duration) bool {
 
 func (t *ticket) isFor(r *protocol.EraseRequest) bool {
 	own := t.selects
-	return !t.isWatch() && r.Watch.IsZero() && own.Drop == r.Drop && own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
-}
-
-func (t *ticket) isWatch() bool { return !t.selects.Watch.IsZero() }
-
-func (t *ticket) watches(r *protocol.EraseRequest) bool {
-	id, _ := r.Watched.Get()
-	return t.isWatch() && t.id == id
+	return own.Drop == r.Drop && own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
 }
 
 func (t *ticket) hull() keys.Span {
@@ -76,7 +69,7 @@ func (t *ticket) isVoidedBy(w Write) bool {
 	for reader := points.Reader(); len(spans) > 0 && reader.Next(); {
 		series := reader.Series()
 		spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].End.Series >= string(series) }):]
-		if len(spans) == 0 || spans[0].Start.Series > string(series) || t.isWatch() && !keys.HoldsExchanges(series) {
+		if len(spans) == 0 || spans[0].Start.Series > string(series) {
 			continue
 		}
 		times, _ := reader.Points()
