@@ -7,10 +7,10 @@
 **Cause.** A backup was partial only if it met marks. An accepted loss swaps the marks on exchanges, attributes and settings for a doubt in the declarations, and a restore marks none of those keys.
 
 **Fix.** One function says what a backup may lack, from its manifest: marks, that doubt, or a lost retention. The backup, `list`, `verify`, `prune` and a restore all go by it, also for backups of 0.6.0.
-A backup begins again if a doubt comes while it runs. It marks its exchanges and attributes if a restore is unfinished just before or after it copies them.
+A backup begins again if a doubt comes while it runs. It marks its exchanges and attributes if a restore has yet to bring some just before or after it copies them.
 
 Failing the backup, as marks do without `--partial`, was the other choice. It would leave new readings with no backup for as long as nobody confirms. Lost buckets count only until the confirmation, since a cluster that takes no HTTP writes never sets them.
 
-**Cost.** Two listings of the feeders for each backup. Restoring such a backup now takes `--partial`.
+**Cost.** Four small reads for each backup. Restoring such a backup now takes `--partial`.
 
 **Test.** `TestABackupOfWhatIsInDoubtRemovesNoOlderOne`. Two older tests had such a backup exit with 0, and now expect 3.

@@ -14,8 +14,8 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
-	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/declared"
@@ -100,13 +100,9 @@ func (c *Client) prepareLoad(ctx context.Context, table *AttributeTable) (load i
 	return catalog.NextLoad(time.Now().UnixNano()), catalog.Admit(table.Names)
 }
 
-// requireNoRestore follows each change of attributes too. A restore's marks do not hold those, and it could undo the change.
+// requireNoRestore fails while one may bring attributes.
 func (c *Client) requireNoRestore(ctx context.Context) error {
-	restoring, err := settle.Restoring(c.remote.Operations(ctx))
-	if restoring {
-		return remote.Unavailable("a restore is unfinished, and may bring attributes; finish it first, or give it up with `meterline loss resent --all`")
-	}
-	return err
+	return c.requireNoSign(ctx, restoring.Sign(attributes.Space), "bring attributes")
 }
 
 func (c *Client) attributes(ctx context.Context) *attributes.Store {
@@ -219,12 +215,12 @@ func (c *Client) attributesInReach(ctx context.Context, q *plan.Select) (before 
 // deleteAttributes follows the delete of the readings.
 func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, before int64) error {
 	d, err := c.attributesOfDelete(ctx, q)
-	inUse := false
-	if d.Before = before; err == nil {
-		inUse, err = d.Run()
-	}
-	if err == nil && inUse {
+	// Afterwards would be too late, as a restore could bring them back and end in between.
+	if err == nil && len(d.Meters) > 0 {
 		err = c.requireNoRestore(ctx)
+	}
+	if d.Before = before; err == nil {
+		err = d.Run()
 	}
 	if err = c.unlessNoRecordsYet(err); err != nil {
 		return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but attributes may remain", write.CauseAlone(err)}

@@ -5,9 +5,10 @@ import (
 	"fmt"
 
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/scan"
-	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 )
 
@@ -37,18 +38,20 @@ func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
 }
 
 // copyRecords copies the meters' exchanges and attributes. A restore marks none of their keys, and may have ended
-// by the time that the points are copied. So one that is unfinished before or after this marks the copy here.
+// by the time that the points are copied. So one that is yet to bring some, before or after this, marks the copy here.
 func (c *Client) copyRecords(ctx context.Context, crew *crew, task backup.Task, parts []backup.Part) (moved int64, err error) {
-	restoring := false
+	unfinished := map[backup.Span]bool{}
 	look := func() error {
-		if len(parts) == 0 || restoring {
-			return nil
-		}
 		ctx, cancel := c.remote.Bounded(ctx)
 		defer cancel()
-		return remote.KeepLooking(ctx, func() (err error) {
-			restoring, err = settle.Restoring(c.remote.Operations(ctx))
-			return err
+		return remote.KeepLooking(ctx, func() error {
+			for _, part := range parts {
+				held, err := query.SignHeld(ctx, c.remote, restoring.Sign(keys.Span(part.Span)))
+				if unfinished[part.Span] = unfinished[part.Span] || held; err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
 	if err := look(); err != nil {
@@ -57,9 +60,9 @@ func (c *Client) copyRecords(ctx context.Context, crew *crew, task backup.Task, 
 	if moved, err = crew.copy(ctx, task, parts); err == nil {
 		err = look()
 	}
-	for i := range parts {
-		if restoring {
-			parts[i].Lost = []backup.Span{parts[i].Span}
+	for i, part := range parts {
+		if unfinished[part.Span] {
+			parts[i].Lost = []backup.Span{part.Span}
 		}
 	}
 	return moved, err

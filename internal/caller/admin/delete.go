@@ -16,6 +16,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -72,6 +73,10 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 // deleteExchanges follows the delete of the readings.
 func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, only func(exchange.Record) bool) error {
 	d, err := c.exchangesOfDelete(ctx, q)
+	// A restore guards its feeders, but the directory may not yet lead there.
+	if err == nil && len(q.Meters) > 0 {
+		err = c.requireNoSign(ctx, restoring.Sign(exchange.Space), "bring exchanges")
+	}
 	if d.Only = only; err == nil {
 		err = d.Run()
 	}

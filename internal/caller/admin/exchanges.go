@@ -13,6 +13,7 @@ import (
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -23,6 +24,7 @@ import (
 // One with no Feeder is for the only feeder that its meter has readings on, or for any of them if ids are unique.
 //
 // If any is invalid, none is stored. Otherwise it fails as WriteBatch does, and is as safe to repeat.
+// It fails with ErrUnavailable while a restore that overwrites exchanges is unfinished.
 func (c *Client) DeclareExchanges(ctx context.Context, exchanges []declared.Exchange) error {
 	return c.writeExchanges(ctx, exchanges, false)
 }
@@ -49,7 +51,15 @@ func (c *Client) writeExchanges(ctx context.Context, exchanges []declared.Exchan
 			return err
 		}
 	}
+	if err := c.requireNoOverwrite(ctx); err != nil {
+		return unfinished{route.ErrUnknown, "the declaration is unfinished, and safe to repeat", write.CauseAlone(err)}
+	}
 	return nil
+}
+
+// requireNoOverwrite comes before and after a change. Any other restore replaces no exchange.
+func (c *Client) requireNoOverwrite(ctx context.Context) error {
+	return c.requireNoSign(ctx, restoring.OverwriteSign, "overwrite exchanges")
 }
 
 // movedExchanges is for after MoveExchanges.
@@ -68,6 +78,9 @@ func (c *Client) planExchanges(ctx context.Context, exchanges []declared.Exchang
 		}
 	}
 	if err := c.MoveExchanges(ctx); err != nil {
+		return nil, facts, err
+	}
+	if err := c.requireNoOverwrite(ctx); err != nil {
 		return nil, facts, err
 	}
 	if facts, err = c.remote.DeclarationsBy(ctx, setting.Get); err != nil {

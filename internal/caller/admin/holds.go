@@ -48,7 +48,7 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 	if r.owes.any() {
 		holds = append(holds, allWrites)
 	}
-	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.expiring)
+	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.exchangeGuards(), r.expiring)
 }
 
 // written returns the holds of the points that a restore may write.

@@ -39,7 +39,7 @@ func (r *restore) requireRoomForAttributes() error {
 	return nil
 }
 
-// announceAttributes follows the claim, so that deletes of meters mind the restore even in a cluster that has none yet.
+// announceAttributes follows the claim, since release 0.6.0 deletes a meter without a look for restores in a cluster that has none yet.
 func (r *restore) announceAttributes(ctx context.Context) error {
 	if !r.manifest.HasAttributes() {
 		return nil

@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"context"
+
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/exchange"
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 )
@@ -18,7 +22,29 @@ func (r *restore) signs(extents []backup.Extent) (holds []restoring.Hold) {
 		// Before version 6, exchanges lie among the points.
 		if space == exchange.Space && r.manifest.ByMeter.IsZero() || r.manifest.Has(space) {
 			holds = append(holds, restoring.Hold{Span: restoring.Sign(space), From: from, To: to})
+			if space == exchange.Space && r.options.Overwrite {
+				holds = append(holds, restoring.Hold{Span: restoring.OverwriteSign, From: from, To: to})
+			}
 		}
 	}
 	return holds
+}
+
+// exchangeGuards keep deletes on the restored feeders from the times of the backup's exchanges, which may lie outside those of their readings.
+func (r *restore) exchangeGuards() (holds []restoring.Hold) {
+	if from, to := r.manifest.ExchangeTimes(); from < to {
+		for _, span := range r.scope() {
+			holds = append(holds, restoring.Hold{Span: span, From: from, To: to, Guard: true, OnlyDeletes: true})
+		}
+	}
+	return holds
+}
+
+// requireNoSign is for a change of exchanges or attributes, whose own keys a restore does not hold, though it could undo the change.
+func (c *Client) requireNoSign(ctx context.Context, sign keys.Span, act string) error {
+	held, err := query.SignHeld(ctx, c.remote, sign)
+	if held {
+		return remote.Unavailable("a restore is unfinished, and may " + act + "; finish it first, or give it up with `meterline loss resent --all`")
+	}
+	return err
 }

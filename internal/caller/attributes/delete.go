@@ -62,29 +62,29 @@ func (d Delete) Reach() (before int64, err error) {
 	return before, err
 }
 
-// Run is safe to repeat. It reports whether the cluster has attributes, or may be about to get some.
-func (d Delete) Run() (inUse bool, err error) {
+// Run is safe to repeat.
+func (d Delete) Run() error {
 	if len(d.Meters) == 0 {
-		return false, nil
+		return nil
 	}
 	places, err := d.eraseEntries()
 	if err != nil {
-		return false, err
+		return err
 	}
 	if len(places) == 0 {
 		if catalog, err := d.Catalog(); err != nil || !catalog.InUse() {
-			return false, err
+			return err
 		}
 	}
 	if places, err = d.withNoted(places); err != nil {
-		return true, err
+		return err
 	}
 	for some := range slices.Chunk(places, protocol.MaxEraseSpans) {
 		if err := d.unindex(some); err != nil {
-			return true, err
+			return err
 		}
 	}
-	return true, nil
+	return nil
 }
 
 // eraseEntries returns their places in the index.

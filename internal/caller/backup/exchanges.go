@@ -14,6 +14,17 @@ func (a *Archive) Exchanges(ctx context.Context, m *Manifest) ([]exchange.Record
 	return a.exchangesIn(ctx, m.partsOf(exchange.Space), everyPiece)
 }
 
+// ExchangeTimes bounds those of the exchanges that a backup has under meters. With none, from is not before to.
+func (m *Manifest) ExchangeTimes() (from, to int64) {
+	from, to = keys.MaxTime, keys.MinTime
+	for _, part := range m.partsOf(exchange.Space) {
+		for _, e := range part.Holds {
+			from, to = min(from, e.From), max(to, e.To)
+		}
+	}
+	return from, to
+}
+
 // OldExchanges returns, in order, those that a backup from before version 6 has on some ascending spans of feeders. ids are the backup's.
 // With an error, it returns those that it has found.
 func (a *Archive) OldExchanges(ctx context.Context, m *Manifest, feeders keys.Spans, ids declared.IDs) ([]exchange.Record, error) {

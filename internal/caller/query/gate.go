@@ -28,10 +28,25 @@ type gate struct {
 	gaps     []scan.Gap
 }
 
-// RecordGaps returns why a read of attributes.Space or exchange.Space that begins now may lack some. It makes two small reads.
-func RecordGaps(ctx context.Context, host Host, space keys.Span) ([]scan.Gap, error) {
-	g, err := (&run{host: host, ctx: ctx}).openGate(space, true)
-	return g.gaps, err
+// SignHeld reports whether an unfinished restore holds one of the signs of package restoring. It asks one range.
+func SignHeld(ctx context.Context, host Host, sign keys.Span) (bool, error) {
+	held, unread, err := (&run{host: host, ctx: ctx}).readSign(sign)
+	if err == nil && unread != nil {
+		err = unread.AsError()
+	}
+	return held, err
+}
+
+func (r *run) readSign(sign keys.Span) (held bool, unread *scan.Gap, err error) {
+	rows := r.readWhatIsLeft(read.Request{Spans: []keys.Span{sign}, From: keys.MinTime, To: keys.MaxTime})
+	_ = rows.Drain() // its error and its gaps are taken apart
+	gaps, err := rows.Outcome()
+	for _, gap := range gaps {
+		if held = held || gap.Unfilled != nil; !gap.Lost {
+			unread = &gap
+		}
+	}
+	return held, unread, err
 }
 
 // openGate comes before the first read of the space. It fails for a gap, unless the answer may be partial.
@@ -40,18 +55,13 @@ func (r *run) openGate(space keys.Span, partial bool) (*gate, error) {
 	if g.facts = g.lookAtDeclarations(); len(g.gaps) > 0 {
 		return g, g.pass()
 	}
-	rows := r.readWhatIsLeft(read.Request{Spans: []keys.Span{restoring.Sign(space)}, From: keys.MinTime, To: keys.MaxTime})
-	_ = rows.Drain() // its error and its gaps are taken apart
-	gaps, err := rows.Outcome()
-	for _, gap := range gaps {
-		if gap.Unfilled != nil {
-			g.doubt("a restore that brings some is unfinished; finish it, or give it up with `meterline loss resent --all`")
-		} else if !gap.Lost {
-			g.doubt("it is not known whether a restore has yet to bring some; " + gap.Reason)
-		}
-	}
-	if err != nil {
+	switch held, unread, err := r.readSign(restoring.Sign(space)); {
+	case err != nil:
 		return g, err
+	case held:
+		g.doubt("a restore that brings some is unfinished; finish it, or give it up with `meterline loss resent --all`")
+	case unread != nil:
+		g.doubt("it is not known whether a restore has yet to bring some; " + unread.Reason)
 	}
 	return g, g.pass()
 }

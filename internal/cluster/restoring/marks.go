@@ -40,8 +40,14 @@ func (h Hold) OfPoints() bool { return !h.OnlyDeletes && h.Span.Overlaps(pointSp
 // Sign returns keys of the directory that a restore holds if it brings a space of meters' records. No meter has the empty id, so they have no entries.
 // A reader of those records thus learns of the restore from one range.
 func Sign(records keys.Span) keys.Span {
-	space := fmt.Sprintf("records %d", records.Start.Series[0])
-	return keys.Under(keys.Directory("").Start.Series + string(keys.AppendID(nil, space)))
+	return sign(fmt.Sprintf("records %d", records.Start.Series[0]))
+}
+
+// OverwriteSign is held by a restore whose exchanges replace the cluster's.
+var OverwriteSign = sign("overwrite")
+
+func sign(name string) keys.Span {
+	return keys.Under(keys.Directory("").Start.Series + string(keys.AppendID(nil, name)))
 }
 
 // Name is the same for every run of one restore.

@@ -64,7 +64,7 @@ func TestTheIndexHasEveryRowWhereverADeleteIsInterrupted(t *testing.T) {
 			return false, err
 		}
 		cluster.left = step
-		if _, failure := d.Run(); failure != nil && (loads || cluster.left >= 0) {
+		if failure := d.Run(); failure != nil && (loads || cluster.left >= 0) {
 			return false, failure
 		}
 		all, wrong := c.checkIndex(ctx, where)
