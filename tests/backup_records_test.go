@@ -99,3 +99,10 @@ func TestABackupOfWhatIsInDoubtRemovesNoOlderOne(t *testing.T) {
 	c.backUp(dest, "--keep", "1")
 	check(t, meterline(t, "backup", "verify", dest, "--number", "1").is(1, "no backup 1"))
 }
+
+func TestASampledBackupDoesNotHideTheAgeOfItsUnreadFiles(t *testing.T) {
+	c, dest := startConnected(t), t.TempDir()
+	whole, sampled := c.backUp(dest), c.backUp(dest, "--read-back-one-in", "25")
+	last, err := c.db.LastBackup(t.Context())
+	check(t, expect(err == nil && last.Equal(whole.Began) && sampled.ReadBackSince.Equal(last), "the last backup is of %v, after %+v: %v", last, sampled, err))
+}

@@ -81,6 +81,9 @@ func backupCommand() *cobra.Command {
 		if r.ReadBackOneIn > 0 {
 			sayf(out, "of the files that it shares with earlier backups, only 1 in %d were read back", r.ReadBackOneIn)
 		}
+		if r.ReadBackOneIn > 0 && !r.ReadBackSince.IsZero() {
+			sayf(out, "damage since %s may be unseen, so the age of backups counts from then", r.ReadBackSince.Format(time.RFC3339))
+		}
 	})
 	cmd.AddCommand(backupListCommand(), verifyCommand(), backupPruneCommand())
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {

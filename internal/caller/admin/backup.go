@@ -110,6 +110,8 @@ type BackupReport struct {
 	Backup
 	// Expired counts the points that a restore has left out, or removed again, as past the retention. They are not among Points.
 	Expired int64 `json:"expired_points,omitzero"`
+	// ReadBackSince is set by Backup, if it can tell. All its files have been read back since then, which is when it began unless it read only a share.
+	ReadBackSince time.Time `json:"read_back_since,omitzero"`
 	// Moved is the bytes that were stored, or fetched.
 	Moved int64 `json:"moved_bytes"`
 	// Relayed means that some of them passed through this client, since nodes do not see the folder.
@@ -237,8 +239,9 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return BackupReport{}, fmt.Errorf("backup %d is unfinished, so run it again: %w", m.ID.Number(), err)
 	}
 	report.Backup, report.Relayed = describeBackup(m, true, nil), crew.relayed.Load()
-	if err = report.partial(); err == nil {
-		c.noteBackup(ctx, m.Began)
+	report.ReadBackSince, _ = archive.ReadSince(ctx, m) // a failure only makes the last backup look older than it is
+	if err = report.partial(); err == nil && !report.ReadBackSince.IsZero() {
+		c.noteBackup(ctx, report.ReadBackSince)
 	}
 	if err == nil && options.Keep > 0 {
 		if err = archive.Prune(ctx, m.ID, options.Keep); err != nil {

@@ -7,7 +7,7 @@ import (
 	"meterline/internal/cluster/setting"
 )
 
-// backedUpSetting has an entry for each whole backup, whose version is the time at which that began.
+// backedUpSetting has an entry for each whole backup, whose version is the time since which all its files have been read back.
 const backedUpSetting = "backed-up"
 
 // clockSlack is how far ahead the clock of a backup's command may be. A backup that is dated later would hide the lack of others.
@@ -21,6 +21,7 @@ func (c *Client) noteBackup(ctx context.Context, began time.Time) {
 }
 
 // LastBackup returns when the newest finished backup began, wherever it is kept, or the zero time. A partial one does not count.
+// One that read back only a share of its files is as old as the last reading of the others.
 func (c *Client) LastBackup(ctx context.Context) (began time.Time, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -12,6 +15,31 @@ type Sample struct {
 	OneIn int `json:"one_in"`
 	// Turn is one more than the base's, so that OneIn such backups in a row read every object.
 	Turn int `json:"turn,omitzero"`
+}
+
+// ReadSince returns a time since which every object of a finished backup has been read back, or the zero time if damage hides that.
+// It is the backup's own beginning, unless that has a Sample.
+func (a *Archive) ReadSince(ctx context.Context, m *Manifest) (time.Time, error) {
+	// turns counts the backups in a row, from m on, that have read in turn one in so many.
+	for turns, oneIn := 0, 0; ; {
+		sample, _ := m.Sample.Get()
+		if sample.OneIn != oneIn {
+			turns, oneIn = 0, sample.OneIn
+		}
+		if turns++; sample.Base == "" || turns >= oneIn {
+			return m.Began, nil
+		}
+		switch base, err := a.Manifest(ctx, Entry{sample.Base, true}); {
+		case errors.Is(err, errMissing):
+			return m.Began, nil // a pruning has since read all of this backup, or of a later one
+		case errors.Is(err, ErrDamaged):
+			return time.Time{}, nil
+		case err != nil:
+			return time.Time{}, err
+		default:
+			m = base
+		}
+	}
 }
 
 // startSample lists the part's folder if the task has a Sample. It returns extents that cover the pieces which go unread.

@@ -7,12 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/internal/base/format"
 )
 
 func backUpSampled(t *testing.T, a *Archive, from model, oneIn int) *Manifest {
-	m := &Manifest{Cluster: "c"}
+	m := &Manifest{Cluster: "c", Began: time.Now()}
 	check(t, m.Sample.Set(format.V6{}, Sample{OneIn: oneIn}))
 	base, err := a.Begin(t.Context(), m, nil)
 	check(t, err)
@@ -85,4 +86,22 @@ func TestSlicesOfAPartRestoreItOnce(t *testing.T) {
 			t.Errorf("%d slices restored %d of %d points from %d bytes", len(parts), points, m.Parts[0].Points, moved)
 		}
 	}
+}
+
+func TestASampledBackupIsAsOldAsItsLeastRecentlyReadFile(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	live.report(1, 0, 10)
+	var all []*Manifest
+	wantSince := func(which int) {
+		t.Helper()
+		if since, err := a.ReadSince(t.Context(), all[len(all)-1]); err != nil || !since.Equal(all[which].Began) {
+			t.Errorf("backup %d was read since %v, and not since backup %d: %v", len(all)-1, since, which, err)
+		}
+	}
+	for _, each := range []struct{ oneIn, since int }{{3, 0}, {3, 0}, {3, 0}, {3, 1}, {3, 2}, {2, 2}, {2, 5}, {9, 5}} {
+		all = append(all, backUpSampled(t, a, live, each.oneIn))
+		wantSince(each.since)
+	}
+	check(t, a.PruneWithoutAdding(t.Context(), all[7].ID, 2))
+	wantSince(6)
 }
