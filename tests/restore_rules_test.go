@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/caller/attributes"
@@ -135,4 +136,41 @@ func TestWritesGoByTheBackupsTagsAndBucketsWhileItIsVerified(t *testing.T) {
 	}))
 	all := c.export("--all")
 	check(t, expect(strings.Count(all, "\n3,7,power.kw,") == 1+len(c.nodes), "the cluster has\n%s", all))
+}
+
+func TestARestoreDropsNoDeclarationThatAnAdminsCoversInPart(t *testing.T) {
+	old, dest := startConnected(t), t.TempDir()
+	check(t, old.say("declare channel e.kwh net --meter 1..4").is(0))
+	check(t, old.say("declare channel e.kwh net --meter 11..14").is(0))
+	old.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	check(t, c.say("declare channel e.kwh register --meter 4..20").is(0))
+	check(t, c.command("restore", dest).is(1, "withdraw that first"))
+	check(t, c.say("declare channel e.kwh --withdraw --meter 4..20").is(0))
+	check(t, c.say("declare channel e.kwh register --meter 5..20").is(0))
+	check(t, c.command("restore", dest).is(0))
+	check(t, c.say("declare").is(0, "1..4", "5..20"))
+}
+
+func TestARestoreOfAttributesAloneUndoesNoDelete(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	c.loadTariffs("7,,day")
+	c.backUp(dest)
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		check(t, c.say("delete --meter 7 --yes").is(1, "restore"))
+	}))
+	check(t, c.say("delete --meter 7 --yes").is(0))
+	c.wantText("meters --format csv", tariffsHeader)
+}
+
+func TestARepeatedRestoreReportsWhatARetentionTookMeanwhile(t *testing.T) {
+	old, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, old.nodes[0].post(kw("3", "7", 0, 1)+kw("3", "7", 10, 1)+kw("3", "7", time.Now().Unix()-epoch, 1)).is(http.StatusNoContent))
+	old.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	check(t, c.say("retention 1d --yes").is(0))
+	eventually(t, "the horizon", func() error { return c.nodes[0].post(kw("3", "7", 0, 1)).is(http.StatusBadRequest) })
+	c.interruptRestore(dest, client.RestoreOptions{}, "count")
+	check(t, c.say("retention off").is(0))
+	check(t, c.command("restore", dest).is(0, "restored: 1 point", "past the retention: 2 points"))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/restoring"
@@ -109,7 +110,8 @@ func (r *restore) eachNamesake(ctx context.Context, visit func(meter, a, b strin
 		return err
 	}
 	// An earlier restore may have brought them.
-	listed, err := r.client.remote.LookUp(ctx).FeedersOfMeters(slices.Collect(maps.Keys(feeders)))
+	meters := slices.Collect(maps.Keys(feeders))
+	listed, err := r.client.remote.LookUp(ctx).FeedersOfMeters(meters)
 	if err != nil {
 		return err
 	}
@@ -123,7 +125,17 @@ func (r *restore) eachNamesake(ctx context.Context, visit func(meter, a, b strin
 	if others, err = r.client.remote.LookUp(ctx).MetersHeld(others.Disjoint()); err != nil {
 		return err
 	}
-	return compare(others)
+	// An exchange that outlives them would hold on the restored namesake.
+	exchanges, err := r.client.movedExchanges(ctx).All(exchange.Selection{Meters: meters, From: keys.MinTime, To: keys.MaxTime})
+	if err != nil {
+		return err
+	}
+	for _, e := range exchanges {
+		if e.Live() && !r.restores(e.Feeder) {
+			others = append(others, keys.Meter(e.Feeder, e.Meter))
+		}
+	}
+	return compare(others.Disjoint())
 }
 
 // requirePlannedIDs follows the claim, whose marks refuse any later change of the ids. One that has looked for them already must begin again.

@@ -320,7 +320,7 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		switch {
 		case m.Run != r.order.Run || leftOver(m):
 		case m.Phase == restoring.Sealed:
-			return report, true, nil
+			return report, true, r.findHorizon(ctx)
 		case m.Phase == restoring.Claimed:
 			untouched = append(untouched, restoring.Marks{m}.Spans()...)
 		default:

@@ -41,6 +41,12 @@ func (r *restore) planRules(ctx context.Context, begun restoring.Marks) (err err
 	if err != nil {
 		return err
 	}
+	// Once it has begun, an admin's declaration is the later word.
+	if facts, err := declared.Fold(own.History); err != nil {
+		return err
+	} else if err := facts.AdmitSaved(saved.Channels); err != nil && len(begun) == 0 {
+		return route.Invalid(err)
+	}
 	lacking, err := declared.Lacking(own.History, declared.Facts{IgnoredTags: saved.IgnoredTags}, string(r.manifest.ID))
 	if r.owes.tags = len(lacking) > 0; err != nil {
 		return err

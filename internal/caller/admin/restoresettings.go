@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"meterline/internal/caller/read"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/keys"
 )
@@ -19,6 +20,32 @@ func (r *restore) giveRetention(ctx context.Context) error {
 	}
 	_, err := r.client.spreadRetention(ctx, false)
 	return err
+}
+
+// findHorizon is for when an earlier run has written everything. A retention that has since been lengthened may have taken the oldest points, and no range says so.
+func (r *restore) findHorizon(ctx context.Context) error {
+	from, to := int64(keys.MaxTime), int64(keys.MinTime)
+	for _, e := range r.found {
+		from, to = min(from, e.From), max(to, e.To)
+	}
+	spans := r.scope()
+	if r.restores("") {
+		spans = keys.Spans{keys.Space(keys.SpacePoints)} // such a reading may have got a feeder
+	}
+	// No point is left before from. The first look finds one unless some have gone.
+	for until := from + 1; from < to; until = from + int64(uint64(to-from)/2) + 1 {
+		bounded, cancel := r.client.remote.Bounded(ctx)
+		found, err := r.client.findsAny(bounded, read.Request{Spans: spans.Disjoint(), From: from, To: until, Exchanges: true})
+		switch cancel(); {
+		case err != nil:
+			return err
+		case found:
+			to = until - 1
+		default:
+			from, r.horizon = until, max(r.horizon, until)
+		}
+	}
+	return nil
 }
 
 // giveBuckets parts the list from its first org again, as they were before the backup, if one setting has no room for both.

@@ -102,6 +102,10 @@ func (c Channel) overlaps(other Channel) bool {
 	return c.Name == other.Name && keys.CompareIDs(c.FirstMeter, other.LastMeter) <= 0 && keys.CompareIDs(other.FirstMeter, c.LastMeter) <= 0
 }
 
+func (c Channel) liesWithin(other Channel) bool {
+	return c.Name == other.Name && keys.CompareIDs(other.FirstMeter, c.FirstMeter) <= 0 && keys.CompareIDs(c.LastMeter, other.LastMeter) <= 0
+}
+
 // Check says what is wrong with a declaration.
 func (c Channel) Check() error {
 	if err := c.checkNames(); err != nil {

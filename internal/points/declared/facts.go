@@ -154,6 +154,21 @@ func (f Facts) IsEmpty() bool {
 	return f.IDs == IDsUndeclared && len(f.Channels)+len(f.IgnoredTags) == 0 && !f.Unsure
 }
 
+// AdmitSaved says why a backup's declarations of channels cannot be given beside the facts, so that some meters would be left with neither.
+func (f Facts) AdmitSaved(saved []Channel) error {
+	f.Channels = slices.Clone(f.Channels)
+	for _, c := range saved {
+		if slices.ContainsFunc(f.Channels, c.liesWithin) {
+			continue
+		}
+		if err := f.Admit(Change{Channel: &c}); err != nil {
+			return fmt.Errorf("the backup declares %s, but %w", c.Subject(), err)
+		}
+		f.apply(Change{Channel: &c})
+	}
+	return nil
+}
+
 // Lacking returns the changes that give a cluster what only a backup declares. Where the two differ, the cluster's history stands.
 // So a restore that is repeated undoes neither a withdrawal, nor a confirmation that followed the backup's doubt.
 func Lacking(history []string, saved Facts, backup string) (changes []Change, err error) {
