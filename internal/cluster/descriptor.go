@@ -187,6 +187,17 @@ func (d *Descriptor) DecisiveZone() (zone string, found bool) {
 	return "", false
 }
 
+// SharesZone reports whether two voters are in one zone. A seat that is on its way out does not count.
+func (d *Descriptor) SharesZone() bool {
+	votes := func(s Seat) bool { return s.Standing == Voter || s.Standing == Incoming }
+	for i, s := range d.Seats {
+		if s.Node.Zone != "" && votes(s) && slices.ContainsFunc(d.Seats[:i], func(other Seat) bool { return other.Node.Zone == s.Node.Zone && votes(other) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Route is a hint on how to reach a range. It may be out of date.
 type Route struct {
 	Descriptor

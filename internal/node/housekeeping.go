@@ -230,6 +230,7 @@ func (n *Node) describe() {
 	n.index.SetMachine(m)
 	n.index.SetUpgrade(n.versions.spoken.Latest > n.Version(), n.Seats.RangesBehind())
 	n.index.SetPartners(partners)
+	n.index.SetVersion(n)
 }
 
 func (n *Node) surroundings() *balance.Surroundings {

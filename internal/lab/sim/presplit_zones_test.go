@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +37,29 @@ func TestANodeThatLeavesWhileRangesArePlacedIsSoonGone(t *testing.T) {
 			w.failf("%s has not left, and has %d seats", leaver, len(leaver.node.Seats.Ranges()))
 		}
 		w.until("all is saved", saved)
+	})
+}
+
+func TestStatusNamesRangesThatLackAFifthZone(t *testing.T) {
+	tellShaped(t, func(w *world) {
+		fiveZones(w)
+		w.shape.policy.RepairAfter, w.shape.policy.RepairZoneAfter = 3*time.Second, 10*time.Second
+	}, func(w *world) {
+		away, asked := w.zone("z1"), w.zone("z0")[0]
+		warning := func() string { return strings.Join(asked.node.Status().Status.Warnings, "\n") }
+		for _, m := range away {
+			m.stop(true)
+		}
+		if w.runFor(45 * time.Second); w.usesFiveZones() || warning() != "" {
+			w.failf("with four zones, status warns of %q", warning())
+		}
+		w.holdDice(true) // so that nothing is mended
+		startAll(away)
+		w.until("status names a range", func() bool {
+			return strings.Contains(warning(), "two seats in one zone") &&
+				slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return strings.Contains(warning(), r.ID.String()+",") })
+		})
+		w.holdDice(false)
+		w.until("the warning ends", func() bool { return w.usesFiveZones() && warning() == "" })
 	})
 }

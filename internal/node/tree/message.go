@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy Landmark TopBucket Query Answer Totals Presplitting
+//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy Landmark TopBucket Query Answer Totals Presplitting Exposure
 //msgp:vartuple TopEntry
 //msgp:limit arrays:65536
 
@@ -150,6 +150,16 @@ type Summary struct {
 	Lost     []Problem  `msg:"l,omitempty"`
 	Heavy    []Heavy    `msg:"h,omitempty"`
 	Nominees []TopEntry `msg:"n,omitempty"`
+	Exposure format.Field[format.V7, Exposure]
+}
+
+// Exposure says which ranges are open to the loss of a zone. Its lists are bounded samples.
+type Exposure struct {
+	// Zones have live machines.
+	Zones []string
+	// Bound ranges have a majority of their seats in one zone. Sharing ones, of which there are SharingCount, have two.
+	Bound, Sharing []cluster.RangeID
+	SharingCount   int
 }
 
 // Seams is a checksum that shows whether a set of ranges tiles the key space.
@@ -167,6 +177,7 @@ type Overview struct {
 	Zones    []string  `msg:"z,omitempty"`
 	Leavers  []Leaver  `msg:"v,omitempty"`
 	Heavy    []Heavy   `msg:"h,omitempty"`
+	Exposure format.Field[format.V7, Exposure]
 }
 
 // Severity orders problems, since only the worst few are listed.

@@ -149,6 +149,140 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Exposure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
+	for za0001 := range z.Zones {
+		o = msgp.AppendString(o, z.Zones[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bound)))
+	for za0002 := range z.Bound {
+		o, err = z.Bound[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bound", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sharing)))
+	for za0003 := range z.Sharing {
+		o, err = z.Sharing[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sharing", za0003)
+			return
+		}
+	}
+	o = msgp.AppendInt(o, z.SharingCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Exposure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Zones")
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Zones) >= int(zb0002) {
+		z.Zones = (z.Zones)[:zb0002]
+	} else {
+		z.Zones = make([]string, zb0002)
+	}
+	for za0001 := range z.Zones {
+		z.Zones[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Zones", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bound")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Bound) >= int(zb0003) {
+		z.Bound = (z.Bound)[:zb0003]
+	} else {
+		z.Bound = make([]cluster.RangeID, zb0003)
+	}
+	for za0002 := range z.Bound {
+		bts, err = z.Bound[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bound", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sharing")
+		return
+	}
+	if zb0004 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Sharing) >= int(zb0004) {
+		z.Sharing = (z.Sharing)[:zb0004]
+	} else {
+		z.Sharing = make([]cluster.RangeID, zb0004)
+	}
+	for za0003 := range z.Sharing {
+		bts, err = z.Sharing[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sharing", za0003)
+			return
+		}
+	}
+	z.SharingCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SharingCount")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Exposure) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Zones {
+		s += msgp.StringPrefixSize + len(z.Zones[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Bound {
+		s += z.Bound[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Sharing {
+		s += z.Sharing[za0003].Msgsize()
+	}
+	s += msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Heavy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -804,333 +938,6 @@ func (z NoteKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
-	_ = zb0001Mask
-	if z.Torn == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Silent == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.Problems == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Zones == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	if z.Leavers == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
-	if z.Heavy == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "t"
-		o = append(o, 0xa1, 0x74)
-		o, err = z.Totals.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Totals")
-			return
-		}
-		// string "c"
-		o = append(o, 0xa1, 0x63)
-		o = msgp.AppendInt(o, z.Census)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "m"
-			o = append(o, 0xa1, 0x6d)
-			o = msgp.AppendUint32(o, z.Torn)
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
-			for za0001 := range z.Silent {
-				o = msgp.AppendString(o, z.Silent[za0001])
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "p"
-			o = append(o, 0xa1, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
-			for za0002 := range z.Problems {
-				o, err = z.Problems[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "z"
-			o = append(o, 0xa1, 0x7a)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
-			for za0003 := range z.Zones {
-				o = msgp.AppendString(o, z.Zones[za0003])
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
-			for za0004 := range z.Leavers {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Leavers[za0004].Name)
-				o = msgp.AppendBool(o, z.Leavers[za0004].Begun)
-			}
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0005 := range z.Heavy {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Heavy[za0005].Start.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Start")
-					return
-				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0005].Burden)
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "t":
-			bts, err = z.Totals.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Totals")
-				return
-			}
-		case "c":
-			z.Census, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Census")
-				return
-			}
-		case "m":
-			z.Torn, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Torn")
-				return
-			}
-		case "s":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Silent")
-				return
-			}
-			if zb0002 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Silent) >= int(zb0002) {
-				z.Silent = (z.Silent)[:zb0002]
-			} else {
-				z.Silent = make([]string, zb0002)
-			}
-			for za0001 := range z.Silent {
-				z.Silent[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Silent", za0001)
-					return
-				}
-			}
-		case "p":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Problems")
-				return
-			}
-			if zb0003 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Problems) >= int(zb0003) {
-				z.Problems = (z.Problems)[:zb0003]
-			} else {
-				z.Problems = make([]Problem, zb0003)
-			}
-			for za0002 := range z.Problems {
-				bts, err = z.Problems[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002)
-					return
-				}
-			}
-		case "z":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Zones")
-				return
-			}
-			if zb0004 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Zones) >= int(zb0004) {
-				z.Zones = (z.Zones)[:zb0004]
-			} else {
-				z.Zones = make([]string, zb0004)
-			}
-			for za0003 := range z.Zones {
-				z.Zones[za0003], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Zones", za0003)
-					return
-				}
-			}
-		case "v":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leavers")
-				return
-			}
-			if zb0005 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Leavers) >= int(zb0005) {
-				z.Leavers = (z.Leavers)[:zb0005]
-			} else {
-				z.Leavers = make([]Leaver, zb0005)
-			}
-			for za0004 := range z.Leavers {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0004)
-					return
-				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-					return
-				}
-				z.Leavers[za0004].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0004, "Name")
-					return
-				}
-				z.Leavers[za0004].Begun, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0004, "Begun")
-					return
-				}
-			}
-		case "h":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
-				return
-			}
-			if zb0007 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Heavy) >= int(zb0007) {
-				z.Heavy = (z.Heavy)[:zb0007]
-			} else {
-				z.Heavy = make([]Heavy, zb0007)
-			}
-			for za0005 := range z.Heavy {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005)
-					return
-				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-					return
-				}
-				bts, err = z.Heavy[za0005].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Start")
-					return
-				}
-				z.Heavy[za0005].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Burden")
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Overview) Msgsize() (s int) {
-	s = 1 + 2 + z.Totals.Msgsize() + 2 + msgp.IntSize + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.Silent {
-		s += msgp.StringPrefixSize + len(z.Silent[za0001])
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Problems {
-		s += z.Problems[za0002].Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Zones {
-		s += msgp.StringPrefixSize + len(z.Zones[za0003])
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Leavers {
-		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0004].Name) + msgp.BoolSize
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Heavy {
-		s += 1 + z.Heavy[za0005].Start.Msgsize() + msgp.Float32Size
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Peer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1539,419 +1346,6 @@ func (z *Sighting) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
-	_ = zb0001Mask
-	if z.Silent == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Problems == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.Zones == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Leavers == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	if z.Lost == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
-	if z.Heavy == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	if z.Nominees == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "t"
-		o = append(o, 0xa1, 0x74)
-		o, err = z.Totals.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Totals")
-			return
-		}
-		// string "m"
-		o = append(o, 0xa1, 0x6d)
-		o = msgp.AppendArrayHeader(o, uint32(32))
-		for za0001 := range z.Seams {
-			o = msgp.AppendUint32(o, z.Seams[za0001])
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
-			for za0002 := range z.Silent {
-				o = msgp.AppendString(o, z.Silent[za0002])
-			}
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "p"
-			o = append(o, 0xa1, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
-			for za0003 := range z.Problems {
-				o, err = z.Problems[za0003].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "z"
-			o = append(o, 0xa1, 0x7a)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
-			for za0004 := range z.Zones {
-				o = msgp.AppendString(o, z.Zones[za0004])
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "v"
-			o = append(o, 0xa1, 0x76)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
-			for za0005 := range z.Leavers {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Leavers[za0005].Name)
-				o = msgp.AppendBool(o, z.Leavers[za0005].Begun)
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-			for za0006 := range z.Lost {
-				o, err = z.Lost[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0006)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0007 := range z.Heavy {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Heavy[za0007].Start.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0007, "Start")
-					return
-				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0007].Burden)
-			}
-		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "n"
-			o = append(o, 0xa1, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Nominees)))
-			for za0008 := range z.Nominees {
-				o, err = z.Nominees[za0008].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0008)
-					return
-				}
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "t":
-			bts, err = z.Totals.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Totals")
-				return
-			}
-		case "m":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seams")
-				return
-			}
-			if zb0002 != uint32(32) {
-				err = msgp.ArrayError{Wanted: uint32(32), Got: zb0002}
-				return
-			}
-			for za0001 := range z.Seams {
-				z.Seams[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Seams", za0001)
-					return
-				}
-			}
-		case "s":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Silent")
-				return
-			}
-			if zb0003 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Silent) >= int(zb0003) {
-				z.Silent = (z.Silent)[:zb0003]
-			} else {
-				z.Silent = make([]string, zb0003)
-			}
-			for za0002 := range z.Silent {
-				z.Silent[za0002], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Silent", za0002)
-					return
-				}
-			}
-		case "p":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Problems")
-				return
-			}
-			if zb0004 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Problems) >= int(zb0004) {
-				z.Problems = (z.Problems)[:zb0004]
-			} else {
-				z.Problems = make([]Problem, zb0004)
-			}
-			for za0003 := range z.Problems {
-				bts, err = z.Problems[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003)
-					return
-				}
-			}
-		case "z":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Zones")
-				return
-			}
-			if zb0005 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Zones) >= int(zb0005) {
-				z.Zones = (z.Zones)[:zb0005]
-			} else {
-				z.Zones = make([]string, zb0005)
-			}
-			for za0004 := range z.Zones {
-				z.Zones[za0004], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Zones", za0004)
-					return
-				}
-			}
-		case "v":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Leavers")
-				return
-			}
-			if zb0006 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Leavers) >= int(zb0006) {
-				z.Leavers = (z.Leavers)[:zb0006]
-			} else {
-				z.Leavers = make([]Leaver, zb0006)
-			}
-			for za0005 := range z.Leavers {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0005)
-					return
-				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-					return
-				}
-				z.Leavers[za0005].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0005, "Name")
-					return
-				}
-				z.Leavers[za0005].Begun, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leavers", za0005, "Begun")
-					return
-				}
-			}
-		case "l":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lost")
-				return
-			}
-			if zb0008 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lost) >= int(zb0008) {
-				z.Lost = (z.Lost)[:zb0008]
-			} else {
-				z.Lost = make([]Problem, zb0008)
-			}
-			for za0006 := range z.Lost {
-				bts, err = z.Lost[za0006].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0006)
-					return
-				}
-			}
-		case "h":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
-				return
-			}
-			if zb0009 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Heavy) >= int(zb0009) {
-				z.Heavy = (z.Heavy)[:zb0009]
-			} else {
-				z.Heavy = make([]Heavy, zb0009)
-			}
-			for za0007 := range z.Heavy {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0007)
-					return
-				}
-				if zb0010 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-					return
-				}
-				bts, err = z.Heavy[za0007].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0007, "Start")
-					return
-				}
-				z.Heavy[za0007].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0007, "Burden")
-					return
-				}
-			}
-		case "n":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nominees")
-				return
-			}
-			if zb0011 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nominees) >= int(zb0011) {
-				z.Nominees = (z.Nominees)[:zb0011]
-			} else {
-				z.Nominees = make([]TopEntry, zb0011)
-			}
-			for za0008 := range z.Nominees {
-				bts, err = z.Nominees[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0008)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Summary) Msgsize() (s int) {
-	s = 1 + 2 + z.Totals.Msgsize() + 2 + msgp.ArrayHeaderSize + (32 * (msgp.Uint32Size)) + 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Silent {
-		s += msgp.StringPrefixSize + len(z.Silent[za0002])
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Problems {
-		s += z.Problems[za0003].Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Zones {
-		s += msgp.StringPrefixSize + len(z.Zones[za0004])
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Leavers {
-		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0005].Name) + msgp.BoolSize
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0006 := range z.Lost {
-		s += z.Lost[za0006].Msgsize()
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0007 := range z.Heavy {
-		s += 1 + z.Heavy[za0007].Start.Msgsize() + msgp.Float32Size
-	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0008 := range z.Nominees {
-		s += z.Nominees[za0008].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *TopBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2167,6 +1561,333 @@ func (z *TopEntry) Msgsize() (s int) {
 	s += z.Reach.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Landmarks {
 		s += 1 + z.Landmarks[za0001].Start.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Landmarks[za0001].Addr)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainOverview) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.Torn == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Silent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Problems == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Zones == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Leavers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Heavy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "t"
+		o = append(o, 0xa1, 0x74)
+		o, err = z.Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		// string "c"
+		o = append(o, 0xa1, 0x63)
+		o = msgp.AppendInt(o, z.Census)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			o = msgp.AppendUint32(o, z.Torn)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+			for za0001 := range z.Silent {
+				o = msgp.AppendString(o, z.Silent[za0001])
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
+			for za0002 := range z.Problems {
+				o, err = z.Problems[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Problems", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
+			for za0003 := range z.Zones {
+				o = msgp.AppendString(o, z.Zones[za0003])
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
+			for za0004 := range z.Leavers {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Leavers[za0004].Name)
+				o = msgp.AppendBool(o, z.Leavers[za0004].Begun)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
+			for za0005 := range z.Heavy {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Heavy[za0005].Start.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005, "Start")
+					return
+				}
+				o = msgp.AppendFloat32(o, z.Heavy[za0005].Burden)
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainOverview) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "t":
+			bts, err = z.Totals.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Totals")
+				return
+			}
+		case "c":
+			z.Census, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Census")
+				return
+			}
+		case "m":
+			z.Torn, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Torn")
+				return
+			}
+		case "s":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+			if zb0002 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Silent) >= int(zb0002) {
+				z.Silent = (z.Silent)[:zb0002]
+			} else {
+				z.Silent = make([]string, zb0002)
+			}
+			for za0001 := range z.Silent {
+				z.Silent[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silent", za0001)
+					return
+				}
+			}
+		case "p":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problems")
+				return
+			}
+			if zb0003 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Problems) >= int(zb0003) {
+				z.Problems = (z.Problems)[:zb0003]
+			} else {
+				z.Problems = make([]Problem, zb0003)
+			}
+			for za0002 := range z.Problems {
+				bts, err = z.Problems[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Problems", za0002)
+					return
+				}
+			}
+		case "z":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zones")
+				return
+			}
+			if zb0004 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Zones) >= int(zb0004) {
+				z.Zones = (z.Zones)[:zb0004]
+			} else {
+				z.Zones = make([]string, zb0004)
+			}
+			for za0003 := range z.Zones {
+				z.Zones[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Zones", za0003)
+					return
+				}
+			}
+		case "v":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leavers")
+				return
+			}
+			if zb0005 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Leavers) >= int(zb0005) {
+				z.Leavers = (z.Leavers)[:zb0005]
+			} else {
+				z.Leavers = make([]Leaver, zb0005)
+			}
+			for za0004 := range z.Leavers {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0004)
+					return
+				}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+					return
+				}
+				z.Leavers[za0004].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0004, "Name")
+					return
+				}
+				z.Leavers[za0004].Begun, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0004, "Begun")
+					return
+				}
+			}
+		case "h":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heavy")
+				return
+			}
+			if zb0007 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heavy) >= int(zb0007) {
+				z.Heavy = (z.Heavy)[:zb0007]
+			} else {
+				z.Heavy = make([]Heavy, zb0007)
+			}
+			for za0005 := range z.Heavy {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005)
+					return
+				}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+					return
+				}
+				bts, err = z.Heavy[za0005].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005, "Start")
+					return
+				}
+				z.Heavy[za0005].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005, "Burden")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainOverview) Msgsize() (s int) {
+	s = 1 + 2 + z.Totals.Msgsize() + 2 + msgp.IntSize + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Silent {
+		s += msgp.StringPrefixSize + len(z.Silent[za0001])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Problems {
+		s += z.Problems[za0002].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Zones {
+		s += msgp.StringPrefixSize + len(z.Zones[za0003])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Leavers {
+		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0004].Name) + msgp.BoolSize
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Heavy {
+		s += 1 + z.Heavy[za0005].Start.Msgsize() + msgp.Float32Size
 	}
 	return
 }
@@ -2808,6 +2529,419 @@ func (z *plainReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *plainSummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Silent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Problems == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Zones == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Leavers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Heavy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Nominees == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "t"
+		o = append(o, 0xa1, 0x74)
+		o, err = z.Totals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Totals")
+			return
+		}
+		// string "m"
+		o = append(o, 0xa1, 0x6d)
+		o = msgp.AppendArrayHeader(o, uint32(32))
+		for za0001 := range z.Seams {
+			o = msgp.AppendUint32(o, z.Seams[za0001])
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+			for za0002 := range z.Silent {
+				o = msgp.AppendString(o, z.Silent[za0002])
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
+			for za0003 := range z.Problems {
+				o, err = z.Problems[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Problems", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
+			for za0004 := range z.Zones {
+				o = msgp.AppendString(o, z.Zones[za0004])
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
+			for za0005 := range z.Leavers {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Leavers[za0005].Name)
+				o = msgp.AppendBool(o, z.Leavers[za0005].Begun)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0006 := range z.Lost {
+				o, err = z.Lost[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0006)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
+			for za0007 := range z.Heavy {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Heavy[za0007].Start.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Start")
+					return
+				}
+				o = msgp.AppendFloat32(o, z.Heavy[za0007].Burden)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Nominees)))
+			for za0008 := range z.Nominees {
+				o, err = z.Nominees[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Nominees", za0008)
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "t":
+			bts, err = z.Totals.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Totals")
+				return
+			}
+		case "m":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seams")
+				return
+			}
+			if zb0002 != uint32(32) {
+				err = msgp.ArrayError{Wanted: uint32(32), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Seams {
+				z.Seams[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seams", za0001)
+					return
+				}
+			}
+		case "s":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+			if zb0003 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Silent) >= int(zb0003) {
+				z.Silent = (z.Silent)[:zb0003]
+			} else {
+				z.Silent = make([]string, zb0003)
+			}
+			for za0002 := range z.Silent {
+				z.Silent[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silent", za0002)
+					return
+				}
+			}
+		case "p":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problems")
+				return
+			}
+			if zb0004 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Problems) >= int(zb0004) {
+				z.Problems = (z.Problems)[:zb0004]
+			} else {
+				z.Problems = make([]Problem, zb0004)
+			}
+			for za0003 := range z.Problems {
+				bts, err = z.Problems[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Problems", za0003)
+					return
+				}
+			}
+		case "z":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zones")
+				return
+			}
+			if zb0005 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Zones) >= int(zb0005) {
+				z.Zones = (z.Zones)[:zb0005]
+			} else {
+				z.Zones = make([]string, zb0005)
+			}
+			for za0004 := range z.Zones {
+				z.Zones[za0004], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Zones", za0004)
+					return
+				}
+			}
+		case "v":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leavers")
+				return
+			}
+			if zb0006 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Leavers) >= int(zb0006) {
+				z.Leavers = (z.Leavers)[:zb0006]
+			} else {
+				z.Leavers = make([]Leaver, zb0006)
+			}
+			for za0005 := range z.Leavers {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0005)
+					return
+				}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+					return
+				}
+				z.Leavers[za0005].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0005, "Name")
+					return
+				}
+				z.Leavers[za0005].Begun, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0005, "Begun")
+					return
+				}
+			}
+		case "l":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0008 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0008) {
+				z.Lost = (z.Lost)[:zb0008]
+			} else {
+				z.Lost = make([]Problem, zb0008)
+			}
+			for za0006 := range z.Lost {
+				bts, err = z.Lost[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0006)
+					return
+				}
+			}
+		case "h":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heavy")
+				return
+			}
+			if zb0009 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heavy) >= int(zb0009) {
+				z.Heavy = (z.Heavy)[:zb0009]
+			} else {
+				z.Heavy = make([]Heavy, zb0009)
+			}
+			for za0007 := range z.Heavy {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007)
+					return
+				}
+				if zb0010 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+					return
+				}
+				bts, err = z.Heavy[za0007].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Start")
+					return
+				}
+				z.Heavy[za0007].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Burden")
+					return
+				}
+			}
+		case "n":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nominees")
+				return
+			}
+			if zb0011 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Nominees) >= int(zb0011) {
+				z.Nominees = (z.Nominees)[:zb0011]
+			} else {
+				z.Nominees = make([]TopEntry, zb0011)
+			}
+			for za0008 := range z.Nominees {
+				bts, err = z.Nominees[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nominees", za0008)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainSummary) Msgsize() (s int) {
+	s = 1 + 2 + z.Totals.Msgsize() + 2 + msgp.ArrayHeaderSize + (32 * (msgp.Uint32Size)) + 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Silent {
+		s += msgp.StringPrefixSize + len(z.Silent[za0002])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Problems {
+		s += z.Problems[za0003].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Zones {
+		s += msgp.StringPrefixSize + len(z.Zones[za0004])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Leavers {
+		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0005].Name) + msgp.BoolSize
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0006 := range z.Lost {
+		s += z.Lost[za0006].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0007 := range z.Heavy {
+		s += 1 + z.Heavy[za0007].Start.Msgsize() + msgp.Float32Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0008 := range z.Nominees {
+		s += z.Nominees[za0008].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *plainTotals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 18
@@ -2945,6 +3079,31 @@ func (z *plainTotals) Msgsize() (s int) {
 	return
 }
 
+type plainOverview Overview
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Overview) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Exposure.IsZero() {
+		return (*plainOverview)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainOverview)(z), format.SlotOf(&z.Exposure))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Overview) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Overview
+	z.Exposure = unset.Exposure
+	if !format.IsExtended(b) {
+		return (*plainOverview)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainOverview)(z), format.SlotOf(&z.Exposure))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Overview) Msgsize() int {
+	return format.SizeExtended((*plainOverview)(z), format.SlotOf(&z.Exposure))
+}
+
 type plainReply Reply
 
 // MarshalMsg implements msgp.Marshaler
@@ -2990,6 +3149,31 @@ func (z *Report) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() int { return format.SizeExtended((*plainReport)(z), format.SlotOf(&z.Roll)) }
+
+type plainSummary Summary
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Summary) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Exposure.IsZero() {
+		return (*plainSummary)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainSummary)(z), format.SlotOf(&z.Exposure))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Summary) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Summary
+	z.Exposure = unset.Exposure
+	if !format.IsExtended(b) {
+		return (*plainSummary)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainSummary)(z), format.SlotOf(&z.Exposure))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Summary) Msgsize() int {
+	return format.SizeExtended((*plainSummary)(z), format.SlotOf(&z.Exposure))
+}
 
 type plainTotals Totals
 

@@ -3,7 +3,6 @@ package tree
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"meterline/internal/points/keys"
@@ -142,7 +141,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	t.electTop(sum.Nominees)
 	o := &Overview{
 		Totals: sum.Totals, Census: t.audit.census, Torn: t.audit.torn,
-		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Leavers: sum.Leavers, Heavy: sum.Heavy,
+		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Leavers: sum.Leavers, Heavy: sum.Heavy, Exposure: worthTelling(sum.Exposure),
 	}
 	if missing > 0 {
 		o.Totals.Unavailable += missing
@@ -249,11 +248,7 @@ func (o *Overview) warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%d of the ranges may lack acknowledged points after an accepted loss or an incomplete restore, and give only partial answers; "+
 			"`meterline loss list` names the keys: finish the restore, or send that data again, and run `meterline loss resent`", n))
 	}
-	if n := o.Totals.ZoneBound; n > 0 {
-		warnings = append(warnings, fmt.Sprintf("the cluster cannot survive the loss of zone %s: %d of the ranges have three seats or more in one zone, "+
-			"and would stop and may lose points with it; run three zones or more, of two machines or more", strings.Join(o.Zones, " or "), n))
-	}
-	return warnings
+	return append(warnings, o.zoneWarnings()...)
 }
 
 // Leavers counts the machines that are leaving or would, and names the first few: those that have begun, and then by name.

@@ -20,7 +20,7 @@ const (
 
 // summarize describes this machine, the ranges it speaks for, and its downlinks.
 func (t *Tree) summarize() *Summary {
-	sum := &Summary{Totals: t.ownTotals()}
+	sum := &Summary{Totals: t.ownTotals(), Exposure: t.exposureBelow()}
 	for _, s := range t.seats {
 		if s.speaking {
 			t.addRange(sum, s)

@@ -23,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
@@ -76,6 +77,7 @@ type Tree struct {
 	upgraded bool
 	behind   int
 	youth    youth
+	version  format.Speaker
 
 	table     table
 	forwards  []forward // oldest first
