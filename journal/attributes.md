@@ -20,6 +20,7 @@ That leaves phase and tariff out of it.
 **A delete takes the rows before their index.** It first took the index, since only the rows lead to it. A delete that stopped in between, or that spared a row loaded meanwhile, then left a row that `where` missed.
 So it now notes the rows' places in the index, erases the rows, and then erases each noted place that no row needs, unless a load writes there meanwhile. A repeat goes by the notes.
 `TestTheIndexHasEveryRowWhereverADeleteIsInterrupted` loads, or gives up, before each of its steps.
+A load first mended the index after its rows, which a load that died never did. [Its rows are now conditional](bugs/attributes-lacked-fences.md).
 
 **A label goes in front of the channel.** Totals already keep channels apart, in frames, in the client and by feeder. A new kind of group would have touched each of those.
 

@@ -180,7 +180,7 @@ func (s *attributeSaver) finish(failure error) error {
 
 // attributesOfDelete has no meters unless the delete is of all their channels and times. With ids per feeder, it may be of some feeders.
 func (c *Client) attributesOfDelete(ctx context.Context, q *plan.Select) (attributes.Delete, error) {
-	d := attributes.Delete{Store: c.attributes(ctx), Before: keys.MaxTime, Draw: rand.Float64}
+	d := attributes.Delete{Store: c.attributes(ctx), Draw: rand.Float64}
 	if len(q.Meters) == 0 || len(q.Channels) > 0 || q.From != keys.MinTime || q.To != keys.MaxTime {
 		return d, nil
 	}
@@ -203,23 +203,23 @@ func (c *Client) markedDeclarations(ctx context.Context) (declared.Facts, error)
 	})
 }
 
-// attributesInReach returns the number from which on a prepared delete spares loads.
-func (c *Client) attributesInReach(ctx context.Context, q *plan.Select) (before int64, err error) {
+// attributesInReach returns the loads that a prepared delete takes.
+func (c *Client) attributesInReach(ctx context.Context, q *plan.Select) (loads attributes.Reach, err error) {
 	d, err := c.attributesOfDelete(ctx, q)
 	if err == nil {
-		before, err = d.Reach()
+		loads, err = d.Reach()
 	}
-	return before, c.unlessNoRecordsYet(err)
+	return loads, c.unlessNoRecordsYet(err)
 }
 
 // deleteAttributes follows the delete of the readings.
-func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, before int64) error {
+func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, loads attributes.Reach) error {
 	d, err := c.attributesOfDelete(ctx, q)
 	// Afterwards would be too late, as a restore could bring them back and end in between.
 	if err == nil && len(d.Meters) > 0 {
 		err = c.requireNoRestore(ctx)
 	}
-	if d.Before = before; err == nil {
+	if d.Loads = loads; err == nil {
 		err = d.Run()
 	}
 	if err = c.unlessNoRecordsYet(err); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/base/format"
+	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -44,7 +45,7 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err := c.deleteExchanges(ctx, &q, nil); err != nil {
 		return err
 	}
-	return c.deleteAttributes(ctx, &q, keys.MaxTime)
+	return c.deleteAttributes(ctx, &q, attributes.AllLoads)
 }
 
 // spareOldExchanges takes out of a delete the keys in which it cannot look for those, so that they hold up no others.

@@ -61,8 +61,8 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		return Prepared{}, NothingDeleted(err)
 	}
 	act := fmt.Sprint("delete", exchanges)
-	if loads != 0 {
-		act += fmt.Sprint(loads)
+	if loads.Before != 0 {
+		act += fmt.Sprint(loads.Before)
 	}
 	if fresh {
 		format.Put(&request.Fresh, true)

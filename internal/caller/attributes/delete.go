@@ -18,6 +18,8 @@ import (
 
 // The index must have every entry, wherever a delete stops. So the entries go first. Only they lead to their places
 // in the index, so the delete notes those beforehand, and its repeat goes by the notes.
+//
+// A load that was given up may still arrive, so a delete begins with a fence, even if it has nothing to erase.
 
 // Delete is the attributes' part of a delete of some meters.
 type Delete struct {
@@ -25,8 +27,7 @@ type Delete struct {
 	Meters []string
 	// Feeders, unless it is empty, keeps it to the rows that name one of those. They ascend.
 	Feeders keys.Spans
-	// Before spares the loads from that number on.
-	Before int64
+	Loads   Reach
 	// Draw gives a number that no other call does.
 	Draw func() float64
 }
@@ -51,15 +52,33 @@ func spanOfPoint(series []byte, time int64) keys.Span {
 	return keys.Span{Start: key, End: key.Next()}
 }
 
-// Reach returns the Before that takes all the entries which it has now.
-func (d Delete) Reach() (before int64, err error) {
+// Reach says which loads a delete takes.
+type Reach struct {
+	// Before spares the loads from that number on. It is zero if the delete found no entry when it was prepared.
+	Before int64
+	// begun is the last load that had begun by then.
+	begun int64
+}
+
+// AllLoads is for a delete that was not prepared.
+var AllLoads = Reach{Before: keys.MaxTime}
+
+// Reach returns the one that takes all the entries which it has now.
+func (d Delete) Reach() (r Reach, err error) {
+	if len(d.Meters) == 0 {
+		return r, nil
+	}
+	catalog, err := d.Catalog()
+	if r.begun = catalog.lastLoad; err != nil {
+		return r, err
+	}
 	err = d.Each(d.Meters, func(m attribute.Meter) bool {
 		for _, e := range m {
-			before = max(before, e.Load+1, 1) // a restore's loads may be negative
+			r.Before = max(r.Before, e.Load+1, 1) // a restore's loads may be negative
 		}
 		return true
 	})
-	return before, err
+	return r, err
 }
 
 // Run is safe to repeat.
@@ -67,14 +86,16 @@ func (d Delete) Run() error {
 	if len(d.Meters) == 0 {
 		return nil
 	}
-	places, err := d.eraseEntries()
+	catalog, err := d.Catalog()
+	if err == nil && catalog.InUse() { // a load enters its names before it sends an entry
+		err = d.fence(d.Meters)
+	}
 	if err != nil {
 		return err
 	}
-	if len(places) == 0 {
-		if catalog, err := d.Catalog(); err != nil || !catalog.InUse() {
-			return err
-		}
+	places, err := d.eraseEntries()
+	if err != nil || len(places) == 0 && !catalog.InUse() {
+		return err
 	}
 	if places, err = d.withNoted(places); err != nil {
 		return err
@@ -87,23 +108,33 @@ func (d Delete) Run() error {
 	return nil
 }
 
+func (d Delete) fence(meters []string) error {
+	var hull keys.Span
+	for _, meter := range meters {
+		hull = hull.Hull(keys.Records(keys.SpaceAttributes, meter))
+	}
+	return settle.Fence(d.Cluster, "no attributes, but shuts out late ones", hull)
+}
+
+var errLateEntry = fmt.Errorf("%w: an earlier load has stored attributes of its meters meanwhile", route.ErrUnavailable)
+
 // eraseEntries returns their places in the index.
 func (d Delete) eraseEntries() (places []indexed, err error) {
-	if d.Before == 0 {
-		return nil, nil // it had nothing in reach
-	}
 	var rows keys.Spans
+	late := false
 	if err := d.Each(d.Meters, func(m attribute.Meter) bool {
 		for _, e := range m {
 			switch {
-			case e.Load >= d.Before:
+			case len(d.Feeders) > 0 && (e.Feeder == "" || len(d.Feeders.Near(keys.Feeders(e.Feeder, e.Feeder))) == 0):
+				continue
+			case d.Loads.Before == 0 || e.Load >= d.Loads.Before:
+				// An earlier load may have been given up, and must not outlast the delete. Or it may have been acknowledged, and must.
+				late = late || e.Load <= d.Loads.begun
 				continue
 			case len(d.Feeders) == 0:
 				rows = append(rows, keys.Records(keys.SpaceAttributes, e.Meter))
-			case e.Feeder != "" && len(d.Feeders.Near(keys.Feeders(e.Feeder, e.Feeder))) > 0:
-				rows = append(rows, keys.RecordsOn(keys.SpaceAttributes, e.Meter, e.Feeder))
 			default:
-				continue
+				rows = append(rows, keys.RecordsOn(keys.SpaceAttributes, e.Meter, e.Feeder))
 			}
 			for cell := range e.Cells {
 				places = append(places, indexed{e.Meter, cell.IndexID()})
@@ -112,6 +143,8 @@ func (d Delete) eraseEntries() (places []indexed, err error) {
 		return true
 	}); err != nil {
 		return nil, err
+	} else if late {
+		return nil, errLateEntry
 	}
 	for some := range slices.Chunk(places, EntriesPerPart) {
 		var notes batch.Builder
@@ -123,7 +156,7 @@ func (d Delete) eraseEntries() (places []indexed, err error) {
 		}
 	}
 	for some := range slices.Chunk(rows.Disjoint(), protocol.MaxEraseSpans) {
-		if err := settle.Tell(d.Cluster, eraseOf(some, d.Before)); err != nil {
+		if err := settle.Tell(d.Cluster, eraseOf(some, d.Loads.Before)); err != nil {
 			return nil, err
 		}
 	}
@@ -175,9 +208,13 @@ func (d Delete) eraseUnneeded(places []indexed) error {
 	for _, place := range doomed {
 		spans = append(spans, place.span())
 	}
-	// A load whose entries come too late for the second look sees the new number, and writes its index again. That voids the erase, or follows it.
+	// A load's entries land before the fence, and the second look finds them. Or else it must check again, sees the new number,
+	// and first writes its index again. That voids the erase, or follows it.
 	return settle.EraseIf(d.Cluster, eraseOf(spans.Disjoint(), keys.MaxTime), func() error {
 		if err := d.Stir(d.Draw()); err != nil {
+			return err
+		}
+		if err := d.fence(metersOf(doomed)); err != nil {
 			return err
 		}
 		still, err := d.unneeded(doomed)
@@ -188,12 +225,17 @@ func (d Delete) eraseUnneeded(places []indexed) error {
 	})
 }
 
-func (d Delete) unneeded(places []indexed) ([]indexed, error) {
-	meters, needed := make([]string, len(places)), map[indexed]bool{}
+func metersOf(places []indexed) []string {
+	meters := make([]string, len(places))
 	for i, place := range places {
 		meters[i] = place.meter
 	}
-	err := d.Each(meters, func(m attribute.Meter) bool {
+	return meters
+}
+
+func (d Delete) unneeded(places []indexed) ([]indexed, error) {
+	needed := map[indexed]bool{}
+	err := d.Each(metersOf(places), func(m attribute.Meter) bool {
 		for _, e := range m {
 			for cell := range e.Cells {
 				needed[indexed{e.Meter, cell.IndexID()}] = true

@@ -1,6 +1,7 @@
 package attributes
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 // EntriesPerPart is a good size for a Part.
 const EntriesPerPart = 1 << 17
 
-// mostTries bounds the deletes in a row that have a part's index written again.
+// mostTries bounds how often a step begins again for a load or delete that came between.
 const mostTries = 16
 
 // NextLoad returns a number above those of all loads that have begun. It is at least the seconds since 1970, in case a loss has taken the catalog.
@@ -85,27 +86,39 @@ func (p *Part) index() *batch.Builder {
 // If stands is set, nothing lands that a delete has removed since it last passed.
 func (s *Store) Save(p *Part, stands func() error) error {
 	index := p.index()
-	before, err := s.Catalog()
-	if err == nil {
-		err = s.writeIf(index, stands)
-	}
-	if err == nil {
-		err = s.writeIf(&p.entries, stands)
-	}
-	// A delete between those two would have left entries that the index lacks.
-	for tries := 0; err == nil; tries++ {
-		now, err := s.Catalog()
-		switch {
-		case err != nil || now.lastDelete == before.lastDelete:
-			return err
-		case tries == mostTries:
-			return errDeleted
-		}
-		if before, err = now, s.writeIf(index, stands); err != nil {
+	return s.betweenDeletes(func(undisturbed func() error) error {
+		if err := s.writeIf(index, stands); err != nil {
 			return err
 		}
+		return s.writeIf(&p.entries, func() error {
+			if err := undisturbed(); err != nil || stands == nil {
+				return err
+			}
+			return stands()
+		})
+	})
+}
+
+var errDeleted = fmt.Errorf("%w: meters keep being deleted meanwhile", route.ErrUnavailable)
+
+// betweenDeletes repeats an attempt while it fails with the error of undisturbed: that a delete has gone to the index since the attempt began.
+func (s *Store) betweenDeletes(attempt func(undisturbed func() error) error) error {
+	for range mostTries {
+		before, err := s.Catalog()
+		if err != nil {
+			return err
+		}
+		if err := attempt(func() error {
+			now, err := s.Catalog()
+			if err == nil && now.lastDelete != before.lastDelete {
+				return errDeleted
+			}
+			return err
+		}); !errors.Is(err, errDeleted) {
+			return err
+		}
 	}
-	return err
+	return errDeleted
 }
 
 func (s *Store) write(points *batch.Builder) error { return s.writeIf(points, nil) }

@@ -4,6 +4,7 @@
 package attributes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,10 +37,15 @@ type Store struct {
 
 // scan gives the runs of some spans, or those under some ascending ids. The two ids come in the order of the key.
 func (s *Store) scan(spans []keys.Span, starts []string, take func(first, second, channel string, points []digest.Row) (goOn bool)) error {
+	return s.scanFrames(spans, starts, func(d *read.Digested, _ keys.Span) bool { return take(d.Feeder, d.Meter, d.Channel, d.Rows) })
+}
+
+// scanFrames is scan with the keys of each run's frame.
+func (s *Store) scanFrames(spans []keys.Span, starts []string, take func(run *read.Digested, frame keys.Span) (goOn bool)) error {
 	spec := &digest.Spec{Kind: digest.ExchangePoints, Meters: starts, Listed: len(starts) > 0}
 	query := s.Reader.Read(read.Request{Spans: append(spans, scan.SpansOfFew(starts)...), From: keys.MinTime, To: keys.MaxTime, Digest: spec, Partial: !s.Whole}, func(q *read.Query) bool {
 		d := q.Digested()
-		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d.Feeder, d.Meter, d.Channel, d.Rows))
+		return !slices.ContainsFunc(q.Gaps(), isDown) && (len(d.Rows) == 0 || take(d, q.Frame()))
 	})
 	gaps, err := query.Outcome()
 	for _, gap := range gaps {
@@ -120,19 +126,52 @@ func (s *Store) EachWithin(span keys.Span, take func(attribute.Meter) (goOn bool
 	return s.each([]keys.Span{span}, nil, take)
 }
 
+// each gives every meter as it was at one moment. No range ends among a meter's entries, but a frame may, and a delete or load can come before the next.
 func (s *Store) each(spans []keys.Span, starts []string, take func(attribute.Meter) bool) error {
-	var own []attribute.Entry
-	wanted := true
-	err := s.scan(spans, starts, func(meter, feeder, channel string, points []digest.Row) bool {
-		last := &points[len(points)-1]
-		if len(own) > 0 && own[0].Meter != meter {
-			wanted, own = take(attribute.MeterOf(own)), nil
+	var failure error
+	err := s.eachAsScanned(spans, starts, func(own []attribute.Entry, cut bool) bool {
+		if cut {
+			own, failure = s.readUntilSteady(own)
 		}
-		own = append(own, attribute.EntryOf(keys.Series{Feeder: feeder, Meter: meter, Channel: channel}, last.Start, last.First))
+		return failure == nil && (len(own) == 0 || take(attribute.MeterOf(own)))
+	})
+	return cmp.Or(failure, err)
+}
+
+// readUntilSteady reads a meter's entries again, until they come in one frame or twice the same.
+func (s *Store) readUntilSteady(last []attribute.Entry) ([]attribute.Entry, error) {
+	meter := last[0].Meter
+	for range mostTries {
+		var own []attribute.Entry
+		cut := false
+		if err := s.eachAsScanned([]keys.Span{keys.Records(keys.SpaceAttributes, meter)}, nil, func(all []attribute.Entry, inParts bool) bool {
+			own, cut = all, inParts
+			return true
+		}); err != nil || !cut || slices.Equal(own, last) {
+			return own, err
+		}
+		last = own
+	}
+	return nil, fmt.Errorf("%w: the attributes of meter %q keep changing while they are read", route.ErrUnavailable, meter)
+}
+
+// eachAsScanned gives the entries of each meter that has any. cut says that no one frame had all its keys.
+func (s *Store) eachAsScanned(spans []keys.Span, starts []string, take func(own []attribute.Entry, cut bool) (goOn bool)) error {
+	var own []attribute.Entry
+	wanted, cut := true, false
+	err := s.scanFrames(spans, starts, func(d *read.Digested, frame keys.Span) bool {
+		name, last := keys.Series{Feeder: d.Meter, Meter: d.Feeder, Channel: d.Channel}, d.Rows[len(d.Rows)-1]
+		if len(own) > 0 && own[0].Meter != name.Meter {
+			wanted, own = take(own, cut), nil
+		}
+		if len(own) == 0 {
+			cut = !frame.Covers(keys.Records(keys.SpaceAttributes, name.Meter))
+		}
+		own = append(own, attribute.EntryOf(name, last.Start, last.First))
 		return wanted
 	})
 	if err == nil && wanted && len(own) > 0 {
-		take(attribute.MeterOf(own))
+		take(own, cut)
 	}
 	return err
 }

@@ -1,34 +1,24 @@
 package attributes
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
-	"meterline/internal/caller/route"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 )
 
-var errDeleted = fmt.Errorf("%w: meters keep being deleted meanwhile", route.ErrUnavailable)
-
 // Reindex makes the index and the names again from the entries, for some meters from a key on. It is for after a loss, which may have taken only those.
 // It returns the key to go on from, which at last is Space.End.
 func (s *Store) Reindex(from keys.Key) (next keys.Key, err error) {
-	for range mostTries {
-		if next, err = s.reindexOnce(from); !errors.Is(err, errDeleted) {
-			break
-		}
-	}
+	err = s.betweenDeletes(func(undisturbed func() error) (err error) {
+		next, err = s.reindexOnce(from, undisturbed)
+		return err
+	})
 	return next, err
 }
 
-func (s *Store) reindexOnce(from keys.Key) (next keys.Key, err error) {
-	before, err := s.Catalog()
-	if err != nil {
-		return from, err
-	}
+func (s *Store) reindexOnce(from keys.Key, undisturbed func() error) (next keys.Key, err error) {
 	var part Part
 	names, first, last, next := map[string]bool{}, int64(keys.MaxTime), int64(keys.MinTime), Space.End
 	if err := s.EachWithin(keys.Span{Start: from, End: Space.End}, func(m attribute.Meter) bool {
@@ -55,11 +45,5 @@ func (s *Store) reindexOnce(from keys.Key) (next keys.Key, err error) {
 		}
 	}
 	// The index must not get back a meter that has been erased since it was read.
-	return next, s.writeIf(part.index(), func() error {
-		now, err := s.Catalog()
-		if err == nil && now.lastDelete != before.lastDelete {
-			return errDeleted
-		}
-		return err
-	})
+	return next, s.writeIf(part.index(), undisturbed)
 }

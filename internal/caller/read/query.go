@@ -157,6 +157,7 @@ type Query struct {
 
 	columns Columns
 	opened  keys.Span
+	frame   keys.Span
 	gaps    []scan.Gap
 	done    bool
 }
@@ -526,6 +527,9 @@ func (q *Query) Reached() keys.Key { return q.all.scan.Reached() }
 
 // Opened covers the keys that the answer has been made of so far.
 func (q *Query) Opened() keys.Span { return q.opened }
+
+// Frame is for a read of one scan, and returns the keys that came in one frame with the current run. No delete came between those.
+func (q *Query) Frame() keys.Span { return q.frame }
 
 // Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
 // Until it has made a call, no answer would free its place.

@@ -27,7 +27,7 @@ func (q *Query) Skip(gap scan.Gap) bool {
 
 // Open implements Sink.
 func (q *Query) Open(f *scan.Frame) {
-	q.opened = q.opened.Hull(f.Selection.Span)
+	q.opened, q.frame = q.opened.Hull(f.Selection.Span), f.Selection.Span
 	q.deletions.Hear(f)
 }
 

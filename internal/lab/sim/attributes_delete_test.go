@@ -60,7 +60,7 @@ func TestTheIndexHasEveryRowWhereverADeleteIsInterrupted(t *testing.T) {
 			cluster.meanwhile = func() { err = c.loadRows(ctx, clerkNames, row) }
 		}
 		d := attributes.Delete{Store: &attributes.Store{Reader: cluster, Cluster: cluster}, Meters: []string{row.Meter}, Draw: c.rand.Float64}
-		if d.Before, err = d.Reach(); err != nil {
+		if d.Loads, err = d.Reach(); err != nil {
 			return false, err
 		}
 		cluster.left = step

@@ -13,6 +13,7 @@ import (
 
 	operating "meterline/internal/caller/admin"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/node/replica"
@@ -115,7 +116,11 @@ func (c *clerk) loadNames(names []string) {
 }
 
 func (c *clerk) loadRows(ctx context.Context, names []string, rows ...attribute.Row) error {
-	_, err := c.client.LoadAttributes(ctx, operating.AttributeTable{Names: names, Rows: func(yield func(attribute.Row, error) bool) {
+	return loadRowsBy(ctx, c.remote, names, rows...)
+}
+
+func loadRowsBy(ctx context.Context, cluster *remote.Cluster, names []string, rows ...attribute.Row) error {
+	_, err := operating.New(cluster).LoadAttributes(ctx, operating.AttributeTable{Names: names, Rows: func(yield func(attribute.Row, error) bool) {
 		_ = slices.ContainsFunc(rows, func(row attribute.Row) bool { return !yield(row, nil) })
 	}})
 	return err
@@ -398,7 +403,13 @@ func (c *clerk) pullMirror(ctx context.Context) error {
 	pull, err := query.AttributeChanges(ctx, c.remote, c.cursor)
 	if err != nil {
 		return err
-	} else if c.cursor == "" {
+	}
+	return c.applyPull(ctx, pull)
+}
+
+// applyPull holds the mirror to a listing.
+func (c *clerk) applyPull(ctx context.Context, pull *query.AttributePull) error {
+	if c.cursor == "" {
 		c.mirror = map[string][]attribute.Period{}
 	}
 	next := maps.Clone(c.mirror)
