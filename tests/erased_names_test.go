@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
@@ -29,7 +27,7 @@ func TestAPurgedMeterIsNamedInNoPull(t *testing.T) {
 	check(t, lacksIt("/earlier"))
 }
 
-func TestKnownBugAPurgedChannelIsStillNamedInTheLogs(t *testing.T) {
+func TestAPurgedChannelIsNamedInNoFile(t *testing.T) {
 	c := newCluster(t, setup{}).found()
 	check(t, c.nodes[0].post(strings.Replace(kw("2", "m", 100, 7), " kw=", " private=1,kw=", 1)).is(http.StatusNoContent))
 	named := func() (files []string) {
@@ -47,5 +45,5 @@ func TestKnownBugAPurgedChannelIsStillNamedInTheLogs(t *testing.T) {
 	check(t, c.command("delete", "--feeder", "2", "--channel", "power.private", "--yes").is(0))
 	check(t, c.command("purge", "--wait").is(0))
 	files := named()
-	knownbug.Shows(t, expect(len(files) == 0, "the channel is named in %v", files))
+	check(t, expect(len(files) == 0, "the channel is named in %v", files))
 }

@@ -7,10 +7,13 @@ A model testing the operator's tools found the same for readings that had left t
 
 **Causes.** [Unnaming](purged-ids-can-be-pulled.md) passes over deletes that name no meter. Mending only that changed nothing on disk: any delete is a checkpoint, so the snapshot at the log's base keeps the names that it gave.
 
-**What was built.** Unnaming made those deletes cover all channels, and became a checkpoint. A seat reported the names until its log's base had none, and dropping such a base expunged the log.
-On processes the name then left every file, and `purge` took 3.3 to 4.3 s in four runs. The tests of erasing passed, simulated ones too.
+**Fix.** From version 7, unnaming makes every delete one of all channels, and is a checkpoint. A seat reports the names until its log's base has none, and dropping such a base expunges the log.
+That is only when the first named delete changes, or a range that nobody purges would expunge at every checkpoint. Old entries replay as they did, so before `upgrade finish` the names stay.
 
-**Why it is not in.** The checkpoint moves the simulator's later draws, and `TestPlantedBugs` failed: none of the 60 erasing seeds caught "count on from the clocks' time at each step".
-Of 200 seeds, nine catch it without the fix, from seed 14 on, and five with it, from seed 98 on. That looks like chance, but the suite would have lost that catch. The seeds were left as they are.
+**A first fix was dropped.** Its checkpoint moved the simulator's later draws, and `TestPlantedBugs` failed: none of the 60 erasing seeds caught "count on from the clocks' time at each step".
+Of 200 seeds, nine catch it without the fix, from seed 14 on, and five with it, from seed 98 on. That looks like chance, but the suite would have lost that catch. That catch no longer [rests on luck](../random-streams.md).
 
-**Open.** `TestKnownBugAPurgedChannelIsStillNamedInTheLogs` shows it. The admin log's lines name the channels too, as the record of the delete.
+**What it costs.** A purge takes one more flush and expunge. A copy that has yet to pull a delete of some channels gets all channels of those keys and times again.
+The admin log's lines still name the channels, as the record of the delete.
+
+**Tests.** `TestAPurgedChannelIsNamedInNoFile`, which showed the bug before, `TestARecordWithUnnamedChannelsLacksThemAndIsNeverShort`, and the stories in `purged_names_test.go`, with two planted bugs.

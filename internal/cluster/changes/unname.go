@@ -12,14 +12,37 @@ func (r *Removal) namesMeter() bool {
 	return keys.OneMeter(r.Selection.Span) && feederOf(r.Selection.Span) != ""
 }
 
-// FirstNamed returns the index of the first removal that names a meter, or zero.
-func (r *Record) FirstNamed() uint64 {
+func (r *Removal) namesAny() bool { return r.namesMeter() || len(r.Selection.Channels) > 0 }
+
+// FirstNamed returns the index of the first removal that names a meter or a channel, or zero.
+func (r *Record) FirstNamed() uint64 { return r.first((*Removal).namesAny) }
+
+// FirstOfMeter is FirstNamed for those that name a meter.
+func (r *Record) FirstOfMeter() uint64 { return r.first((*Removal).namesMeter) }
+
+func (r *Record) first(matches func(*Removal) bool) uint64 {
 	for i := range r.Removed {
-		if r.Removed[i].namesMeter() {
+		if matches(&r.Removed[i]) {
 			return r.Removed[i].Index
 		}
 	}
 	return 0
+}
+
+// UnnameChannels makes each removal one of all channels, and counts its points as written again. Each keeps its index.
+func (r *Record) UnnameChannels() {
+	boxes := len(r.Written)
+	for i := range r.Removed {
+		removal := &r.Removed[i]
+		if s := &removal.Selection; len(s.Channels) > 0 {
+			if s.Channels = nil; s.From < s.To {
+				removal.Blurred, r.Written = true, append(r.Written, removal.box())
+			}
+		}
+	}
+	if len(r.Written) > boxes {
+		r.fitWritten()
+	}
 }
 
 // Unname blurs each entry's removals of meters to their feeders, and likewise the bounds of boxes that name those meters.

@@ -66,3 +66,25 @@ func TestAnUnnamedBoxLosesNoMeterWhenItIsWidenedOrJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordWithUnnamedChannelsLacksThemAndIsNeverShort(t *testing.T) {
+	r, stored := New(0), map[keys.Key]uint64{}
+	for i, channel := range []string{"secret", "kw"} {
+		point := keys.Key{Series: seriesOf(10, channel), Time: quarter}
+		stored[point] = uint64(1 + i)
+		r.Write(stored[point], outlineOf([]keys.Key{point}))
+	}
+	copied, removed := maps.Clone(stored), keys.Selection{Span: allPoints.Span, To: keys.MaxTime, Channels: []string{"secret"}}
+	r.Remove(3, removed)
+	maps.DeleteFunc(stored, func(p keys.Key, _ uint64) bool { return has(&removed, p) })
+	if r.FirstNamed() != 3 || r.FirstOfMeter() != 0 {
+		t.Fatalf("it is not a delete of a channel alone: %+v", r)
+	}
+	r.UnnameChannels()
+	if encoded, _ := r.MarshalMsg(nil); r.FirstNamed() != 0 || bytes.Contains(encoded, []byte("secret")) {
+		t.Errorf("the channel is still in %+v", r)
+	}
+	if err := pull(r, 2, allPoints.Span, copied, stored); err != nil {
+		t.Error(err)
+	}
+}

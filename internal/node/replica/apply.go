@@ -22,6 +22,8 @@ type base struct {
 	checkpoint
 	span     keys.Span
 	snapshot []byte
+	// named is the FirstNamed of the snapshot's record of changes.
+	named uint64
 }
 
 // maxBases bounds a seat's snapshots, since each drop is a checkpoint, and the floor may stand still for hours.
@@ -31,7 +33,7 @@ const maxBases = 4
 func (s *seat) noteCheckpoint(at cluster.Position) {
 	c := checkpoint{at, s.state.Erased}
 	s.checkpoints = append(s.checkpoints, c)
-	s.bases = append(s.bases[:min(len(s.bases), maxBases-1)], base{c, s.state.Descriptor.Span, s.state.Snapshot()})
+	s.bases = append(s.bases[:min(len(s.bases), maxBases-1)], base{c, s.state.Descriptor.Span, s.state.Snapshot(), s.state.Changes.FirstNamed()})
 }
 
 // restore sets the state to the snapshot at the log's base.
@@ -48,7 +50,7 @@ func (s *seat) restore(snapshot []byte) error {
 	s.legacy.Blur(state.Applied.Index)
 	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
-	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
+	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased, baseNamed: state.Changes.FirstNamed()}
 	s.descriptorChanged()
 	return nil
 }
@@ -56,7 +58,7 @@ func (s *seat) restore(snapshot []byte) error {
 // install replaces the whole log by a snapshot of committed state.
 func (s *seat) install(state *rangestate.State) {
 	s.host.mustSpeak(state.Raised)
-	snapshot, had, base := state.Snapshot(), s.state != nil, s.log.Base()
+	snapshot, had, base, named := state.Snapshot(), s.state != nil, s.log.Base(), s.baseNamed
 	s.log.Reset(state.Applied, snapshot)
 	s.raiseCommit(state.Applied)
 	if err := s.restore(snapshot); err != nil {
@@ -64,6 +66,7 @@ func (s *seat) install(state *rangestate.State) {
 	}
 	if had {
 		s.noteDropped(base.Index, state.LastSplit >= base.Index)
+		s.noteUnnamed(named)
 	}
 }
 

@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/changes"
 	"meterline/internal/node/replica/rangestate"
 )
 
 func TestAFloorThatStandsStillKeepsFewSnapshots(t *testing.T) {
-	s := seat{state: new(rangestate.State)}
+	s := seat{state: &rangestate.State{Changes: changes.New(0)}}
 	for index := range uint64(1000) {
 		s.noteCheckpoint(cluster.Position{Index: index + 1})
 	}

@@ -25,9 +25,10 @@ type keeper struct {
 	// gleaning asks what the other nodes have for the holes that a salvage would give up.
 	gleaning inquiry
 	scraping map[store.Hole]scraping
-	// baseSpan and baseErased are the range's at the log's base.
+	// baseSpan, baseErased and baseNamed are the range's at the log's base.
 	baseSpan   keys.Span
 	baseErased rangestate.Erased
+	baseNamed  uint64
 	// strayAt is the latest entry with a write for keys that a split had taken away. No delete of those would reach this log.
 	strayAt uint64
 	// notes holds, by ascending index, what the feed cannot read from an entry itself.

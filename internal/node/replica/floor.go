@@ -210,8 +210,10 @@ func (s *seat) trim() {
 	base, was := s.bases[passed-1], s.log.Base()
 	s.log.Trim(base.at, base.snapshot)
 	letsGo := s.baseSpan != base.span || s.strayAt > was.Index
-	s.baseSpan, s.baseErased = base.span, base.erased
+	named := s.baseNamed
+	s.baseSpan, s.baseErased, s.baseNamed = base.span, base.erased, base.named
 	s.noteDropped(was.Index, letsGo)
+	s.noteUnnamed(named)
 	s.bases = slices.Delete(s.bases, 0, passed)
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(c checkpoint) bool { return c.at.Index <= base.at.Index })
 	kept, _ := s.noteAt(base.at.Index + 1)

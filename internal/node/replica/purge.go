@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,14 +54,37 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 	}
 }
 
+// noteUnnamed follows a change of the log's base, whose snapshot had names from that index on.
+func (s *seat) noteUnnamed(named uint64) {
+	if named != 0 && named != s.baseNamed {
+		s.host.expungeWithin(expungeAfterDelete)
+	}
+}
+
+// firstNamed returns the first delete whose names a purge waits for, or zero. Unless that needs an Unname, it only needs the floor to rise.
+func (s *seat) firstNamed() (first uint64, needsEntry bool) {
+	if !s.state.UnnamesAll() {
+		first = s.state.Changes.FirstOfMeter()
+		return first, first != 0
+	}
+	// A delete is a checkpoint, so the latest base has at least the record's names.
+	oldestFirst := []uint64{s.baseNamed}
+	for _, b := range s.bases {
+		oldestFirst = append(oldestFirst, b.named)
+	}
+	return cmp.Or(oldestFirst...), oldestFirst[len(oldestFirst)-1] != 0
+}
+
 // purge has a leader unname the deletes, and returns the custody of the seat's log.
 func (s *seat) purge() protocol.Custody {
 	deleted := s.state.Erased.Deleted
 	custody := protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)}
-	if first := s.state.Changes.FirstNamed(); first != 0 {
-		if format.Put(&custody.Named, protocol.Index(first)); s.leader != nil {
-			s.proposeChange(&rangestate.Change{Action: rangestate.Unname})
-		}
+	first, needsEntry := s.firstNamed()
+	if first != 0 {
+		format.Put(&custody.Named, protocol.Index(first))
+	}
+	if needsEntry && s.leader != nil {
+		s.proposeChange(&rangestate.Change{Action: rangestate.Unname})
 	}
 	return custody
 }

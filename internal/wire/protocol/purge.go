@@ -78,8 +78,8 @@ func FirstUnheard(replies []*PurgeReply) (key keys.Key, found bool) {
 	return key, key != keys.Everything.End
 }
 
-// NamedDeletes go as soon as their range's leader has been asked to purge.
-const NamedDeletes = "meters' ids in a range's record of changes"
+// NamedDeletes go once their range's leader has been asked to purge, and three keepers have saved that.
+const NamedDeletes = "meters' ids or channels in a range's record of changes"
 
 // HeldBy says in words which of a node's logs and stores are not yet rid of the deleted points.
 func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {

@@ -156,7 +156,7 @@ func (s *State) change(c *Change) {
 	case SetVersion:
 		s.raise(format.Version(c.Number))
 	case Unname:
-		s.Changes.Unname()
+		s.unname()
 	case Presplit:
 		s.Presplit = c.Plan
 	case Checkpoint:

@@ -104,7 +104,7 @@ const (
 	Release
 	// SetVersion raises the range's version to Number.
 	SetVersion
-	// Unname takes the ids of meters out of the deletes in the record of changes. Since version 5.
+	// Unname takes the ids of meters, and from version 7 the channels, out of the deletes in the record of changes. Since version 5.
 	Unname
 	// Presplit gives the range a Plan, or ends the one that it has. Since version 6.
 	Presplit
