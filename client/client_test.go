@@ -143,7 +143,7 @@ func TestPartialAnswer(t *testing.T) {
 // An answer that is interrupted must never look complete, and Close must not wait for its reader.
 func TestInterruptedQueries(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 1, 1
+	f.Shape(1, 1)
 	for time := range int64(100) {
 		f.Load(keys.Series{Meter: "1"}, []int64{time}, []float64{1})
 	}

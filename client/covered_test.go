@@ -34,7 +34,7 @@ func TestCoveredIsTheMeanShareOfABucketThatReadingsSpan(t *testing.T) {
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		f, c := start(t, 5)
-		f.BlockPoints, f.FrameBytes = []int{5, 40}[seed%2], []int{100, 1500, 1 << 20}[seed%3]
+		f.Shape([]int{5, 40}[seed%2], []int{100, 1500, 1 << 20}[seed%3])
 		lives, from, to := f.loadLives(r), float64(r.IntN(12)), float64(90+r.IntN(30))
 		at := func(hour float64) time.Time { return time.Unix(0, planDay).Add(time.Duration(hour) * time.Hour) }
 		for _, q := range []client.SummaryQuery{
@@ -78,7 +78,7 @@ func TestCoveredIsNullUntilVersion6(t *testing.T) {
 			}
 			return f.honest(c)
 		})
-		f.BlockPoints, f.FrameBytes = 40, 1500
+		f.Shape(40, 1500)
 		f.loadLives(rand.New(rand.NewPCG(1, 0)))
 		c, sum, covered := f.client(t, client.Config{}), plan.Figure(plan.FigureSum), plan.Figure(plan.FigureCovered)
 		for _, p := range []plan.Plan{

@@ -38,7 +38,7 @@ func (f *fake) scatter(r *rand.Rand, m trueMeter) (first []string) {
 			s.file("2", from, len(first))
 		}
 	}
-	f.BlockPoints, f.FrameBytes = 20+r.IntN(400), 1<<(10+r.IntN(8))
+	f.Shape(20+r.IntN(400), 1<<(10+r.IntN(8)))
 	for name, p := range s.filed {
 		f.Load(name, p.Times, p.Values)
 	}
@@ -128,7 +128,7 @@ func TestAUniqueMeterMayHaveMoreReadingsThanAreHeldAtOnce(t *testing.T) {
 	for k := range 4*86400 + 1 {
 		s.put(fmt.Sprint(1+k/3%2), firstDay.Add(time.Duration(k)*time.Second).UnixNano(), 2, float64(1e6+k))
 	}
-	f.BlockPoints, f.FrameBytes = 1000, 1<<18
+	f.Shape(1000, 1<<18)
 	for name, p := range s.filed {
 		f.Load(name, p.Times, p.Values)
 	}

@@ -171,7 +171,7 @@ var siteQueries = map[string]client.SummaryQuery{
 func checkSite(t *testing.T, f *fake, c *client.Client, seed uint64, file func(*site), sound bool) {
 	t.Helper()
 	s := &site{Rand: rand.New(rand.NewPCG(seed, 0)), filed: map[keys.Series]run.Points{}}
-	f.BlockPoints, f.FrameBytes = 20+s.IntN(400), 1<<(10+s.IntN(8))
+	f.Shape(20+s.IntN(400), 1<<(10+s.IntN(8)))
 	s.meters = []trueMeter{newTrueMeter(s.Rand, 0, siteDays)}
 	times := s.meters[0].times
 	s.at, s.length = len(times)/2+s.IntN(8), []int{1, 2, 4, 20}[s.IntN(4)]
@@ -249,7 +249,7 @@ func TestAnUnevenMetersLoadAndMarkAreTheSameInEveryWindow(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 1+r.IntN(200), 1<<(9+r.IntN(9))
+			f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
 			times := []int64{firstDay.UnixNano()}
 			for range 12 {
 				short := int64(time.Second) << r.IntN(12)

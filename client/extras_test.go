@@ -14,7 +14,7 @@ import (
 
 func TestKeepersTellOfASilenceAndAnOverflowAtTheEarliestVersion(t *testing.T) {
 	f := newFake(t, 5, transport.Security{Member: memberAt(format.Earliest)})
-	f.BlockPoints, f.FrameBytes = 100, 1<<16
+	f.Shape(100, 1<<16)
 	for _, hour := range []int64{0, 5} {
 		f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay+hour*int64(time.Hour), time.Minute, 30, func(int) float64 { return 1e200 })
 	}
@@ -33,7 +33,7 @@ func TestATotalTakesLoadsOfEverySize(t *testing.T) {
 	for _, frameBytes := range []int{1 << 9, 1 << 20} {
 		for _, size := range []float64{1e-300, 1, 3e269, 1e299, -1e299, math.MaxFloat64 / 3} {
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 600, frameBytes
+			f.Shape(600, frameBytes)
 			series := keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}
 			f.loadEvery(series, planDay, 10*time.Second, 3601, func(i int) float64 { return size * (1 + float64(i%2)) })
 			f.Split(keys.Key{Series: series.Key(), Time: planDay + int64(330*time.Minute)})

@@ -92,7 +92,7 @@ func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 			client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
 			r := rand.New(rand.NewPCG(seed, 0))
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 1+r.IntN(200), 1<<(9+r.IntN(9))
+			f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
 			// Half of the sites report until the present.
 			end := time.Now().Truncate(time.Hour).Add(-time.Duration(seed/4%2) * 40 * oneDay)
 			for meter := range meters {
@@ -216,7 +216,7 @@ func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
 // Meters of 10 s stay, move a day before the window, or go dark then. None is worth the points of its earlier days.
 func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	f.Shape(360, 1<<20)
 	for meter, feeders := range [][]string{{"1", "1", "1"}, {"1", "2", "2"}, {"1"}} {
 		for day, feeder := range feeders {
 			var times []int64
@@ -366,7 +366,7 @@ func eachBlockSent(scan *protocol.ScanRequest, frames [][]byte, take func(series
 // One reading of each was misfiled, the day before the window or in it.
 func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	f.Shape(360, 1<<20)
 	for meter := range 40 {
 		var times []int64
 		for at := time.Duration(0); at < 3*oneDay; at += time.Minute {
@@ -478,7 +478,7 @@ func (f *fake) countScans(t *testing.T, c *client.Client, hour int, span keys.Sp
 //stage:deadlines
 func TestScatteredDailyMetersTakeFewScans(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 1000, 1<<20
+	f.Shape(1000, 1<<20)
 	for meter := range 600 {
 		feeder := fmt.Sprint(meter / 5)
 		if meter < 200 {
@@ -516,7 +516,7 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 	const meters, poll = 300, 20
 	scansWith := func(perFeeder, unnamed int) int64 {
 		f, c := start(t, 5)
-		f.FrameBytes = 1 << 20
+		f.Shape(f.BlockPoints, 1 << 20)
 		for meter := range meters {
 			for half := range 60 {
 				f.put(map[bool]string{false: fmt.Sprint(1 + meter/perFeeder)}[half == unnamed], fmt.Sprint(meter), "kw", 30*half, 1)

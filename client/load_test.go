@@ -20,7 +20,7 @@ import (
 func TestManyWorkersUnderFaults(t *testing.T) {
 	const workers, rounds, batchPoints, feeders = 16, 40, 10, 5
 	f, c := start(t, 8)
-	f.BlockPoints, f.FrameBytes = 16, 300
+	f.Shape(16, 300)
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(1, 1))
 	draw := func(n int) int {

@@ -55,7 +55,7 @@ const fewScans, everyScan = 8, math.MaxInt
 func racingSite(t *testing.T, seed uint64, raced int) (c *client.Client, feederOf map[meterMinute]string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	f, c := start(t, 5)
-	f.BlockPoints = 7
+	f.Shape(7, f.FrameBytes)
 	feederOf = map[meterMinute]string{}
 	var all []meterMinute
 	for meter := range 4 {
@@ -442,7 +442,7 @@ func TestLongOrCutAnswersHaveEachReadingOnceWhileAHistoryGetsItsFeeders(t *testi
 	for name, c := range map[string]struct{ meters, frameBytes int }{"long": {5000, 1 << 20}, "cut": {12, 1}} {
 		for _, source := range []plan.Source{plan.Summaries, plan.Latest} {
 			f, db := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 2, c.frameBytes
+			f.Shape(2, c.frameBytes)
 			f.Split(keys.EmptyFeeder.End)
 			for meter := range c.meters {
 				f.register("", fmt.Sprint(meter))

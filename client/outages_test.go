@@ -79,7 +79,7 @@ func TestADayAtTheEdgeOfALongOutageHasItsShare(t *testing.T) {
 		"no feeder at first":      {[]stay{{"", 10, 50, 0}, {"1", 70, 80, 0}}, map[string]string{"none": half}},
 	} {
 		f, cl := start(t, 5)
-		f.BlockPoints, f.FrameBytes = 100, 1<<16
+		f.Shape(100, 1<<16)
 		f.loadStays("7", c.stays...)
 		for query, want := range c.want {
 			var got []string
@@ -102,7 +102,7 @@ func TestASureDayHasTheSameIncreaseInEveryWindow(t *testing.T) {
 			client.SetOutageBytes(t, []int{1, 1000, 1000, 1000}[seed%4])
 			r := rand.New(rand.NewPCG(seed, 0))
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 20+r.IntN(200), 1<<(9+r.IntN(9))
+			f.Shape(20+r.IntN(200), 1<<(9+r.IntN(9)))
 			var stays []stay
 			for day := 0; day < days; day += 1 + r.IntN(2)*r.IntN(15) {
 				stays = append(stays, stay{[]string{"1", "1", "1", "2", "3", ""}[r.IntN(6)], day, day + r.IntN(8), []float64{0, 0, 0, 0, math.NaN()}[r.IntN(5)]})
@@ -136,7 +136,7 @@ func TestASureDayHasTheSameIncreaseInEveryWindow(t *testing.T) {
 func TestOnlyTheMetersThatComeBackAreInDoubtAmongThousands(t *testing.T) {
 	const meters = 4500
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 100, 1<<16
+	f.Shape(100, 1<<16)
 	for meter := range meters {
 		times, values := []int64{dayNumber(10).UnixNano(), dayNumber(10).Add(time.Hour).UnixNano(), dayNumber(20).UnixNano()}, []float64{5000, 5001, 5240}
 		n := 3 - min(meter%3, 1)

@@ -18,7 +18,7 @@ func TestPicksSquaresAndBandsGiveWhatTheirTwinsDo(t *testing.T) {
 	for seed := range uint64(3) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		f, c := start(t, 5)
-		f.BlockPoints, f.FrameBytes = 7, []int{100, 1500, 1 << 20}[seed]
+		f.Shape(7, []int{100, 1500, 1 << 20}[seed])
 		for range 25 {
 			name := keys.Series{Feeder: []string{"1", "2", "10"}[r.IntN(3)], Meter: fmt.Sprint(r.IntN(20)), Channel: []string{"kw", "v"}[r.IntN(2)]}
 			f.loadEvery(name, planDay+r.Int64N(6)*600e9, []time.Duration{400, 10 * time.Minute, 7 * time.Minute}[r.IntN(3)], 1+r.IntN(40), func(int) float64 {

@@ -60,7 +60,7 @@ func TestPlansGiveWhatTheirTwinsDo(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = []int{5, 40}[seed%2], []int{100, 1500, 1 << 20}[seed%3]
+			f.Shape([]int{5, 40}[seed%2], []int{100, 1500, 1 << 20}[seed%3])
 			for range 50 {
 				name := keys.Series{Feeder: []string{"", "1", "2", "10", "x"}[r.IntN(4)+int(seed/2%2)], Meter: fmt.Sprint(r.IntN(60))}
 				for _, name.Channel = range []string{"k", "kw", "v"}[r.IntN(3):] {
@@ -139,7 +139,7 @@ var analystsJobs = map[string]plan.Plan{
 func TestKeepersSendUnderAHundredthOfWhatAJobCovers(t *testing.T) {
 	f := newFake(t, 5, plain)
 	c := f.client(t, client.Config{Patience: time.Minute}) // the model is silent until it has made all of a range's frames
-	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	f.Shape(360, 1<<20)
 	r := rand.New(rand.NewPCG(1, 2))
 	for meter := range 1200 {
 		f.loadEvery(keys.Series{Feeder: fmt.Sprint(meter / 300), Meter: fmt.Sprint(meter), Channel: "v"}, planDay, time.Minute, 1440, func(i int) float64 {
@@ -192,7 +192,7 @@ func TestMetersThatKeepMovingHaveNoRangeReadMoreThanTwice(t *testing.T) {
 		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}}}, Top: plan.Top{K: 3, Least: true}},
 	} {
 		f, c := start(t, 5)
-		f.FrameBytes = 1 << 20
+		f.Shape(f.BlockPoints, 1 << 20)
 		for meter := range feeders * metersEach {
 			name := keys.Series{Feeder: fmt.Sprint(meter % feeders), Meter: fmt.Sprint(meter), Channel: "kw"}
 			if f.loadEvery(name, planDay, time.Minute, 2, func(int) float64 { return float64(meter) }); meter < feeders {
@@ -222,7 +222,7 @@ func TestMetersThatKeepMovingHaveNoRangeReadMoreThanTwice(t *testing.T) {
 
 func TestAPlanHoldsNoMoreThanItsLimit(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 360, 4000
+	f.Shape(360, 4000)
 	for meter := range 300 {
 		f.loadEvery(keys.Series{Feeder: fmt.Sprint(meter / 100), Meter: fmt.Sprint(meter), Channel: "v"}, planDay, time.Minute, 1440, func(i int) float64 { return float64(i * i % 97) })
 		if meter%7 == 0 {

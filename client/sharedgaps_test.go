@@ -14,7 +14,7 @@ import (
 // A few of their readings have no feeder, or every other one.
 func TestFastMetersThatSometimesLackAFeederAreReadLittleBeyondTheMargins(t *testing.T) {
 	f, c := start(t, 5)
-	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	f.Shape(360, 1<<20)
 	var meters int64
 	for _, step := range []int{1, 5} {
 		for _, unnamed := range []int{2, 11} {

@@ -30,7 +30,7 @@ func TestAQuietMeterIsEstimatedWhileItsReadingMightHold(t *testing.T) {
 	} {
 		for _, ids := range []client.IDs{client.IDsUndeclared, client.IDsUnique} {
 			f, cl := startWithIDs(t, ids)
-			f.BlockPoints, f.FrameBytes = 100, 1<<16
+			f.Shape(100, 1<<16)
 			load := func(feeder, meter string, from, hours int) {
 				first := c.at.Add(time.Duration(from) * time.Hour).UnixNano()
 				f.loadEvery(keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, first, 10*time.Minute, 6*hours, func(int) float64 { return 1 })

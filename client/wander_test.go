@@ -41,7 +41,7 @@ func TestWanderingMetersHaveTheSameLoadInEveryWindow(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			f, c := start(t, 5)
-			f.BlockPoints, f.FrameBytes = 1+r.IntN(200), 1<<(9+r.IntN(9))
+			f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
 			times := slices.Concat(f.loadWanderer(r, "1", "a"), f.loadWanderer(r, "1", "b"), f.loadWanderer(r, "2", "a"))
 			for i, asked := range []client.Query{{All: true}, {Feeders: []client.FeederSpan{{Last: "3"}}}, {Meters: []string{"1", "2"}}} {
 				q := client.SummaryQuery{Query: asked, Every: 10 * time.Minute, Total: true}
