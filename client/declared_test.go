@@ -263,7 +263,7 @@ func TestAnIncreaseUsesMoreExchangesThanFitACall(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { // since the model can take seconds over each scan
 		f, c := startOnVirtualTime(t, 5)
-		f.Shape(f.BlockPoints, 1 << 16)
+		f.Shape(f.BlockPoints, 1<<16)
 		exchanges := make([]client.Exchange, 10_000)
 		for i := range exchanges {
 			exchanges[i] = client.Exchange{Feeder: "14", Meter: fmt.Sprint(i), Channel: "kwh", Time: fleetStart.Add(18 * time.Hour), Final: 503}

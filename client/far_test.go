@@ -516,7 +516,7 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 	const meters, poll = 300, 20
 	scansWith := func(perFeeder, unnamed int) int64 {
 		f, c := start(t, 5)
-		f.Shape(f.BlockPoints, 1 << 20)
+		f.Shape(f.BlockPoints, 1<<20)
 		for meter := range meters {
 			for half := range 60 {
 				f.put(map[bool]string{false: fmt.Sprint(1 + meter/perFeeder)}[half == unnamed], fmt.Sprint(meter), "kw", 30*half, 1)

@@ -192,7 +192,7 @@ func TestMetersThatKeepMovingHaveNoRangeReadMoreThanTwice(t *testing.T) {
 		{Groups: []plan.Group{{By: plan.Meter, Measures: []plan.Measure{{Op: plan.Sum}}}}, Top: plan.Top{K: 3, Least: true}},
 	} {
 		f, c := start(t, 5)
-		f.Shape(f.BlockPoints, 1 << 20)
+		f.Shape(f.BlockPoints, 1<<20)
 		for meter := range feeders * metersEach {
 			name := keys.Series{Feeder: fmt.Sprint(meter % feeders), Meter: fmt.Sprint(meter), Channel: "kw"}
 			if f.loadEvery(name, planDay, time.Minute, 2, func(int) float64 { return float64(meter) }); meter < feeders {

@@ -34,7 +34,7 @@ func growthAround(t *testing.T, of client.Query, crowd int, filed string, change
 	for turn, more := 0, true; more && symptom == nil; turn++ {
 		t.Run(fmt.Sprint(turn), func(t *testing.T) {
 			f, c := start(t, 5)
-			f.Shape(f.BlockPoints, 1 << 16)
+			f.Shape(f.BlockPoints, 1<<16)
 			f.file(filed)
 			for meter := range crowd {
 				f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1)
