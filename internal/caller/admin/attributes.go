@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
-	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
@@ -77,9 +76,6 @@ func (c *Client) prepareLoad(ctx context.Context, table *AttributeTable) (load i
 		return 0, route.Invalid(errors.New("no attribute is named"))
 	} else if err := attribute.CheckNames(table.Names); err != nil {
 		return 0, route.Invalid(err)
-	}
-	if err := c.MoveExchanges(ctx); err != nil { // it awaits version 6
-		return 0, err
 	}
 	if err := c.requireNoRestore(ctx); err != nil {
 		return 0, err
@@ -209,7 +205,7 @@ func (c *Client) attributesInReach(ctx context.Context, q *plan.Select) (loads a
 	if err == nil {
 		loads, err = d.Reach()
 	}
-	return loads, c.unlessNoRecordsYet(err)
+	return loads, err
 }
 
 // deleteAttributes follows the delete of the readings.
@@ -222,16 +218,8 @@ func (c *Client) deleteAttributes(ctx context.Context, q *plan.Select, loads att
 	if d.Loads = loads; err == nil {
 		err = d.Run()
 	}
-	if err = c.unlessNoRecordsYet(err); err != nil {
+	if err != nil {
 		return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but attributes may remain", write.CauseAlone(err)}
 	}
 	return nil
-}
-
-// unlessNoRecordsYet passes over meters' records that cannot be read, at a version that has none.
-func (c *Client) unlessNoRecordsYet(err error) error {
-	if errors.Is(err, route.ErrUnavailable) && format.Require(c.remote.Router(), 6) != nil {
-		return nil
-	}
-	return err
 }

@@ -168,15 +168,12 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
-	if moved, err := c.moveExchangesIfDue(ctx); err != nil {
+	if err := c.MoveExchanges(ctx); err != nil {
 		return report, err
-	} else if moved {
-		_ = m.ByMeter.Set(format.V6{}, backup.NewMeterParts())
 	}
+	format.Put(&m.ByMeter, backup.NewMeterParts())
 	if options.ReadBackOneIn > 1 {
-		if err := m.Sample.Set(c.remote.Router(), backup.Sample{OneIn: options.ReadBackOneIn}); err != nil {
-			return report, route.Invalid(err)
-		}
+		format.Put(&m.Sample, backup.Sample{OneIn: options.ReadBackOneIn})
 	}
 	bounds, err := crew.learnRanges(ctx)
 	if err != nil {
@@ -216,11 +213,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if report.Moved += copied + refiled + untangled + unified; err == nil {
 		err = c.requireSameDeclarations(ctx, before)
 	}
-	var overtaken bool
-	if err == nil && m.ByMeter.IsZero() { // exchanges may have left the points meanwhile
-		overtaken, err = c.moveExchangesIfDue(ctx)
-	}
-	if overtaken || errors.Is(err, errDeclarationsChanged) {
+	if errors.Is(err, errDeclarationsChanged) {
 		return c.Backup(ctx, dest, options)
 	}
 	if m.Lineage = crew.lineage(); err == nil {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
@@ -29,7 +28,7 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return err
 	}
-	unread, unreadable := c.spareOldExchanges(ctx, &q, &request)
+	unread, unreadable := c.spareOldExchanges(ctx, &request)
 	if unreadable != nil && (len(request.Spans) == 0 || len(unread) == 0) {
 		return NothingDeleted(unreadable)
 	}
@@ -49,12 +48,11 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 }
 
 // spareOldExchanges takes out of a delete the keys in which it cannot look for those, so that they hold up no others.
-func (c *Client) spareOldExchanges(ctx context.Context, q *plan.Select, request *protocol.EraseRequest) (unread keys.Spans, err error) {
-	// A delete by meter leaves it no feeder, and so parts it from nothing.
-	if len(q.Feeders) == 0 && format.Require(c.remote.Router(), 6) != nil || len(request.Spans) == 0 {
+func (c *Client) spareOldExchanges(ctx context.Context, request *protocol.EraseRequest) (unread keys.Spans, err error) {
+	if len(request.Spans) == 0 {
 		return nil, nil
 	}
-	unread, err = c.moveOldExchanges(ctx, "a delete by feeder", read.Request{Spans: request.Spans, Channels: request.Channels, From: request.From, To: request.To})
+	unread, err = c.moveOldExchanges(ctx, read.Request{Spans: request.Spans, Channels: request.Channels, From: request.From, To: request.To})
 	unread, request.Spans = unread.Divide(keys.Spans(request.Spans).Disjoint())
 	return unread, err
 }
@@ -81,7 +79,7 @@ func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, only func(
 	if d.Only = only; err == nil {
 		err = d.Run()
 	}
-	if c.unlessNoRecordsYet(err) == nil {
+	if err == nil {
 		return nil
 	}
 	return unfinished{route.ErrUnknown, "the delete is unfinished, and safe to repeat; its readings are gone, but exchanges may remain", write.CauseAlone(err)}

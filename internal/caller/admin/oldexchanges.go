@@ -45,14 +45,9 @@ func (c *Client) MoveExchanges(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) moveExchangesIfDue(ctx context.Context) (moved bool, err error) {
-	err = c.MoveExchanges(ctx)
-	return err == nil, err
-}
-
 // moveOldExchanges moves them all if a request has any. It comes before any delete, since a move that is under way could bring one back.
 // It returns the keys that it could not read.
-func (c *Client) moveOldExchanges(ctx context.Context, _ string, of read.Request) (unread keys.Spans, err error) {
+func (c *Client) moveOldExchanges(ctx context.Context, of read.Request) (unread keys.Spans, err error) {
 	store, err := c.exchanges(ctx)
 	if err != nil || store.Moved {
 		return nil, err
@@ -72,6 +67,6 @@ func (c *Client) moveOldExchanges(ctx context.Context, _ string, of read.Request
 
 // keepExchangesUnderOtherIDs is a declaring.Declarer's KeepExchanges.
 func (c *Client) keepExchangesUnderOtherIDs(ctx context.Context) error {
-	_, err := c.moveOldExchanges(ctx, "", read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime})
+	_, err := c.moveOldExchanges(ctx, read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime})
 	return err
 }

@@ -75,7 +75,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return NothingDeleted(err)
 		}
-		if _, err := c.spareOldExchanges(ctx, &q, new(request)); err != nil {
+		if _, err := c.spareOldExchanges(ctx, new(request)); err != nil {
 			return NothingDeleted(err)
 		}
 		if err := c.useTickets(ctx, request, tickets); err != nil {
@@ -98,7 +98,7 @@ func (c *Client) exchangesInReach(ctx context.Context, q *plan.Select) (records 
 		err = d.Reach(func(some []exchange.Record) { records = append(records, some...) })
 	}
 	if err != nil {
-		return nil, c.unlessNoRecordsYet(err)
+		return nil, err
 	}
 	return records, nil
 }

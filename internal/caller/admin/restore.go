@@ -138,7 +138,7 @@ type restore struct {
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
-	// exchanges are the backup's that it may bring. Before version 6 it writes those as points, and has none.
+	// exchanges are the backup's that it may bring.
 	exchanges  []exchange.Record
 	attributes savedAttributes
 	// horizon is the latest time before which a range has said that it keeps nothing.
@@ -184,9 +184,6 @@ func (r *restore) plan(ctx context.Context) error {
 		return err
 	}
 	if err := r.planExchanges(ctx, len(marks) > 0); err != nil {
-		return err
-	}
-	if err := r.requireRoomForAttributes(); err != nil {
 		return err
 	}
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
@@ -435,7 +432,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if err := r.loadReplacements(ctx, copies); err != nil {
 		return BackupReport{}, err
 	}
-	report, err := r.runOn(ctx, &r.crew.Crew, backup.Load, backup.Sliced(r.parts, len(r.crew.Machines), r.client.remote.Router()))
+	report, err := r.runOn(ctx, &r.crew.Crew, backup.Load, backup.Sliced(r.parts, len(r.crew.Machines)))
 	if err == nil {
 		err = r.bringExchanges(ctx, exchange.Restore.Lent)
 	}

@@ -8,10 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/query"
-	"meterline/internal/caller/route"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/declared"
 )
@@ -30,14 +28,6 @@ type savedAttributes struct {
 }
 
 type meterAttribute struct{ meter, name string }
-
-// requireRoomForAttributes refuses a backup with any before version 6.
-func (r *restore) requireRoomForAttributes() error {
-	if r.manifest.HasAttributes() && r.task.OnlyReadings.IsZero() {
-		return route.Invalid(format.NotYetError(6))
-	}
-	return nil
-}
 
 // announceAttributes follows the claim, since release 0.6.0 deletes a meter without a look for restores in a cluster that has none yet.
 func (r *restore) announceAttributes(ctx context.Context) error {

@@ -68,10 +68,7 @@ func TestSlicesOfAPartRestoreItOnce(t *testing.T) {
 	a, live, into := openArchive(t, t.TempDir()), model{}, model{}
 	live.report(8, 0, 200_000)
 	m, _ := backUp(t, a, live)
-	if whole := Sliced(m.Parts, 5, format.V5{}); len(whole) != 1 {
-		t.Errorf("version 5 has %d tasks", len(whole))
-	}
-	parts := Sliced(m.Parts, 5, format.V6{})
+	parts := Sliced(m.Parts, 5)
 	crew := &Crew{Machines: []string{"one"}, Do: func(ctx context.Context, _ string, task Task) (Result, error) {
 		return (&Worker{Points: into}).Do(ctx, task)
 	}}

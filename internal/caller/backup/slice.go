@@ -20,8 +20,7 @@ func (s Slice) timesIn(x *index) (times []keys.Selection) {
 }
 
 // Sliced cuts up the parts that are over a machine's share of the points, so that so many machines can load them side by side.
-// It leaves them whole before version 6.
-func Sliced(parts []Part, machines int, cluster format.Speaker) (tasks []Part) {
+func Sliced(parts []Part, machines int) (tasks []Part) {
 	var total int64
 	for _, part := range parts {
 		total += part.Points
@@ -29,12 +28,12 @@ func Sliced(parts []Part, machines int, cluster format.Speaker) (tasks []Part) {
 	share := max(total/int64(max(machines, 1)), leastSlicePoints)
 	for _, part := range parts {
 		n := int(min((part.Points+share/2)/share, int64(machines)))
-		if n < 2 || format.Require(cluster, 6) != nil {
+		if n < 2 {
 			tasks = append(tasks, part)
 			continue
 		}
 		for i := range n {
-			_ = part.Slice.Set(cluster, Slice{i, n}) // It has reached that version.
+			format.Put(&part.Slice, Slice{i, n})
 			tasks = append(tasks, part)
 		}
 	}

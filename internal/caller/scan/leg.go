@@ -343,7 +343,7 @@ func (l *leg) call(at route.Place) {
 	l.env.Tally.Scans++
 	l.tried = append(l.tried, addr)
 	request := &protocol.ScanRequest{
-		Range: at.Route.ID, Generation: at.Route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span).WithExtras(), Bytes: uint32(l.replyBytes()),
+		Range: at.Route.ID, Generation: at.Route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
 		Whereabouts: l.word.wanted(), Popular: l.env.ForCopy, View: l.env.View, Elsewhere: elsewhere, Unchecked: l.unchecked,
 		ChangesSince: l.env.Inquiry.since(l.selection.Span.Start), AheadOf: l.env.AheadOf,
 	}
@@ -351,10 +351,10 @@ func (l *leg) call(at route.Place) {
 		format.Put(&request.PassesSurvey, true)
 	}
 	if l.pinned {
-		_ = request.Pins.Set(format.V6{}, l.env.Pins.On(addr)) // only a node that speaks it has any
+		format.Put(&request.Pins, l.env.Pins.On(addr))
 	}
 	if l.flanks != nil {
-		_ = request.Flanks.Set(l.env.Router, *l.flanks) // until then, the other blocks are passed over here
+		format.Put(&request.Flanks, *l.flanks)
 	}
 	call := l.env.Send(&route.Call{Addr: addr, Method: l.method(), Class: l.class(), ForRange: at.Route.ID, ForMany: l.env.ForCopy}, request)
 	l.calls = append(l.calls, scanCall{Call: call, route: at.Route, asked: l.selection.Span})

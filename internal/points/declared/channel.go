@@ -52,7 +52,7 @@ type Channel struct {
 	Interval time.Duration `json:"interval,omitzero"`
 	// MaxRate, if set, is the most that any but a Load can move in an hour.
 	MaxRate float64 `json:"rate,omitzero"`
-	// Valid, if set, has the values that are readings. Totals and increases take any other as a missed one. It needs version 6 of the cluster.
+	// Valid, if set, has the values that are readings. Totals and increases take any other as a missed one.
 	Valid ValueRange `json:"valid,omitzero" since:"6"`
 }
 
