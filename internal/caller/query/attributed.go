@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/attribute"
-	"meterline/internal/points/digest"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -56,6 +57,8 @@ type attributed struct {
 	candidates []string
 	narrowed   bool
 	held       int
+	// outages is set for a partial answer, which waits only once for a range that is down.
+	outages scan.Outages
 	// rows is set for a plan whose rows are each of one meter.
 	rows *selected
 }
@@ -82,8 +85,18 @@ func (x *attributed) begin() (err error) {
 	if err = x.noteLost(); err != nil || x.narrowed && len(x.candidates) == 0 || x.plan.Select.From >= x.plan.Select.To {
 		return err
 	}
+	if x.plan.Select.Partial {
+		x.outages = scan.Outages{}
+	}
+	if whole := &x.answer.source; x.plan.Source == plan.Loads {
+		if err = x.answer.run.setPresent(&whole.request); err != nil {
+			whole.lackAll(err)
+			return nil
+		}
+	}
 	if addsMeters(x.plan) {
-		return x.addUp()
+		x.answer.source.ready, err = x.addUp((*labelling).planTotal)
+		return err
 	}
 	x.rows, err = x.selectMeters()
 	return err
@@ -102,6 +115,31 @@ func (x *attributed) noteGaps(gaps []scan.Gap) {
 	for _, gap := range gaps {
 		x.answer.source.gaps = scan.AddGap(x.answer.source.gaps, gap, true)
 	}
+}
+
+// start begins a plain answer that goes into this one.
+func (x *attributed) start(p *plan.Plan) *Answer {
+	return x.startAs(&Answer{plan: p}, x.answer.run.host)
+}
+
+// holdingAll spares a long sweep a second read from pins, since all of it is kept anyway.
+type holdingAll struct{ Host }
+
+func (holdingAll) HeldBytes() int { return math.MaxInt }
+
+// startSweep is start for a total whose loads are to be added to others. label, if set, comes before each of its reads.
+func (x *attributed) startSweep(p *plan.Plan, label func(*run, *read.Request) error) *Answer {
+	return x.startAs(&Answer{plan: p, summand: true, label: label}, holdingAll{x.answer.run.host})
+}
+
+func (x *attributed) startAs(plain *Answer, host Host) *Answer {
+	request, err := compile(plain.plan)
+	if err != nil {
+		return Failed(err)
+	}
+	plain.run, plain.began = run{host: host, ctx: x.answer.run.ctx, outages: x.outages, whole: &x.answer.source.request}, host.Now()
+	plain.begin(request, &x.facts)
+	return plain
 }
 
 // end takes a plain answer that has been read or given up.
@@ -125,211 +163,25 @@ func (x *attributed) plain(times stretch) *plan.Plan {
 	return &p
 }
 
-// ofMeters narrows a plan to some meters, in place of any that it has.
-func ofMeters(p *plan.Plan, meters []string) *plan.Plan {
+// plainOf is plain for some meters, in place of any that the plan has.
+func (x *attributed) plainOf(meters []string, times stretch) *plan.Plan {
+	p := x.plain(times)
 	p.Select.Meters, p.Select.All, p.Select.Near = meters, false, nil
+	p.Select.Apart = p.Select.Apart || !x.namesMeters()
 	return p
 }
 
-// stay is some times at which a meter is wanted, with the values of By that it has then.
-type stay struct {
-	stretch
-	values []string
-}
+func (x *attributed) window() stretch { return stretch{x.plan.Select.From, x.plan.Select.To} }
 
-func sameStay(a, b stay) bool { return a.stretch == b.stretch && slices.Equal(a.values, b.values) }
+func (x *attributed) namesMeters() bool { return len(x.plan.Select.Meters) > 0 }
 
-// staysOn returns those of a meter's readings on a feeder, within some times.
-func (x *attributed) staysOn(m attribute.Meter, feeder string, within stretch) (stays []stay) {
-	for _, p := range m.On(feeder, x.facts.IDs, x.names) {
-		s := stay{stretch{max(p.From, within.from), min(p.To, within.to)}, p.Values[:len(x.plan.By)]}
-		switch n := len(stays) - 1; {
-		case s.empty() || !x.plan.Where.Holds(x.names, p.Values):
-		case n >= 0 && stays[n].to == s.from && slices.Equal(stays[n].values, s.values):
-			stays[n].to = s.to
-		default:
-			stays = append(stays, s)
-		}
-	}
-	return stays
-}
-
-// located is a meter, with the selected feeders that it has been on.
-type located struct {
-	meter   string
-	feeders []string
-	// stays has those on each feeder, or one list if they are the same on all.
-	stays [][]stay
-}
-
-// findStays looks up the attributes of some meters.
-func (x *attributed) findStays(meters []located, within stretch) error {
-	ids, found := make([]string, len(meters)), make(map[string]attribute.Meter, len(meters))
-	for i := range meters {
-		ids[i] = meters[i].meter
-	}
-	if err := x.Each(ids, func(m attribute.Meter) bool {
-		found[m[0].Meter] = m
+// keepsApart reports whether the plain answer takes an id on several feeders for several series.
+func (x *attributed) keepsApart() bool {
+	switch {
+	case x.facts.IDs == declared.IDsPerFeeder:
 		return true
-	}); err != nil {
-		return err
+	case addsMeters(x.plan):
+		return x.plan.Per == plan.PerFeeder
 	}
-	for i := range meters {
-		l, m := &meters[i], found[meters[i].meter]
-		for _, feeder := range l.feeders {
-			l.stays = append(l.stays, x.staysOn(m, feeder, within))
-		}
-		if len(l.stays) > 1 && !slices.ContainsFunc(l.stays, func(stays []stay) bool { return !slices.EqualFunc(stays, l.stays[0], sameStay) }) {
-			l.stays = l.stays[:1]
-		}
-	}
-	return x.noteLost()
-}
-
-// locate is findStays for meters whose feeders are not known. It leaves out those that the directory has on none of the selected.
-func (x *attributed) locate(meters []string, within stretch) (all []located, err error) {
-	directory := lookUp{run: &x.answer.run}
-	feeders, err := directory.feedersOfMeters(meters)
-	if err != nil {
-		return nil, err
-	}
-	for _, span := range directory.lost {
-		x.Lost = scan.AddGap(x.Lost, scan.Gap{Span: span, Lost: true, Reason: "an accepted loss may have taken entries of the directory"}, true)
-	}
-	for _, meter := range meters {
-		if on := slices.DeleteFunc(feeders[meter], func(feeder string) bool {
-			return len(x.feeders) > 0 && len(x.feeders.Near(keys.Feeders(feeder, feeder))) == 0
-		}); len(on) > 0 {
-			slices.SortFunc(on, keys.CompareIDs)
-			all = append(all, located{meter: meter, feeders: on})
-		}
-	}
-	return all, x.findStays(all, within)
-}
-
-// selected gives, by meter, the rows of the meters and times for which a plan's Where holds.
-type selected struct {
-	*attributed
-	// meters have yet to be looked up, and plans to be run.
-	meters  []string
-	plans   []*plan.Plan
-	current *Answer
-	piece   piece
-}
-
-func (x *attributed) selectMeters() (*selected, error) {
-	s := &selected{attributed: x, meters: x.candidates}
-	if !x.narrowed {
-		of := x.plan.Select
-		of.From, of.To = keys.MinTime, keys.MaxTime
-		listing := Run(x.answer.run.ctx, x.answer.run.host, &plan.Plan{Select: of, Source: plan.MeterNames})
-		var err error
-		for s.meters = nil; err == nil && listing.Next(); {
-			if s.meters, err = append(s.meters, listing.Digested().Meter), x.hold(attributedBytes); len(s.meters) > MaxAttributed {
-				err = errManyAttributed
-			}
-		}
-		if err = cmp.Or(x.end(listing), err); err != nil {
-			return nil, err
-		}
-	}
-	slices.SortFunc(s.meters, keys.CompareIDs)
-	s.meters = slices.Compact(s.meters)
-	return s, nil
-}
-
-// next makes the next run the source's current one.
-func (s *selected) next() bool {
-	src, r := &s.answer.source, &s.answer.run
-	for src.err == nil {
-		switch {
-		case s.current != nil && s.current.Next():
-			s.piece, src.current = piece{*s.current.Columns(), *s.current.Digested()}, &s.piece
-			return true
-		case s.current != nil:
-			src.stop(s.close())
-		case len(s.plans) > 0:
-			s.current, s.plans = Run(r.ctx, r.host, s.plans[0]), s.plans[1:]
-		case len(s.meters) > 0:
-			src.stop(s.planSome())
-		default:
-			return false
-		}
-	}
-	return false
-}
-
-// conclude is Answer.End for the plain answer that is being read, if any.
-func (x *attributed) conclude() {
-	if x != nil && x.rows != nil && x.rows.current != nil {
-		x.rows.current.End()
-		x.answer.source.stop(x.rows.close())
-	}
-}
-
-func (s *selected) close() (err error) {
-	if s != nil && s.current != nil {
-		err, s.current = s.end(s.current), nil
-	}
-	return err
-}
-
-// planSome has neighbours share a plan if they are wanted for the same times.
-func (s *selected) planSome() error {
-	window := stretch{s.plan.Select.From, s.plan.Select.To}
-	within := window
-	if s.plan.Source == plan.Latest { // it goes by the attributes at its end
-		if within.to == keys.MaxTime {
-			within.to = s.answer.run.host.TimeOfDay() + 1
-		}
-		within.from = within.to - 1
-	}
-	some := s.meters[:min(len(s.meters), MetersPerLook)]
-	s.meters = s.meters[len(some):]
-	meters, err := s.locate(some, within)
-	for _, l := range meters {
-		for i, stays := range l.stays {
-			for _, stay := range stays {
-				if s.plan.Source == plan.Latest {
-					stay.stretch = window
-				}
-				p := ofMeters(s.plain(stay.stretch), []string{l.meter})
-				if len(l.stays) > 1 {
-					p.Select.Feeders = []plan.FeederSpan{{First: l.feeders[i], Last: l.feeders[i]}}
-				}
-				s.add(p)
-			}
-		}
-	}
-	return err
-}
-
-func (s *selected) add(p *plan.Plan) {
-	if n := len(s.plans) - 1; n >= 0 {
-		if last := &s.plans[n].Select; last.From == p.Select.From && last.To == p.Select.To && slices.Equal(last.Feeders, p.Select.Feeders) {
-			last.Meters = append(last.Meters, p.Select.Meters...)
-			return
-		}
-	}
-	s.plans = append(s.plans, p)
-}
-
-// listMeters returns the starts of the keys of the meters that may bear on a total, by meter and then by feeder. The total then lacks whatever keys this could not read.
-func (x *attributed) listMeters(r *run, total *read.Request, wanted func(meter string) bool) (names []string, err error) {
-	reach := total.Reach()
-	rows := r.read(read.Request{Spans: total.Spans, Channels: total.Channels, From: reach.From, To: reach.To, Partial: total.Partial, Digest: &digest.Spec{Kind: digest.Meters}})
-	defer rows.Close()
-	for err == nil && rows.Next() {
-		if d := rows.Digested(); wanted(d.Meter) {
-			if names, err = append(names, d.Key()), x.hold(attributedBytes); len(names) > MaxAttributed {
-				err = errManyAttributed
-			}
-		}
-	}
-	gaps, failure := rows.Outcome()
-	for _, gap := range gaps {
-		total.Doubted = scan.AddGap(total.Doubted, gap, true)
-	}
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
-	return names, cmp.Or(err, failure)
+	return !x.namesMeters() || x.plan.Select.Apart && x.plan.Source <= plan.Summaries
 }

@@ -39,6 +39,10 @@ const clockSlack = int64(3 * time.Second)
 
 // setPresent ends a total of loads at the time that most clocks tell. They may be the wrong ones.
 func (r *run) setPresent(total *read.Request) error {
+	if r.whole != nil {
+		total.Digest.Window.Now, total.PresentInDoubt = r.whole.Digest.Window.Now, r.whole.PresentInDoubt
+		return nil
+	}
 	own := r.host.TimeOfDay()
 	now, latest, err := r.host.Present(r.ctx)
 	w := &total.Digest.Window

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -20,125 +20,128 @@ import (
 
 // A total by attributes gives each set of values a number, its label. Scans bring their meters' labels, and keepers add up by those.
 // The first sweep has the meters whose attributes last the whole window. Each other stretch of time has one of its own, so no share is ever split by a guess.
+// Every sweep merges an id's feeders just as the plain total does, so their sums add up to that.
 
 const (
 	// MaxSweeps bounds the stretches of one total.
 	MaxSweeps = 10_000
-	// fewToSweep are read by meter, which spares the search of their feeders.
+	// fewToSweep are read by id, which spares the search of their feeders.
 	fewToSweep = 256
-	// loadBytes is the memory of a load, with its copies.
-	loadBytes = 256
 )
 
 var (
 	errManySweeps = fmt.Errorf("%w: attributes change at too many different times in the window, where the limit is %d stretches; ask for a shorter one", route.ErrInvalid, MaxSweeps)
-	errManyLoads  = fmt.Errorf("%w: the total has more than %d rows; use longer buckets, a shorter window or fewer feeders", route.ErrInvalid, digest.MaxLabelledRows)
+	errManyRows   = fmt.Errorf("%w: the answer would have to hold more than %d rows; use longer buckets, a shorter window or fewer feeders", route.ErrInvalid, digest.MaxLabelledRows)
 	errNewFeeder  = fmt.Errorf("%w: a meter whose attributes depend on its feeder keeps getting new feeders during the query; ask again", route.ErrUnavailable)
 )
 
-// sweep is a plain total that goes into one by attributes.
-type sweep struct {
-	stretch
-	// byFeeder is for meters whose attributes differ between their feeders, which must then not be merged.
-	byFeeder bool
-}
-
-// labelling is one attempt at such a total.
+// labelling is one attempt at such a total, or at the increases of some meters.
 type labelling struct {
 	*attributed
-	window stretch
-	// values has those of each label, and labels goes by their text.
-	values [][]string
-	labels map[string]uint32
-	// later has the labels of each sweep that is still to come: by meter, or by feeder and meter.
-	later map[sweep]map[keys.Series]uint32
-	// feedersOf has all that are known of the meters in sweeps by feeder.
-	feedersOf map[string][]string
-	sums      map[labelledFeeder]*digest.Total
-	loads     int
-	// last is the request of the latest sweep.
-	last *read.Request
+	tally
+	// later has the meters of each sweep that is still to come.
+	later map[stretch]map[string]member
 }
 
-type labelledFeeder struct {
-	feeder string
+// member is a meter in a sweep. It has one label, or else labels on its feeders.
+type member struct {
 	label  uint32
+	labels map[string]uint32
+	// byID is as canReadByID says, and returns that its loads are to be joined with those of other sweeps.
+	byID, returns bool
 }
 
-// addUp makes the whole answer ready.
-func (x *attributed) addUp() (err error) {
+// addUp returns all the rows of the sweeps that first plans, or makes itself.
+func (x *attributed) addUp(first func(*labelling) error) (all []piece, err error) {
+	held := x.held
 	for range maxReads {
-		l := labelling{attributed: x, window: stretch{x.plan.Select.From, x.plan.Select.To}, labels: map[string]uint32{}, sums: map[labelledFeeder]*digest.Total{}}
-		if x.held, err = 0, l.sweepAll(); err == nil {
-			x.answer.source.ready = l.pieces()
+		l := labelling{attributed: x, tally: newTally(x), later: map[stretch]map[string]member{}}
+		x.held = held
+		err = first(&l)
+		for _, s := range slices.SortedFunc(maps.Keys(l.later), compareStretches) {
+			if err == nil {
+				err = l.sweepLater(s, l.later[s])
+			}
 		}
-		if !errors.Is(err, errNewFeeder) {
+		if err == nil {
+			return l.pieces(), nil
+		} else if !errors.Is(err, errNewFeeder) {
 			break
 		}
 	}
-	return err
+	return nil, err
 }
 
-func (l *labelling) sweepAll() (err error) {
-	if len(l.plan.Select.Meters) > 0 {
-		err = l.planMeters()
-	} else {
-		err = l.sweepFeeders(sweep{stretch: l.window}, l.candidates, l.narrowed, l.labelFirst)
-	}
-	for _, s := range slices.SortedFunc(maps.Keys(l.later), func(a, b sweep) int {
-		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to), cmp.Compare(oneIf(a.byFeeder), oneIf(b.byFeeder)))
-	}) {
-		if err == nil {
-			err = l.sweepLater(s, l.later[s])
-		}
-	}
-	return err
+func compareStretches(a, b stretch) int {
+	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
 }
 
-func oneIf(holds bool) int {
-	if holds {
-		return 1
+// planTotal makes the first sweep, unless the selection is of meters.
+func (l *labelling) planTotal() error {
+	if !l.namesMeters() {
+		return l.sweepFeeders(l.window(), l.candidates, l.narrowed, l.labelFirst)
 	}
-	return 0
-}
-
-func (l *labelling) labelOf(values []string) uint32 {
-	text := strings.Join(values, "\x00")
-	label, known := l.labels[text]
-	if !known {
-		label = uint32(len(l.values))
-		l.labels[text], l.values = label, append(l.values, values)
-	}
-	return label
-}
-
-// planMeters is for a selection of meters, which has no first sweep.
-func (l *labelling) planMeters() error {
-	l.later, l.feedersOf = map[sweep]map[keys.Series]uint32{}, map[string][]string{}
 	for some := range slices.Chunk(l.candidates, MetersPerLook) {
-		meters, err := l.locate(some, l.window)
-		for i := 0; err == nil && i < len(meters); i++ {
-			err = l.putOff(&meters[i])
-		}
-		if err != nil {
+		meters, err := l.locate(some, l.window())
+		if err = cmp.Or(err, l.putOffAll(meters)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// planEach is for rows of each meter. It looks again for the feeders of those that an earlier attempt may have found on new ones.
+func (l *labelling) planEach(meters []located) (err error) {
+	if slices.ContainsFunc(meters, func(m located) bool { return m.isDivided() }) {
+		meters, err = l.locate(idsOf(meters), l.window())
+	}
+	return cmp.Or(err, l.putOffAll(meters))
+}
+
+// canReadByID reports whether a read of the meter's id gives the loads that the plain answer has of it.
+// Such a read joins the id's feeders, and takes readings at one time for copies.
+func (x *attributed) canReadByID(m *located) bool {
+	switch ids := x.facts.IDs; {
+	case x.namesMeters():
+		return true
+	case x.plan.Per == plan.PerFeeder || m.isDivided():
+		return false
+	default:
+		return len(m.feeders) == 1 || ids == declared.IDsPerFeeder || ids == declared.IDsUnique && x.plan.Per == plan.PerSelection
+	}
+}
+
+func (l *labelling) putOffAll(meters []located) (err error) {
+	for i := 0; err == nil && i < len(meters); i++ {
+		err = l.putOff(&meters[i])
+	}
+	return err
+}
+
 // putOff gives a meter's stays to later sweeps.
 func (l *labelling) putOff(m *located) error {
+	apart := m.isDivided() && l.keepsApart()
+	var own map[uint32]uint32
+	if !apart {
+		own = l.ownLabels(slices.Concat(m.stays...))
+	}
 	for i, stays := range m.stays {
+		if apart {
+			own = l.ownLabels(stays)
+		}
 		for _, stay := range stays {
-			s, name := sweep{stay.stretch, len(m.stays) > 1}, keys.Series{Meter: m.meter}
-			if s.byFeeder {
-				name.Feeder, l.feedersOf[m.meter] = m.feeders[i], m.feeders
+			if l.later[stay.stretch] == nil {
+				l.later[stay.stretch] = map[string]member{}
 			}
-			if l.later[s] == nil {
-				l.later[s] = map[keys.Series]uint32{}
+			common, each := l.labelOf(stay.values), l.later[stay.stretch][m.meter]
+			each.label, each.byID, each.returns = cmp.Or(own[common], common), l.canReadByID(m), own[common] != digest.NoLabel
+			if m.isDivided() {
+				if each.labels == nil {
+					each.labels = unwantedOn(m.feeders)
+				}
+				each.labels[m.feeders[i]] = each.label
 			}
-			l.later[s][name] = l.labelOf(stay.values)
+			l.later[stay.stretch][m.meter] = each
 			if err := l.hold(2 * attributedBytes); err != nil {
 				return err
 			}
@@ -150,20 +153,35 @@ func (l *labelling) putOff(m *located) error {
 	return nil
 }
 
+func unwantedOn(feeders []string) map[string]uint32 {
+	labels := make(map[string]uint32, len(feeders))
+	for _, feeder := range feeders {
+		labels[feeder] = digest.Unwanted
+	}
+	return labels
+}
+
 // labelled is the start of a meter's keys under a feeder, with its label.
 type labelled struct {
 	key   string
 	label uint32
 }
 
+// add leaves out an unwanted feeder, unless it is merged with the id's others.
+func (l *labelling) add(all []labelled, name keys.Series, label uint32) []labelled {
+	if label == digest.Unwanted && l.keepsApart() {
+		return all
+	}
+	return append(all, labelled{name.Key(), label})
+}
+
 // labelFirst plans the later sweeps too. It takes the result of listMeters.
 func (l *labelling) labelFirst(names []string) (all []labelled, err error) {
-	l.later, l.feedersOf = map[sweep]map[keys.Series]uint32{}, map[string][]string{}
+	clear(l.later)
 	for len(names) > 0 {
 		var meters []located
-		n := 0
-		for ; n < len(names); n++ {
-			name, _ := keys.ParseSeries(names[n]) // it was made by Series.Key
+		for ; len(names) > 0; names = names[1:] {
+			name, _ := keys.ParseSeries(names[0]) // it was made by Series.Key
 			if last := len(meters) - 1; last >= 0 && meters[last].meter == name.Meter {
 				meters[last].feeders = append(meters[last].feeders, name.Feeder)
 			} else if len(meters) < 8*MetersPerLook {
@@ -172,63 +190,106 @@ func (l *labelling) labelFirst(names []string) (all []labelled, err error) {
 				break
 			}
 		}
-		if err := l.findStays(meters, l.window); err != nil {
-			return nil, err
-		}
-		for i := range meters {
-			m := &meters[i]
-			if stays := m.stays[0]; len(m.stays) == 1 && len(stays) == 1 && stays[0].stretch == l.window {
-				for _, key := range names[:len(m.feeders)] {
-					all = append(all, labelled{key, l.labelOf(stays[0].values)})
-				}
-			} else if err := l.putOff(m); err != nil {
-				return nil, err
+		meters, err = l.findStays(meters, l.window())
+		for i := 0; err == nil && i < len(meters); i++ {
+			if m := &meters[i]; slices.ContainsFunc(m.stays, func(stays []stay) bool { return len(stays) > 0 && stays[0].stretch != l.window() }) {
+				err = l.putOff(m)
+			} else {
+				all = l.addSteady(all, m)
 			}
-			names = names[len(m.feeders):]
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return all, nil
 }
 
-func (l *labelling) sweepLater(s sweep, labels map[keys.Series]uint32) error {
-	var meters []string
-	for name := range labels {
-		meters = append(meters, name.Meter)
+// addSteady takes a meter whose stays last the whole window.
+func (l *labelling) addSteady(all []labelled, m *located) []labelled {
+	for i, feeder := range m.feeders {
+		label := digest.Unwanted
+		if stays := m.stays[min(i, len(m.stays)-1)]; len(stays) > 0 {
+			label = l.labelOf(stays[0].values)
+		}
+		all = l.add(all, keys.Series{Feeder: feeder, Meter: m.meter}, label)
 	}
-	slices.Sort(meters)
-	meters = slices.Compact(meters)
-	if !s.byFeeder && l.plan.Per != plan.PerFeeder && (len(meters) <= fewToSweep || len(l.plan.Select.Meters) > 0) {
-		p := ofMeters(l.plain(s.stretch), meters)
-		p.Per = plan.PerMeter
-		return l.take(p, nil, func(d *read.Digested) (uint32, string) { return labels[keys.Series{Meter: d.Meter}], d.Channel })
+	return all
+}
+
+func (l *labelling) sweepLater(s stretch, members map[string]member) (err error) {
+	var byID, divided, others []string
+	for _, meter := range slices.Sorted(maps.Keys(members)) {
+		switch m := members[meter]; {
+		case m.byID && m.labels != nil:
+			divided = append(divided, meter)
+		// Keepers would have to send each of the loads of one that returns anyway.
+		case m.byID && (len(members) <= fewToSweep || m.returns || l.namesMeters() || !addsMeters(l.plan)):
+			byID = append(byID, meter)
+		default:
+			others = append(others, meter)
+		}
 	}
-	return l.sweepFeeders(s, meters, true, func(names []string) (all []labelled, err error) {
+	if len(byID) > 0 {
+		err = l.take(l.startSweep(l.plainOfEach(byID, s), nil), func(d *read.Digested) (uint32, string) { return members[d.Meter].label, d.Channel })
+	}
+	if err == nil && len(divided) > 0 {
+		err = l.sweepDivided(s, divided, members)
+	}
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	return l.sweepFeeders(s, others, true, func(names []string) (all []labelled, err error) {
 		for _, key := range names {
 			name, _ := keys.ParseSeries(key) // it was made by Series.Key
-			if !s.byFeeder {
-				name.Feeder = ""
-			} else if !slices.Contains(l.feedersOf[name.Meter], name.Feeder) {
-				return nil, errNewFeeder
+			m := members[name.Meter]
+			if m.labels != nil {
+				if m.label = m.labels[name.Feeder]; m.label == digest.NoLabel {
+					return nil, errNewFeeder
+				}
 			}
-			if label, has := labels[name]; has {
-				all = append(all, labelled{key, label})
-			}
+			all = l.add(all, name, m.label)
 		}
 		return all, nil
 	})
 }
 
+func (l *labelling) plainOfEach(meters []string, s stretch) *plan.Plan {
+	p := l.plainOf(meters, s)
+	p.Per = plan.PerMeter
+	return p
+}
+
+// sweepDivided reads by id some meters that have labels on their feeders.
+func (l *labelling) sweepDivided(s stretch, meters []string, members map[string]member) error {
+	var all []labelled
+	for _, meter := range meters {
+		for feeder, label := range members[meter].labels { // setLabels sorts them
+			all = l.add(all, keys.Series{Feeder: feeder, Meter: meter}, label)
+		}
+	}
+	sweep := l.startSweep(l.plainOfEach(meters, s), func(_ *run, total *read.Request) error {
+		setLabels(total, all)
+		return nil
+	})
+	if err := l.take(sweep, cutLabel); err != nil {
+		return err
+	}
+	now, err := l.findFeeders(meters)
+	if slices.ContainsFunc(now, func(m located) bool { return len(m.feeders) > len(members[m.meter].labels) }) {
+		return errNewFeeder
+	}
+	return err
+}
+
 // sweepFeeders has keepers add up the meters that label chooses: among some ascending ones if only is set, or else among all.
 // Those are listed as part of each read, so whatever makes a read suspect has them listed again.
-func (l *labelling) sweepFeeders(s sweep, meters []string, only bool, label func(names []string) ([]labelled, error)) error {
-	p := l.plain(s.stretch)
-	if p.Select.Meters, p.Select.All = nil, len(p.Select.Feeders) == 0; s.byFeeder {
-		p.Per = plan.PerFeeder
-	}
+func (l *labelling) sweepFeeders(s stretch, meters []string, only bool, label func(names []string) ([]labelled, error)) error {
+	p := l.plain(s)
 	if only && len(meters) <= attributes.MaxNarrowed && p.Select.HasManyFeeders() {
 		p.Select.Near = meters
 	}
-	return l.take(p, func(r *run, total *read.Request) error {
+	err := l.take(l.startSweep(p, func(r *run, total *read.Request) error {
 		held := l.held
 		names, err := l.listMeters(r, total, func(meter string) bool {
 			_, among := slices.BinarySearch(meters, meter)
@@ -238,68 +299,36 @@ func (l *labelling) sweepFeeders(s sweep, meters []string, only bool, label func
 			return err
 		}
 		all, err := label(names)
-		slices.SortFunc(all, func(a, b labelled) int { return strings.Compare(a.key, b.key) })
-		var labels digest.Labels
-		for _, each := range all {
-			labels.Meters, labels.Numbers = append(labels.Meters, each.key), append(labels.Numbers, each.label)
-		}
 		l.held = held // the next sweep can have that memory
-		format.Put(&total.Digest.Labels, labels)
+		setLabels(total, all)
 		return err
-	}, func(d *read.Digested) (uint32, string) { return digest.CutLabel(d.Channel) })
-}
-
-// holdingAll spares a long sweep a second read from pins, since all of it is kept anyway.
-type holdingAll struct{ Host }
-
-func (holdingAll) HeldBytes() int { return math.MaxInt }
-
-// take runs a sweep, and adds its loads to the sums.
-func (l *labelling) take(p *plan.Plan, label func(*run, *read.Request) error, labelOf func(*read.Digested) (label uint32, channel string)) error {
-	host := l.answer.run.host
-	plain := &Answer{plan: p, run: run{host: holdingAll{host}, ctx: l.answer.run.ctx}, began: host.Now(), summand: true, label: label}
-	request, err := compile(p)
-	if err != nil {
-		return err
-	}
-	for plain.begin(request, &l.facts); err == nil && plain.Next(); {
-		d := plain.Digested()
-		label, channel := labelOf(d)
-		group := labelledFeeder{label: label}
-		if l.plan.Per == plan.PerFeeder {
-			group.feeder = d.Feeder
-		}
-		if l.sums[group] == nil {
-			l.sums[group] = new(digest.Total)
-		}
-		sum := l.sums[group]
-		before := sum.Len()
-		request.Digest.Widen(d.Loads, l.window.from, l.window.to)
-		sum.AddLoads([]byte(channel), d.Loads)
-		if l.loads, err = l.loads+sum.Len()-before, l.hold(loadBytes*(sum.Len()-before)); l.loads > digest.MaxLabelledRows {
-			err = errManyLoads
-		}
-	}
-	l.last = &plain.source.request
-	if err = cmp.Or(err, l.end(plain)); errors.Is(err, read.ErrTotalTooLarge) && label != nil {
-		return errManyLoads
+	}), cutLabel)
+	if errors.Is(err, read.ErrTotalTooLarge) && addsMeters(l.plan) {
+		return errManyRows
 	}
 	return err
 }
 
-// pieces returns the answer by feeder, values and channel.
-func (l *labelling) pieces() (all []piece) {
-	if l.last == nil {
-		return nil
+func setLabels(total *read.Request, all []labelled) {
+	slices.SortFunc(all, func(a, b labelled) int { return strings.Compare(a.key, b.key) })
+	var labels digest.Labels
+	for _, each := range all {
+		labels.Meters, labels.Numbers = append(labels.Meters, each.key), append(labels.Numbers, each.label)
 	}
-	whole := l.answer.source.request
-	whole.Digest.Window.Now, whole.PresentInDoubt = l.last.Digest.Window.Now, l.last.PresentInDoubt
-	for _, group := range slices.SortedFunc(maps.Keys(l.sums), func(a, b labelledFeeder) int {
-		return cmp.Or(keys.CompareIDs(a.feeder, b.feeder), slices.Compare(l.values[a.label], l.values[b.label]))
-	}) {
-		for _, c := range finish(&whole, l.sums[group].Take()) {
-			all = append(all, piece{digested: read.Digested{Series: keys.Series{Feeder: group.feeder, Channel: c.Channel}, Attributes: l.values[group.label], Loads: c.Loads}})
+	format.Put(&total.Digest.Labels, labels)
+}
+
+func cutLabel(d *read.Digested) (label uint32, channel string) { return digest.CutLabel(d.Channel) }
+
+// take reads a sweep into the tally.
+func (l *labelling) take(sweep *Answer, labelOf func(*read.Digested) (label uint32, channel string)) (err error) {
+	for err == nil && sweep.Next() {
+		d := *sweep.Digested()
+		sweep.source.request.Digest.Widen(d.Loads, l.plan.Select.From, l.plan.Select.To)
+		var label uint32
+		if label, d.Channel = labelOf(&d); label >= digest.FirstLabel {
+			err = l.count(label, &d)
 		}
 	}
-	return all
+	return cmp.Or(err, l.end(sweep))
 }

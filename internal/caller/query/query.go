@@ -95,7 +95,7 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 		a.source.beginFromCopies(feeders)
 		return
 	}
-	a.source.undeclared = a.source.undeclared && !a.summand // it keeps to the declarations that it was given
+	a.source.undeclared = a.source.undeclared && a.run.whole == nil // it keeps to the declarations that it was given
 	if search := a.source.search; a.label != nil {
 		a.source.search = func(total *read.Request) error {
 			if err := a.label(&a.run, total); err != nil {

@@ -31,6 +31,8 @@ type run struct {
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
+	// whole, if set, is the request of the answer by attributes that this one goes into. All of those share its declarations, its present and their outages.
+	whole *read.Request
 	// facts are the declarations that a total goes by.
 	facts declared.Facts
 	// shared is what it took to read the declarations, for this query and any that began with it.

@@ -92,7 +92,10 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 		}
 		r.facts, s.undeclared = *facts, facts.Unsure
 		request.Digest.Declare(*facts, request.Channels)
-		if r.outages, s.search = (scan.Outages{}), r.findOutages; p.Source == plan.Loads {
+		if r.whole == nil {
+			r.outages = scan.Outages{}
+		}
+		if s.search = r.findOutages; p.Source == plan.Loads {
 			s.search = r.findFar
 			err = r.setPresent(request)
 		}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -25,10 +26,9 @@ type totals struct {
 	lanes      *lanes.Lanes
 	mask       digest.Mask
 	key        []byte
-	// own has the series' loads in a total with labels, until its label is sure. labelled says that it has one.
-	own      digest.Total
-	label    uint32
-	labelled bool
+	// own has the series' loads in a total with labels, until label is sure. That is for those of digest.NoLabel.
+	own   digest.Total
+	label uint32
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -99,11 +99,15 @@ func (t *totals) giveOut(out *read.Digested) {
 	next := &t.summed[0]
 	*out = read.Digested{Series: t.summedGroup, Loads: next.Loads}
 	out.Channel = next.Channel
-	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
+	channel := next.Channel
+	if !t.spec.Labels.IsZero() {
+		_, channel = digest.CutLabel(channel)
+	}
+	if stays := t.summedStays[channel]; len(stays) > 0 {
 		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {
 			stays = stays[1:]
 		}
-		if out.Feeder, t.summedStays[next.Channel] = stays[0].Feeder, stays; len(stays) > 1 {
+		if out.Feeder, t.summedStays[channel] = stays[0].Feeder, stays; len(stays) > 1 {
 			out.Loads = next.Loads[:sort.Search(len(next.Loads), func(i int) bool { return next.Loads[i].Start >= stays[1].Start })]
 		}
 	}
@@ -132,9 +136,8 @@ func (t *totals) add(p *read.Part) {
 		t.endSeries()
 		t.series = name
 	}
-	// A meter that is merged has one label on all the feeders where it was listed.
-	if labels, set := t.spec.Labels.Get(); set && !t.labelled {
-		t.label, t.labelled = labels.Of(keyOfMeter(p.Series))
+	if labels, set := t.spec.Labels.Get(); set && t.label == digest.NoLabel {
+		t.label, _ = labels.Of(keyOfMeter(p.Series))
 	}
 	if p.Crowded {
 		t.integrator.DoubtSilences()
@@ -174,20 +177,28 @@ func (t *totals) endSeries() {
 		}
 		t.stays[t.series.Channel] = stays
 	}
-	t.ofSeries().AddShares(t.spec, []byte(t.series.Channel), t.integrator.Finish())
-	if t.check(); !t.spec.Labels.IsZero() {
-		for _, c := range t.own.Take() {
-			if t.labelled {
-				t.total.AddLoads(digest.AppendLabelled(nil, t.label, c.Channel), c.Loads)
-			}
-		}
-		t.labelled = false
+	if shares := t.integrator.Finish(); t.spec.Labels.IsZero() {
+		t.total.AddShares(t.spec, []byte(t.series.Channel), shares)
+	} else {
+		t.own.AddShares(t.spec, digest.AppendLabelled(nil, t.label, t.series.Channel), shares)
+		t.check()
+		t.passOnLabelled()
 	}
 	if err := t.integrator.Err(); err != nil {
 		t.query.Fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}
 	t.check()
 	t.integrator.Reset()
+}
+
+func (t *totals) passOnLabelled() {
+	for _, c := range t.own.Take() {
+		label, channel := digest.CutLabel(c.Channel)
+		if label = cmp.Or(label, t.label); label >= digest.FirstLabel {
+			t.total.AddLoads(digest.AppendLabelled(nil, label, channel), c.Loads)
+		}
+	}
+	t.label = digest.NoLabel
 }
 
 func (t *totals) check() {

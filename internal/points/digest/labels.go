@@ -19,6 +19,36 @@ const (
 	labelsPerCall        = 1 << 15
 )
 
+// Two labels stand for no attributes' values.
+const (
+	// NoLabel is for what has yet to be given one.
+	NoLabel uint32 = iota
+	// Unwanted is for readings that add nothing, but bear on those that their meter has on other feeders.
+	Unwanted
+	FirstLabel
+)
+
+// Turn gives a label to a register's steps from a time on.
+type Turn struct {
+	From  int64
+	Label uint32
+}
+
+// takeTurn gives s the label of the next step to be booked. It takes the times at which steps begin, and returns how many lie before the next turn.
+func (r *Register) takeTurn(s *Spreader, times []int64) int {
+	for len(r.Turns) > 1 && r.Turns[1].From <= times[r.booked] {
+		r.Turns = r.Turns[1:]
+	}
+	if len(r.Turns) > 0 {
+		s.Label = r.Turns[0].Label
+	}
+	if len(r.Turns) < 2 {
+		return len(times)
+	}
+	n, _ := slices.BinarySearch(times, r.Turns[1].From)
+	return n
+}
+
 // MostRows bounds a total's loads in the client.
 func (s *Spec) MostRows() int {
 	if s.Labels.IsZero() {
@@ -112,4 +142,35 @@ func (s *Spec) Widen(loads []Load, from, to int64) {
 			l.Sum, l.Held = l.Sum*share, l.Held*share
 		}
 	}
+}
+
+// Rejoin takes two widened loads of one id in one bucket, and makes l the load of both parts.
+// It changes nothing and reports false if they span more than the bucket, and so are of several meters.
+func (s *Spec) Rejoin(l, other *Load) bool {
+	meters := max(l.coverage.meters, other.coverage.meters)
+	parts := l.coverage.parts + other.coverage.parts
+	if parts > float64(meters)*(1+wholeSlack) {
+		return false
+	} else if parts > float64(meters)*(1-wholeSlack) {
+		parts = float64(meters)
+	}
+	switch share := other.Held / (l.Held + other.Held); {
+	case s.Increase:
+		l.Min, l.Max, l.Held = l.Min+other.Min, l.Max+other.Max, max(l.Held, other.Held)
+	case l.Held == 0:
+		l.Min, l.Max, l.Held = other.Min, other.Max, other.Held
+	case other.Held > 0:
+		l.Min, l.Max, l.Held = between(l.Min, other.Min, share), between(l.Max, other.Max, share), l.Held+other.Held
+	}
+	l.Sum, l.Count, l.Estimated = l.Sum+other.Sum, max(l.Count, other.Count), max(l.Estimated, other.Estimated)
+	l.coverage.parts, l.coverage.meters = parts, meters
+	only := min(l.silences.only, other.silences.only)
+	l.silences.add(other.silences)
+	l.silences.only = only
+	return true
+}
+
+// between returns the mean of a and b in which b has some share. However it rounds, it lies between them.
+func between(a, b, share float64) float64 {
+	return min(max(a*(1-share)+b*share, min(a, b)), max(a, b))
 }

@@ -84,7 +84,10 @@ func (r *Register) markOutage(s *Spreader, p run.Points, last bool) {
 	}
 	start := s.BucketOf(end.Time).Start
 	at, listed := slices.BinarySearchFunc(s.List, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
-	if listed && start < end.Time && !r.Elsewhere.claimsMargin(s.Spec, near, last) {
+	if !listed || start >= end.Time || r.Elsewhere.claimsMargin(s.Spec, near, last) {
+		return
+	}
+	for ; at < len(s.List) && s.List[at].Start == start; at++ {
 		s.List[at].Doubtful, s.List[at].Estimated = s.List[at].Doubtful || found, true
 	}
 }

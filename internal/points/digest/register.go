@@ -27,6 +27,8 @@ type Register struct {
 	Outage    Outage
 	// Foreign are the steps of a unique id that readings on other feeders close.
 	Foreign timeline.Periods
+	// Turns ascend, and give the steps their labels.
+	Turns []Turn
 	// work is what its accounts have taken, in a frame's bytes.
 	work int
 }
@@ -126,8 +128,8 @@ func (r *Register) bookBy(a estimator.Account, s *Spreader, until int64) {
 	if r.afterGuess {
 		guessed = r.booked
 	}
-	for limit := min(len(times)-1, begun); r.booked < limit; {
-		i, end := r.booked, r.booked
+	for last := min(len(times)-1, begun); r.booked < last; {
+		i, end, limit := r.booked, r.booked, r.takeTurn(s, times[:last])
 		switch {
 		case times[i+1] <= w.From:
 			passed, _ := slices.BinarySearch(times[i+1:limit+1], w.From+1)

@@ -37,6 +37,8 @@ type Share struct {
 	// Estimated says that the figure rests on a guess, as a doubtful one does whether or not this is set.
 	Estimated bool
 	silences  silences
+	// Label is the Spreader's. It is not sent.
+	Label uint32
 }
 
 // No lesser value than vastValue overflows when it is multiplied by a time, and no value does in units of vastUnit.
@@ -69,6 +71,8 @@ type Spreader struct {
 	Spec *Spec
 	// List stops growing once it is past MaxRows.
 	List []Share
+	// Label goes to what is spread next. A bucket has a share for each.
+	Label uint32
 	// known is consecutive buckets, which the next series is likely to need too. The one last used is known[at].
 	known []Bucket
 	at    int
@@ -105,14 +109,19 @@ func (s *Spreader) InOneBucket(time, next int64) bool {
 }
 
 func (s *Spreader) of(b *Bucket) *Share {
-	if n := len(s.List); n > 0 && s.List[n-1].Start == b.Start {
+	if n := len(s.List); n > 0 && s.List[n-1].Start == b.Start && s.List[n-1].Label == s.Label {
 		return &s.List[n-1]
 	}
 	return s.begun(b)
 }
 
 func (s *Spreader) begun(b *Bucket) *Share {
-	s.List = append(s.List, Share{})
+	for i := len(s.List) - 1; i >= 0 && s.List[i].Start == b.Start; i-- {
+		if s.List[i].Label == s.Label {
+			return &s.List[i]
+		}
+	}
+	s.List = append(s.List, Share{Label: s.Label})
 	share := &s.List[len(s.List)-1]
 	share.Start, share.Length, share.whole = b.Start, float64(b.to-b.from), b.length()
 	return share

@@ -41,6 +41,7 @@ func (l *Lanes) giveHold(i int) {
 		next = l.readings[i+n].Time
 	}
 	l.lend(m, func(s *digest.Spreader) {
+		s.Label = l.labelOfHold(i)
 		s.AddHold(r.Time, r.Value, m.Hold)
 		s.MarkSilence(r.lane.declared.Interval, r.Time, m.Hold, next)
 	})

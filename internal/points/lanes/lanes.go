@@ -3,6 +3,7 @@
 package lanes
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,6 +27,9 @@ type Lanes struct {
 	spec     *digest.Spec
 	total    *digest.Total
 	channel  []byte
+	// firstLabel is that of the first lane that has one, and labelled is room for a channel with its label.
+	firstLabel uint32
+	labelled   []byte
 	// oneValue gives all readings at one time the value of the first, as a summary by meter does.
 	oneValue bool
 
@@ -75,6 +79,7 @@ type Stay struct {
 
 type lane struct {
 	feeder string
+	label  uint32
 	// track has copies too.
 	track
 	// meter has its latest reading, which if it is a load's holds until end.
@@ -98,7 +103,7 @@ type laneReading struct {
 }
 
 type meter struct {
-	// open has the share of its latest bucket, if it has begun one.
+	// open has the shares of its latest bucket, if it has begun one.
 	open []digest.Share
 	digest.Register
 	// source is the lane of the register's last value, and doubts are the times at which its lanes are in doubt.
@@ -145,6 +150,10 @@ func (l *Lanes) laneOf(series keys.Series) *lane {
 	if own == nil {
 		own = &lane{feeder: feeder, declared: l.spec.DeclarationOf(series.Key())}
 		l.lanes[feeder], l.channel = own, []byte(series.Channel)
+		if labels, set := l.spec.Labels.Get(); set {
+			own.label, _ = labels.Of(keys.Series{Feeder: feeder, Meter: series.Meter}.Key())
+			l.firstLabel = cmp.Or(l.firstLabel, own.label)
+		}
 		l.overlaps.declared = own.declared.Interval
 		l.outage.Note(&l.spec.Outages, series.Key())
 	}
@@ -248,6 +257,9 @@ func (l *Lanes) lend(m *meter, add func(*digest.Spreader)) {
 	l.spreader.List, m.Outage = append(l.spreader.List[:0], m.open...), l.outage
 	add(&l.spreader)
 	closed := max(len(l.spreader.List)-1, 0)
+	for closed > 0 && l.spreader.List[closed-1].Start == l.spreader.List[closed].Start {
+		closed--
+	}
 	if closed > 0 {
 		l.passOn(m, l.spreader.List[:closed])
 	}
@@ -257,13 +269,13 @@ func (l *Lanes) lend(m *meter, add func(*digest.Spreader)) {
 func (l *Lanes) passOn(m *meter, list []digest.Share) {
 	l.markDoubts(m, list)
 	l.overlaps.markShares(list)
-	l.total.AddShares(l.spec, l.channel, list)
+	l.addShares(list)
 }
 
 // noteStay keeps the feeder of each bucket's last reading.
 func (l *Lanes) noteStay(r *laneReading) {
 	n, w := len(l.stays), &l.spec.Window
-	if r.Time >= w.To || n > 0 && l.stays[n-1].Feeder == r.lane.feeder || n > digest.MaxRows {
+	if r.Time >= w.To || r.lane.label == digest.Unwanted || n > 0 && l.stays[n-1].Feeder == r.lane.feeder || n > digest.MaxRows {
 		return
 	}
 	stay := Stay{l.spreader.BucketOf(max(r.Time, w.From)).Start, r.lane.feeder}
@@ -285,6 +297,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	}
 	clear(l.lanes)
 	l.overlaps.reset()
+	l.firstLabel, l.spreader.Label = digest.NoLabel, digest.NoLabel
 	stays, l.outage, l.latest, l.series = l.stays, digest.Outage{}, nil, track{times: l.series.times[:0]}
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, digest.Elsewhere{}
 	return stays

@@ -121,6 +121,7 @@ func (l *Lanes) giveSteady(r *laneReading, at, most int) (n int) {
 		return 0
 	}
 	l.lend(m, func(s *digest.Spreader) {
+		s.Label = l.labelOf(r.lane)
 		n = s.AddSteady(times[at:], l.stay.Values[at:at+most], r.lane.declared.SteadyBand(times[at-cadence.Reach:at+1]))
 	})
 	if end := times[at+n]; n > 0 {

@@ -242,6 +242,9 @@ func (l *Lanes) giveStep(i int) {
 	if l.latest = m; m.take(r) {
 		l.overlaps.mark(l.stepsAround(i))
 	}
+	if m.source == r.lane {
+		l.noteTurn(m, r)
+	}
 	l.lend(m, func(s *digest.Spreader) { m.BookSome(s, max(digest.RegisterSight/len(l.meters), 8*cadence.Context)) })
 }
 

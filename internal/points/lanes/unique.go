@@ -45,6 +45,7 @@ func (l *Lanes) giveToSeries(i int) {
 			h.Estimated, h.Measured = true, 0
 		}
 		l.lend(m, func(s *digest.Spreader) {
+			s.Label = l.labelOf(r.lane)
 			s.AddHold(r.Time, r.Value, h)
 			s.MarkSilence(r.lane.declared.Interval, r.Time, h, cadence.NextAfter(l.series.times, at))
 		})
