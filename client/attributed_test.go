@@ -48,7 +48,8 @@ func pickOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(cho
 func newTown(t *testing.T, seed uint64) *town {
 	w := &town{t: t, r: rand.New(rand.NewPCG(seed, 0)), ids: []client.IDs{client.IDsUndeclared, client.IDsUnique, client.IDsPerFeeder}[seed%3], ordinary: seed/3%2 == 0}
 	f, db := startWithIDs(t, w.ids)
-	f.BlockPoints, f.FrameBytes, w.db = pickOf(w.r, 7, 60), pickOf(w.r, 1500, 1<<20), db
+	w.db = db
+	f.Shape(pickOf(w.r, 7, 60), pickOf(w.r, 1500, 1<<20))
 	for meter := range pickOf(w.r, 3, 6, 24) {
 		id, feeders := fmt.Sprint(meter), slices.Clone(townFeeders)
 		w.r.Shuffle(len(feeders), func(i, k int) { feeders[i], feeders[k] = feeders[k], feeders[i] })
