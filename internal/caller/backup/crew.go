@@ -45,7 +45,7 @@ type board struct {
 	parts []Part
 	stop  context.CancelCauseFunc
 
-	mu      sync.Mutex
+	mu      channelLock
 	changed *sync.Cond
 	states  []taskState
 	// near and waiting list positions in parts. They may list some that have since been taken.
@@ -62,6 +62,12 @@ type board struct {
 	// deniers are the machines whose last task ended in a Denial.
 	deniers map[string]bool
 }
+
+// channelLock is held while Progress runs, which may wait. A wait for a sync.Mutex would then stop the simulator's clock for good.
+type channelLock chan struct{}
+
+func (l channelLock) Lock()   { l <- struct{}{} }
+func (l channelLock) Unlock() { <-l }
 
 type taskState struct {
 	taken bool
@@ -92,7 +98,8 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	defer stop(nil)
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
 	b.deniers = map[string]bool{}
-	b.changed = sync.NewCond(&b.mu)
+	b.mu = make(channelLock, 1)
+	b.changed = sync.NewCond(b.mu)
 	for i, part := range parts {
 		// A reading is on its feeder before it leaves the empty one, so this order misses none.
 		if task.Action == Copy && keys.EmptyFeeder.End.Less(part.Span.End) {
