@@ -190,7 +190,7 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	case !remembered && piece.Since.Index() < s.evicted:
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index)}
 	}
-	if piece.Kind != whereabouts.Points {
+	if !piece.Kind.Stores() {
 		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)} // the model's ranges never vouch
 	}
 	if piece.Since.Index() < s.deleted {
