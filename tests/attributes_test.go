@@ -78,7 +78,7 @@ func TestABadRowOfAttributesNamesItsLineAndChangesNothing(t *testing.T) {
 	many := "meter,valid_from,tariff\n" + strings.Repeat("1,,night\n", 200_000)
 	for text, words := range map[string]string{
 		many + "2,soon,day\n": "line 200002", many + "2,,da": "line 200002", "meter,tariff\n1,a,b\n": "line 2", "meter,tariff\n1,\"a\nb\"\n": "line 2",
-		"meter,sum\n1,2\n": "line 1", "meter;tariff\n": "line 1", "": "line 1", "meter,tariff\n1,\"" + strings.Repeat("x", 2<<20): "after line 1",
+		"meter,sum\n1,2\n": "line 1", "id;tariff\n": "line 1", "": "line 1", "meter,tariff\n1,\"" + strings.Repeat("x", 5<<20): "after line 1",
 	} {
 		got := c.loadMeters(text)
 		check(t, expect(got.code != 0 && strings.Contains(got.text, words), "%.40q gives %v", text, got))

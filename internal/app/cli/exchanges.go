@@ -16,9 +16,9 @@ import (
 
 // exchangeOptions say which exchanges to declare or withdraw.
 type exchangeOptions struct {
-	one        params.Exchange
-	file, zone string
-	withdraw   bool
+	one    params.Exchange
+	file   string
+	reader params.ExchangeReader
 }
 
 func declareExchangeCommand() *cobra.Command {
@@ -42,16 +42,17 @@ A file is CSV with the columns meter,channel,time,final,initial, and perhaps fee
 	flags.StringVar(&o.one.Final, "final", "", "the old meter's last `reading`")
 	flags.StringVar(&o.one.Initial, "initial", "", "the new meter's first `reading`")
 	flags.StringVar(&o.file, "file", "", "a CSV `file` of exchanges, or - for standard input")
-	flags.StringVar(&o.zone, "tz", "", "the time `zone` of dates and local times (default UTC)")
+	addTextFlags(cmd, &o.reader.Options)
+	addDecimalFlag(cmd, &o.reader.Options)
 	strict(flags)
-	flags.BoolVar(&o.withdraw, "withdraw", false, "end those that are declared at these times")
+	flags.BoolVar(&o.reader.Withdraw, "withdraw", false, "end those that are declared at these times")
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		exchanges, err := o.read(cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
 		act, done := c.DeclareExchanges, "declared"
-		if o.withdraw {
+		if o.reader.Withdraw {
 			act, done = c.WithdrawExchanges, "withdrew"
 		}
 		return sayIfDone(cmd, act(cmd.Context(), exchanges), "%s %s", done, count(len(exchanges), "exchange"))
@@ -59,11 +60,8 @@ A file is CSV with the columns meter,channel,time,final,initial, and perhaps fee
 }
 
 func (o *exchangeOptions) read(stdin io.Reader) ([]client.Exchange, error) {
-	zone, err := params.Selection{Zone: o.zone}.Location()
-	reader := params.ExchangeReader{Zone: zone, Withdraw: o.withdraw}
+	reader := o.reader
 	switch {
-	case err != nil:
-		return nil, usageError{err}
 	case (o.file == "") == (o.one == params.Exchange{}):
 		return nil, usagef("describe one exchange, or give --file, and not both")
 	case o.file == "-":

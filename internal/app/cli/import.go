@@ -48,22 +48,18 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.BoolVar(&o.PeriodsElapsed, "periods-elapsed", false, "periods count the time since midnight, also on a day when the clocks change")
 	choice(cmd, &o.PeriodEdge, "period-edge", "when a period's reading is saved, or none if the file has no periods", csvimport.PeriodStart, csvimport.PeriodEnd, csvimport.NoPeriods)
 	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is", csvimport.DayStart, csvimport.DayEnd)
-	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
-	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
 	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where a series has the hour that comes twice only once; paired if its passes alternate",
 		csvimport.FirstPass, csvimport.SecondPass, csvimport.PairedPasses)
 	choice(cmd, &o.DoubledRows, "doubled-rows", "what two like rows are in the hour that comes twice", csvimport.BothPasses, csvimport.Copies)
 	parsed(cmd, &o.Separator, "separator", "the `character` between cells, or tab or space", parseSeparator)
-	parsed(cmd, &o.Decimal, "decimal", "the decimal `mark`: . or ,", parseDecimalMark)
-	flags.StringVar(&o.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8, or by its byte-order mark)")
+	addTextFlags(cmd, &o)
+	addDecimalFlag(cmd, &o)
 	flags.IntVar(&o.HeaderLine, "header-line", 0, "the `number` of the line that names the columns")
 	flags.StringSliceVar(&o.ColumnNames, "columns", nil, "`names` for all columns, in place of a header")
 	flags.StringSliceVar(&o.IgnoreColumns, "ignore-column", nil, "`columns` to leave out, by name or number")
 	flags.BoolVar(&o.SkipBadRows, "skip-bad-rows", false, "leave out rows that cannot be read, and go on")
 	flags.BoolVar(&o.LastWins, "last-wins", false, "of two values for one channel and time, save the later in the file")
-	flags.BoolVar(&o.IDsAsWritten, "ids-as-written", false, "believe ids such as 8812.0, and empty cells that look like merged ones")
 	flags.BoolVar(&o.NoBlankCells, "no-blank-cells", false, "between spaces, every row has all its cells")
-	flags.BoolVar(&o.WholeFile, "whole-file", false, "the file is not cut short, though its last row has no line end")
 	dryRun := flags.Bool("dry-run", false, "read the whole file and print its points as CSV, but save nothing")
 	strict(flags)
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
@@ -75,7 +71,6 @@ message names the flag that settles it. It is safe to import a file again.`,
 		if path, err := filepath.Abs(args[0]); err == nil && args[0] != "-" {
 			o.Folders = csvimport.FoldersOf(path)
 		}
-		o.Note = func(note string) { sayf(cmd.ErrOrStderr(), "note: %s", note) }
 		switch err = checkNotKilled(in); {
 		case err != nil:
 		case *dryRun:
@@ -205,11 +200,4 @@ func parseSeparator(text string) (rune, error) {
 		return rune(text[0]), nil
 	}
 	return 0, errors.New("give one of , ; | : ^ ~ tab space")
-}
-
-func parseDecimalMark(text string) (byte, error) {
-	if text != "." && text != "," {
-		return 0, errors.New("give . or ,")
-	}
-	return text[0], nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/scratch"
+	"meterline/internal/dataio/csvimport"
 	"meterline/internal/dataio/export"
 	"meterline/internal/dataio/params"
 )
@@ -73,20 +74,16 @@ If a line is bad, nothing is stored. A load that fails later is safe to repeat.`
 		Example: "  meterline meters load connections.csv --tz Europe/Berlin",
 		Args:    arguments(1, 1),
 	}
-	var s params.Selection
-	cmd.Flags().StringVar(&s.Zone, "tz", "", "the time `zone` of dates and local times (default UTC)")
+	var o csvimport.Options
+	addTextFlags(cmd, &o)
 	strict(cmd.Flags())
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
-		zone, err := s.Location()
-		if err != nil {
-			return usageError{err}
-		}
 		file, size, err := openToReadTwice(args[0], cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		table, err := params.AttributeFile{File: file, Size: size, Zone: zone}.Table()
+		table, err := params.AttributeFile(io.NewSectionReader(file, 0, size), o)
 		if err != nil {
 			return err
 		}

@@ -56,11 +56,11 @@ func (a *API) postAttributes(w http.ResponseWriter, r *http.Request) {
 }
 
 func readAttributes(r *http.Request) (table client.AttributeTable, err error) {
-	f, err := parseForm(r.URL.RawQuery, nil, "tz")
+	f, err := parseForm(r.URL.RawQuery, nil, textParameters...)
 	if err != nil {
 		return table, err
 	}
-	zone, err := f.selection().Location()
+	o, err := f.textOptions()
 	if err != nil {
 		return table, err
 	}
@@ -68,5 +68,5 @@ func readAttributes(r *http.Request) (table client.AttributeTable, err error) {
 	if err != nil {
 		return table, err
 	}
-	return params.AttributeFile{File: bytes.NewReader(body), Size: int64(len(body)), Zone: zone, Whole: true}.Table()
+	return params.AttributeFile(io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), o)
 }

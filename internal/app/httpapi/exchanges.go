@@ -54,12 +54,12 @@ func (a *API) actInParts(w http.ResponseWriter, r *http.Request, act func(contex
 }
 
 func readExchanges(r *http.Request) (exchanges []client.Exchange, withdraw bool, err error) {
-	f, err := parseForm(r.URL.RawQuery, nil, "tz", "withdraw")
+	f, err := parseForm(r.URL.RawQuery, nil, append([]string{"withdraw", "decimal"}, textParameters...)...)
 	if err != nil {
 		return nil, false, err
 	}
-	reader := params.ExchangeReader{Whole: true}
-	if reader.Zone, err = f.selection().Location(); err != nil {
+	var reader params.ExchangeReader
+	if reader.Options, err = f.textOptions(); err != nil {
 		return nil, false, err
 	}
 	if reader.Withdraw, err = f.flag("withdraw"); err != nil {

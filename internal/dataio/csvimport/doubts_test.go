@@ -48,3 +48,12 @@ func TestIDsThatAreInDoubt(t *testing.T) {
 		{"meter,meter_id,time,kwh\nDE01,DE01" + rest, Options{}, "/DE01" + at},
 	})
 }
+
+func TestALastCellThatIsTheLongestNeedsNoLineEnd(t *testing.T) {
+	const first = "/1/w 2026-01-01T00:00:00 "
+	checkFiles(t, []fileCase{
+		{"t,w\n2026-01-01,99\n2026-01-02,100", Options{}, first + "99; /1/w 2026-01-02T00:00:00 100"},
+		{"t,w\n2026-01-01,1.5\n2026-01-02,1.75", Options{}, first + "1.5; /1/w 2026-01-02T00:00:00 1.75"},
+		{"t,w\n2026-01-01,1.5\n2026-01-02,1234", Options{}, "!cut short"},
+	})
+}

@@ -38,6 +38,10 @@ type file struct {
 }
 
 func openFile(in io.Reader, encodingName string) (*file, error) {
+	return openText(in, encodingName, func(start []byte) (origin, bool) { return originOf(start), wasExport(start) })
+}
+
+func openText(in io.Reader, encodingName string, identify func(start []byte) (_ origin, endsItsRows bool)) (*file, error) {
 	f := &file{encoding: encoding.Nop}
 	if raw, ok := in.(interface {
 		io.ReaderAt
@@ -61,7 +65,7 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 	if bytes.HasPrefix(start, []byte("\ufeff")) && f.encoding != encoding.Nop && f.encoding != unicode.UTF8 {
 		return nil, errors.New("--encoding: the file has the byte-order mark of UTF-8; drop the flag")
 	}
-	f.origin, f.endsItsRows = originOf(start), wasExport(start)
+	f.origin, f.endsItsRows = identify(start)
 	f.text = bufio.NewReaderSize(f.decode(buffered), headBytes)
 	f.head, err = f.text.Peek(headBytes)
 	if f.complete = errors.Is(err, io.EOF); err != nil && !f.complete {
@@ -71,7 +75,7 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 	case bytes.HasPrefix(f.head, []byte("PK\x03\x04")):
 		return nil, errors.New("this is a zip archive or a spreadsheet; save it as CSV")
 	case bytes.HasPrefix(f.head, []byte("\x1f\x8b")):
-		return nil, errors.New("this is a gzip file; unpack it, or pipe it to `meterline import -`")
+		return nil, errors.New("this is a gzip file; unpack it, or pipe it in, with - for its name")
 	case bytes.IndexByte(f.head, 0) >= 0 && !f.hasExportHeader:
 		return nil, errors.New("the file holds zero bytes, so it is not UTF-8 text; if it is UTF-16, pass --encoding utf-16le")
 	case len(bytes.TrimSpace(f.head)) == 0:

@@ -38,19 +38,13 @@ func (s cellSize) atLeast(other cellSize) cellSize {
 // fills reports whether no cell so far goes on where this one ends. A cut takes the decimals first, so a value that has some has all its other digits.
 func (s cellSize) fills(longest cellSize) bool {
 	if longest.decimals > 0 {
-		return s.decimals == longest.decimals
+		return s.decimals >= longest.decimals
 	}
-	return s == longest
+	return s.length >= longest.length
 }
 
-// LastColumn applies that rule for other readers of CSV.
-type LastColumn struct{ longest cellSize }
-
-// Add takes a row's last cell, and reports whether those above it suggest a cut.
-func (c *LastColumn) Add(cell string) (short bool) {
-	size := sizeOfNumber(cell, '.')
-	c.longest = c.longest.atLeast(size)
-	return !size.fills(c.longest)
+func errMayBeCut(cell string) error {
+	return ambiguity{fmt.Errorf("the file ends in %.40q with no line end, so it may be cut short; if it is whole, pass --whole-file or add a line end", cell)}
 }
 
 // checkLastCell is for every row, as each shows how long its last cell can be.
@@ -66,10 +60,10 @@ func (r *reader) checkLastCell(record *row) error {
 	case isWord: // such as NaN, which no cut leaves of a number
 	case !record.unended:
 		r.longest = r.longest.atLeast(size)
-	case size.fills(r.longest):
+	case size.fills(r.longest) && (r.longest != cellSize{} || cell == ""): // a first cell has nothing to go by
 		r.options.notef("the last row has no line end; %.40q is as long as any cell above it, and was taken as whole", cell)
 	default:
-		return ambiguity{fmt.Errorf("the file ends in %.40q with no line end, so it may be cut short; if it is whole, pass --whole-file or add a line end", cell)}
+		return errMayBeCut(cell)
 	}
 	return nil
 }

@@ -47,6 +47,15 @@ func (r *row) width() int {
 	return n
 }
 
+func (r *row) filled() (cells int) {
+	for _, cell := range r.cells {
+		if cell != "" {
+			cells++
+		}
+	}
+	return cells
+}
+
 type rows struct {
 	// csv reads from text, and takes no more of it than a row.
 	csv   *csv.Reader

@@ -2,7 +2,7 @@ package params
 
 import (
 	"bytes"
-	"encoding/csv"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/base/safetext"
 	"meterline/internal/dataio/csvimport"
 	"meterline/internal/dataio/export"
 )
@@ -28,20 +27,15 @@ type Exchange struct{ Feeder, Meter, Channel, Time, Final, Initial string }
 
 // ExchangeReader reads exchanges to declare, or to withdraw, which needs no readings.
 type ExchangeReader struct {
-	// Zone is that of dates and local times.
-	Zone     *time.Location
+	// Of the options, One heeds only the zone.
+	csvimport.Options
 	Withdraw bool
-	// Whole says that a file was not cut, as a request's framing shows.
-	Whole bool
 }
 
 // One reads and checks an exchange.
 func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
-	e = client.Exchange{Feeder: text.Feeder, Meter: text.Meter, Channel: text.Channel}
-	if e.Feeder == `""` { // as a selection names the empty one
-		e.Feeder = ""
-	}
-	if e.Time, err = absolute(text.Time, r.Zone); err != nil {
+	e = client.Exchange{Feeder: feederAsTyped(text.Feeder), Meter: text.Meter, Channel: text.Channel}
+	if e.Time, err = absolute(text.Time, cmp.Or(r.Zone, time.UTC)); err != nil {
 		return e, fmt.Errorf("time: %w", err)
 	}
 	if !r.Withdraw {
@@ -57,62 +51,94 @@ func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
 
 // File reads CSV whose header names ExchangeColumns, in any order. The feeder may be left out.
 func (r ExchangeReader) File(file io.Reader) (all []client.Exchange, err error) {
+	tooMany := fmt.Errorf("the limit is %d exchanges, and %d MiB, at a time", client.MaxExchanges, maxExchangeBytes>>20)
 	data, err := io.ReadAll(io.LimitReader(file, maxExchangeBytes+1))
+	if err != nil || len(data) > maxExchangeBytes {
+		return nil, cmp.Or(err, tooMany)
+	}
+	records, columns, err := r.open(data)
 	if err != nil {
 		return nil, err
 	}
-	rows := csv.NewReader(bytes.NewReader(data))
-	rows.ReuseRecord, rows.TrimLeadingSpace = true, true
-	var text Exchange
-	var last csvimport.LastColumn
-	cells, err := text.cellsOf(rows)
-	for err == nil {
-		var row []string
-		start := rows.InputOffset()
-		if row, err = rows.Read(); len(data) > maxExchangeBytes || err == nil && len(all) == client.MaxExchanges {
-			return nil, fmt.Errorf("the limit is %d exchanges, and %d MiB, at a time", client.MaxExchanges, maxExchangeBytes>>20)
-		} else if err != nil {
-			break
-		}
-		raw := string(data[start:rows.InputOffset()])
-		for i, cell := range row {
-			if strings.HasSuffix(cell, " ") && !strings.Contains(raw, `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`) {
-				cell = strings.TrimSpace(cell)
-			}
-			*cells[i] = safetext.FromCell(cell)
-		}
-		e, err := r.One(text)
-		if cell := row[len(row)-1]; last.Add(cell) && !r.Whole && !strings.ContainsAny(raw[len(raw)-1:], "\r\n\"") {
-			err = fmt.Errorf("the file ends in %.40q with no line end, so it may be cut short; if it is whole, add a line end", cell)
-		}
+	for record, err := range records.All() {
 		if err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
+			return nil, err
+		} else if len(all) == client.MaxExchanges {
+			return nil, tooMany
+		}
+		e, err := r.fromRecord(record, columns)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", record.Line, err)
 		}
 		all = append(all, e)
 	}
-	if errors.Is(err, io.EOF) {
-		return all, nil
-	}
-	return nil, err
+	return all, nil
 }
 
-// cellsOf reads the header, and returns where each column goes.
-func (e *Exchange) cellsOf(rows *csv.Reader) (cells []*string, err error) {
+// open also returns the position of each of ExchangeColumns, or -1.
+func (r ExchangeReader) open(data []byte) (*csvimport.Records, map[string]int, error) {
 	wanted := "the first line names the columns, each once, from " + strings.Join(ExchangeColumns, ",")
-	header, err := rows.Read()
-	if err != nil {
-		return nil, errors.New(wanted)
+	records, err := csvimport.OpenRecords(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), strings.Join(ExchangeColumns, ","), r.Options)
+	if errors.Is(err, csvimport.ErrNoHeader) {
+		return nil, nil, errors.New(wanted)
+	} else if err != nil {
+		return nil, nil, err
 	}
-	targets := []*string{&e.Feeder, &e.Meter, &e.Channel, &e.Time, &e.Final, &e.Initial}
-	for _, name := range header {
-		at := slices.Index(ExchangeColumns, strings.ToLower(strings.Trim(name, " \ufeff")))
-		if at < 0 || slices.Contains(cells, targets[at]) {
-			return nil, fmt.Errorf("%s, and it has %.32q", wanted, name)
+	columns := map[string]int{}
+	for _, name := range ExchangeColumns {
+		columns[name] = -1
+	}
+	for i, given := range records.Names {
+		at := slices.IndexFunc(ExchangeColumns, func(name string) bool {
+			return csvimport.IsCalled(given, name) || name == "meter" && csvimport.IsMeterName(given) || name == "feeder" && csvimport.IsFeederName(given)
+		})
+		if at >= 0 && columns[ExchangeColumns[at]] < 0 {
+			columns[ExchangeColumns[at]] = i
+		} else if given != "" {
+			return nil, nil, fmt.Errorf("%s, and it has %.32q", wanted, given)
 		}
-		cells = append(cells, targets[at])
 	}
-	return cells, nil
+	needed := []string{"time", "final", "initial"}
+	if r.Withdraw {
+		needed = needed[:1]
+	}
+	if at := slices.IndexFunc(needed, func(name string) bool { return columns[name] < 0 }); at >= 0 {
+		return nil, nil, fmt.Errorf("%s, and it lacks %s", wanted, needed[at])
+	}
+	if !r.Withdraw {
+		records.SetNumbers(columns["final"], columns["initial"])
+	}
+	return records, columns, records.SetTimes(columns["time"])
+}
+
+func (r ExchangeReader) fromRecord(record *csvimport.Record, columns map[string]int) (e client.Exchange, err error) {
+	var feederErr, meterErr error
+	e.Feeder, feederErr = record.ID(columns["feeder"])
+	e.Meter, meterErr = record.ID(columns["meter"])
+	e.Channel, e.Feeder = record.Text(columns["channel"]), feederAsTyped(e.Feeder)
+	if e.Time, err = record.Time(); err == nil && e.Time.IsZero() {
+		err = errors.New("time: it is empty")
+	}
+	if err = cmp.Or(feederErr, meterErr, err); err != nil {
+		return e, err
+	}
+	if !r.Withdraw {
+		if e.Final, err = record.Number(columns["final"]); err != nil {
+			return e, fmt.Errorf("final: %w", err)
+		}
+		if e.Initial, err = record.Number(columns["initial"]); err != nil {
+			return e, fmt.Errorf("initial: %w", err)
+		}
+	}
+	return e, e.Check()
+}
+
+// feederAsTyped takes two quotation marks for the empty one, as a selection does.
+func feederAsTyped(feeder string) string {
+	if feeder == `""` {
+		return ""
+	}
+	return feeder
 }
 
 // WriteExchanges writes what File reads.
@@ -126,4 +152,12 @@ func WriteExchanges(file io.Writer, exchanges []client.Exchange) error {
 		return nil
 	})
 	return err
+}
+
+// DecimalMark reads a point or a comma.
+func DecimalMark(text string) (byte, error) {
+	if text != "." && text != "," {
+		return 0, errors.New("give . or ,")
+	}
+	return text[0], nil
 }

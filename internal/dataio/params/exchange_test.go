@@ -19,7 +19,7 @@ func TestAFileOfExchangesReadsBackAsItWasWritten(t *testing.T) {
 		t.Fatalf("wrote %q, %v", file.String(), err)
 	}
 	for _, text := range []string{file.String(), strings.TrimSpace(file.String()) + ".0", "\ufeff" + strings.ReplaceAll(file.String(), "\n", "\r\n")} {
-		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err != nil || !slices.Equal(got, want) {
+		if got, err := (ExchangeReader{}).File(strings.NewReader(text)); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%q gives %+v, %v", text, got, err)
 		}
 	}
@@ -28,12 +28,12 @@ func TestAFileOfExchangesReadsBackAsItWasWritten(t *testing.T) {
 func TestABadFileOfExchangesIsRefused(t *testing.T) {
 	const header = "meter,channel,time,final,initial\n"
 	for text, complaint := range map[string]string{
-		"":                              "names the columns",
-		"1,e,2026-01-01,5,0\n":          "names the columns",
-		"meter,meter\n":                 "each once",
-		header + "1,e,2026-01-01,5\n":   "line 2",
-		header + "1,e,now,5,0\n":        "line 2: time",
-		header + "1,e,1767225600,5,0\n": "line 2: time",
+		"":                            "names the columns",
+		"1,e,2026-01-01,5,0\n":        "names the columns",
+		"meter,meter\n":               "each once",
+		header + "1,e,2026-01-01,5\n": "line 2",
+		header + "1,e,now,5,0\n":      "line 2: time",
+		header + "1,e,46023,5,0\n":    "line 2: time",
 		header + "1,e,2026-01-01T00:00:00.0001Z,5,0\n": "whole milliseconds",
 		header + "1,e,2026-01-01,NaN,0\n":              "finite",
 		header + ",e,2026-01-01,5,0\n":                 "needs a meter",
@@ -41,21 +41,21 @@ func TestABadFileOfExchangesIsRefused(t *testing.T) {
 
 		header + "1,e,2026-01-01,5,20.5\n2,e,2026-01-01,5,2": "cut short",
 	} {
-		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), complaint) {
+		if got, err := (ExchangeReader{}).File(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%q gives %+v, %v", text, got, err)
 		}
 	}
 }
 
 func TestAnExchangeNamesTheEmptyFeederAsASelectionDoes(t *testing.T) {
-	e, err := ExchangeReader{Zone: time.UTC, Withdraw: true}.One(Exchange{Feeder: `""`, Meter: "1", Channel: "kwh", Time: "2026-01-01"})
+	e, err := ExchangeReader{Withdraw: true}.One(Exchange{Feeder: `""`, Meter: "1", Channel: "kwh", Time: "2026-01-01"})
 	if err != nil || e.Feeder != "" {
 		t.Errorf("its feeder is %q: %v", e.Feeder, err)
 	}
 }
 
 func TestSpacesAroundAnExchangesCellsAreDropped(t *testing.T) {
-	got, err := ExchangeReader{Zone: time.UTC}.File(strings.NewReader("feeder,meter,channel,time,final,initial\n\"1 \", 101 ,kw ,2026-01-01 ,5 ,0 \n"))
+	got, err := ExchangeReader{}.File(strings.NewReader("feeder,meter,channel,time,final,initial\n\"1 \", 101 ,kw ,2026-01-01 ,5 ,0 \n"))
 	if err != nil || got[0].Feeder != "1 " || got[0].Meter != "101" || got[0].Channel != "kw" {
 		t.Errorf("got %+v, %v", got, err)
 	}
