@@ -42,7 +42,7 @@ func (c *Client) spreadIDs(ctx context.Context) (declared.IDs, error) {
 
 func (c *Client) declarer(ctx context.Context) declaring.Declarer {
 	return declaring.Declarer{
-		Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx},
+		Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, Reached: c.remote.Router(),
 		AwaitSurvey: func() error { return c.awaitSurvey(ctx) }, KeepExchanges: func() error { return c.keepExchangesUnderOtherIDs(ctx) },
 	}
 }

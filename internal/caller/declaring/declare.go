@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
@@ -30,6 +31,8 @@ type Declarations interface {
 type Declarer struct {
 	Cluster settle.Cluster
 	Setting Declarations
+	// Reached knows the cluster's version.
+	Reached format.Speaker
 	// AwaitSurvey is settle.AwaitSurvey, with the caller's patience.
 	AwaitSurvey func() error
 	// KeepExchanges, if set, fails if ids that join less could part one from its readings.
@@ -48,6 +51,9 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	ids, err := d.spread(settle.Finish)
 	if err != nil || *cmp.Or(change.IDs, &ids) == ids {
 		return err
+	}
+	if err := format.Require(d.Reached, format.V7{}.Version()); err != nil && ids == declared.IDsPerFeeder {
+		return route.Invalid(fmt.Errorf("cannot go back from ids per feeder: %w", err))
 	}
 	// A survey could not end once some ranges go by ids per feeder.
 	if err := d.AwaitSurvey(); err != nil {
@@ -123,7 +129,9 @@ func (d Declarer) spreadState(read setting.State, tell func(settle.Cluster, turn
 			return 0, d.mend(read, held)
 		}
 	}
-	err = tell(d.Cluster, turns.Rule{Version: read.Version, IDs: facts.IDs})
+	rule := turns.Rule{Version: read.Version, IDs: facts.IDs}
+	_ = rule.Compares.Set(d.Reached, true) // until that can be set, only an earlier program leaves ids per feeder
+	err = tell(d.Cluster, rule)
 	if later, ok := errors.AsType[settle.Outranked](err); ok {
 		return 0, d.outrank(later.Version)
 	}

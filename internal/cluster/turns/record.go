@@ -72,6 +72,9 @@ type Rule struct {
 	IDs     declared.IDs
 	// Everywhere says that all ranges take turns by it.
 	Everywhere bool
+	// Compares has a range that leaves ids per feeder dispute a copy with another value, and not drop it.
+	// It may have been written after the admin looked for such copies, and be the later value.
+	Compares format.Field[format.V7, Flag]
 }
 
 // LastToHear picks the range that is told of a rule's end after all others: the directory's first.
@@ -227,7 +230,10 @@ func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Rec
 		next.Rows, next.Unsurveyed = nil, keys.Span{}
 		next.setDisputed(nil)
 	} else if r.Rule.IDs == declared.IDsPerFeeder {
-		return next.Resurveying(at, keys.All(span))
+		if rule.Compares.IsZero() {
+			return next.Resurveying(at, keys.All(span))
+		}
+		return next.Disputing(at, keys.Spans{span}.Within(keys.EmptyFeeder))
 	}
 	return next
 }

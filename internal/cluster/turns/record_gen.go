@@ -665,72 +665,6 @@ func (z Room) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Version)
-	o = msgp.AppendUint8(o, uint8(z.IDs))
-	o = msgp.AppendBool(o, z.Everywhere)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IDs")
-				return
-			}
-			z.IDs = declared.IDs(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Everywhere")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Rule) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Stay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -923,11 +857,11 @@ func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Rule == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, z.Rule.Version)
-		o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
-		o = msgp.AppendBool(o, z.Rule.Everywhere)
+		o, err = z.Rule.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.Resurvey)
 	if z.Paid == nil {
@@ -995,48 +929,10 @@ func (z *plainChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Rule == nil {
 				z.Rule = new(Rule)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Rule.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Rule")
 				return
-			}
-			for zb0003 > 0 {
-				z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint8
-					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Rule", "IDs")
-						return
-					}
-					z.Rule.IDs = declared.IDs(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "Everywhere")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1109,7 +1005,7 @@ func (z *plainChange) Msgsize() (s int) {
 	if z.Rule == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
+		s += z.Rule.Msgsize()
 	}
 	s += msgp.BoolSize
 	if z.Paid == nil {
@@ -1192,11 +1088,11 @@ func (z *plainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
 	o = append(o, 0x98)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Rule.Version)
-	o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
-	o = msgp.AppendBool(o, z.Rule.Everywhere)
+	o, err = z.Rule.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Rule")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
 	for za0001 := range z.Rows {
 		o, err = z.Rows[za0001].MarshalMsg(o)
@@ -1242,66 +1138,28 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Rule.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rule")
 			return
 		}
-		for zb0002 > 0 {
-			z.Rule.Version, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rule", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rule", "IDs")
-					return
-				}
-				z.Rule.IDs = declared.IDs(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rule", "Everywhere")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rows")
 			return
 		}
-		if zb0004 > z89264a71limitArrays {
+		if zb0002 > z89264a71limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Rows) >= int(zb0004) {
-			z.Rows = (z.Rows)[:zb0004]
+		if cap(z.Rows) >= int(zb0002) {
+			z.Rows = (z.Rows)[:zb0002]
 		} else {
-			z.Rows = make([]Row, zb0004)
+			z.Rows = make([]Row, zb0002)
 		}
 		for za0001 := range z.Rows {
 			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
@@ -1313,82 +1171,82 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Debts")
 			return
 		}
-		if zb0005 > z89264a71limitArrays {
+		if zb0003 > z89264a71limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Debts) >= int(zb0005) {
-			z.Debts = (z.Debts)[:zb0005]
+		if cap(z.Debts) >= int(zb0003) {
+			z.Debts = (z.Debts)[:zb0003]
 		} else {
-			z.Debts = make([]Debt, zb0005)
+			z.Debts = make([]Debt, zb0003)
 		}
 		for za0002 := range z.Debts {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Debts", za0002)
 				return
 			}
-			for zb0006 > 0 {
+			for zb0004 > 0 {
 				z.Debts[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Debts", za0002, "Index")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Debts", za0002, "Series")
 					return
 				}
-				if zb0007 > z89264a71limitArrays {
+				if zb0005 > z89264a71limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Debts[za0002].Series) >= int(zb0007) {
-					z.Debts[za0002].Series = (z.Debts[za0002].Series)[:zb0007]
+				if cap(z.Debts[za0002].Series) >= int(zb0005) {
+					z.Debts[za0002].Series = (z.Debts[za0002].Series)[:zb0005]
 				} else {
-					z.Debts[za0002].Series = make([]Owed, zb0007)
+					z.Debts[za0002].Series = make([]Owed, zb0005)
 				}
 				for za0003 := range z.Debts[za0002].Series {
-					var zb0008 uint32
-					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Debts", za0002, "Series", za0003)
 						return
 					}
-					for zb0008 > 0 {
+					for zb0006 > 0 {
 						z.Debts[za0002].Series[za0003].Series, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Series")
 							return
 						}
-						if zb0008--; zb0008 == 0 {
+						if zb0006--; zb0006 == 0 {
 							break
 						}
-						var zb0009 uint32
-						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Debts", za0002, "Series", za0003, "Times")
 							return
 						}
-						if zb0009 > z89264a71limitArrays {
+						if zb0007 > z89264a71limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Debts[za0002].Series[za0003].Times) >= int(zb0009) {
-							z.Debts[za0002].Series[za0003].Times = (z.Debts[za0002].Series[za0003].Times)[:zb0009]
+						if cap(z.Debts[za0002].Series[za0003].Times) >= int(zb0007) {
+							z.Debts[za0002].Series[za0003].Times = (z.Debts[za0002].Series[za0003].Times)[:zb0007]
 						} else {
-							z.Debts[za0002].Series[za0003].Times = make([]int64, zb0009)
+							z.Debts[za0002].Series[za0003].Times = make([]int64, zb0007)
 						}
 						for za0004 := range z.Debts[za0002].Series[za0003].Times {
 							z.Debts[za0002].Series[za0003].Times[za0004], bts, err = msgp.ReadInt64Bytes(bts)
@@ -1397,10 +1255,10 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 								return
 							}
 						}
-						if zb0008--; zb0008 == 0 {
+						if zb0006--; zb0006 == 0 {
 							break
 						}
-						for ; zb0008 > 0; zb0008-- {
+						for ; zb0006 > 0; zb0006-- {
 							bts, err = msgp.Skip(bts)
 							if err != nil {
 								err = msgp.WrapError(err)
@@ -1409,10 +1267,10 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1433,13 +1291,13 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0010 uint64
-			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Resurveyed")
 				return
 			}
-			z.Resurveyed = whereabouts.Stamp(zb0010)
+			z.Resurveyed = whereabouts.Stamp(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1453,13 +1311,13 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deleted")
 				return
 			}
-			z.Deleted = whereabouts.Stamp(zb0011)
+			z.Deleted = whereabouts.Stamp(zb0009)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1486,7 +1344,7 @@ func (z *plainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *plainRecord) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Rule.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
@@ -1604,6 +1462,72 @@ func (z *plainRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *plainRow) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z plainRule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Version)
+	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendBool(o, z.Everywhere)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs")
+				return
+			}
+			z.IDs = declared.IDs(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Everywhere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z plainRule) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -1792,6 +1716,29 @@ func (z *Row) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Row) Msgsize() int { return format.SizeExtended((*plainRow)(z), format.SlotOf(&z.Stay)) }
+
+type plainRule Rule
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rule) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Compares.IsZero() {
+		return (*plainRule)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rule) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Rule
+	z.Compares = unset.Compares
+	if !format.IsExtended(b) {
+		return (*plainRule)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rule) Msgsize() int { return format.SizeExtended((*plainRule)(z), format.SlotOf(&z.Compares)) }
 
 type plainSurvey Survey
 

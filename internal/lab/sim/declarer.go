@@ -67,7 +67,7 @@ func (d *declarer) Pass(version int64) error {
 func (d *declarer) change(c *client, ids declared.IDs, then func(error)) *errand {
 	var err error
 	return c.runErrand(5*time.Minute, func(cluster settle.Cluster) {
-		steps := declaring.Declarer{Cluster: cluster, Setting: d, AwaitSurvey: func() error { return settle.AwaitSurvey(cluster) }}
+		steps := declaring.Declarer{Cluster: cluster, Setting: d, Reached: c.router, AwaitSurvey: func() error { return settle.AwaitSurvey(cluster) }}
 		read, change := d.state, declared.Change{IDs: &ids}
 		value, _ := json.Marshal(change)
 		if err = steps.Prepare(read, change); err == nil {

@@ -12,7 +12,7 @@ import (
 func disputeProblem(record *turns.Record) string {
 	const shown = 3
 	if record.SurveysOldCopies() {
-		return "the readings with no feeder that an earlier release stored are being compared, and cannot be read until then; nothing need be done"
+		return "the readings with no feeder that an earlier release or other ids stored are being compared, and cannot be read until then; nothing need be done"
 	}
 	spans := record.Disputed()
 	if len(spans) == 0 {

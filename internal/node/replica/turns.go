@@ -106,7 +106,7 @@ func (s *seat) advanceTurns() {
 		}
 		// The range that hears last is also told among all the others, who may not have heard yet.
 		if rule := request.Rule; rule != nil && s.state.HearsLast() && !slices.Equal(request.Spans, []keys.Span{turns.LastToHear}) {
-			change.Rule = &turns.Rule{Version: rule.Version, IDs: rule.IDs}
+			change.Rule = &turns.Rule{Version: rule.Version, IDs: rule.IDs, Compares: rule.Compares}
 		}
 		if call.proposal = s.proposeTurns(change); call.proposal != 0 {
 			t.proposed = append(t.proposed, call)
