@@ -104,7 +104,7 @@ func TestHTTPSharesThePortAndOtherVersionsAreRefused(t *testing.T) {
 	n := startNode(t, ServerConfig{Calls: echo, HTTP: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "console")
 	})})
-	for path, want := range map[string]string{"/": "console", callsPath: `speaks meterline/5, meterline/6, not \"meterline/1\"`} {
+	for path, want := range map[string]string{"/": "console", callsPath: `speaks meterline/6, meterline/7, not \"meterline/1\"`} {
 		request, err := http.NewRequest(http.MethodGet, "http://"+n.addr+path, nil)
 		must(t, err)
 		request.Header.Set("Upgrade", "meterline/1")
