@@ -49,7 +49,7 @@ func TestCoveredIsTheMeanShareOfABucketThatReadingsSpan(t *testing.T) {
 					day, sum, meters := time.Duration(s.Time-planDay).Hours(), 0.0, 0.0
 					for meter, life := range lives {
 						if !q.Increase {
-							life[1] += 2.5 // the last reading's hold
+							life[1]++ // the last reading's hold
 						}
 						inRow := (run.Meter == "" || run.Meter == fmt.Sprint(meter)) && (run.Feeder == "" || run.Feeder == fmt.Sprint(1+meter%3))
 						if hours := min(life[1], day+24, to) - max(life[0], day, from); inRow && hours > 0 {

@@ -199,10 +199,13 @@ func (f randomFleet) addLoad(meter string, interval time.Duration) (truth knownU
 	area := 0.0
 	for at := fleetStart; at.Before(fleetStart.AddDate(0, 0, fleetDays)); {
 		gap := time.Second + time.Duration(f.Float64()*float64(interval)*[]float64{0.1, 0.1, 2, 6}[f.IntN(4)])
-		value, held := float64(f.IntN(100)), min(gap, interval*5/2)
+		value, held := float64(f.IntN(100)), gap
+		if gap > interval*5/2 || !at.Add(gap).Before(fleetStart.AddDate(0, 0, fleetDays)) {
+			held = interval
+		}
 		times, values = append(times, at), append(values, value)
 		truth.times, truth.used = append(truth.times, at), append(truth.used, area)
-		if area += value * held.Seconds(); held < gap {
+		if area += value * held.Seconds(); held != gap {
 			truth.times, truth.used = append(truth.times, at.Add(held)), append(truth.used, area)
 		}
 		if at = at.Add(gap); !at.Before(fleetStart.AddDate(0, 0, fleetDays)) && held == gap {

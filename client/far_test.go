@@ -10,9 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/block"
@@ -82,65 +84,70 @@ func (f *fake) loadMixedMeter(r *rand.Rand, meter, channel string, from, to time
 }
 
 func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
-	const meters, days = 6, 30
 	onceFailed := []uint64{19, 20, 76, 159}
 	for seed := range max(*totalSeeds, slices.Max(onceFailed)+1) {
 		if seed >= *totalSeeds && !slices.Contains(onceFailed, seed) {
 			continue
 		}
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
-			r := rand.New(rand.NewPCG(seed, 0))
-			f, c := start(t, 5)
-			f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
-			// Half of the sites report until the present.
-			end := time.Now().Truncate(time.Hour).Add(-time.Duration(seed/4%2) * 40 * oneDay)
-			for meter := range meters {
-				for _, channel := range []string{"a", "b"} {
-					f.loadMixedMeter(r, fmt.Sprint(meter), channel, end.Add(-days*oneDay), end)
+		// On virtual time, or a hold could lapse between two answers.
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { compareWindowsOfLoads(t, seed) }) })
+	}
+}
+
+func compareWindowsOfLoads(t *testing.T, seed uint64) {
+	const meters, days = 6, 30
+	client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
+	r := rand.New(rand.NewPCG(seed, 0))
+	f, c := startOnVirtualTime(t, 5)
+	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + 7*time.Second)))
+	f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
+	// Half of the sites report until the present.
+	end := time.Now().Truncate(time.Hour).Add(-time.Duration(seed/4%2) * 40 * oneDay)
+	for meter := range meters {
+		for _, channel := range []string{"a", "b"} {
+			f.loadMixedMeter(r, fmt.Sprint(meter), channel, end.Add(-days*oneDay), end)
+		}
+	}
+	history := f.Rows()
+	for range 4 {
+		inside := history[r.IntN(len(history))]
+		f.Split(keys.Key{Series: inside.Key(), Time: inside.Time + r.Int64N(2)})
+	}
+	for i, q := range []client.SummaryQuery{
+		{Query: client.Query{All: true}, Total: true},
+		{Query: client.Query{All: true}, ByFeeder: true},
+		{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, Total: true},
+		{Query: client.Query{Feeders: []client.FeederSpan{{Last: "2"}}}, Total: true},
+		{Query: client.Query{Meters: []string{"1", "2"}}, Total: true},
+	} {
+		q.Every = time.Hour
+		whole := slices.DeleteFunc(totalRows(t, c, q), func(s routetest.Summary) bool { return s.Time >= end.UnixNano() })
+		if i == 0 {
+			checkWholeTotal(t, whole, history, end, meters)
+		}
+		for range 12 {
+			q.To = end.Add(-time.Duration(r.IntN(4)*r.IntN(8*days)) * time.Hour)
+			q.From = q.To.Add(-time.Duration([]int{1, 1, 2, 7, 30}[r.IntN(5)]) * time.Hour)
+			want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
+			got := totalRows(t, c, q)
+			err := routetest.Differ(got, want, true)
+			for k := 0; err == nil && k < len(got); k++ {
+				if (got[k].Estimated == 0) != (want[k].Estimated == 0) {
+					err = fmt.Errorf("got %+v, want %+v", got[k], want[k])
 				}
 			}
-			history := f.Rows()
-			for range 4 {
-				inside := history[r.IntN(len(history))]
-				f.Split(keys.Key{Series: inside.Key(), Time: inside.Time + r.Int64N(2)})
+			if err != nil {
+				t.Fatalf("query %d, from %s to %s before the end: %v", i, end.Sub(q.From), end.Sub(q.To), err)
 			}
-			for i, q := range []client.SummaryQuery{
-				{Query: client.Query{All: true}, Total: true},
-				{Query: client.Query{All: true}, ByFeeder: true},
-				{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, Total: true},
-				{Query: client.Query{Feeders: []client.FeederSpan{{Last: "2"}}}, Total: true},
-				{Query: client.Query{Meters: []string{"1", "2"}}, Total: true},
-			} {
-				q.Every = time.Hour
-				whole := slices.DeleteFunc(totalRows(t, c, q), func(s routetest.Summary) bool { return s.Time >= end.UnixNano() })
-				if i == 0 {
-					checkWholeTotal(t, whole, history, end, meters)
-				}
-				for range 12 {
-					q.To = end.Add(-time.Duration(r.IntN(4)*r.IntN(8*days)) * time.Hour)
-					q.From = q.To.Add(-time.Duration([]int{1, 1, 2, 7, 30}[r.IntN(5)]) * time.Hour)
-					want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
-					got := totalRows(t, c, q)
-					err := routetest.Differ(got, want, true)
-					for k := 0; err == nil && k < len(got); k++ {
-						if (got[k].Estimated == 0) != (want[k].Estimated == 0) {
-							err = fmt.Errorf("got %+v, want %+v", got[k], want[k])
-						}
-					}
-					if err != nil {
-						t.Fatalf("query %d, from %s to %s before the end: %v", i, end.Sub(q.From), end.Sub(q.To), err)
-					}
-				}
-			}
-		})
+		}
 	}
 }
 
 // checkWholeTotal compares hours of the whole cluster with the model's, in which every load is from 1 to 2.
 func checkWholeTotal(t *testing.T, got []routetest.Summary, history []routetest.Row, end time.Time, meters int64) {
 	t.Helper()
-	spec := &digest.Spec{Kind: digest.Totals, Window: digest.Window{From: keys.MinTime, To: end.UnixNano(), Now: keys.MaxTime}}
+	spec := &digest.Spec{Kind: digest.Totals, Window: digest.Window{From: keys.MinTime, To: end.UnixNano(), Now: time.Now().UnixNano()}}
+	must(t, spec.Lapses.Set(format.V7{}, true))
 	want := routetest.Total(history, read.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, Digest: spec, Far: read.Far{All: true}}, func(at int64) (start, end int64) {
 		start = at - at%int64(time.Hour)
 		return start, start + int64(time.Hour)
@@ -186,20 +193,23 @@ func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
 		hour                   int
 		want                   string
 	}{
-		"at a reading":             {first: []int{0, 24, 48, 72}, hour: 48, want: "6 by 1"},
-		"between two":              {first: []int{0, 24, 48, 72}, hour: 60, want: "6 by 1"},
-		"before its second":        {first: []int{0, 24}, hour: 3, want: "6 by 1"},
-		"it missed one":            {first: []int{0, 24, 48, 72, 120}, hour: 173, want: "6 by 1"},
-		"its last hour":            {first: []int{0, 24, 48}, hour: 107, want: "6 by 1"},
-		"dark":                     {first: []int{0, 24, 48}, hour: 108},
-		"dark, but heard twice":    {first: []int{0, 1, 2, 3, 4, 5, 6, 80, 104}, hour: 127},
-		"weekly":                   {first: []int{0, 168}, hour: 200, want: "6 by 1"},
-		"two readings 9 days away": {first: []int{0, 216}, hour: 217},
-		"just moved":               {first: []int{0, 24, 48}, second: []int{72}, hour: 80, want: "6 by 1"},
-		"moved":                    {first: []int{0, 24, 48}, second: []int{72, 96}, hour: 100, want: "6 by 1"},
-		"moved, fast, and dark":    {first: []int{0, 24, 48}, second: []int{50, 51, 52, 53, 54, 55}, hour: 70},
-		"last sent with no feeder": {first: []int{0, 24, 48}, unnamed: []int{72}, hour: 80, want: "6 by 1"},
-		"sent again with a feeder": {first: []int{0, 24, 48}, unnamed: []int{0, 24, 48}, hour: 60, want: "6 by 1"},
+		"at a reading":                    {first: []int{0, 24, 48, 72}, hour: 48, want: "6 by 1"},
+		"between two":                     {first: []int{0, 24, 48, 72}, hour: 60, want: "6 by 1"},
+		"before its second":               {first: []int{0, 24}, hour: 3, want: "6 by 1"},
+		"it missed one":                   {first: []int{0, 24, 48, 72, 120}, hour: 119, want: "6 by 1"},
+		"it missed one, and then stopped": {first: []int{0, 24, 48, 72, 120}, hour: 143, want: "6 by 1"},
+		"it missed one, and then moved":   {first: []int{0, 24, 48, 72}, second: []int{120, 144}, hour: 100, want: "6 by 1"},
+		"its last hour":                   {first: []int{0, 24, 48}, hour: 71, want: "6 by 1"},
+		"dark":                            {first: []int{0, 24, 48}, hour: 72},
+		"long dark":                       {first: []int{0, 24, 48}, hour: 108},
+		"dark, but heard twice":           {first: []int{0, 1, 2, 3, 4, 5, 6, 80, 104}, hour: 127},
+		"weekly":                          {first: []int{0, 168}, hour: 200, want: "6 by 1"},
+		"two readings 9 days away":        {first: []int{0, 216}, hour: 217},
+		"just moved":                      {first: []int{0, 24, 48}, second: []int{72}, hour: 80, want: "6 by 1"},
+		"moved":                           {first: []int{0, 24, 48}, second: []int{72, 96}, hour: 100, want: "6 by 1"},
+		"moved, fast, and dark":           {first: []int{0, 24, 48}, second: []int{50, 51, 52, 53, 54, 55}, hour: 70},
+		"last sent with no feeder":        {first: []int{0, 24, 48}, unnamed: []int{72}, hour: 80, want: "6 by 1"},
+		"sent again with a feeder":        {first: []int{0, 24, 48}, unnamed: []int{0, 24, 48}, hour: 60, want: "6 by 1"},
 	} {
 		f, cluster := start(t, 5)
 		f.putHours("1", c.first...)

@@ -68,17 +68,14 @@ func TestSilentBucketsDoNotCountAsRowsOfATotal(t *testing.T) {
 		}
 		for _, q := range []client.Query{{All: true}, {Feeders: []client.FeederSpan{client.Feeder("1")}}} {
 			rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: 10 * time.Second, Total: true})
-			if want := 2 * days * (perHour + 2); len(rows) != want {
+			if want := 2 * days * perHour; len(rows) != want {
 				t.Fatalf("ids %v: got %d rows, want %d", ids, len(rows), want)
 			}
 			for i, row := range rows {
 				// The other meter is silent in each hour but the first and the last.
-				hour, want := i/(perHour+2), int64(1)
+				hour, want := i/perHour, int64(1)
 				if hour == 0 || hour == 2*days-1 {
 					want = 0
-				}
-				if i%(perHour+2) == perHour+1 && hour < 2*days-2 {
-					want++ // its own silence begins within this bucket
 				}
 				if row.Estimated != want {
 					t.Fatalf("ids %v: row %d is %+v", ids, i, row)
@@ -170,7 +167,7 @@ func TestAHoldThatOutlastsReadingsWithNoFeederIsEstimated(t *testing.T) {
 		return totalRows(t, c, client.SummaryQuery{Query: client.Query{All: true, From: minute(60 * from), To: minute(60 * to)}, Every: time.Hour, Total: true})
 	}
 	whole := total(-30, 70)
-	for hour, want := range map[int]int64{-24: 0, -1: 0, 1: 0, 3: 1, 10: 1, 59: 1} {
+	for hour, want := range map[int]int64{-24: 0, -1: 0, 0: 0, 1: 1, 3: 1, 10: 1, 23: 1} {
 		if alone := total(hour, hour+1)[0]; alone.Estimated != want || whole[hour+30].Estimated != want {
 			t.Errorf("hour %d is %+v, and alone %+v", hour, whole[hour+30], alone)
 		}
@@ -184,7 +181,7 @@ func TestAHoldIsEstimatedThoughTheReadingsWithNoFeederEndedADayBefore(t *testing
 		f.putHours(map[bool]string{true: "15"}[hour%24 == 0], hour)
 	}
 	f.putHours("15", 144)
-	for hour, want := range map[int]int64{96: 0, 121: 0, 130: 1, 143: 1, 144: 0, 147: 1, 203: 1} {
+	for hour, want := range map[int]int64{96: 0, 121: 0, 130: 1, 143: 1, 144: 0, 147: 1, 167: 1} {
 		if got := marksAloneAndAmongAll(t, c, hour); got != [2]int64{want, want} {
 			t.Errorf("hour %d has %v estimated", hour, got)
 		}
@@ -195,12 +192,12 @@ func TestAHoldIsEstimatedThoughTheReadingsWithNoFeederEndedADayBefore(t *testing
 func TestAHoldThatRunsOutAtTheWindowsEndIsMarkedAsInAnyOther(t *testing.T) {
 	f, c := start(t, 5)
 	for _, hour := range []int{0, 1, 2, 3, 4, 8, 9, 13} {
-		f.put("1", "1", "kw", 60*hour+30, 6)
+		f.put("1", "1", "kw", 60*hour, 6)
 	}
-	if got := marksAloneAndAmongAll(t, c, 6); got != [2]int64{1, 1} {
+	if got := marksAloneAndAmongAll(t, c, 4); got != [2]int64{1, 1} {
 		t.Errorf("the hour has %v estimated", got)
 	}
-	q := client.SummaryQuery{Query: client.Query{All: true, From: minute(60 * 4), To: minute(60 * 7)}, Every: time.Hour, Total: true}
+	q := client.SummaryQuery{Query: client.Query{All: true, From: minute(60 * 2), To: minute(60 * 5)}, Every: time.Hour, Total: true}
 	if rows := totalRows(t, c, q); len(rows) != 3 || rows[2].Estimated != 1 {
 		t.Errorf("three hours have %+v", rows)
 	}

@@ -27,7 +27,7 @@ type SummaryQuery struct {
 	// Zone is the clock that buckets follow. Nil means UTC.
 	Zone *time.Location
 	// Total gives one summary for each channel and bucket, sorted so, with no feeder or
-	// meter. A reading holds until its series' next one, for at most 2.5 usual intervals.
+	// meter. A reading holds until its series' next one, if that comes within 2.5 usual intervals, and otherwise for one.
 	// Sum is the mean load over the bucket, and Count is how many meters reported. Min, Max
 	// and Mean are of the meters while they held. First and Last are NaN.
 	Total bool

@@ -52,8 +52,9 @@ Three more runs of that seed, at befa5469, had none, but the readings depend on 
 | 09:18:00; 09:19:00 | none | | |
 
 **Each message that we saw is about the minute of the switch, and the store's figure is 7% higher.** That minute is judged only if it ends within the run, so most runs never look at it.
-**The checker was wrong.** A total sees only its own feeder, so the last reading of a meter that leaves holds for 2.5 intervals there, in 0.5.0 too. The checker ended it at the meter's next reading on any feeder.
-Feeder 94 lost 352 meters. Added up from the generator by the manual's rule, those two minutes are 219.0 and 251.7, and by the checker's 204.0 and 235.7. It now has the manual's rule. The four runs were not repeated.
+**We took the checker to be wrong.** A total sees only its own feeder, so the last reading of a meter that leaves holds for 2.5 intervals there, in 0.5.0 too. The checker ended it at the meter's next reading on any feeder.
+Feeder 94 lost 352 meters. Added up from the generator by the manual's rule, those two minutes are 219.0 and 251.7, and by the checker's 204.0 and 235.7. It was given the manual's rule, and the four runs were not repeated.
+**That was the wrong side to change:** those meters counted on two feeders. [The store now agrees with the checker's first rule](bugs/a-switched-meter-counted-on-both-feeders.md).
 
 ## Loss and cost, from the runs on history
 

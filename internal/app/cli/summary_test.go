@@ -92,9 +92,9 @@ func TestSummaries(t *testing.T) {
 	stdout, _ := u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "csv")
 	u.equal(stdout, byMeter)
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2,0\n")
-	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s, which its uneven gaps make a guess. A lone reading holds for a minute.
+	// Meter 1 holds 1, 2 and 6 for 10 s each, and from 70 s holds 5 for as long, which its uneven gaps make a guess. A lone reading holds for a minute.
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), totalHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1,0.6\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,2,0.6499999999999999\n")
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1,0.6\n,,p.w,1970-01-01T00:00:00Z,2,0.5,3.5,1.7,1.7,,,2,0.5\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
 {"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null,"estimated":1,"covered":0.016666666666666666}
 ],"partial":false}
@@ -102,7 +102,7 @@ func TestSummaries(t *testing.T) {
 	u.equal(u.request(200, "GET", "/v1/summary?meter=3&every=1h", ""), summaryHeader)
 	stdout, _ = u.run(0, "", "query", "--feeder", "10", "--every", "1d", "--tz", "Europe/Berlin", "--total")
 	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST ESTIMATED COVERED "+
-		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 0.000694 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 2 0.000694")
+		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 0.000694 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.333333 0.001851851852 1.777778 2 0.000521")
 	const held = "feeder= meter= channel=p.v time=0 count=1 min=230 max=230 sum=138 mean=230 first=NaN last=NaN estimated=1 covered=0.6"
 	u.equal(arrowRows(t, u.request(200, "GET", "/v1/summary?meter=2&channel=p.v&every=100s&total=true&format=arrow", "")), held)
 	stdout, _ = u.run(0, "", "query", "--meter", "2", "--channel", "p.v", "--every", "100s", "--total", "--format", "parquet")

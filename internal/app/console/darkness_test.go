@@ -89,7 +89,7 @@ func TestBrowserShowsAnOutageAtEveryZoom(t *testing.T) {
 			b.see("#silent-table", "e0")
 		}
 		// The step that holds the outage reaches into this window, but the outage does not.
-		b.seeNoCaution("feeder=e&to=2025-05-04T09:10&last=90d")
+		b.seeNoCaution("feeder=e&to=2025-05-04T08:50&last=90d")
 	})
 	b.run("meters that come or move away are no outage, and hide none", func(b tab) {
 		for feeder, dark := range map[string]int{"g": 0, "h": 2} {

@@ -46,12 +46,12 @@ func TestBrowserShowsAMonthsExtremesAndGaps(t *testing.T) {
 			b.open("feeder=" + some + lastMonth)
 			b.seeTotals("Lowest total 15 estimated, with gaps Mean")
 			b.seeTotals("Highest total 20 with gaps Meters reporting " + map[bool]string{false: "15 to 20", true: "0 to 20"}[c.stops])
-			if b.see("#caution", "15 of 20 meters were reporting, as at about 2025-05-05 11:"); c.stops {
+			if b.see("#caution", "15 of 20 meters were reporting, as at about 2025-05-05 10:3"); c.stops {
 				b.see("#caution", "The readings stop at about 2025-05-05 13:")
 			}
 			b.open("feeder=" + all + lastMonth)
 			b.seeTotals("Lowest total 20 with gaps Mean")
-			b.see("#caution", "0 of 20 meters were reporting, as at about 2025-05-05 11:")
+			b.see("#caution", "0 of 20 meters were reporting, as at about 2025-05-05 10:")
 		})
 	}
 	b.run("an id's second meter", func(b tab) {

@@ -21,7 +21,7 @@ func TestBrowserNamesWhatItShows(t *testing.T) {
 
 	b.run("figures that are means of steps", func(b tab) {
 		b.open("feeder=a&to=2025-05-06&last=30d")
-		b.see("#figures", "Latest total, 1-hour mean 35 stale Lowest total, 1-minute mean 30 estimated, with gaps Mean total, finished steps 33.417 estimated, with gaps Highest total, 1-minute mean 40 with gaps")
+		b.see("#figures", "Latest total, 1-hour mean 35 stale Lowest total, 1-minute mean 30 estimated, with gaps Mean total, finished steps 33.333 estimated, with gaps Highest total, 1-minute mean 40 with gaps")
 	})
 	b.run("a preset takes what was typed", func(b tab) {
 		b.open("meter=a0&from=2025-05-05&to=2025-05-06")

@@ -19,6 +19,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/app/server"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
@@ -119,6 +120,7 @@ func randomSummary(rng *rand.Rand, berlin *time.Location) (q client.SummaryQuery
 	}
 	request.Meters, request.Channels = q.Meters, q.Channels
 	request.Digest = &digest.Spec{Window: digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}}
+	_ = request.Digest.Lapses.Set(format.V7{}, true)
 	request.Far.All = true // so the model goes by all the readings
 	return q, request
 }

@@ -101,6 +101,9 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 		}
 		// The calls above have told the client the cluster's version. Before 6, coverage stays unknown.
 		_ = request.Digest.Coverage.Set(r.host.Router(), true)
+		if p.Source == plan.Loads {
+			_ = request.Digest.Lapses.Set(r.host.Router(), true) // before 7, a hold that runs out is not cut
+		}
 		r.total = request.Digest
 	}
 	return err

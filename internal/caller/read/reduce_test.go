@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/callertest"
 	engine "meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -21,7 +22,9 @@ import (
 const tick = int64(time.Second / 4)
 
 func spec(kind digest.Kind, seconds int64) *digest.Spec {
-	return &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: seconds, Zone: []digest.Shift{{}}}, Window: digest.Window{From: keys.MinTime, To: keys.MaxTime, Now: keys.MaxTime}}
+	s := &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: seconds, Zone: []digest.Shift{{}}}, Window: digest.Window{From: keys.MinTime, To: keys.MaxTime, Now: keys.MaxTime}}
+	_ = s.Lapses.Set(format.V7{}, true)
+	return s
 }
 
 // startDigest runs a query, and gathers its answer in got.

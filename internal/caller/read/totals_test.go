@@ -102,9 +102,9 @@ func TestTotalCountsAMeterWhileItReports(t *testing.T) {
 		from, to, every int64
 		want            string
 	}{
-		"one goes dark":       {[]meter{steady, {"1", "b", 10, 0, 60, 10}}, 0, 3600, 3600, "[1.208 by 2]"},
+		"one goes dark":       {[]meter{steady, {"1", "b", 10, 0, 60, 10}}, 0, 3600, 3600, "[1.167 by 2]"},
 		"a lone reading":      {[]meter{steady, {"1", "b", 10, 0, 1, 1}}, 0, 3600, 3600, "[1.167 by 2]"},
-		"dark from the hour":  {[]meter{steady, {"1", "b", 24, 0, 3600, 10}}, 0, 7200, 3600, "[25.000 by 2 1.100 by 1]"},
+		"dark from the hour":  {[]meter{steady, {"1", "b", 24, 0, 3600, 10}}, 0, 7200, 3600, "[25.000 by 2 1.000 by 1]"},
 		"a missed reading":    {[]meter{{"1", "a", 1, 0, 60, 10}, {"1", "a", 1, 70, 200, 10}}, 50, 80, 10, "[1.000 by 1]"},
 		"between two reports": {[]meter{steady, {"1", "b", 2, -3600, 7200, 900}}, 300, 600, 60, "[3.000 by 2]"},
 		"a slow meter starts": {[]meter{{"1", "b", 2, 0, 7200, 900}}, 0, 600, 60, "[2.000 by 1]"},

@@ -41,7 +41,7 @@ func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bo
 func (r *run) askSums(ctx context.Context, q workload.Query, how workload.Reduction, due time.Time, check bool) report.Outcome {
 	began := sinceLaunch()
 	figures, err := r.store.reader.(target.Reducer).Figures(ctx, q, how)
-	o := report.Outcome{Wait: time.Since(due), Points: int64(len(figures)), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: !check}
+	o := report.Outcome{Wait: time.Since(due), Points: int64(len(figures.Main)), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: !check}
 	if err == nil && check {
 		err = r.checker.CheckLiveSums(q, how, began, figures)
 		o.Wrong = err != nil

@@ -145,7 +145,7 @@ func (t *trial) checkAnswer(ctx context.Context, way target.Way, q workload.Quer
 	if err != nil {
 		return err
 	}
-	if err := t.checker.CheckReduced(q, t.op.how, figures); err != nil {
+	if err := t.checker.CheckReduced(q, t.op.how, figures.Main); err != nil {
 		return fmt.Errorf("wrong answer about %v: %w", q, err)
 	}
 	return nil

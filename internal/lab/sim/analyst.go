@@ -247,6 +247,8 @@ func (a *analyst) ask() bool {
 	} else if p.Source == plan.Increases && p.Select.All && p.HasSteps() {
 		a.writesBefore, a.mover = afterLists, 0
 	}
+	var rules digest.Spec
+	_ = rules.Lapses.Set(a.router, true) // as the query is about to
 	got, err := a.answer(p)
 	a.writesBefore = 0
 	var source []naive.Row
@@ -262,7 +264,7 @@ func (a *analyst) ask() bool {
 	case err != nil:
 		a.violation = err
 	case p.Source == plan.Loads:
-		a.violation = a.checkLoads(p, got)
+		a.violation = a.checkLoads(p, rules, got)
 	case p.Source == plan.Increases:
 		a.violation = cmp.Or(a.checkIncreases(p, source), naive.Differ(p, got, naive.Run(p, source)))
 	default:
@@ -307,7 +309,7 @@ func (a *analyst) readings(p *plan.Plan) (rows []naive.Row) {
 	return rows
 }
 
-func (a *analyst) checkLoads(p *plan.Plan, rows []naive.Row) error {
+func (a *analyst) checkLoads(p *plan.Plan, rules digest.Spec, rows []naive.Row) error {
 	var got []routetest.Summary
 	for _, r := range rows {
 		f := r.Figures
@@ -320,7 +322,7 @@ func (a *analyst) checkLoads(p *plan.Plan, rows []naive.Row) error {
 	bucket := func(t int64) (start, end int64) { return t - t%length, t - t%length + length }
 	request := query.Request(&p.Select)
 	request.Far.All = true // or the twin would see only the margins, where the engine searches beyond them
-	request.Digest = &digest.Spec{Window: digest.Window{From: request.From, To: request.To, Now: a.TimeOfDay()}}
+	request.Digest, rules.Window = &rules, digest.Window{From: request.From, To: request.To, Now: a.TimeOfDay()}
 	return routetest.Differ(got, routetest.Total(a.history(), request, bucket), true)
 }
 

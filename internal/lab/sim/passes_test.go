@@ -98,7 +98,7 @@ func TestThePassesOfATotalAgreeWithAMoveBeforeAnyScan(t *testing.T) {
 		"a refiled meter's outage":             {unique("10", "30"), around, nil, false, "", plan.Increases, 0, 10},
 		"the rest of a meter with an outage":   {named, around[2:], around[:2], true, "", plan.Increases, 0, 10},
 		"the rest of a feeder's meter":         {unique("", "20"), first, later, true, "20", plan.Increases, 6, 9},
-		"a slow meter's load":                  {named, around, nil, false, "", plan.Loads, 7, 9},
+		"a slow meter's load":                  {named, []int{-9, -2, 5, 40, 41, 42}, nil, false, "", plan.Loads, 7, 9},
 		"a step's start gets a feeder":         {unique("", "30"), first, later, false, "30", plan.Increases, 5, 7},
 		"a step's start comes from outside":    {unique("10", "30"), first, later, false, "30", plan.Increases, 5, 7},
 		"a step's start leaves the one feeder": {unique("20", "30"), first, later, false, "20", plan.Increases, 5, 7},

@@ -10,7 +10,7 @@ import (
 )
 
 // In a total, a reading holds until its series' next one, but for no longer than
-// two and a half usual intervals. That bridges one missed reading, even with jitter.
+// two and a half usual intervals. That bridges one missed reading, even with jitter. If none comes by then, the hold is cut to one: see Hold.Lapsed.
 //
 // The usual interval is the median of the gaps near the reading, and within its horizon.
 // Nothing further off matters, so neither a window nor a cut in the series can change it. pauses.go has the one exception to that limit.
@@ -32,6 +32,9 @@ const (
 // HoldFor returns the longest hold at a usual interval.
 func HoldFor(interval uint64) uint64 { return min(interval, LongestInterval) * 5 / 2 }
 
+// IntervalOf is the inverse of HoldFor.
+func IntervalOf(hold uint64) uint64 { return (2*hold + 1) / 5 }
+
 // Hold is how far a reading holds.
 type Hold struct {
 	End int64
@@ -48,6 +51,22 @@ type Hold struct {
 
 // IsAssumed reports whether the series shows no interval that the hold could go by.
 func (h Hold) IsAssumed() bool { return h.Estimated && h.Measured == 0 }
+
+// RunsOut reports whether no reading comes while it lasts.
+func (h Hold) RunsOut() bool { return !h.Followed && !h.Relieved }
+
+// Lapsed returns what is left of the hold of a reading at some time, if it runs out: one of its two and a half intervals.
+// The meter has then stopped or gone to another feeder, where it would count too. An assumed hold has no interval, and is left as the guess that it is.
+func (h Hold) Lapsed(time int64) Hold {
+	if !h.RunsOut() || h.IsAssumed() {
+		return h
+	}
+	length := IntervalOf(uint64(h.End - time))
+	if h.End = timeline.After(time, length); h.Estimated {
+		h.Measured = max(min(IntervalOf(h.Measured+1), length-1), 1)
+	}
+	return h
+}
 
 // GuessedFrom returns when the hold of a reading at some time begins to rest on a guess.
 func (h Hold) GuessedFrom(time int64) int64 {

@@ -59,7 +59,14 @@ func (e Edges) HoldsFit(s *Spec, series string, from, to int64) bool {
 	nearFrom, nearTo := s.Margins()
 	nearFirst, nearEnd := e.Inside(Window{From: nearFrom, To: nearTo})
 	first, end := e.Inside(w)
-	if rule := s.DeclarationOf(series); rule.Interval != 0 {
+	rule := s.DeclarationOf(series)
+	if end > 0 && end >= nearEnd && (nearTo <= w.Now || end < len(e)) {
+		// Only a reading beyond the margins, on this feeder or another, can show that a hold does not lapse in the window, or goes on past the present.
+		if h := rule.Hold(e[:end], end-1); h.End >= nearTo && (h.Lapsed(e[end-1]).End <= w.To || w.Now < w.To) {
+			return false
+		}
+	}
+	if rule.Interval != 0 {
 		return first == 0 || first > nearFirst || rule.Hold(e, first-1).End <= w.From
 	}
 	// With no feeder, the later readings may be replaced copies, which would leave the first in the margins alone.
@@ -111,9 +118,10 @@ func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
 		// A hold that lasts through the window may still be only assumed, by gaps beyond the margins.
 		least := min(near.Usual, cadence.UsualHold(gapsWith(0)))
 		most := gapsWith(cadence.Horizon)
-		// One that runs out just at its end is marked there by all of them.
+		// One that may lapse by its end is cut or marked there by all of them.
+		lasts := timeline.After(e[i], cadence.IntervalOf(least)) > min(w.To, w.Now)
 		h := cadence.HoldAtMost(e, i, least)
-		sure := i+1 < end && h.Followed || h.End != w.To && len(most) > 0 && cadence.LowerMedian(most) <= cadence.LongestInterval
+		sure := i+1 < end && h.Followed || lasts && h.End != w.To && len(most) > 0 && cadence.LowerMedian(most) <= cadence.LongestInterval
 		if whole := endBy(cadence.Horizon); endBy(least) == whole && (sure || whole == w.From) {
 			return true
 		}

@@ -215,8 +215,8 @@ func (g *Integrator) addHolds(limit int) {
 			}
 		}
 		if cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
-			// A live meter's last reading surely holds for the rest of the window. A slow one's hold may be only assumed.
-			if h := cadence.HoldAtMost(times, i, rule.SteadyBand(times[i-cadence.Reach:]).Longest()); h.End >= min(w.To, w.Now) {
+			// A live meter's last reading surely holds for the rest of the window, unless the next is overdue. A slow one's hold may be only assumed.
+			if h := cadence.HoldAtMost(times, i, rule.SteadyBand(times[i-cadence.Reach:]).Longest()); h.Lapsed(times[i]).End > min(w.To, w.Now) {
 				g.AddHold(times[i], values[i], h)
 				return
 			}

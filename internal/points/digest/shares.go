@@ -127,13 +127,27 @@ func (s *Spreader) begun(b *Bucket) *Share {
 	return share
 }
 
+// counted returns a hold as it stands at the present, and when it may yet turn out to have ended.
+func (s *Spec) counted(time int64, h cadence.Hold) (_ cadence.Hold, due int64) {
+	if s.Lapses.IsZero() {
+		return h, h.End
+	}
+	lapsed := h.Lapsed(time)
+	if h.End <= s.Window.Now {
+		h = lapsed
+	}
+	return h, lapsed.End
+}
+
 // AddHold takes a reading of a load. If it or the next is dated after the present, then either that or the clocks are wrong.
 // So from the present on its hold is an estimate, even where it adds nothing.
+// While the next is overdue, the meter may be on another feeder. That marks a bucket once it has ended: the current one nearly always has late readings.
 func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
 	w := &s.Spec.Window
+	h, due := s.Spec.counted(time, h)
 	end, marked := min(h.End, w.To), min(h.End, w.To)
 	if time < w.Now {
-		if end = min(end, w.Now); !h.Followed && !h.Relieved {
+		if end = min(end, w.Now); h.RunsOut() {
 			marked = end
 		}
 	}
@@ -143,7 +157,7 @@ func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
 			share := s.of(b)
 			share.addHeld(value, held)
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.Doubtful
-			share.Estimated = share.Estimated || min(end, b.to) > h.GuessedFrom(time)
+			share.Estimated = share.Estimated || min(end, b.to) > h.GuessedFrom(time) || min(end, b.to) > due && b.End <= w.Now
 		}
 		if min(marked, b.End) > w.Now {
 			share := s.of(b)

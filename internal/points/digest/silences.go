@@ -35,6 +35,7 @@ func (s *Spreader) MarkSilence(declared cadence.Interval, time int64, h cadence.
 		return
 	}
 	w := &s.Spec.Window
+	h, _ = s.Spec.counted(time, h)
 	from, until := max(h.End, w.From), w.silentUntil(time, next)
 	if from >= until {
 		return
@@ -66,7 +67,7 @@ func (e Edges) SilencesFit(s *Spec, series string, to int64) bool {
 		// Any gaps that have not been seen are taken to be short.
 		var room [cadence.Context]uint64
 		unseen := max(cadence.Reach-i, 0) + max(i+1+cadence.Lead-len(e), 0)
-		held := timeline.After(e[i], cadence.UsualHold(cadence.AppendNearGaps(room[:unseen], e, i)))
+		held := timeline.After(e[i], cadence.IntervalOf(cadence.UsualHold(cadence.AppendNearGaps(room[:unseen], e, i))))
 		if w.silentUntil(e[i], min(cadence.NextAfter(e, i), to)) > max(held, w.From) {
 			return s.DeclarationOf(series).Interval != 0
 		}

@@ -121,6 +121,8 @@ type Spec struct {
 	Present format.Field[format.V6, Time]
 	// Labels has a total leave out all other meters, and add up those of each label by themselves.
 	Labels format.Field[format.V6, Labels]
+	// Lapses has a total cut the holds that run out. Keepers of version 6 cannot, and a figure must not depend on which one is asked.
+	Lapses format.Field[format.V7, Understood]
 }
 
 // Labels gives some meters a number each.

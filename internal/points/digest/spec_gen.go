@@ -1663,10 +1663,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1677,13 +1677,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Valid = unset.Valid
 	z.Present = unset.Present
 	z.Labels = unset.Labels
+	z.Lapses = unset.Lapses
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
 }

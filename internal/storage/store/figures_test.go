@@ -89,6 +89,9 @@ func randomTotal(rng *rand.Rand, start int64, increase bool) *digest.Spec {
 	}
 	spec.Outages.Before.All, spec.Outages.SoughtAfter = rng.IntN(2) == 0, rng.IntN(2) == 0
 	_ = spec.Coverage.Set(format.V6{}, true)
+	if rng.IntN(4) > 0 {
+		_ = spec.Lapses.Set(format.V7{}, true)
+	}
 	return spec
 }
 

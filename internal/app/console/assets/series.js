@@ -151,10 +151,16 @@ const silentListAt = (time, { feeder, lasting }) => link("outage", {
   feeder: literal(feeder), to: new Date(time).toISOString(), last: lasting > 0 ? `${Math.ceil(lasting / SECOND)}s` : null, tz: current().view.tz,
 });
 
-export function outageCautions({ short, gaps, delayed, lapsed = [], stop, silence }, { clock }) {
+// A total stops counting a meter after one interval, and the list has it only after DARK_AFTER. So the list is for a little later, while they are still dark.
+function darkAt(span, short, { lasting }, windowEnd) {
+  const end = short.reduce((to, next) => (next.from === to && next.reporting <= span.reporting ? next.to : to), span.to);
+  return Math.min(span.to + Math.ceil(lasting * (1 - 1 / DARK_AFTER)), end < windowEnd ? end : Infinity);
+}
+
+export function outageCautions({ short, gaps, delayed, lapsed = [], stop, silence }, { clock, to }) {
   const worst = worstOf(short), gap = worstOf(gaps);
   const words = (span) => `${span.expected === 1 ? "the meter was not" : `${whole(span.reporting)} of ${whole(span.expected)} meters were`} reporting, as at about ${clock.text(span.from)}.`;
-  const listLink = (span) => silence && [" ", html("a", { href: silentListAt(span.to, silence) }, `List the silent meters of feeder ${idText(silence.feeder)}`)];
+  const listLink = (span) => silence && [" ", html("a", { href: silentListAt(darkAt(span, short, silence, to), silence) }, `List the silent meters of feeder ${idText(silence.feeder)}`)];
   return [
     gap && gap !== worst && [`At times ${words(gap)}`, listLink(gap)],
     worst && [`At times ${words(worst)} Such times are shaded, and the figures count only what was reported.`, listLink(worst)],

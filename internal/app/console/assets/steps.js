@@ -39,7 +39,9 @@ export function judgeSteps(steps, { from, to, now, clock }, bucket, pace) {
   return runsOf(steps, pace).map((run) => {
     // Meters that drop out of a run which reaches the present are news, and must show.
     const ended = endOf(run.at(-1)) + NOW_SLACK_MS <= now;
-    const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), ramp) : [])]);
+    // The ramp has room for a last step in which holds only run out.
+    const rampOut = run.at(-1).count > 0 ? ramp - bucket : ramp;
+    const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), rampOut) : [])]);
     const finished = (step) => !ends.has(step) && from <= step.time && endOf(step) <= Math.min(to, now);
     const inside = run.filter((step) => from < endOf(step) && step.time < to), anyFinished = inside.some(finished);
     return inside.map((step) => ({ ...step, finished: finished(step), drawn: finished(step) || !anyFinished }));

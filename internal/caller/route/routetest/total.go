@@ -30,11 +30,15 @@ func Total(rows []Row, request read.Request, bucket Bucket) []Summary {
 	for _, readings := range readingsByID(rows, request) {
 		meters := map[int]map[int64]*share{}
 		for _, h := range holds(readings, len(request.Meters) > 0, bucket) {
+			followed := slices.ContainsFunc(readings, func(next Row) bool { return h.Time < next.Time && next.Time <= h.end })
+			if !followed && !h.assumed && h.end <= window.Now && !request.Digest.Lapses.IsZero() {
+				h.end = h.Time + (2*(h.end-h.Time)+1)/5
+			}
 			marked := h.end
 			if h.Time < window.Now {
 				h.end = min(h.end, window.Now)
 			}
-			if h.end < marked && !slices.ContainsFunc(readings, func(next Row) bool { return h.Time < next.Time && next.Time <= marked }) {
+			if !followed {
 				marked = h.end
 			}
 			if meters[h.meter] == nil {
@@ -114,7 +118,9 @@ type hold struct {
 	shared, followed bool
 	// doubtful says that it ends at a reading that may be another meter's.
 	doubtful bool
-	meter    int
+	// assumed says that no interval of up to a day is in sight.
+	assumed bool
+	meter   int
 }
 
 // holds returns those of one id's readings that count, each with the time at which it stops and with its meter.
@@ -150,7 +156,7 @@ func holds(readings []Row, byMeter bool, bucket Bucket) (all []hold) {
 	for i := range all {
 		h := &all[i]
 		own, at, near := times[h.Feeder], place(h.Row), around(all, i, 1, 1)
-		h.end = h.Time + longestHold(own, at)
+		h.end, h.assumed = h.Time+longestHold(own, at), showsNoInterval(own, at)
 		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
 			h.end = own[at+1]
 		}
@@ -162,6 +168,7 @@ func holds(readings []Row, byMeter bool, bucket Bucket) (all []hold) {
 			}
 			merged = slices.Compact(merged)
 			k := slices.Index(merged, h.Time)
+			h.assumed = h.assumed || showsNoInterval(merged, k)
 			if h.end, h.followed = h.Time+longestHold(merged, k), false; k+1 < len(merged) {
 				h.end = min(h.end, merged[k+1])
 			}
@@ -332,6 +339,12 @@ func median(gaps []int64) int64 { return slices.Sorted(slices.Values(gaps))[(len
 // longGaps returns those of over two and a half intervals, in ascending order.
 func longGaps(gaps []int64, interval int64) []int64 {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(gaps)), func(gap int64) bool { return gap <= interval*5/2 })
+}
+
+func showsNoInterval(times []int64, i int) bool {
+	const day = 24 * time.Hour
+	nine := gapsNear(times, i, 4, 8*day, 8*day)
+	return len(nine) == 0 || median(nine) > int64(day)
 }
 
 func longestHold(times []int64, i int) int64 {

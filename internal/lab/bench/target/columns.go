@@ -52,8 +52,13 @@ func arrowColumn(body io.Reader, name string) (column []float64, err error) {
 	defer stream.Release()
 	for stream.Next() {
 		for _, at := range stream.Schema().FieldIndices(name) {
-			if figures, ok := stream.RecordBatch().Column(at).(*array.Float64); ok {
+			switch figures := stream.RecordBatch().Column(at).(type) {
+			case *array.Float64:
 				column = append(column, figures.Values()...)
+			case *array.Int64:
+				for _, count := range figures.Int64Values() {
+					column = append(column, float64(count))
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package target
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
 	"context"
 	"io"
@@ -22,12 +23,11 @@ type Way interface {
 
 // A Reducer has the store work figures out.
 type Reducer interface {
-	// Figures returns the main figure of each row of a reduced answer.
-	Figures(context.Context, workload.Query, workload.Reduction) ([]float64, error)
+	Figures(context.Context, workload.Query, workload.Reduction) (workload.Figures, error)
 }
 
 // Figures implements Reducer, if each of the readers does.
-func (r Readers) Figures(ctx context.Context, q workload.Query, how workload.Reduction) ([]float64, error) {
+func (r Readers) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (workload.Figures, error) {
 	return r[rand.IntN(len(r))].(Reducer).Figures(ctx, q, how)
 }
 
@@ -35,7 +35,7 @@ func (r Readers) Figures(ctx context.Context, q workload.Query, how workload.Red
 func (c Client) Take(ctx context.Context, q workload.Query, how workload.Reduction) (int64, error) {
 	if how != workload.Raw {
 		figures, err := c.Figures(ctx, q, how)
-		return int64(len(figures)), err
+		return int64(len(figures.Main)), err
 	}
 	var points Count
 	err := c.Query(ctx, q, &points)
@@ -43,7 +43,7 @@ func (c Client) Take(ctx context.Context, q workload.Query, how workload.Reducti
 }
 
 // Figures implements Way.
-func (c Client) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures []float64, err error) {
+func (c Client) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures workload.Figures, err error) {
 	request := clientQuery(q)
 	request.Channels = []string{how.Channel().String()}
 	if request.All = how == workload.FleetMax; request.All {
@@ -52,20 +52,21 @@ func (c Client) Figures(ctx context.Context, q workload.Query, how workload.Redu
 	if request.Latest = how == workload.Latest; request.Latest {
 		rows := c.Client.Query(ctx, request)
 		for rows.Next() {
-			figures = append(figures, rows.Columns().Values...)
+			figures.Main = append(figures.Main, rows.Columns().Values...)
 		}
 		return figures, rows.Err()
 	}
 	rows := c.Client.Summarize(ctx, client.SummaryQuery{Query: request, Every: how.Bucket(), Total: how.AddsMeters(), Increase: how == workload.Increase})
 	for column := mainColumn(how); rows.Next(); {
 		for _, row := range rows.Run().Summaries {
+			figures.Estimated = append(figures.Estimated, float64(row.Estimated))
 			switch column {
 			case "mean":
-				figures = append(figures, row.Mean())
+				figures.Main = append(figures.Main, row.Mean())
 			case "max":
-				figures = append(figures, row.Max)
+				figures.Main = append(figures.Main, row.Max)
 			default:
-				figures = append(figures, row.Sum)
+				figures.Main = append(figures.Main, row.Sum)
 			}
 		}
 	}
@@ -82,10 +83,13 @@ func (p Points) Take(ctx context.Context, q workload.Query, how workload.Reducti
 }
 
 // Figures implements Way.
-func (p Points) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures []float64, err error) {
+func (p Points) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures workload.Figures, err error) {
 	family, _, _ := strings.Cut(p.Format, "-")
 	err = p.HTTP.read(ctx, p.path(q, how), func(body io.Reader) (err error) {
-		figures, err = columnReaders[family](body, mainColumn(how))
+		var again bytes.Buffer
+		if figures.Main, err = columnReaders[family](io.TeeReader(body, &again), mainColumn(how)); err == nil && how == workload.Total {
+			figures.Estimated, err = columnReaders[family](&again, "estimated")
+		}
 		return err
 	})
 	return figures, err
@@ -97,9 +101,9 @@ func (v Victoria) Take(ctx context.Context, q workload.Query, how workload.Reduc
 }
 
 // Figures implements Way.
-func (v Victoria) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures []float64, err error) {
+func (v Victoria) Figures(ctx context.Context, q workload.Query, how workload.Reduction) (figures workload.Figures, err error) {
 	err = v.HTTP.read(ctx, v.path(q, how), func(body io.Reader) (err error) {
-		figures, err = prometheusValues(body)
+		figures.Main, err = prometheusValues(body)
 		return err
 	})
 	return figures, err

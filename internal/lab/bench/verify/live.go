@@ -15,9 +15,12 @@ const doubtOneIn = 40
 
 // CheckLiveSums is CheckReduced for a feeder's total or increase up to the present, which began at the given time. Its window begins with a bucket.
 // Each meter may count with the readings that were owed then, or with all that have been sent.
-func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began time.Duration, got []float64) error {
+// Only in a row that is marked may it still hold while its next reading on the feeder is overdue.
+func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began time.Duration, got workload.Figures) error {
 	allowed, doubts := map[int64]bounds{}, map[meters.Slot]int{}
-	owedSums, sentSums := map[int64]float64{}, map[int64]float64{}
+	owedSums, sentSums, overdueSums := map[int64]float64{}, map[int64]float64{}, [2]map[int64]float64{{}, {}}
+	bucket := int64(how.Bucket())
+	first := q.From.Start() / bucket
 	var all, owed, sent readings
 	members := c.members(q)
 	for _, meter := range members {
@@ -40,9 +43,21 @@ func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began 
 		}
 		owed.sum(owedSums, q, how, &m)
 		sent.sum(sentSums, q, how, &m)
-		for bucket, sum := range sentSums {
-			b := allowed[bucket]
-			allowed[bucket] = bounds{b.sent + sum, b.least + min(sum, owedSums[bucket]), b.most + max(sum, owedSums[bucket])}
+		if how == workload.Total {
+			owed.sumOverdue(overdueSums[0], q, &m)
+			sent.sumOverdue(overdueSums[1], q, &m)
+		}
+		for at := range overdueSums[1] {
+			if _, has := sentSums[at]; !has && got.IsMarked(int(at-first)) {
+				sentSums[at] = 0
+			}
+		}
+		for at, sum := range sentSums {
+			b, least, most := allowed[at], min(sum, owedSums[at]), max(sum, owedSums[at])
+			if how == workload.Total && got.IsMarked(int(at-first)) {
+				least, most = min(least, overdueSums[0][at], overdueSums[1][at]), max(most, overdueSums[0][at], overdueSums[1][at])
+			}
+			allowed[at] = bounds{b.sent + sum, b.least + least, b.most + most}
 		}
 	}
 	sure := q.To
@@ -51,14 +66,13 @@ func (c *Checker) CheckLiveSums(q workload.Query, how workload.Reduction, began 
 			sure = min(sure, slot-1)
 		}
 	}
-	bucket := int64(how.Bucket())
-	return compareSums(allowed, q.From.Start()/bucket, sure.Start()/bucket, got)
+	return compareSums(allowed, first, sure.Start()/bucket, got.Main)
 }
 
 // around generates the readings that can bear on the window, whether or not they were sent.
 func (c *Checker) around(r *readings, q workload.Query, how workload.Reduction, meter int, m *meters.Meter) {
 	r.reset()
-	from, to := q.From-1-meters.Slot(longestHold/meters.Interval), q.To
+	from, to := q.From-flank, q.To+flank
 	if how == workload.Increase {
 		// A step counts however far it reaches.
 		first, end := c.dataset.Earlier(meter, m)
@@ -84,17 +98,33 @@ func (r *readings) add(at int64, value float64) {
 // sum replaces sums by the meter's part in each bucket of the feeder's answer.
 func (r *readings) sum(sums map[int64]float64, q workload.Query, how workload.Reduction, m *meters.Meter) {
 	clear(sums)
-	from, to := m.OnFeeder(q.Index, 0, q.To+meters.LongestStep)
-	start, _ := slices.BinarySearch(r.times, from.Start())
-	end, _ := slices.BinarySearch(r.times, to.Start())
+	start, end := r.onFeeder(q, m)
 	if how == workload.Increase {
 		// A step belongs to the feeder of its closing reading.
 		start = max(start-1, 0)
 		shareSteps(sums, q, r.times[start:end], r.values[start:end])
 		return
 	}
-	// A total sees only its feeder, so a meter that leaves holds as one that falls silent does.
-	addHoldsUntil(sums, q.From.Start(), q.To.Start(), r.times[start:end], r.values[start:end])
+	// A reading holds until its meter's next, on any feeder.
+	until := q.To.Start()
+	if end < len(r.times) {
+		until = min(until, r.times[end])
+	}
+	addHoldsUntil(sums, q.From.Start(), until, math.MaxInt64, r.times[start:end], r.values[start:end])
+}
+
+// sumOverdue is sum for a total in which the holds that had yet to run out on the feeder go on.
+func (r *readings) sumOverdue(sums map[int64]float64, q workload.Query, m *meters.Meter) {
+	clear(sums)
+	start, end := r.onFeeder(q, m)
+	addHoldsUntil(sums, q.From.Start(), q.To.Start(), (q.To - 1).Start(), r.times[start:end], r.values[start:end])
+}
+
+func (r *readings) onFeeder(q workload.Query, m *meters.Meter) (start, end int) {
+	from, to := m.OnFeeder(q.Index, 0, q.To+meters.LongestStep)
+	start, _ = slices.BinarySearch(r.times, from.Start())
+	end, _ = slices.BinarySearch(r.times, to.Start())
+	return start, end
 }
 
 // bounds are a bucket's sum with all that was sent, and the extremes with any meter's part as it was owed.

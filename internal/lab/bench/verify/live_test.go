@@ -36,7 +36,7 @@ func TestALiveTotalIsJudgedWhereItsReadingsWereAcknowledged(t *testing.T) {
 		mean += p.value / float64(minute)
 	}
 	for i, rows := range [][]float64{{mean}, {0.9 * mean}, {}} {
-		if err := w.CheckLiveSums(q, workload.Total, w.now, rows); (err == nil) != (i == 0) {
+		if err := w.CheckLiveSums(q, workload.Total, w.now, workload.Figures{Main: rows}); (err == nil) != (i == 0) {
 			t.Errorf("answer %d: %v", i, err)
 		}
 	}
@@ -55,7 +55,7 @@ func TestAStepOverAGapIsSharedBetweenBuckets(t *testing.T) {
 	q := workload.FeederQuery(0, from, from+meters.SlotsPerHour/4)
 	for _, figure := range []float64{shared, bookedAtItsEnd} {
 		rows := []float64{figure}
-		for _, err := range []error{c.CheckLiveSums(q, workload.Increase, 1, rows), c.CheckReduced(q, workload.Increase, rows)} {
+		for _, err := range []error{c.CheckLiveSums(q, workload.Increase, 1, workload.Figures{Main: rows}), c.CheckReduced(q, workload.Increase, rows)} {
 			if (err == nil) != (figure == shared) {
 				t.Errorf("%v: %v", figure, err)
 			}
@@ -63,7 +63,23 @@ func TestAStepOverAGapIsSharedBetweenBuckets(t *testing.T) {
 	}
 }
 
-func TestAMeterThatLeavesAFeederHoldsItsLastLoadThere(t *testing.T) {
+// It leaves in the last minute of the answer, where a store may not know that yet.
+func TestOnlyAMarkedRowMayHoldAMeterThatHasJustLeft(t *testing.T) {
+	const minute = meters.SlotsPerHour / 60
+	from := testEpoch - testEpoch%minute
+	m, q := meters.Meter{Former: 0, Home: 1, Moved: from + minute - 1}, workload.FeederQuery(0, from, from+minute)
+	var r readings
+	for slot := from; slot < from+minute; slot++ {
+		r.add(slot.Start(), 6)
+	}
+	sums, overdue := map[int64]float64{}, map[int64]float64{}
+	r.sum(sums, q, workload.Total, &m)
+	if r.sumOverdue(overdue, q, &m); math.Abs(sums[int64(from/minute)]-5) > 1e-9 || math.Abs(overdue[int64(from/minute)]-6) > 1e-9 {
+		t.Errorf("an unmarked row must have %v, and a marked one may have %v", sums, overdue)
+	}
+}
+
+func TestAMeterThatLeavesAFeederCountsOnOneAtATime(t *testing.T) {
 	const minute = meters.SlotsPerHour / 60
 	from := testEpoch - testEpoch%minute
 	m := meters.Meter{Former: 0, Home: 1, Moved: from + 1}
@@ -71,7 +87,7 @@ func TestAMeterThatLeavesAFeederHoldsItsLastLoadThere(t *testing.T) {
 	for slot := from; slot < from+minute; slot++ {
 		r.add(slot.Start(), 6)
 	}
-	for feeder, want := range []float64{2.5, 5} {
+	for feeder, want := range []float64{1, 5} {
 		sums := map[int64]float64{}
 		r.sum(sums, workload.FeederQuery(feeder, from, from+minute), workload.Total, &m)
 		if got := sums[int64(from/minute)]; math.Abs(got-want) > 1e-9 {

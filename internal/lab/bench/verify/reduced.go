@@ -66,7 +66,7 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 			}
 		default:
 			if how == workload.Total && !c.Lenient {
-				addHoldsUntil(sums, q.From.Start(), q.To.Start(), times, values)
+				addHoldsUntil(sums, q.From.Start(), q.To.Start(), math.MaxInt64, times, values)
 				return
 			}
 			for len(times) > 0 {
@@ -82,7 +82,7 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 	}
 	switch {
 	case how == workload.Total && !c.Lenient:
-		c.eachHistory(workload.FeederQuery(q.Index, q.From-1-meters.Slot(longestHold/meters.Interval), q.To), how.Channel(), visit)
+		c.eachHistory(workload.FeederQuery(q.Index, q.From-flank, q.To+flank), how.Channel(), visit)
 	case how == workload.Increase && !c.Lenient:
 		c.eachHistory(workload.FeederQuery(q.Index, q.From-meters.LongestStep, q.To+meters.LongestStep), how.Channel(), visit)
 	case how == workload.Latest && !c.Lenient:
@@ -102,6 +102,9 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 }
 
 const longestHold = meters.Interval * 5 / 2
+
+// flank has the readings outside a window that bear on the holds inside it.
+const flank = 1 + meters.Slot(longestHold/meters.Interval)
 
 const sumTolerance = 0.03
 
@@ -123,15 +126,17 @@ func spread(sums map[int64]float64, bucket, from, end int64, rate float64) {
 	}
 }
 
-// addHoldsUntil adds a meter's load to each bucket of a total, in which a reading holds until the next.
-func addHoldsUntil(sums map[int64]float64, start, until int64, times []int64, values []float64) {
+// addHoldsUntil adds a meter's load to each bucket of a total, in which a reading holds until the next. If none has come in time by the present, it holds for one interval.
+func addHoldsUntil(sums map[int64]float64, start, until, present int64, times []int64, values []float64) {
 	bucket := int64(workload.Total.Bucket())
 	for i, at := range times {
-		end := min(at+int64(longestHold), until)
-		if i+1 < len(times) {
-			end = min(end, times[i+1])
+		end := at + int64(longestHold)
+		if i+1 < len(times) && times[i+1] <= end {
+			end = times[i+1]
+		} else if end <= present {
+			end = at + int64(meters.Interval)
 		}
-		spread(sums, bucket, max(at, start), end, values[i]/float64(bucket))
+		spread(sums, bucket, max(at, start), min(end, until), values[i]/float64(bucket))
 	}
 }
 

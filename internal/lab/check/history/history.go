@@ -151,6 +151,9 @@ type Fault struct {
 	// Planned marks a clean stop, which ends once the node is ready. Overload marks more load than the nodes can serve.
 	Planned  bool `json:"planned,omitempty"`
 	Overload bool `json:"overload,omitempty"`
+	// Upgrades is the version that the steps of an upgrade begin from. Finishes marks the one that takes the cluster to the next.
+	Upgrades int  `json:"upgrades,omitempty"`
+	Finishes bool `json:"finishes,omitempty"`
 	// The fault begins between Start and From, and is undone between Until and End.
 	Start time.Time `json:"start"`
 	From  time.Time `json:"from"`

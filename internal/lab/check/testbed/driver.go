@@ -44,6 +44,8 @@ type Driver struct {
 	kind string
 	// target is the range that the current fault aims at.
 	target client.Range
+	// upgrades is the cluster's version as an upgrade began, while that is under way.
+	upgrades int
 }
 
 // Do runs the named fault. Whatever goes wrong is also put in the record, and leaves the cluster unfit for more.
@@ -88,6 +90,7 @@ type harm struct {
 	lasts             time.Duration
 	do, undo          func() error
 	planned, overload bool
+	finishes          bool
 }
 
 func (d *Driver) inflict(ctx context.Context, h harm) error {
@@ -95,6 +98,7 @@ func (d *Driver) inflict(ctx context.Context, h harm) error {
 		return err
 	}
 	f := history.Fault{Kind: d.kind, Down: addrs(h.down), Planned: h.planned, Overload: h.overload, Start: d.Record.Now()}
+	f.Upgrades, f.Finishes = d.upgrades, h.finishes
 	for _, side := range h.sides {
 		f.Sides = append(f.Sides, addrs(side))
 	}

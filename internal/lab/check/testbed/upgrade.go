@@ -22,6 +22,14 @@ func (d *Driver) upgrade(ctx context.Context) error {
 	if c.config.Next == "" {
 		return errors.New("an upgrade needs the next program")
 	}
+	defer func() { d.upgrades = 0 }()
+	if err := c.await(ctx, time.Second, func(ctx context.Context) error {
+		status, err := c.admin.Status(ctx)
+		d.upgrades = status.Version
+		return err
+	}); err != nil {
+		return err
+	}
 	earlier, next := c.config.Binary, c.config.Next
 	var absent *node
 	for _, step := range []func() error{
@@ -66,7 +74,7 @@ func (d *Driver) finishWithout(ctx context.Context, absent *node) error {
 	c, one := d.Cluster, []*node{absent}
 	fmt.Fprintln(d.Log, "finishing")
 	return d.inflict(ctx, harm{
-		down: one, planned: true,
+		down: one, planned: true, finishes: true,
 		do: func() error {
 			if err := absent.terminate(); err != nil {
 				return err

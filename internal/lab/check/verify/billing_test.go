@@ -51,13 +51,14 @@ func (s *story) bill(at float64, feeder string, first, second float64) *history.
 	return r
 }
 
-// loadTotal adds a right total. The last reading holds past the window's end.
+// loadTotal adds a right total. The last reading holds for a quarter of an hour.
 func (s *story) loadTotal(at float64) *history.Read {
 	r := s.bill(at, "", 2, 2)
 	r.Query.Increase, r.Query.Total, r.Query.Channel = false, true, history.Load
 	for i := range r.Summaries {
 		r.Summaries[i].Series, r.Summaries[i].Covered = history.Series{Channel: history.Load}, 1
 	}
+	r.Summaries[1].Sum, r.Summaries[1].Covered = 1.5, 0.75
 	return r
 }
 
@@ -95,6 +96,7 @@ func TestDoctoredBills(t *testing.T) {
 		s.exchange(34, ack, 1.5)
 		s.Exchanges[2].Feeder = "7"
 	}
+	heldInFull := func(r *history.Read) { r.Summaries[1].Sum, r.Summaries[1].Covered = 2, 1 }
 	marked := func(r *history.Read) {
 		for i := range r.Summaries {
 			r.Summaries[i].Estimated, r.Summaries[i].Sum = 1, 3
@@ -115,6 +117,8 @@ func TestDoctoredBills(t *testing.T) {
 		}},
 		{"neither feeder's", WrongBill, func(s *story) { s.bill(17, "7", 4, 2).Summaries = nil }},
 		{"a step short", WrongBill, func(s *story) { s.bill(30, "8", 3, 2) }},
+		{"a hold that does not lapse", WrongBill, func(s *story) { heldInFull(s.loadTotal(30)) }},
+		{"one before an upgrade", "", func(s *story) { heldInFull(s.loadTotal(30)); s.upgrade(40) }},
 		{"a row short", WrongBill, func(s *story) { r := s.loadTotal(30); r.Summaries = r.Summaries[:1] }},
 		{"a row twice", WrongBill, func(s *story) { r := s.loadTotal(30); r.Summaries = append(r.Summaries, r.Summaries[1]) }},
 		{"a short hour looks whole", WrongBill, func(s *story) { s.bill(30, "8", 4, 2).Summaries[1].Covered = 1 }},

@@ -96,7 +96,7 @@ func nameRow(q history.Query, s history.Series, time int64, byFeeder bool) rowNa
 func (b *billing) bills(r *history.Read, byFeeder bool) map[rowName]*bill {
 	rows := map[rowName]*bill{}
 	for _, a := range b.ledger.selected(r.Query) {
-		pieces := a.holds
+		pieces := func(read history.Call) []piece { return a.holds(read, b.finish.lapseFor(read)) }
 		if r.Query.Increase {
 			pieces = func(read history.Call) []piece { return a.steps(read, b.ids) }
 		}

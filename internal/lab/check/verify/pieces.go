@@ -60,18 +60,27 @@ func nothing() bounds { return bounds{math.Inf(1), math.Inf(-1)} }
 // with returns the bounds that hold both.
 func (b bounds) with(c bounds) bounds { return bounds{min(b.low, c.low), max(b.high, c.high)} }
 
-// holds gives a load's pieces. A reading holds until the next, and the last for 2.5 intervals.
-func (a *account) holds(read history.Call) (pieces []piece) {
+// holds gives a load's pieces. A reading holds until the next, and the last until its hold lapses.
+func (a *account) holds(read history.Call, last lapse) (pieces []piece) {
 	const longest = int64(longestHold * float64(billingStep))
 	readings := a.sight(read)
 	for i, r := range readings {
 		p := piece{from: r.time, to: r.time + longest, amount: r.value, sure: r.sure, mayGuess: r.isChanging()}
-		if i+1 < len(readings) {
+		isLast := i+1 == len(readings)
+		if !isLast {
 			p.to = readings[i+1].time
 		}
 		// Where a reading may be absent, an earlier one may hold in its place.
 		for j := i - 1; !r.sure && j >= 0 && readings[j].time+longest > r.time; j-- {
 			p.amount = p.amount.with(readings[j].value)
+		}
+		if due := r.time + billingStep; due < p.to && last != heldInFull && (isLast || !readings[i+1].sure) {
+			// What is past one interval counts only if the next reading does.
+			if rest := p; !isLast || last == eitherWay {
+				rest.from, rest.sure = due, false
+				pieces = append(pieces, rest)
+			}
+			p.to = due
 		}
 		pieces = append(pieces, p)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A reading holds for at most this many usual intervals, which is the median of the gaps around it.
+	// A reading holds for at most this many usual intervals, which is the median of the gaps around it. See lapse.
 	longestHold = 2.5
 	gapsAround  = 4
 )
@@ -37,7 +37,8 @@ func (t *totalRow) add(value bounds, weight float64) {
 // feeder, have no NaN, and keep to a rhythm. For increases they must also rise, with a reading in every bucket.
 type totals struct {
 	history.Query
-	rows map[rowName]*totalRow
+	rows  map[rowName]*totalRow
+	lapse lapse
 }
 
 type reading struct {
@@ -46,7 +47,7 @@ type reading struct {
 }
 
 func (c *checker) checkTotals(r *history.Read) {
-	t := totals{r.Query, map[rowName]*totalRow{}}
+	t := totals{r.Query, map[rowName]*totalRow{}, c.finish.lapseFor(r.Call)}
 	for _, s := range c.model.selected(r.Query) {
 		t.addSeries(s, r.Call)
 	}
@@ -106,6 +107,11 @@ func (t *totals) addSure(name history.Series, readings []reading) {
 			end = readings[i+1].time
 		} else if t.Increase {
 			end = now.time + 1 // It adds no growth, but it counts.
+		} else if due := now.time + usualInterval(readings, i); t.lapse != heldInFull {
+			if t.lapse == eitherWay {
+				t.allow(name, due, end, bounds{}.with(now.value))
+			}
+			end = due
 		}
 		t.eachRow(name, now.time, end, func(row *totalRow, from, to int64) {
 			overlap := float64(min(end, to) - max(now.time, from))
@@ -130,7 +136,12 @@ func (t *totals) addDoubtful(name history.Series, readings []reading) {
 		most = bounds{min(most.low, r.value.low), max(most.high, r.value.high)}
 	}
 	first, last := readings[0].time, readings[len(readings)-1].time
-	t.eachRow(name, first, last+int64(longestHold*float64(max(last-first, int64(time.Minute)))), func(row *totalRow, _, _ int64) {
+	t.allow(name, first, last+int64(longestHold*float64(max(last-first, int64(time.Minute)))), most)
+}
+
+// allow lets a series add anything within some bounds to the rows of some times.
+func (t *totals) allow(name history.Series, start, end int64, most bounds) {
+	t.eachRow(name, start, end, func(row *totalRow, _, _ int64) {
 		row.add(most, 1)
 		row.count.high++
 	})

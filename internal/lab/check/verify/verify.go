@@ -60,12 +60,13 @@ type checker struct {
 	model    *model
 	expiries []*removal
 	tooOld   []oldWrite
+	finish   finish
 }
 
 // Check returns the verdict on a history, and lists each violation as it is found.
 // An error means that the record could not be read.
 func Check(h *history.History, listing io.Writer) (*Report, error) {
-	c := &checker{report: newReport(listing), model: newModel()}
+	c := &checker{report: newReport(listing), model: newModel(), finish: finishOf(h)}
 	var err error
 	if c.timeline, err = newTimeline(h); err != nil {
 		return nil, err

@@ -157,8 +157,19 @@ func risingSeries(s *story, increase bool, first, second float64) *history.Read 
 
 func increase(s *story) *history.Read { return risingSeries(s, true, 10, 9) }
 
-// The last reading holds for two and a half minutes.
-func total(s *story) *history.Read { return risingSeries(s, false, 1045.0/60, (1145+119*1.5)/60) }
+// The last reading holds for one minute.
+func total(s *story) *history.Read { return risingSeries(s, false, 1045.0/60, 1145.0/60) }
+
+// totalOfVersion6 holds it for two and a half.
+func totalOfVersion6(s *story) *history.Read {
+	return risingSeries(s, false, 1045.0/60, (1145+119*1.5)/60)
+}
+
+// upgrade has the cluster finish one at some second.
+func (s *story) upgrade(at float64) {
+	when := s.Epoch.Add(seconds(at))
+	s.Faults = append(s.Faults, history.Fault{Upgrades: 6, Finishes: true, Planned: true, Start: when, From: when, Until: when, End: when})
+}
 
 func latest(s *story, at float64, q history.Query, runs ...history.Run) {
 	s.read(at, at+1, q, runs...).Query.Latest = true
@@ -256,7 +267,12 @@ func TestDoctoredHistories(t *testing.T) {
 		}},
 
 		{"right total", "", func(s *story) { total(s) }},
-		{"total holds the last reading too briefly", WrongTotal, func(s *story) { total(s).Summaries[1].Sum = 1145.0 / 60 }},
+		{"total holds the last reading too briefly", WrongTotal, func(s *story) { total(s).Summaries[1].Sum = (1145 - 119*0.5) / 60 }},
+		{"total holds it for too long", WrongTotal, func(s *story) { totalOfVersion6(s) }},
+		{"total before an upgrade", "", func(s *story) { totalOfVersion6(s); s.upgrade(40) }},
+		{"total cuts a hold before an upgrade", WrongTotal, func(s *story) { total(s); s.upgrade(40) }},
+		{"totals beside an upgrade", "", func(s *story) { totalOfVersion6(s); s.upgrade(32.5) }},
+		{"total holds for too long after an upgrade", WrongTotal, func(s *story) { totalOfVersion6(s); s.upgrade(20) }},
 		{"total counts a meter twice", WrongTotal, func(s *story) { total(s).Summaries[0].Count++ }},
 		{"total lacks a row", WrongTotal, func(s *story) { r := total(s); r.Summaries = r.Summaries[:1] }},
 		{"total has a row twice", WrongTotal, func(s *story) { r := total(s); r.Summaries = append(r.Summaries, r.Summaries[1]) }},
