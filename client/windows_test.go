@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -354,33 +353,6 @@ func TestASilenceHasThePaceOfItsEndsInEveryWindow(t *testing.T) {
 	for day := range time.Duration(12) {
 		must(t, s.differsOnDay(t, c, 9+day))
 	}
-}
-
-// An hourly register reads zero for ten days, and is then back on its course. A day amid those sees only a meter that has never been used.
-func TestKnownBugLongFalseZerosAreMendedOnlyInALongWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for hour := range 30 * 24 {
-		s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64((5000+hour)*(1-hour/240%2)))
-	}
-	must(t, s.differsOnDay(t, c, 5))
-	symptom := s.differsOnDay(t, c, 15)
-	must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindRegister, Valid: client.ValueRange{Low: 1, High: 1e6}}))
-	must(t, s.differsOnDay(t, c, 15))
-	knownbug.Shows(t, symptom)
-}
-
-// A daily register is replaced, and the new one is not used for five days. Only then is it plain that its zeros were true.
-func TestKnownBugAFallIsExplainedByReadingsThatOnlyALongWindowReads(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for day := range 40 {
-		value := 5000 + day
-		if day > 20 {
-			value = max(day-25, 0)
-		}
-		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
-	}
-	must(t, s.differsOnDay(t, c, 10))
-	knownbug.Shows(t, s.differsOnDay(t, c, 20))
 }
 
 func TestALongStepIsEstimatedWhileItsNeighboursAreRestored(t *testing.T) {

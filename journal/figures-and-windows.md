@@ -97,4 +97,5 @@ With both changes, none of 36,000 windows differs (`-window-seeds 600`).
 - An account of a fall joins several steps, each with its own sight, and zeros may be false for any time. In a trial with falls added, 17 of 150 random registers had some window that differed, mostly in a mark or in `count`.
   A window amid long false zeros sees what it does of a register that has never been used. Only a scan of every such register's history could tell them apart, and many an export register is one.
   Not mending those zeros would make all windows agree, on a month that is short by their days. That was judged worse.
+  Both were [mended later](bugs/zeros-and-falls-depended-on-the-window.md), but for long chains of faults.
 - Whether two feeders of an undeclared register are one meter also goes by all that is read. The property has no such namesakes, and no case is known.

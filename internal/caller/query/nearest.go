@@ -47,6 +47,8 @@ type side struct {
 	found     map[seriesIn]sighting
 	// along are sought with any others, since they will be wanted next.
 	along []want
+	// aboveZero says that no other readings count.
+	aboveZero bool
 }
 
 // seriesIn has the place of a stretch.
@@ -173,7 +175,11 @@ func gapOver(gaps []scan.Gap, series keys.Series) *scan.Gap {
 func (s *outageSearch) readEdges(d *side, stretch int, some []keys.Series) error {
 	times := d.stretches[stretch]
 	window, edges := digest.Window{From: times.from, To: times.to}, map[keys.Series]digest.Edges{}
-	rows := s.run.readWhatIsLeft(s.digestOf(some, times, &digest.Spec{Kind: digest.Fringes, Window: window, Group: digest.EachFeeder}))
+	spec := &digest.Spec{Kind: digest.Fringes, Window: window, Group: digest.EachFeeder}
+	if d.aboveZero {
+		spec.AboveZero = s.increase.Digest.Falls
+	}
+	rows := s.run.readWhatIsLeft(s.digestOf(some, times, spec))
 	for rows.Next() {
 		part := rows.Digested()
 		edges[part.Series] = edges[part.Series].Join(part.Edges, window)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -43,6 +44,9 @@ type outageSearch struct {
 	feeders map[string][]string
 	// suspects have yet to be looked into for their reach.
 	suspects []keys.Series
+	// falling and atZero have yet to be followed. fallen counts the series that are Far for a fall.
+	falling, atZero []openSeries
+	fallen          int
 	// unfilled is what restores have yet to write of the keys that have been looked into.
 	unfilled []keys.Selection
 }
@@ -99,6 +103,9 @@ func (s *outageSearch) scout() error {
 	back, ahead := !s.earlier[1].empty(), !s.later[1].empty()
 	spec.Outages.SoughtBefore, spec.Outages.SoughtAfter = back, ahead
 	ends := &digest.Spec{Kind: digest.Ends, Window: spec.Window, Increase: true, Present: spec.Present}
+	if !spec.Falls.IsZero() && (back || ahead) {
+		ends.Falls, ends.Rules, ends.Resets = spec.Falls, spec.Rules, spec.Resets
+	}
 	switch {
 	case !back:
 		ends.Window.From = ends.Window.To
@@ -117,28 +124,28 @@ func (s *outageSearch) scout() error {
 	if exchanges.looksOutside() {
 		ends.Group, ends.Meters = digest.EachMeter, nil
 	}
-	from, to := spec.Margins()
+	from, to := ends.LookoutFor(spec.Margins())
 	rows := s.run.read(read.Request{
 		Meters: r.Meters, Spans: r.Spans, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels)), From: from, To: to, Partial: r.Partial, Digest: ends, AheadOf: s.aheadOf,
 	})
 	defer rows.Close()
 	var batch []openSeries
 	for more := rows.Next(); more; {
-		series, times, thin := rows.Digested().Series, stretch{}, false
+		series, times, trend := rows.Digested().Series, stretch{}, trend{}
 		for ; more && rows.Digested().Series == series; more = rows.Next() {
 			for _, at := range rows.Digested().Edges {
 				times = times.hull(stretch{at, at + 1})
 			}
-			thin = thin || rows.Digested().Thin
+			trend.add(&rows.Digested().Trend, rows.Digested().Edges)
 			exchanges.take(rows.Digested())
 		}
-		if err := exchanges.meet(series); err != nil {
+		if err := cmp.Or(exchanges.meet(series), s.noteTrend(series, &trend, times.from)); err != nil {
 			return err
 		}
 		names.add(series)
 		open := openSeries{series, back && r.From < times.from && times.from < r.To, ahead && r.From < times.to && times.to <= r.To}
 		isOpen := !times.empty() && (open.begins || open.ends || (back || ahead) && s.mayBeSpanned(series))
-		isSuspect := !times.empty() && (thin || back && times.from >= r.To || ahead && times.to <= r.From)
+		isSuspect := !times.empty() && (trend.Thin || back && times.from >= r.To || ahead && times.to <= r.From)
 		if (isOpen || isSuspect) && gapOver(rows.Gaps(), series) == nil {
 			s.noteEnds(series, times, ahead)
 		}
@@ -168,6 +175,9 @@ func (s *outageSearch) scout() error {
 		}
 	}
 	if err := s.findReaches(); err != nil {
+		return err
+	}
+	if err := s.followTrends(); err != nil {
 		return err
 	}
 	r.Far.Series = inKeyOrder(r.Far.Series)

@@ -77,7 +77,7 @@ func (s *outageSearch) suspect(series keys.Series) error {
 // findReaches makes those of the suspects so far that need it Far.
 func (s *outageSearch) findReaches() error {
 	r, suspects := s.increase, s.suspects
-	if s.suspects = nil; len(suspects) == 0 || len(r.Far.Series) > maxFarRegisters {
+	if s.suspects = nil; len(suspects) == 0 || s.isTooFar() {
 		return nil
 	}
 	readings, err := s.readingsAround(suspects)
@@ -102,9 +102,9 @@ func (s *outageSearch) findReaches() error {
 			}
 		}
 	}
-	if len(r.Far.Series) > maxFarRegisters {
+	if s.isTooFar() {
 		r.Far.Series = inKeyOrder(r.Far.Series)
-		r.Digest.Unsure = r.Digest.Unsure || len(r.Far.Series) > maxFarRegisters
+		r.Digest.Unsure = r.Digest.Unsure || s.isTooFar()
 	}
 	return err
 }

@@ -101,8 +101,11 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 		}
 		// The calls above have told the client the cluster's version. Before 6, coverage stays unknown.
 		_ = request.Digest.Coverage.Set(r.host.Router(), true)
+		// Before 7, figures go by the earlier program's rules, whichever keeper makes them.
 		if p.Source == plan.Loads {
-			_ = request.Digest.Lapses.Set(r.host.Router(), true) // before 7, a hold that runs out is not cut
+			_ = request.Digest.Lapses.Set(r.host.Router(), true)
+		} else {
+			_ = request.Digest.Falls.Set(r.host.Router(), true)
 		}
 		r.total = request.Digest
 	}

@@ -157,8 +157,8 @@ func (c *cursor) nextPart(out *Part) scan.Progress {
 	case digest.Courses:
 		out.Course = record.Course()
 	case digest.Ends:
-		out.Edges, out.Thin, out.Rows = record.AppendEdges(out.Edges[:0]), record.IsThin(), out.Rows[:0]
-		if len(out.Edges) == 0 {
+		out.Edges, out.Trend = record.AppendEnds(out.Edges[:0])
+		if out.Rows = out.Rows[:0]; len(out.Edges) == 0 {
 			out.Rows = record.AppendRows(out.Rows)
 		}
 	default:

@@ -22,9 +22,8 @@ type Digested struct {
 	Edges digest.Edges
 	// Adjoins says that few points lie between it and the run before.
 	Adjoins bool
-	// Thin says that a register has too few readings in the margins to be judged by.
-	Thin bool
-	// Course is that of a part of the series too.
+	// Trend and Course are those of a part of the series too.
+	Trend  digest.Trend
 	Course digest.Course
 }
 

@@ -138,9 +138,12 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		if b.mask.Begin(b.spec, r.Series); b.kind == Totals {
 			b.totaler.series.begin(b.beganEarlier())
 			b.totaler.series.NoteSeries(string(b.series))
+		} else if b.kind == Ends {
+			b.beginEnds()
 		}
 	}
-	if r, err = b.mask.run(r); err != nil {
+	if r, err = b.mask.run(r); err != nil || r == nil {
+		b.work += bytesPerRun
 		return nil, err
 	}
 	if b.kind == Stepped {
@@ -151,7 +154,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return nil, b.edger.addRun(r)
 	}
 	if b.kind == Ends {
-		b.work += bytesPerRun
+		if b.work += bytesPerRun; b.ender.watch.watches && r.Figures == nil {
+			b.work += r.Count() / addedPerByte
+		}
 		return b.addToEnds(r)
 	}
 	if b.kind == Stays {

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/estimator"
+	"meterline/internal/points/figures"
 	"meterline/internal/points/run"
 	"meterline/internal/points/timeline"
 )
@@ -14,6 +15,11 @@ import (
 type ender struct {
 	seen    ends
 	decoded run.Points
+	watch   fallWatch
+	figures figures.Figures
+	// lookout is the times of the series that are watched. inMargins says that it has any in the margins.
+	lookout   timeline.Period
+	inMargins bool
 	// named is the start of the keys of the frame's last meter that has had a record.
 	named []byte
 }
@@ -115,36 +121,42 @@ func (b *Builder) isThin(s *ends) bool {
 
 // addToEnds is Builder.Add for that kind. A few readings from the window's end on are as good as the last, so years may be skipped.
 func (b *Builder) addToEnds(r *run.Run) (skipTo []byte, err error) {
-	enough := 1
-	if present, asked := b.spec.Present.Get(); asked && b.to <= int64(present) {
+	e, enough := &b.ender, 1
+	present, asked := b.spec.Present.Get()
+	if asked && b.to <= int64(present) {
 		enough = cadence.Lead
 	}
-	if err := b.ender.addRun(r, &b.spec.Window, b.from, b.to); err != nil || b.ender.seen.after < enough {
+	if err := e.watchRun(r); err != nil || r.Last < b.from || r.First >= b.to {
+		return nil, err
+	}
+	e.inMargins = true
+	if err := e.addRun(r, &b.spec.Window, b.from, b.to); err != nil || e.seen.after < enough || e.watch.wantsMore(r.Last, int64(present)) {
 		return nil, err
 	}
 	b.key = append(append(b.key[:0], r.Series...), 0)
 	return b.key, nil
 }
 
-// sendEnds leaves out those of a series that the frame has whole, if it is in none of Spec.Outages and is not thin.
+// sendEnds leaves out those of a series that the frame has whole, if it is in none of Spec.Outages and has nothing in its Trend.
 func (b *Builder) sendEnds(whole bool) {
 	e, s, w := &b.ender, b.ender.seen, &b.spec.Window
-	var room [17]byte
+	var room [cutEndsBytes]byte
 	var payload []byte
-	if thin := b.isThin(&s); s.found && (thin || !whole || w.From < s.first || s.last < w.To || onEmptyFeeder(b.series)) {
-		if payload = appendWords(room[:0], []int64{s.first, s.last}[:1+oneIf(s.first < s.last)]); thin {
-			payload = append(payload, 1)
+	switch flags := e.watch.flags() | byte(oneIf(b.isThin(&s))*thinFlag); {
+	case !s.found:
+	case !whole && e.watch.found:
+		payload = append(appendWords(room[:0], []int64{s.first, s.last}, e.watch.first, e.watch.last), flags)
+	case flags != 0 || !whole || w.From < s.first || s.last < w.To || onEmptyFeeder(b.series):
+		if payload = appendWords(room[:0], []int64{s.first, s.last}[:1+oneIf(s.first < s.last)]); flags != 0 {
+			payload = append(payload, flags)
 		}
 	}
 	meter := Name(Meters, b.series)
 	for len(b.wanted) > 0 && b.wanted[0] < string(meter) {
 		b.wanted = b.wanted[1:]
 	}
-	wanted := b.spec.Group == EachMeter || len(b.wanted) > 0 && b.wanted[0] == string(meter)
+	wanted := e.inMargins && (b.spec.Group == EachMeter || len(b.wanted) > 0 && b.wanted[0] == string(meter))
 	if e.seen = (ends{}); payload != nil || wanted && !bytes.Equal(meter, e.named) {
 		b.body, e.named = appendPayloadRecord(b.body, b.series, payload), append(e.named[:0], meter...)
 	}
 }
-
-// IsThin reports whether the current record's series is. The digest must be of the kind Ends.
-func (r *Reader) IsThin() bool { return r.Adjoins() }

@@ -22,6 +22,8 @@ type Register struct {
 	booked int
 	// afterGuess says that its step is estimated, since the false readings that showed so may have been dropped.
 	afterGuess bool
+	// used goes by the readings that have been booked.
+	used estimator.LastUse
 	// Elsewhere is nil if the readings are all that the meter has.
 	Elsewhere *Elsewhere
 	Outage    Outage
@@ -89,7 +91,14 @@ func (r *Register) thinStandstills(s *Spreader) {
 
 // Book adds to s the steps that begin before a time, and drops the false readings among them.
 func (r *Register) Book(s *Spreader, until int64) {
-	book := func(until int64) { r.bookBy(r.Declared.Account(r.Readings, r.booked, s.InOneBucket), s, until) }
+	book := func(until int64) {
+		a := r.Declared.Account(r.Readings, r.booked, s.InOneBucket)
+		if !s.Spec.Falls.IsZero() {
+			r.Declared.EstimateZeros(&a, r.Readings, r.used)
+			r.used = r.used.Through(r.Readings, until)
+		}
+		r.bookBy(a, s, until)
+	}
 	if ahead := r.firstAhead(s.Spec); ahead > r.booked {
 		rest, outage := r.Readings.Cut(ahead, len(r.Readings.Times)), r.Outage
 		r.Readings, r.Outage.ahead = r.Readings.Cut(0, ahead), true

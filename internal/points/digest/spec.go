@@ -123,6 +123,10 @@ type Spec struct {
 	Labels format.Field[format.V6, Labels]
 	// Lapses has a total cut the holds that run out. Keepers of version 6 cannot, and a figure must not depend on which one is asked.
 	Lapses format.Field[format.V7, Understood]
+	// Falls has an increase mark the zeros of a register that has been in use, and its Ends give each series' Trend.
+	Falls format.Field[format.V7, Understood]
+	// AboveZero has Fringes take no other values for readings.
+	AboveZero format.Field[format.V7, Understood]
 }
 
 // Labels gives some meters a number each.

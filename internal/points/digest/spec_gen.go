@@ -1663,10 +1663,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1678,13 +1678,15 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Present = unset.Present
 	z.Labels = unset.Labels
 	z.Lapses = unset.Lapses
+	z.Falls = unset.Falls
+	z.AboveZero = unset.AboveZero
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
 }

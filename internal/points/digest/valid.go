@@ -50,17 +50,23 @@ func (k Kind) judgesReadings() bool {
 
 // Mask hides the values of one series after another that are no readings.
 type Mask struct {
-	bounded bool
-	valid   declared.ValueRange
-	points  run.Points
-	masked  run.Run
-	hours   []block.Summary
+	bounded, aboveZero bool
+	valid              declared.ValueRange
+	points             run.Points
+	masked             run.Run
+	hours              []block.Summary
 }
 
 // Begin moves on to a series.
 func (m *Mask) Begin(s *Spec, series []byte) {
 	bounds, _ := s.Valid.Get()
 	m.begin(bounds, series)
+	if m.aboveZero = !s.AboveZero.IsZero() && s.Kind == Fringes; m.aboveZero {
+		if !m.bounded {
+			m.bounded, m.valid = true, declared.Finite()
+		}
+		m.valid.Low = max(m.valid.Low, math.SmallestNonzeroFloat64)
+	}
 }
 
 func (m *Mask) begin(bounds Bounds, series []byte) {
@@ -89,7 +95,7 @@ func (m *Mask) hide() {
 	}
 }
 
-// run is Values for a run. A block that lies within bounds stays as it is stored.
+// run is Values for a run. A block that lies within bounds stays as it is stored. With AboveZero, one that has no such value is nil.
 func (m *Mask) run(r *run.Run) (*run.Run, error) {
 	if !m.bounded {
 		return r, nil
@@ -104,6 +110,8 @@ func (m *Mask) run(r *run.Run) (*run.Run, error) {
 	if r.Block != nil {
 		if s := r.Block.Summary(); m.valid.Has(s.Min) && m.valid.Has(s.Max) {
 			return r, nil
+		} else if m.aboveZero && s.Max <= 0 {
+			return nil, nil
 		}
 	}
 	m.points.Reset()

@@ -152,7 +152,9 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*courseWords
 		case kind == Stays:
 			sound = sound && r.within(covered) && r.hasStays()
-		case kind == Fringes, kind == Ends && len(r.rows) == 0:
+		case kind == Ends && len(r.rows) == 0:
+			sound = sound && r.within(covered) && r.hasEnds()
+		case kind == Fringes:
 			sound = sound && r.within(covered) && r.hasEdges()
 		case kind.Lists() || kind == Entries || kind == SharedEntries:
 			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0

@@ -1,0 +1,157 @@
+package digest
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/points/estimator"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
+)
+
+// An increase's margins are too short for a register that falls near an end of the window, or that reads zero from before them.
+// A digest of Ends names those, if the spec has Falls.
+
+// fallLookout is how far beyond the margins it looks for falls. False readings may fill a margin, with a daily step at each of their ends.
+const fallLookout = uint64(2 * 24 * time.Hour)
+
+// LookoutFor returns the times to read for a digest of Ends, given the margins.
+func (s *Spec) LookoutFor(from, to int64) (int64, int64) {
+	if s.Falls.IsZero() {
+		return from, to
+	}
+	return timeline.Before(from, fallLookout), timeline.After(to, fallLookout)
+}
+
+// marginsOf is the inverse.
+func (s *Spec) marginsOf(lookout *keys.Selection) (from, to int64) {
+	if from, to = lookout.From, lookout.To; !s.Falls.IsZero() && from > keys.MinTime {
+		from = timeline.After(from, fallLookout)
+	}
+	if !s.Falls.IsZero() && to < keys.MaxTime {
+		to = timeline.Before(to, fallLookout)
+	}
+	return from, to
+}
+
+// Trend is what that says of a part of a series.
+type Trend struct {
+	// Thin says that it has too few readings in the margins to be judged by.
+	Thin bool
+	// Falls says that it does so near an end of the window. AtZero says that it begins at zero, and stays there into the window.
+	Falls, AtZero bool
+	// Cut says that it goes on in another part. First and Last are then the values at its ends.
+	Cut         bool
+	First, Last float64
+}
+
+// The bits of a record's last byte.
+const thinFlag, fallsFlag, atZeroFlag = 1, 2, 4
+
+// A series that falls more often is no register, and no margin would settle its figures.
+const mostFalls = 128
+
+// fallWatch follows the values of one series.
+type fallWatch struct {
+	watches bool
+	// Only falls before early or from late on bear on the window's steps by readings beyond the margins.
+	early, late int64
+	// margin is the times before the window.
+	margin      timeline.Period
+	found       bool
+	first, last float64
+	falls       int
+	// met says that it has a reading from the margin's start on, and risen that the first of those, or any in the margin, is not zero.
+	met, risen bool
+}
+
+// beginEnds starts a series. From then on the builder's times are the margins.
+func (b *Builder) beginEnds() {
+	e, w := &b.ender, &b.spec.Window
+	from, to := b.spec.marginsOf(&b.selection)
+	e.lookout, e.inMargins, b.from, b.to = timeline.Period{From: b.from, To: b.to}, false, max(b.from, from), min(b.to, to)
+	const near = estimator.Margin + estimator.FallMargin
+	if e.watch = (fallWatch{early: timeline.After(from, near), late: timeline.Before(to, near), margin: timeline.Period{From: from, To: w.From}}); !b.spec.Falls.IsZero() {
+		declared := b.spec.DeclarationOf(string(b.series))
+		e.watch.watches = declared.RisesOnly()
+	}
+}
+
+// wantsMore reports whether a run after a time could change what it says.
+func (w *fallWatch) wantsMore(time, present int64) bool {
+	return w.watches && w.falls <= mostFalls && (time < w.early || w.late <= present)
+}
+
+// watchRun takes the series' next run. Stored figures spare it most blocks.
+func (e *ender) watchRun(r *run.Run) error {
+	switch w, stored := &e.watch, &e.figures; {
+	case !w.watches || w.falls > mostFalls:
+		return nil
+	case w.met && w.early <= r.First && r.Last < w.late:
+		w.last = -math.MaxFloat64 // no fall from there matters
+		return nil
+	case r.Figures != nil && stored.Read(r.Figures) && stored.OnlyUse && stored.First().Value > 0:
+		w.add(run.Points{Times: []int64{r.First, r.Last}, Values: []float64{stored.First().Value, stored.Last().Value}})
+		return nil
+	}
+	e.decoded.Reset()
+	err := e.decoded.Append(r)
+	inside := e.decoded.Between(e.lookout.From, e.lookout.To)
+	for p := range run.FiniteRuns(inside.Times, inside.Values) {
+		e.watch.add(p)
+	}
+	return err
+}
+
+func (w *fallWatch) add(p run.Points) {
+	if !w.found {
+		w.found, w.first, w.last = true, p.Values[0], p.Values[0]
+	}
+	for i, _ := slices.BinarySearch(p.Times, w.margin.From); !w.risen && i < len(p.Times) && (!w.met || p.Times[i] <= w.margin.To); i++ {
+		w.met, w.risen = true, p.Values[i] != 0
+	}
+	last := w.last
+	for i, value := range p.Values {
+		if value < last && (p.Times[i] < w.early || p.Times[i] >= w.late) {
+			w.falls++
+		}
+		last = value
+	}
+	w.last = last
+}
+
+func (w *fallWatch) flags() (flags byte) {
+	if 0 < w.falls && w.falls <= mostFalls {
+		flags |= fallsFlag
+	}
+	if w.met && !w.risen {
+		flags |= atZeroFlag
+	}
+	return flags
+}
+
+// cutEndsBytes is the payload of a series that is watched and cut: two times, two values and the flags.
+const cutEndsBytes = 4*8 + 1
+
+// AppendEnds appends the times of the current record. The digest must be of the kind Ends.
+func (r *Reader) AppendEnds(dst Edges) (Edges, Trend) {
+	var t Trend
+	n, payload := len(r.payload), words(r.payload)
+	if n%8 == 1 {
+		t.Thin, t.Falls, t.AtZero = payload[n-1]&thinFlag != 0, payload[n-1]&fallsFlag != 0, payload[n-1]&atZeroFlag != 0
+	}
+	if t.Cut = n == cutEndsBytes; !t.Cut {
+		return r.AppendEdges(dst), t
+	}
+	t.First, t.Last = payload.float(2), payload.float(3)
+	return append(dst, payload.integer(0), payload.integer(1)), t
+}
+
+func (r *Reader) hasEnds() bool {
+	if len(r.payload) == cutEndsBytes {
+		return words(r.payload).integer(0) <= words(r.payload).integer(1)
+	}
+	return r.hasEdges()
+}
