@@ -45,7 +45,7 @@ func (c *Client) AttributeNames(ctx context.Context) ([]string, error) {
 
 // Attributes gives periods by meter, feeder and time, and holds no list. An error comes last.
 func (c *Client) Attributes(ctx context.Context, q AttributeQuery) iter.Seq2[AttributePeriod, error] {
-	of := attribute.Selection{Names: q.Names, Meters: q.Meters, Where: q.Where, From: keys.MinTime, To: keys.MaxTime}
+	of := attribute.Selection{Names: q.Names, Meters: q.Meters, Where: q.Where, RefusesPatterns: true, From: keys.MinTime, To: keys.MaxTime}
 	if !q.At.IsZero() {
 		of.From = min(plan.Nanoseconds(q.At, 0), keys.MaxTime-1)
 		of.To = of.From + 1

@@ -57,7 +57,8 @@ func (q *SummaryQuery) refusal() error {
 func (q *SummaryQuery) AddsMeters() bool { return q.Total || q.ByFeeder || len(q.By) > 0 }
 
 func (q *SummaryQuery) plan() *plan.Plan {
-	p := &plan.Plan{Select: q.selection(), Source: plan.Summaries, Bucket: plan.Bucket{Every: q.Every, Months: q.Months, Zone: q.Zone}, Per: plan.PerMeter, Where: q.Where, By: q.By}
+	p := &plan.Plan{Select: q.selection(), Source: plan.Summaries, Bucket: plan.Bucket{Every: q.Every, Months: q.Months, Zone: q.Zone}, Per: plan.PerMeter}
+	p.Where, p.By, p.RefusesPatterns = q.Where, q.By, true
 	if q.ByFeeder {
 		p.Source, p.Per = plan.Loads, plan.PerFeeder
 	} else if q.AddsMeters() {

@@ -77,6 +77,11 @@ func (x *attributed) begin() (err error) {
 	if x.attributeReader, err = x.answer.run.readAttributes(x.names, x.plan.Select.Partial); err != nil {
 		return err
 	}
+	if x.plan.RefusesPatterns {
+		if err = x.refusePatterns(x.plan.Where); err != nil {
+			return err
+		}
+	}
 	if of := &x.plan.Select; len(of.Meters) > 0 {
 		x.candidates, x.narrowed = slices.Compact(slices.Sorted(slices.Values(of.Meters))), true
 	} else if x.candidates, x.narrowed, err = x.narrow(x.plan.Where); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/route"
@@ -21,7 +22,7 @@ type attributeReader struct {
 // readAttributes fails for a name that has never been loaded.
 func (r *run) readAttributes(names []string, partial bool) (a *attributeReader, err error) {
 	a = &attributeReader{Store: attributes.Store{Reader: r, Whole: !partial}}
-	if a.gate, err = r.openGate(attributes.Space, partial); a.facts.Unread {
+	if a.gate, err = r.openGate(attributes.Space, partial); a.facts.Unread && a.facts.Denial == nil {
 		return nil, fmt.Errorf("%w: the declarations cannot be read, and attributes go by those; see `meterline status`", route.ErrUnavailable)
 	} else if err != nil {
 		return nil, err
@@ -38,6 +39,40 @@ func (a *attributeReader) isWhole() bool { return len(a.gaps)+len(a.Lost) == 0 }
 func (a *attributeReader) narrow(where attribute.Where) (meters []string, narrowed bool, err error) {
 	meters, narrowed, err = a.Narrow(where)
 	return meters, narrowed && a.isWhole(), err
+}
+
+// refusePatterns fails for a value that no meter has had, and that was likely meant as a list or a pattern. It would otherwise just select nothing.
+func (a *attributeReader) refusePatterns(where attribute.Where) error {
+	for _, c := range where {
+		isUnknown := func(values ...string) (bool, error) {
+			meters, narrowed, err := a.narrow(attribute.Where{{Name: c.Name, Values: values}})
+			return narrowed && len(meters) == 0, err
+		}
+		for _, value := range c.Values {
+			if !strings.ContainsAny(value, "*,") {
+				continue
+			}
+			if unknown, err := isUnknown(value); err != nil {
+				return err
+			} else if !unknown {
+				continue
+			} else if strings.Contains(value, "*") {
+				return fmt.Errorf("%w: no meter has had the %s %q, and a value is no pattern; repeat the condition for each value", route.ErrInvalid, c.Name, value)
+			}
+			var items []string
+			for item := range strings.SplitSeq(value, ",") {
+				if item = strings.TrimSpace(item); item != "" {
+					items = append(items, item)
+				}
+			}
+			if unknown, err := isUnknown(items...); err != nil {
+				return err
+			} else if !unknown && a.isWhole() {
+				return fmt.Errorf("%w: no meter has had the %s %q, which looks like a list; repeat the condition for each value", route.ErrInvalid, c.Name, value)
+			}
+		}
+	}
+	return nil
 }
 
 // AttributeNames returns, in order, those of all the attributes that have been loaded.
@@ -73,6 +108,11 @@ func eachPeriod(r *run, of *attribute.Selection, partial bool, take func(attribu
 	a, err := r.readAttributes(of.Where.Names(of.Names), partial)
 	if err != nil {
 		return err
+	}
+	if of.RefusesPatterns {
+		if err := a.refusePatterns(of.Where); err != nil {
+			return err
+		}
 	}
 	meters, few := of.Meters, len(of.Meters) > 0
 	if !few {

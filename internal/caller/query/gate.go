@@ -52,7 +52,9 @@ func (r *run) readSign(sign keys.Span) (held bool, unread *scan.Gap, err error) 
 // openGate comes before the first read of the space. It fails for a gap, unless the answer may be partial.
 func (r *run) openGate(space keys.Span, partial bool) (*gate, error) {
 	g := &gate{run: r, space: space, partial: partial}
-	if g.facts = g.lookAtDeclarations(); len(g.gaps) > 0 {
+	if g.facts = g.lookAtDeclarations(); g.facts.Denial != nil {
+		return g, g.facts.Denial
+	} else if len(g.gaps) > 0 {
 		return g, g.pass()
 	}
 	switch held, unread, err := r.readSign(restoring.Sign(space)); {

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/caller/query"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
 )
@@ -32,6 +34,7 @@ type factsRead struct {
 	// facts are those of an earlier read, if this one failed.
 	facts        declared.Facts
 	failed       bool
+	denial       error
 	began, ended time.Duration
 	spent        query.Explanation
 }
@@ -69,6 +72,7 @@ func (c *Cluster) factsSince(ctx context.Context, since, wait time.Duration) (fa
 	}
 	if last := c.facts.last.Load(); last != nil {
 		facts = last.facts
+		facts.Denial = last.denial
 	}
 	facts.Unsure, facts.Unread = true, true
 	return facts, spent
@@ -110,6 +114,8 @@ func (c *Cluster) readFacts() *factsRead {
 	}
 	if read.failed, read.ended = err != nil, c.Now(); !read.failed {
 		read.facts = facts
+	} else if errors.Is(err, route.ErrDenied) {
+		read.denial = err
 	}
 	c.facts.last.Store(read)
 	return read

@@ -132,6 +132,8 @@ type Selection struct {
 	From, To int64
 	// WholeMeters has Where pick meters, of which all periods are given.
 	WholeMeters bool
+	// RefusesPatterns makes it an error if Where has a value that no meter has had, and that looks like a list or a pattern. SQL only compares text.
+	RefusesPatterns bool
 }
 
 // Check reports what is wrong with its text.

@@ -61,6 +61,8 @@ type Facts struct {
 	Unsure bool `json:"unsure,omitzero"`
 	// Unread says that it is the former.
 	Unread bool `json:"-"`
+	// Denial is set if the reader has no right to them.
+	Denial error `json:"-"`
 	// ExchangesMoved says that all are known to be stored under their meters, and none beside its readings.
 	ExchangesMoved bool `json:"-"`
 	// Version rises with every change.

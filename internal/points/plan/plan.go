@@ -25,6 +25,8 @@ type Plan struct {
 	// By gives a total for each set of values of some attributes. Neither goes with a further step.
 	Where attribute.Where
 	By    []string
+	// RefusesPatterns is as in an attribute.Selection.
+	RefusesPatterns bool
 	// Filter keeps some of the rows of Readings or Latest, by their value.
 	Filter Values
 	// Each of Groups reduces the rows of the step before.
