@@ -53,7 +53,11 @@ func newTown(t *testing.T, seed uint64) *town {
 	for meter := range pickOf(w.r, 3, 6, 24) {
 		id, feeders := fmt.Sprint(meter), slices.Clone(townFeeders)
 		w.r.Shuffle(len(feeders), func(i, k int) { feeders[i], feeders[k] = feeders[k], feeders[i] })
-		switch hasNamesakes := w.ids == client.IDsPerFeeder || w.ids == client.IDsUndeclared && !w.ordinary; w.r.IntN(3) {
+		hasNamesakes := w.ids == client.IDsPerFeeder || w.ids == client.IDsUndeclared && !w.ordinary
+		if w.r.IntN(5) == 0 { // an undeclared namesake's writes would replace such readings
+			feeders[0], hasNamesakes = "", w.ids == client.IDsPerFeeder
+		}
+		switch w.r.IntN(3) {
 		case 0:
 			w.build(f, id, feeders[0])
 		case 1:
@@ -89,7 +93,10 @@ func (w *town) build(f *fake, id string, stays ...string) {
 		for end < townSlots && h.feeders[end] == h.feeders[first] {
 			end++
 		}
-		count := min(end+w.r.IntN(2), townSlots) - first // the old feeder may have the changeover's reading too
+		count := end - first
+		if end < townSlots && h.feeders[first] != "" && h.feeders[end] != "" {
+			count += w.r.IntN(2) // the old feeder may have the changeover's reading too
+		}
 		for channel, values := range map[string][]float64{"kw": h.kw, "kwh": h.kwh} {
 			f.loadEvery(keys.Series{Feeder: h.feeders[first], Meter: id, Channel: channel}, slotTime(first), townSlot, count, func(i int) float64 { return values[first+i] })
 		}
@@ -128,7 +135,8 @@ func (w *town) loadRows() {
 func (w *town) tariffOf(name keys.Series, at int64) (tariff string) {
 	var latest time.Time
 	for _, row := range w.rows {
-		if row.Meter == name.Meter && (row.Feeder == "" || row.Feeder == name.Feeder || w.ids == client.IDsUnique) && !row.From.Before(latest) && !row.From.After(time.Unix(0, at)) {
+		anyFeeder := row.Feeder == "" || w.ids == client.IDsUnique || w.ids == client.IDsUndeclared && name.Feeder == ""
+		if row.Meter == name.Meter && (anyFeeder || row.Feeder == name.Feeder) && !row.From.Before(latest) && !row.From.After(time.Unix(0, at)) {
 			tariff, latest = row.Values[0], row.From
 		}
 	}
@@ -199,6 +207,9 @@ func (w *town) sorted(p plan.Plan, rows []naive.Row) []naive.Row {
 
 func (w *town) compare(p *plan.Plan, a, b naive.Row) int {
 	feeders, rest := cmp.Compare(a.Feeder, b.Feeder), cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
+	if a.Feeder == "" || b.Feeder == "" {
+		feeders = -feeders
+	}
 	switch meters := keys.CompareIDs(a.Meter, b.Meter); {
 	case p.Source == plan.Readings:
 		return cmp.Or(meters, rest, feeders)
@@ -300,7 +311,12 @@ func (w *town) checkTotal(source plan.Source, per plan.Per) {
 	p.By = []string{"tariff"}
 	rows, tariff := w.run(p), pickOf(w.r, tariffs...)
 	w.wantSums(p, rows)
-	w.wantRows(p, "the total on "+tariff, w.run(p, tariff), slices.DeleteFunc(slices.Clone(rows), func(row naive.Row) bool { return row.Meter != tariff }))
+	got, want := w.run(p, tariff), slices.DeleteFunc(slices.Clone(rows), func(row naive.Row) bool { return row.Meter != tariff })
+	// An undeclared id's increase may be marked where the tariff of its other feeder changes between two readings, unless that is left out.
+	for i := 0; source == plan.Increases && w.ids == client.IDsUndeclared && !w.ordinary && i < min(len(got), len(want)); i++ {
+		got[i].Figures[plan.FigureEstimated] = max(got[i].Figures[plan.FigureEstimated], want[i].Figures[plan.FigureEstimated])
+	}
+	w.wantRows(p, "the total on "+tariff, got, want)
 	if w.ordinary && per == plan.PerSelection && len(p.Select.Feeders) == 0 {
 		w.wantRows(p, "the total by tariff", rows, w.trueTotal(&p, rows[0].Figures))
 	}

@@ -76,3 +76,36 @@ func TestAPartialAnswerByAttributesWaitsOnceForARange(t *testing.T) {
 		})
 	}
 }
+
+// Both feeders have had the meter, with other dates. Its readings go from one to the other before each scan in turn.
+func TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches(t *testing.T) {
+	for _, feeders := range [][2]string{{"1", "2"}, {"2", "1"}} {
+		for before, refiled := 0, true; refiled; before++ {
+			synctest.Test(t, func(t *testing.T) {
+				f, db := startOnVirtualTime(t, 5)
+				file := func(feeder string, first, slots int) {
+					f.loadEvery(keys.Series{Feeder: feeder, Meter: "7", Channel: "kwh"}, slotTime(first), townSlot, slots, func(i int) float64 { return float64(1000 + first + i) })
+				}
+				file(feeders[0], 0, 100)
+				file(feeders[1], 100, 100)
+				w := &town{t: t, db: db, rows: []attribute.Row{
+					{Meter: "7", Feeder: "1", Values: []string{"a"}}, {Meter: "7", Feeder: "2", From: time.Unix(0, slotTime(20)), Values: []string{"b"}},
+				}}
+				w.loadRows()
+				scans := 0
+				stop := f.beforeScans(func(*protocol.ScanRequest) {
+					if scans++; scans == before+1 {
+						file(feeders[1], 40, 60)
+						f.Remove(func(row routetest.Row) bool { return row.Feeder == feeders[0] && row.Time >= slotTime(40) })
+					}
+				})
+				p := plan.Plan{Select: plan.Select{All: true, From: slotTime(8), To: slotTime(108)}, Source: plan.Increases, Bucket: plan.Bucket{Every: oneDay}, By: []string{"tariff"}}
+				used, err := usedIn(db.Run(t.Context(), &p))
+				stop()
+				if refiled = scans > before; err != nil || used != 100 {
+					t.Errorf("with a refiling from %s after %d scans it has %v: %v", feeders[0], before, used, err)
+				}
+			})
+		}
+	}
+}

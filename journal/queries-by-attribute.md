@@ -23,7 +23,15 @@ An increase by feeder with unique ids gives it to the later, but there the attri
 
 **A meter that returns to a value within a bucket gets a label of its own.** Its parts are joined in the client, and only in the buckets where they meet. Other meters cost no more than before.
 
+**An undeclared id's stretches are cut wherever any of its feeders has a change.** Each feeder first kept its own. Readings that were refiled between two sweeps then counted in both: 160 kWh for 100, in
+`TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches`. A check for deletes would have missed a copy that is only written, and pins would have had to outlast each sweep's source.
+With the cuts, one sweep reads a time on all feeders. The price is that an increase's part of a bucket with no reading is marked, though the cut was for another feeder.
+One of 180 seeds showed that, as a mark that a row of `by` had and the same row with `where` lacked. The test now allows that one difference.
+
+**A list or a pattern is refused only if no meter has had it.** `T1,T2` and `T*` selected nothing, silently. Refusing their characters outright would have refused `Hill, North`.
+A comma counts only if a meter has had one of the items. SQL compares text, as PostgreSQL does.
+
 ## What is left
 
 - With undeclared ids, the parts of two meters that share an id and a value may be joined as one meter's. The sum is right, and `count`, `min` and `max` are a guess.
-- The sweeps of one total share no pins. If an undeclared id has other dates on each of its feeders, readings that are refiled between two sweeps can be missed or counted twice.
+- An undeclared id on over 16 feeders is not cut so, since each of its feeders would be read for every other's dates. Its readings can be missed or counted twice if they are refiled during a total.

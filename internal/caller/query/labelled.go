@@ -120,6 +120,10 @@ func (l *labelling) putOffAll(meters []located) (err error) {
 
 // putOff gives a meter's stays to later sweeps.
 func (l *labelling) putOff(m *located) error {
+	// One sweep then has a time on all its feeders, so a reading that is refiled between two counts once. An id on many feeders is of namesakes.
+	if m.isDivided() && l.facts.IDs == declared.IDsUndeclared && len(m.feeders) <= read.MaxOtherFeeders {
+		m.align()
+	}
 	apart := m.isDivided() && l.keepsApart()
 	var own map[uint32]uint32
 	if !apart {

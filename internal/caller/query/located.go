@@ -49,6 +49,24 @@ func (m *located) hull() (all stretch) {
 	return all
 }
 
+// align cuts its stays wherever one on any of its feeders begins or ends.
+func (m *located) align() {
+	var cuts []int64
+	for _, s := range slices.Concat(m.stays...) {
+		cuts = append(cuts, s.from, s.to)
+	}
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+	for i, stays := range m.stays {
+		m.stays[i] = nil
+		for _, s := range stays {
+			for at, _ := slices.BinarySearch(cuts, s.from); cuts[at] < s.to; at++ {
+				m.stays[i] = append(m.stays[i], stay{stretch{cuts[at], cuts[at+1]}, s.values})
+			}
+		}
+	}
+}
+
 // staysOn returns those of a meter's readings on a feeder, within some times.
 func (x *attributed) staysOn(m attribute.Meter, feeder string, within stretch) (stays []stay) {
 	for _, p := range m.On(feeder, x.facts.IDs, x.names) {

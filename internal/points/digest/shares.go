@@ -109,21 +109,18 @@ func (s *Spreader) InOneBucket(time, next int64) bool {
 }
 
 func (s *Spreader) of(b *Bucket) *Share {
-	if n := len(s.List); n > 0 && s.List[n-1].Start == b.Start && s.List[n-1].Label == s.Label {
-		return &s.List[n-1]
-	}
-	return s.begun(b)
-}
-
-func (s *Spreader) begun(b *Bucket) *Share {
 	for i := len(s.List) - 1; i >= 0 && s.List[i].Start == b.Start; i-- {
 		if s.List[i].Label == s.Label {
 			return &s.List[i]
 		}
 	}
-	s.List = append(s.List, Share{Label: s.Label})
+	return s.begun(b)
+}
+
+func (s *Spreader) begun(b *Bucket) *Share {
+	s.List = append(s.List, Share{})
 	share := &s.List[len(s.List)-1]
-	share.Start, share.Length, share.whole = b.Start, float64(b.to-b.from), b.length()
+	share.Start, share.Length, share.whole, share.Label = b.Start, float64(b.to-b.from), b.length(), s.Label
 	return share
 }
 
