@@ -82,6 +82,7 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 		for _, addr := range slices.Concat(plan.Crews...) {
 			duties[addr]++
 		}
+		fillCrews(plan, duties, entries)
 		for i := range plan.Spans {
 			nameSuccessor(&plan.Spans[i], duties, entries)
 		}
@@ -107,12 +108,29 @@ func crewsOf(spans []protocol.GatherSpan) [][]string {
 		// The order never changes, so a new span or seat changes few couriers.
 		slices.SortFunc(addrs, func(a, b string) int { return cmp.Compare(mix(hashString(a), 0), mix(hashString(b), 0)) })
 		addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return taken[addr] })
-		crews[i] = addrs[:min(len(addrs), len(spans)/len(crews)/2+1)]
+		crews[i] = addrs[:min(len(addrs), crewSize(len(spans), len(crews)))]
 		for _, addr := range crews[i] {
 			taken[addr] = true
 		}
 	}
 	return crews
+}
+
+func crewSize(spans, crews int) int { return spans/crews/2 + 1 }
+
+// fillCrews adds free nodes of the top to the crews whose own spans have too few, as those under one of its ranges do.
+// Every crew hears every write, so each courier of a short one would need more than its core.
+func fillCrews(plan *protocol.GatherPlan, duties map[string]int, top []TopEntry) {
+	for i := range plan.Crews {
+		for lot := range uint64(crewSpans) {
+			if len(plan.Crews[i]) == crewSize(len(plan.Spans), len(plan.Crews)) {
+				break
+			}
+			if addr := freeInstead(plan.Spans[0].Gatherers[0], mix(lot+1, uint64(i)), duties, top); duties[addr] == 0 {
+				plan.Crews[i], duties[addr] = append(plan.Crews[i], addr), 1
+			}
+		}
+	}
 }
 
 // nameSuccessor puts a node that has no duty second among a span's gatherers, and gives it that one.
